@@ -18,6 +18,8 @@ Holding only the base is too little: catch-up and a stale upsert read later vers
 
 A version's retention starts at the store's timestamp of the next manifest, and a writer's silence at that of its keep-alive object. Cleanup writes the first keep-alive if the writer has sent none, so that a small append pays for no extra write. This costs one more `cleanup_interval`, within the promised three. Each timestamp is compared with the clock of the endpoint that holds the object, so the search over versions is a bisection.
 
+Timestamps alone were not enough: a [fault run](fault-testing.md) stepped the store's clock back, and a keep-alive from just before the step stayed in the future. The first idea was to rewrite such a keep-alive. That cannot help a manifest, which is immutable, and it misses a step that is smaller than the object's age. An object now also counts as old once the leader has listed it with an unchanged timestamp for that long, on its monotonic clock. Both ages are lower bounds, so taking the larger is safe, and the watched age grows toward older manifests, which keeps the bisection valid. Only a backward step together with a change of leader still delays cleanup, by at most the smaller of the step and the timeout.
+
 An object of a failed swap names a sequence number that an idle table never reaches. A pass that lists such an object makes an empty swap.
 
 ## Telling an outage from a pause

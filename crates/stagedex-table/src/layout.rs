@@ -10,6 +10,7 @@ use crate::{Fingerprint, ObjectId, TransactionId};
 pub(crate) const HEAD_PREFIX: &str = "heads";
 /// The directory of all objects of all tables, except their heads.
 pub const TABLE_PREFIX: &str = "tables";
+const KEEP_ALIVE_NAME: &str = "keep-alive";
 const MAX_TABLE_NAME_BYTES: usize = 255;
 const MAX_VERBATIM_NAME_BYTES: usize = 64;
 
@@ -97,7 +98,15 @@ impl TableLayout {
 
     /// Returns the key whose modification time is a writer's last keep-alive.
     pub(crate) fn get_keep_alive_path(&self, transaction: TransactionId) -> String {
-        self.get_file_path(transaction, "keep-alive")
+        self.get_file_path(transaction, KEEP_ALIVE_NAME)
+    }
+
+    /// Returns whether cleanup acts on the age of the object at `path`.
+    pub(crate) fn has_age_limit(&self, path: &str) -> bool {
+        matches!(
+            self.parse_path(path),
+            Some(TableObject::Metadata(_) | TableObject::File(_, KEEP_ALIVE_NAME))
+        )
     }
 
     /// Returns `None` if this layout cannot have produced `path`.

@@ -46,6 +46,7 @@ struct State {
     objects: BTreeMap<String, Object>,
     faults: StoreFaults,
     is_available: bool,
+    clock_offset: Duration,
     accepts_update_of_missing_key: bool,
     rules: Vec<Rule>,
 }
@@ -64,6 +65,7 @@ impl SimulatedStore {
             objects: BTreeMap::new(),
             faults: StoreFaults::default(),
             is_available: true,
+            clock_offset: Duration::ZERO,
             accepts_update_of_missing_key: false,
             rules: Vec::new(),
         };
@@ -82,6 +84,12 @@ impl SimulatedStore {
     pub fn set_available(&self, is_available: bool) {
         (self.executor).log(format_args!("the store is available: {is_available}"));
         self.state.lock().is_available = is_available;
+    }
+
+    /// Sets how far the clock that stamps objects is ahead. A smaller `offset` steps it backward.
+    pub fn set_clock_offset(&self, offset: Duration) {
+        (self.executor).log(format_args!("the store's clock is {offset:?} ahead"));
+        self.state.lock().clock_offset = offset;
     }
 
     /// Makes `If-Match` on a missing key succeed, as it does on MinIO.
@@ -216,7 +224,8 @@ impl SimulatedStore {
         }
         // As on S3, the ETag depends only on the content and timestamps are whole seconds.
         let hash = XxHash3_64::oneshot(&body);
-        let unix_time = Duration::from_secs((UNIX_START_TIME + self.executor.now()).as_secs());
+        let unix_time = UNIX_START_TIME + self.executor.now() + state.clock_offset;
+        let unix_time = Duration::from_secs(unix_time.as_secs());
         let metadata = ObjectMeta {
             location,
             last_modified: (SystemTime::UNIX_EPOCH + unix_time).into(),

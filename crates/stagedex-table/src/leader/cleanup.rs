@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::Result;
-use stagedex_storage::{ObjectInfo, Store};
+use stagedex_storage::ObjectInfo;
 
 use super::TableHandle;
+use super::ages::ObjectAges;
 use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::committer::Command;
 use super::references::ReferenceCache;
@@ -43,6 +44,7 @@ pub struct CleanupReport {
 pub(super) struct CleanupState {
     /// Each with a monotonic time at which its read had returned, oldest first.
     observations: VecDeque<(Duration, Observation)>,
+    ages: ObjectAges,
     references: ReferenceCache,
 }
 
@@ -67,7 +69,13 @@ pub(super) async fn run_pass(
 ) -> Result<CleanupReport> {
     let (store, layout) = (&table.metadata.store, &table.metadata.layout);
     let mut state = table.cleanup.lock().await;
+    let listing_start_time = store.environment().now();
     let objects = store.list(&layout.get_prefix()).await?;
+    let expiring_objects = (objects.iter()).filter(|object| layout.has_age_limit(&object.path));
+    let listing_interval = listing_start_time..store.environment().now();
+    state
+        .ages
+        .record_listing(expiring_objects, listing_interval);
     let before = table.read_snapshot().await?;
     let observation = state.observe_head(&before.stored.head, store.environment().now());
 
@@ -75,6 +83,7 @@ pub(super) async fn run_pass(
         table,
         snapshot: &before,
         objects: &objects,
+        ages: &state.ages,
     };
     if !dry_run {
         planner.start_orphan_timers().await?;
@@ -125,12 +134,12 @@ pub(super) async fn run_pass(
     Ok(report)
 }
 
-/// Makes the decisions that depend on the store's timestamps.
+/// Makes the decisions that depend on the ages of objects.
 struct Planner<'a> {
     table: &'a TableHandle,
     snapshot: &'a Snapshot,
-    /// In order of path.
     objects: &'a [ObjectInfo],
+    ages: &'a ObjectAges,
 }
 
 impl Planner<'_> {
@@ -141,8 +150,8 @@ impl Planner<'_> {
         let checks = self
             .list_writers()
             .into_iter()
-            .map(|(id, marker)| async move {
-                let is_silent = is_older(self.store(), marker, settings.orphan_timeout).await?;
+            .map(|(id, path)| async move {
+                let is_silent = self.is_older(&path, settings.orphan_timeout).await?;
                 Ok(is_silent.then_some(id))
             });
         let silent_transactions = map_concurrently(checks).await?.into_iter().flatten();
@@ -174,18 +183,18 @@ impl Planner<'_> {
     /// Writes a keep-alive for each writer that has sent none, so that opening costs no write.
     async fn start_orphan_timers(&self) -> Result<()> {
         let writers = self.list_writers().into_iter();
-        let new_writers = writers.filter(|(_, marker)| marker.is_none());
+        let new_writers = writers.filter(|(_, path)| !self.ages.is_listed(path));
         let writes = new_writers.map(|(id, _)| self.table.record_keep_alive(id));
         map_concurrently(writes).await.map(drop)
     }
 
-    /// Returns each open transaction that can time out, with its last keep-alive.
-    fn list_writers(&self) -> Vec<(TransactionId, Option<&ObjectInfo>)> {
+    /// Returns each open transaction that can time out, with the path of its keep-alive.
+    fn list_writers(&self) -> Vec<(TransactionId, String)> {
         let transactions = self.snapshot.stored.head.transactions.values();
         let writers = transactions.filter(|transaction| !transaction.operation.is_scheduled());
         let layout = &self.table.metadata.layout;
-        let find_marker = |id| self.find_object(&layout.get_keep_alive_path(id));
-        writers.map(|w| (w.id, find_marker(w.id))).collect()
+        let add_path = |id| (id, layout.get_keep_alive_path(id));
+        writers.map(|writer| add_path(writer.id)).collect()
     }
 
     /// Returns the serial of the newest version whose manifest is older than the retention time.
@@ -206,7 +215,7 @@ impl Planner<'_> {
         while low < high {
             let middle = low.midpoint(high);
             let path = self.table.metadata.layout.get_metadata_path(ids[middle]);
-            if is_older(self.store(), self.find_object(&path), age).await? {
+            if self.is_older(&path, age).await? {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -215,23 +224,7 @@ impl Planner<'_> {
         Ok(low)
     }
 
-    fn find_object(&self, path: &str) -> Option<&ObjectInfo> {
-        let index = (self.objects).binary_search_by(|object| object.path.as_str().cmp(path));
-        index.ok().map(|index| &self.objects[index])
+    async fn is_older(&self, path: &str, age: Duration) -> Result<bool> {
+        (self.ages.is_older(&self.table.metadata.store, path, age)).await
     }
-
-    fn store(&self) -> &Store {
-        &self.table.metadata.store
-    }
-}
-
-/// An object that the listing missed counts as new.
-async fn is_older(store: &Store, object: Option<&ObjectInfo>, age: Duration) -> Result<bool> {
-    let Some(object) = object.filter(|_| !age.is_zero()) else {
-        return Ok(age.is_zero());
-    };
-    // A whole number of seconds may have been rounded down.
-    let rounding = Duration::from_secs((object.modified_time.subsec_nanos() == 0).into());
-    let now = store.get_store_time(&object.path).await?;
-    Ok(now.saturating_sub(object.modified_time + rounding) >= age)
 }

@@ -1,5 +1,6 @@
 //! The part of the leading coordinator that changes tables.
 
+mod ages;
 mod batch;
 mod cleanup;
 mod committer;

@@ -1,5 +1,7 @@
 //! Expiry, silent writers and the sweep.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use stagedex_core::ErrorKind;
 use stagedex_simulation::{Fault, Operation as StoreOperation};
@@ -118,6 +120,53 @@ fn silent_writer_is_aborted_across_restarts_and_a_live_one_is_not() {
         );
         cluster.commit(live).await.unwrap();
         cluster.commit(build).await.unwrap();
+    });
+}
+
+#[test]
+fn backward_step_of_the_store_clock_delays_no_orphan_timeout() {
+    run_scenario(async |cluster| {
+        let store = cluster.simulation.object_store();
+        store.set_clock_offset(HOUR * 24);
+        let version = cluster.append(1).await;
+        let silent = cluster.prepare_append(1).await;
+        let live = cluster.prepare_append(1).await;
+        cluster.replace_rows().await;
+        cluster.run_cleanup().await;
+        let status = cluster.client.keep_alive(TABLE, live.transaction).await;
+        let Ok(TransactionStatus::Open(open)) = status else {
+            panic!("expected an open transaction, got {status:?}");
+        };
+        store.set_clock_offset(Duration::ZERO);
+
+        let passes = cluster.run_cleanup_for(MINUTE * 40);
+        cluster.client.keep_alive_during(TABLE, &open, passes).await;
+        let open_ids: Vec<_> = cluster.get_head().transactions.into_keys().collect();
+        assert_eq!(open_ids, [live.transaction]);
+        let error_kind = get_error_kind(cluster.commit(silent).await);
+        assert_eq!(error_kind, ErrorKind::Conflict);
+        cluster.commit(live).await.unwrap();
+        cluster.run_cleanup().await;
+        assert!(!cluster.is_retained(version));
+    });
+}
+
+#[test]
+fn backward_step_of_the_store_clock_delays_no_expiry() {
+    run_scenario(async |cluster| {
+        cluster.start_leader(Settings {
+            version_retention: HOUR,
+            ..Settings::default()
+        });
+        let store = cluster.simulation.object_store();
+        store.set_clock_offset(HOUR * 24);
+        let version = cluster.append(1).await;
+        cluster.append(1).await;
+        store.set_clock_offset(Duration::ZERO);
+        cluster.run_cleanup_for(MINUTE * 55).await;
+        assert!(cluster.is_retained(version));
+        cluster.run_cleanup_for(MINUTE * 10).await;
+        assert!(!cluster.is_retained(version));
     });
 }
 

@@ -1,0 +1,67 @@
+//! Lower bounds of the ages of objects, for retention and the orphan timeout.
+//!
+//! The store's timestamps survive a change of leader, but stay in the future after a backward step
+//! of the store's clock. The time for which this leader has seen an object unchanged needs no wall
+//! clock, but restarts with each leader. An object is as old as the larger of the two.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use stagedex_core::Result;
+use stagedex_storage::{ObjectInfo, Store};
+
+#[derive(Clone, Copy)]
+struct ListedObject {
+    /// On the store's clock.
+    modified_time: Duration,
+    /// The monotonic time at which the first listing with this `modified_time` had returned.
+    first_listed_time: Duration,
+}
+
+/// The objects of the latest listing.
+#[derive(Default)]
+pub(super) struct ObjectAges {
+    objects: BTreeMap<String, ListedObject>,
+    listing_start_time: Duration,
+}
+
+impl ObjectAges {
+    /// Replaces the listing with `objects`, which were listed within the monotonic `interval`.
+    pub fn record_listing<'a>(
+        &mut self,
+        objects: impl Iterator<Item = &'a ObjectInfo>,
+        interval: Range<Duration>,
+    ) {
+        let objects = objects.map(|object| {
+            let previous = self.objects.get(&object.path).copied();
+            let unchanged = previous.filter(|listed| listed.modified_time == object.modified_time);
+            let listed = unchanged.unwrap_or(ListedObject {
+                modified_time: object.modified_time,
+                first_listed_time: interval.end,
+            });
+            (object.path.clone(), listed)
+        });
+        self.objects = objects.collect();
+        self.listing_start_time = interval.start;
+    }
+
+    pub fn is_listed(&self, path: &str) -> bool {
+        self.objects.contains_key(path)
+    }
+
+    /// An object that the listing missed counts as new.
+    pub async fn is_older(&self, store: &Store, path: &str, age: Duration) -> Result<bool> {
+        let Some(object) = self.objects.get(path).filter(|_| !age.is_zero()) else {
+            return Ok(age.is_zero());
+        };
+        // A whole number of seconds may have been rounded down.
+        let rounding = Duration::from_secs((object.modified_time.subsec_nanos() == 0).into());
+        let has_elapsed = |start, now: Duration| now.saturating_sub(start + rounding) >= age;
+        if has_elapsed(object.first_listed_time, self.listing_start_time) {
+            return Ok(true);
+        }
+        let store_time = store.get_store_time(path).await?;
+        Ok(has_elapsed(object.modified_time, store_time))
+    }
+}
