@@ -1,4 +1,4 @@
-.PHONY: test test-rust test-python test-operations test-large test-minio \
+.PHONY: test test-rust test-python test-operations test-large test-soak test-minio \
 	lint lint-rust lint-python executable python-client update-openapi
 
 VENV := target/python-venv
@@ -13,6 +13,10 @@ test-rust:
 # The tests that write several gigabytes to the temporary directory.
 test-large:
 	cargo test --workspace --locked --test faults -- --ignored large_
+
+# Takes 70 minutes, so CI does not run it.
+test-soak:
+	cargo test --workspace --locked --release --test end_to_end -- --ignored --nocapture soak_
 
 test-python: executable python-client
 	$(PYTEST) python/tests --ignore python/tests/operations

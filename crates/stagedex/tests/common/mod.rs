@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+pub mod bucket;
 pub mod fault_proxy;
 pub mod fault_rules;
 pub mod network;

@@ -31,6 +31,13 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts three workers, and creates an empty table without `auto_index`.
     pub async fn start(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        Self::start_with_auto_index(false, configure).await
+    }
+
+    pub async fn start_with_auto_index(
+        auto_index: bool,
+        configure: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path())
             .with_flags(Role::Worker, ["--threads=2"])
@@ -40,7 +47,7 @@ impl TestCluster {
         let processes = LocalCluster::start(options).await.unwrap();
         let client = processes.create_client();
         let request = CreateTableRequest {
-            auto_index: false,
+            auto_index,
             ..CreateTableRequest::new(TABLE)
         };
         client.create_table(&request).await.unwrap();
@@ -58,11 +65,13 @@ impl TestCluster {
         }
     }
 
+    pub fn encode_rows(&self, ids: Range<u64>) -> Rows {
+        let content = self.generator.encode_parquet(ids).unwrap();
+        Rows::Memory(RowFormat::Parquet, content)
+    }
+
     pub async fn append_rows(&self, ids: Range<u64>) -> u64 {
-        let rows = Rows::Memory(
-            RowFormat::Parquet,
-            self.generator.encode_parquet(ids).unwrap(),
-        );
+        let rows = self.encode_rows(ids);
         self.client.append(TABLE, rows).await.unwrap().version
     }
 

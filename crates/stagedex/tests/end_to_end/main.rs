@@ -1,8 +1,12 @@
 //! The main job on real processes, checked against independent oracles.
 
+#[path = "../common/mod.rs"]
+mod common;
+
 mod cluster;
 mod commands;
 mod compatibility;
 mod main_job;
 mod memory;
 mod oracle;
+mod soak;

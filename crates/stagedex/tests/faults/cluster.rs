@@ -15,7 +15,7 @@ use stagedex_check::rows::Row;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::bucket::Bucket;
+use crate::common::bucket::Bucket;
 use crate::common::fault_rules::FaultRules;
 use crate::common::network::FaultNetwork;
 use crate::common::wait::{WAIT_TIMEOUT, wait_for, wait_until};

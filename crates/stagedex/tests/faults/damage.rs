@@ -7,8 +7,8 @@ use stagedex::api::ErrorCode;
 use stagedex::local_cluster::Role;
 use stagedex_check::history::BuildState;
 
-use crate::bucket::{Damage, flip_bits};
 use crate::cluster::{FaultCluster, TABLE, add_flags, create_build_request, generate_embedding};
+use crate::common::bucket::{Damage, flip_bits};
 use crate::common::wait::wait_until;
 use crate::holds::{PARTITION_FILE, SHUFFLE_FILE, parse_attempt};
 use crate::scenario::Scenario;

@@ -11,8 +11,8 @@ use stagedex::api::{BuildState, BuildStatus, ErrorCode, ImportRequest};
 use stagedex::client::ClientError;
 use stagedex::local_cluster::Role;
 
-use crate::bucket::Damage;
 use crate::cluster::{EXECUTABLE, FaultCluster, SHORT_LEASE, TABLE, add_flags};
+use crate::common::bucket::Damage;
 use crate::common::fault_rules::RuleHandle;
 use crate::common::wait::wait_until;
 use crate::holds::parse_attempt;

@@ -8,8 +8,8 @@ use stagedex_build::{LogEntry, LogRecord, TaskId};
 use stagedex_check::history::{BuildState, Reply, Request};
 use stagedex_storage::decode_record;
 
-use crate::bucket::Damage;
 use crate::cluster::{SHORT_LEASE, TABLE, add_flags};
+use crate::common::bucket::Damage;
 use crate::common::fault_proxy::LinkState;
 use crate::common::fault_rules::RuleHandle;
 use crate::common::wait::wait_until;

@@ -7,7 +7,6 @@
 mod common;
 mod query_tier;
 
-mod bucket;
 mod cluster;
 mod expiry;
 mod holds;
