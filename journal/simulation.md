@@ -137,5 +137,8 @@ The archive and `auto_index` are still covered only by simulation.
 - The loss of a log's last record cannot be detected. It is harmless unless that record invalidated
   a file that later reads as intact.
 - A leader that reaches the store but no other node keeps its lease, so writes wait for the
-  partition to end. Queries do not.
+  partition to end. Queries do not. Two remedies were considered and not built. If a leader resigned
+  when all its workers fell silent, a paused or destroyed fleet would look the same. If workers
+  reported an unreachable leader through the store, a wrong `--advertise` would rotate the lease for
+  ever, and each change of leader restarts the watch that expiry needs.
 - A run has one table, and monotonic clocks run at one rate.
