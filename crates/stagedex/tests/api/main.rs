@@ -1,0 +1,8 @@
+//! The HTTP API and the command line, against real processes.
+
+mod authentication;
+mod commands;
+mod failover;
+mod fixture;
+mod invalid_requests;
+mod writes;
