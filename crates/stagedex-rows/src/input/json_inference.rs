@@ -10,7 +10,8 @@ use arrow_schema::{DataType, Field};
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 
-use super::json_lines::{JsonRowReader, report_unexpected};
+use super::json_lines::JsonRowReader;
+use super::json_values::report_unexpected;
 use super::schema_inference::{
     check_column_count, create_column_type, create_schema, create_vector_type,
 };

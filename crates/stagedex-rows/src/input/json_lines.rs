@@ -2,17 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read};
-use std::sync::Arc;
 
-use arrow_array::builder::{Float64Builder, ListBuilder};
-use arrow_array::{ArrayRef, RecordBatch, StringViewArray};
-use arrow_schema::{ArrowError, DataType, FieldRef, SchemaRef};
+use arrow_array::RecordBatch;
+use arrow_schema::SchemaRef;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Deserializer;
 use serde::de::{MapAccess, Visitor};
 use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
+use super::json_values::{check_value, create_array};
 use super::source::Source;
 use super::{RawBatch, RawBatches, ValueError, format_location};
 use crate::create_arrow_schema;
@@ -182,116 +181,4 @@ fn read_batch(
         rows: RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?,
         line_numbers: rows.iter().map(|row| row.line_number).collect(),
     }))
-}
-
-pub(super) fn report_unexpected(value: &Value, expected: &str) -> Error {
-    Error::invalid_input(format!(
-        "found {:.60}, expected {expected}",
-        value.to_string()
-    ))
-}
-
-/// Refuses what `arrow_json` would convert silently, such as 1.5 or "1" in an integer column.
-fn check_value(value: &Value, data_type: &DataType) -> Result<()> {
-    /// Above it, a number with a fraction or exponent may have been rounded by the parser.
-    const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
-    let is_valid = match (value, data_type) {
-        (Value::Null, _) | (Value::Bool(_), DataType::Boolean) => true,
-        (Value::Array(items), DataType::FixedSizeList(..)) => {
-            let invalid = items.iter().find(|item| !item.is_number());
-            return invalid.map_or(Ok(()), |item| {
-                Err(report_unexpected(item, "a number in the vector"))
-            });
-        }
-        (Value::Array(items), DataType::List(item)) => {
-            return items
-                .iter()
-                .try_for_each(|value| check_value(value, item.data_type()));
-        }
-        (Value::Object(entries), DataType::Struct(fields)) => {
-            return entries
-                .iter()
-                .try_for_each(|(name, value)| match fields.find(name) {
-                    Some((_, field)) => check_value(value, field.data_type()),
-                    None => Err(Error::invalid_input(format!(
-                        "field {name:?} is not in {data_type}"
-                    ))),
-                });
-        }
-        (Value::Object(entries), DataType::Map(pair, _)) => match pair.data_type() {
-            DataType::Struct(fields) => {
-                return entries
-                    .values()
-                    .try_for_each(|v| check_value(v, fields[1].data_type()));
-            }
-            _ => false,
-        },
-        (Value::Number(number), _) => {
-            let float = number.as_f64().unwrap_or_default();
-            let is_whole =
-                !number.is_f64() || (float.fract() == 0.0 && float.abs() < MAX_EXACT_INTEGER);
-            match data_type {
-                DataType::Float32 => (float as f32).is_finite(),
-                _ if data_type.is_integer() || data_type.is_temporal() => is_whole,
-                _ => data_type.is_numeric(),
-            }
-        }
-        (Value::String(_), DataType::Boolean) => false,
-        (Value::String(_), _) => {
-            !(data_type.is_integer() || data_type.is_floating() || data_type.is_nested())
-        }
-        _ => false,
-    };
-    match data_type {
-        _ if is_valid => Ok(()),
-        DataType::Utf8View => Err(report_unexpected(value, "a string")),
-        DataType::FixedSizeList(..) => Err(report_unexpected(value, "an array of numbers")),
-        _ => Err(report_unexpected(
-            value,
-            &format!("a value of type {data_type}"),
-        )),
-    }
-}
-
-/// `values` have passed [`check_value`]. Vectors become lists, which are validated later.
-fn create_array(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ValueError> {
-    match field.data_type() {
-        DataType::Utf8View => Ok(Arc::new(StringViewArray::from_iter(
-            values.iter().map(Value::as_str),
-        ))),
-        DataType::FixedSizeList(..) => {
-            let mut lists = ListBuilder::new(Float64Builder::new());
-            for value in values {
-                lists.append_option(
-                    value
-                        .as_array()
-                        .map(|items| items.iter().map(Value::as_f64)),
-                );
-            }
-            Ok(Arc::new(lists.finish()))
-        }
-        data_type => decode_values(field, values).map_err(|error| {
-            let fails = |&row: &usize| decode_values(field, &values[row..=row]).is_err();
-            let Some(row) = (0..values.len()).find(fails) else {
-                return ValueError {
-                    row: 0,
-                    message: error.to_string(),
-                };
-            };
-            let error = report_unexpected(&values[row], &format!("a value of type {data_type}"));
-            ValueError {
-                row,
-                message: error.message,
-            }
-        }),
-    }
-}
-
-fn decode_values(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ArrowError> {
-    let mut decoder = arrow_json::ReaderBuilder::new_with_field(field.clone()).build_decoder()?;
-    decoder.serialize(values)?;
-    let batch = decoder
-        .flush()?
-        .ok_or_else(|| ArrowError::JsonError("no rows".into()))?;
-    Ok(batch.column(0).clone())
 }

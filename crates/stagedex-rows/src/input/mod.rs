@@ -5,6 +5,7 @@ mod expansion;
 mod ipc;
 mod json_inference;
 mod json_lines;
+mod json_values;
 mod normalizer;
 mod parquet_file;
 mod parquet_pages;

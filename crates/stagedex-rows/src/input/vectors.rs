@@ -33,6 +33,11 @@ impl ListRows<'_> {
     }
 }
 
+/// Whether a vector can hold `integer` unchanged. From 2^53 on, `integer` itself may be rounded.
+pub(super) fn is_exact_element(integer: f64) -> bool {
+    f64::from(integer as f32) == integer && integer.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64
+}
+
 /// `array` is a non-empty list of numbers. Null vectors become zeros under a null bit.
 pub(super) fn convert_vectors(
     array: &dyn Array,
@@ -51,6 +56,9 @@ pub(super) fn convert_vectors(
         message: error.to_string(),
     })?;
     let elements = converted.as_primitive::<Float32Type>();
+    let integers = (original.data_type().is_integer())
+        .then(|| arrow_cast::cast(&original, &DataType::Float64).ok())
+        .flatten();
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
 
     // Without null vectors, the elements are already contiguous.
@@ -82,6 +90,14 @@ pub(super) fn convert_vectors(
             let problem = describe_element(&original, index);
             let message = format!("element {} of the vector is {problem}", index - range.start);
             return Err(ValueError { row, message });
+        }
+        if let Some(integers) = &integers {
+            let integers = &integers.as_primitive::<Float64Type>().values()[range];
+            if let Some(index) = integers.iter().position(|&value| !is_exact_element(value)) {
+                let message =
+                    format!("element {index} of the vector is an integer that float32 would round");
+                return Err(ValueError { row, message });
+            }
         }
         if nulls.is_some() {
             padded.extend_from_slice(vector);

@@ -258,3 +258,29 @@ fn an_input_without_rows_fixes_no_schema_and_fits_any() {
         assert_eq!(load_rows(&input, &schema).unwrap(), json!([]));
     }
 }
+
+#[test]
+fn integers_that_a_vector_would_round_are_refused() {
+    use arrow_array::types::Int64Type;
+
+    let first = create_input(InputFormat::JsonLines, r#"{"id": 1, "tags": [1, 2]}"#);
+    let (schema, _) = load_first(&first).unwrap();
+    let create_rows = |tag| {
+        let tags = arrow_array::ListArray::from_iter_primitive::<Int64Type, _, _>([Some([
+            Some(1),
+            Some(tag),
+        ])]);
+        let ids = arrow_array::Int64Array::from(vec![2]);
+        create_inputs(&create_batch([
+            ("id", Arc::new(ids)),
+            ("tags", Arc::new(tags)),
+        ]))
+    };
+    for (exact, inexact) in create_rows(1 << 25).iter().zip(create_rows((1 << 24) + 1)) {
+        load_rows(exact, &schema).unwrap();
+        assert_refused(
+            load_rows(&inexact, &schema),
+            "element 1 of the vector is an integer",
+        );
+    }
+}

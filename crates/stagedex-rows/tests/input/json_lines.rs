@@ -132,3 +132,65 @@ fn bad_lines_are_refused_with_their_row_line_and_column() {
         );
     }
 }
+
+#[test]
+fn values_that_their_column_would_change_are_refused() {
+    use stagedex_core::{Column, ColumnType};
+
+    let arrow_type = |name: &str| ColumnType::Arrow(name.into());
+    let vector_type = || ColumnType::Vector { dimension: 2 };
+    let wide_decimal = || arrow_type("Decimal128(38, 2)");
+    // Each case has a value that is stored exactly, and one that would not be.
+    let cases = [
+        (arrow_type("Decimal128(10, 2)"), "1.2300", "1.239"),
+        (arrow_type("Decimal128(10, 2)"), r#""1.2300""#, r#""1.239""#),
+        (
+            wide_decimal(),
+            r#""12345678901234567.89""#,
+            "12345678901234567.89",
+        ),
+        (wide_decimal(), "12345678901234567891", "1e-3"),
+        (arrow_type("List(Decimal128(10, 2))"), "[1.5]", "[1.555]"),
+        (
+            arrow_type("Timestamp(ms)"),
+            r#""2024-01-02T03:04:05.678000""#,
+            r#""2024-01-02T03:04:05.6789""#,
+        ),
+        (
+            arrow_type("Date32"),
+            r#""1960-01-02T00:00:00""#,
+            r#""2024-01-02T12:00:00""#,
+        ),
+        (
+            arrow_type("Date32"),
+            r#""2024-01-02""#,
+            r#""2024-01-02T00:00:00+02:00""#,
+        ),
+        (arrow_type("Time32(s)"), r#""03:04:05""#, r#""03:04:05.5""#),
+        (arrow_type("Float16"), "65504", "70000"),
+        (vector_type(), "[1, 33554432]", "[1, 16777217]"),
+        (vector_type(), "[0.5, 16777217]", "[1, 1152921504606846977]"),
+    ];
+    for (column_type, exact, inexact) in cases {
+        let columns = [("id", arrow_type("Int64")), ("value", column_type)];
+        let columns = columns.map(|(name, column_type)| Column {
+            name: name.into(),
+            column_type,
+        });
+        let schema = Schema {
+            key: "id".into(),
+            columns: columns.into(),
+        };
+        let load_value = |value| {
+            load_rows(
+                &create_json(format!(r#"{{"id": 1, "value": {value}}}"#)),
+                &schema,
+            )
+        };
+        load_value(exact).unwrap();
+        assert_refused(
+            load_value(inexact),
+            "row 0 (line 1), column \"value\": found",
+        );
+    }
+}

@@ -1,0 +1,210 @@
+//! Converts JSON values to the type of a table's column, without changing any value.
+
+use std::sync::Arc;
+
+use arrow_array::builder::{Float64Builder, ListBuilder};
+use arrow_array::timezone::Tz;
+use arrow_array::{ArrayRef, StringViewArray};
+use arrow_cast::parse::{string_to_datetime, string_to_time_nanoseconds};
+use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
+use bigdecimal::{BigDecimal, Zero};
+use serde_json::{Number, Value};
+use stagedex_core::{Error, Result};
+
+use super::ValueError;
+use super::vectors::is_exact_element;
+
+/// Above it, a number with a fraction or exponent may have been rounded by the parser.
+const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+/// The least number that rounds to infinity in half precision.
+const FLOAT16_OVERFLOW: f64 = 65_520.0;
+/// Bounds the work of decimal arithmetic. No decimal type has more than 76 digits.
+const MAX_DECIMAL_BYTES: usize = 400;
+const SECONDS_PER_DAY: i64 = 86_400;
+
+pub(super) fn report_unexpected(value: &Value, expected: &str) -> Error {
+    Error::invalid_input(format!(
+        "found {:.60}, expected {expected}",
+        value.to_string()
+    ))
+}
+
+/// Refuses what `arrow_json` would convert silently, such as 1.5 or "1" in an integer column.
+pub(super) fn check_value(value: &Value, data_type: &DataType) -> Result<()> {
+    let is_valid = match (value, data_type) {
+        (Value::Null, _) | (Value::Bool(_), DataType::Boolean) => true,
+        (Value::Array(items), DataType::FixedSizeList(..)) => return check_vector(items),
+        (Value::Array(items), DataType::List(item)) => {
+            return items
+                .iter()
+                .try_for_each(|value| check_value(value, item.data_type()));
+        }
+        (Value::Object(entries), DataType::Struct(fields)) => {
+            return entries
+                .iter()
+                .try_for_each(|(name, value)| match fields.find(name) {
+                    Some((_, field)) => check_value(value, field.data_type()),
+                    None => Err(Error::invalid_input(format!(
+                        "field {name:?} is not in {data_type}"
+                    ))),
+                });
+        }
+        (Value::Object(entries), DataType::Map(pair, _)) => match pair.data_type() {
+            DataType::Struct(fields) => {
+                return entries
+                    .values()
+                    .try_for_each(|v| check_value(v, fields[1].data_type()));
+            }
+            _ => false,
+        },
+        (Value::Number(number), _) => is_valid_number(number, data_type),
+        (Value::String(text), _) => is_valid_text(text, data_type),
+        _ => false,
+    };
+    match data_type {
+        _ if is_valid => Ok(()),
+        DataType::Utf8View => Err(report_unexpected(value, "a string")),
+        DataType::FixedSizeList(..) => Err(report_unexpected(value, "an array of numbers")),
+        _ => Err(report_unexpected(
+            value,
+            &format!("a value of type {data_type}"),
+        )),
+    }
+}
+
+fn check_vector(items: &[Value]) -> Result<()> {
+    if let Some(item) = items.iter().find(|item| !item.is_number()) {
+        return Err(report_unexpected(item, "a number in the vector"));
+    }
+    // An array of only integers may be a list of ids that the first append took for a vector.
+    if items.iter().any(Value::is_f64) {
+        return Ok(());
+    }
+    let is_rounded = |item: &&Value| !item.as_f64().is_some_and(is_exact_element);
+    match items.iter().find(is_rounded) {
+        Some(item) => Err(report_unexpected(
+            item,
+            "an integer that float32 holds exactly",
+        )),
+        None => Ok(()),
+    }
+}
+
+fn is_valid_number(number: &Number, data_type: &DataType) -> bool {
+    let float = number.as_f64().unwrap_or_default();
+    if let Some(scale) = get_decimal_scale(data_type) {
+        // The parser may have rounded a longer number; such a decimal must be sent as a string.
+        let max_digit_count = if number.is_f64() {
+            f64::DIGITS.into()
+        } else {
+            u64::MAX
+        };
+        return is_exact_decimal(&number.to_string(), scale, max_digit_count);
+    }
+    match data_type {
+        DataType::Float16 => float.abs() < FLOAT16_OVERFLOW,
+        DataType::Float32 => (float as f32).is_finite(),
+        DataType::Float64 => true,
+        _ if data_type.is_integer() || data_type.is_temporal() => {
+            !number.is_f64() || (float.fract() == 0.0 && float.abs() < MAX_EXACT_INTEGER)
+        }
+        _ => false,
+    }
+}
+
+/// Text that is not a time at all passes here, and fails in [`create_array`].
+fn is_valid_text(text: &str, data_type: &DataType) -> bool {
+    if let Some(scale) = get_decimal_scale(data_type) {
+        return is_exact_decimal(text, scale, u64::MAX);
+    }
+    let parse_instant = || string_to_datetime(&"+00:00".parse::<Tz>().ok()?, text).ok();
+    let has_precision = |unit| {
+        parse_instant()
+            .is_none_or(|time| is_whole_units(time.timestamp_subsec_nanos().into(), unit))
+    };
+    match data_type {
+        DataType::Timestamp(unit, _) => has_precision(*unit),
+        DataType::Date64 => has_precision(TimeUnit::Millisecond),
+        DataType::Date32 => parse_instant().is_none_or(|time| {
+            time.timestamp() % SECONDS_PER_DAY == 0 && time.timestamp_subsec_nanos() == 0
+        }),
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            let nanoseconds = string_to_time_nanoseconds(text).ok();
+            nanoseconds.is_none_or(|nanoseconds| is_whole_units(nanoseconds, *unit))
+        }
+        DataType::Boolean => false,
+        _ => !(data_type.is_numeric() || data_type.is_nested()),
+    }
+}
+
+fn is_whole_units(nanoseconds: i64, unit: TimeUnit) -> bool {
+    let digit_count = match unit {
+        TimeUnit::Second => 9,
+        TimeUnit::Millisecond => 6,
+        TimeUnit::Microsecond => 3,
+        TimeUnit::Nanosecond => 0,
+    };
+    nanoseconds % 10i64.pow(digit_count) == 0
+}
+
+fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
+    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
+    match data_type {
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
+            Some(*scale)
+        }
+        _ => None,
+    }
+}
+
+fn is_exact_decimal(text: &str, scale: i8, max_digit_count: u64) -> bool {
+    text.len() <= MAX_DECIMAL_BYTES
+        && text.trim().parse::<BigDecimal>().is_ok_and(|number| {
+            let number = number.normalized();
+            number.digits() <= max_digit_count
+                && (number.is_zero() || number.fractional_digit_count() <= scale.into())
+        })
+}
+
+/// `values` have passed [`check_value`]. Vectors become lists, which are validated later.
+pub(super) fn create_array(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ValueError> {
+    match field.data_type() {
+        DataType::Utf8View => Ok(Arc::new(StringViewArray::from_iter(
+            values.iter().map(Value::as_str),
+        ))),
+        DataType::FixedSizeList(..) => {
+            let mut lists = ListBuilder::new(Float64Builder::new());
+            for value in values {
+                lists.append_option(
+                    value
+                        .as_array()
+                        .map(|items| items.iter().map(Value::as_f64)),
+                );
+            }
+            Ok(Arc::new(lists.finish()))
+        }
+        data_type => decode_values(field, values).map_err(|error| {
+            let fails = |&row: &usize| decode_values(field, &values[row..=row]).is_err();
+            let Some(row) = (0..values.len()).find(fails) else {
+                return ValueError {
+                    row: 0,
+                    message: error.to_string(),
+                };
+            };
+            let error = report_unexpected(&values[row], &format!("a value of type {data_type}"));
+            ValueError {
+                row,
+                message: error.message,
+            }
+        }),
+    }
+}
+
+fn decode_values(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ArrowError> {
+    let mut decoder = arrow_json::ReaderBuilder::new_with_field(field.clone()).build_decoder()?;
+    decoder.serialize(values)?;
+    let batch = decoder
+        .flush()?
+        .ok_or_else(|| ArrowError::JsonError("no rows".into()))?;
+    Ok(batch.column(0).clone())
+}
