@@ -55,8 +55,17 @@ impl Keys {
         self.cluster_key.as_ref().or(self.api_key.as_ref())
     }
 
-    /// Refuses a listener that other machines could use without a key.
+    /// Refuses a listener that other machines could use without a key, or on which the read-only
+    /// key could write.
     pub fn check_listener(&self, address: SocketAddr) -> Result<()> {
+        let mut stronger_keys = self.api_key.iter().chain(&self.cluster_key);
+        if let Some(read_key) = &self.read_api_key
+            && stronger_keys.any(|key| key.matches(read_key.expose().as_bytes()))
+        {
+            return Err(Error::invalid_input(
+                "--read-api-key must differ from --api-key and --cluster-key",
+            ));
+        }
         if address.ip().is_loopback() || (self.api_key.is_some() && self.cluster_key.is_some()) {
             return Ok(());
         }
@@ -158,6 +167,19 @@ mod tests {
             };
             let expected = has_api_key && has_cluster_key;
             assert_eq!(keys.check_listener(address).is_ok(), expected);
+        }
+    }
+
+    #[test]
+    fn read_key_must_differ_from_the_other_keys() {
+        for (read_key, expected) in [("read", true), ("full", false), ("cluster", false)] {
+            let keys = Keys {
+                api_key: "full".parse().ok(),
+                read_api_key: read_key.parse().ok(),
+                cluster_key: "cluster".parse().ok(),
+            };
+            let result = keys.check_listener("127.0.0.1:7700".parse().unwrap());
+            assert_eq!(result.is_ok(), expected, "{read_key}");
         }
     }
 
