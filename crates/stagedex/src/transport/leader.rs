@@ -21,7 +21,7 @@ use crate::api::{Fleet, TableCleanup, WorkerStatus};
 use crate::estimate::plan_build;
 use crate::http::ApiResult;
 
-const LEADER_PATH: &str = "/internal/v1/leader";
+const LEADER_PATH: &str = internal_path!("leader");
 
 /// Covers a change of leader at the default lease timeout.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);

@@ -3,6 +3,14 @@
 //! An internal route does its work on the node that receives it and never forwards, so there are
 //! no forwarding loops.
 
+/// Returns the path of an internal route. Messages are positional, so a node of another release
+/// would misread them; with the release in the path, it finds no route instead.
+macro_rules! internal_path {
+    ($name:literal) => {
+        concat!("/internal/", env!("CARGO_PKG_VERSION"), "/", $name)
+    };
+}
+
 mod leader;
 mod node_client;
 mod peer_socket;

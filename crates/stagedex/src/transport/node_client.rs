@@ -104,7 +104,13 @@ impl stagedex_query::PeerTransport for NodeClient {
 fn convert_error(url: &str, error: ClientError) -> Error {
     // The client's own key was valid, so a refusal here is a fault of the configuration.
     match error.get_status() {
-        Some(401 | 403) => create_key_mismatch_error(url),
+        Some(401 | 403) => Error::internal(format!("node {url} refused this node's --cluster-key")),
+        // Retryable, because a rolling upgrade ends the mismatch.
+        Some(404) => {
+            let release = env!("CARGO_PKG_VERSION");
+            let message = format!("node {url} does not run release {release} in the expected role");
+            Error::unavailable(message)
+        }
         Some(413) => Error::new(ErrorKind::TooLarge, error),
         _ => Error::unavailable(format!("cannot reach node {url}: {error}")),
     }
@@ -120,6 +126,32 @@ pub(super) fn encode_result(result: Result<Bytes>) -> Bytes {
     codec::encode(&result)
 }
 
-pub(super) fn create_key_mismatch_error(url: &str) -> Error {
-    Error::internal(format!("node {url} refused this node's --cluster-key"))
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::routing::post;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn node_of_another_release_receives_no_message() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = Router::new()
+            .route(internal_path!("same"), post(async || "answer"))
+            .route("/internal/0.0.1/other", post(async || "answer"));
+        tokio::spawn(async { axum::serve(listener, router).await });
+        let client = NodeClient::new(None, &Trust::load(None, false).unwrap()).unwrap();
+        let send_message = |path| client.send_message(&url, path, Bytes::new());
+
+        assert_eq!(
+            send_message(internal_path!("same")).await.unwrap(),
+            "answer"
+        );
+        let error = send_message(internal_path!("other")).await.unwrap_err();
+        assert!(
+            error.is_retryable() && error.message.contains("release"),
+            "{error}"
+        );
+    }
 }

@@ -26,7 +26,7 @@ use super::NodeClient;
 use super::websocket::{accept_socket, relay_client_messages};
 use crate::http::ApiResult;
 
-pub(super) const PEER_PATH: &str = "/internal/v1/peer";
+pub(super) const PEER_PATH: &str = internal_path!("peer");
 /// New requests use a new connection if the old one has answered nothing for this long. After a
 /// partition, TCP may wait for minutes before it retransmits.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -23,7 +23,7 @@ use super::peer_socket::{PEER_PATH, accept_peer};
 use crate::api::{QueryRequest, QueryResponse, VerifyRequest, VerifyResponse};
 use crate::http::ApiResult;
 
-const FORWARD_PATH: &str = "/internal/v1/forward";
+const FORWARD_PATH: &str = internal_path!("forward");
 
 /// The age at which the list of query nodes is read again.
 const MEMBERSHIP_TTL: Duration = Duration::from_secs(1);

@@ -9,20 +9,17 @@ use async_trait::async_trait;
 use axum::Router;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::{State, WebSocketUpgrade};
-use axum::http::header::AUTHORIZATION;
 use axum::response::Response;
 use axum::routing::get;
 use stagedex_build::{Connection, ConnectionToLeader, Coordinator, LeaderConnector};
 use stagedex_core::{Error, Result};
-use tokio_tungstenite::tungstenite;
-use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 
-use super::node_client::create_key_mismatch_error;
-use super::websocket::{accept_socket, create_client_configuration, relay_client_messages};
+use super::NodeClient;
+use super::websocket::{accept_socket, relay_client_messages};
 use crate::Secret;
 use crate::http::{ApiResult, Trust};
 
-const WORKER_PATH: &str = "/internal/v1/worker";
+const WORKER_PATH: &str = internal_path!("worker");
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) fn create_worker_routes(coordinator: Coordinator) -> Router {
@@ -65,16 +62,6 @@ impl WebSocketConnector {
 #[async_trait]
 impl LeaderConnector for WebSocketConnector {
     async fn connect(&self, url: &str) -> Result<ConnectionToLeader> {
-        let describe = |error| match error {
-            tungstenite::Error::Http(response)
-                if matches!(response.status().as_u16(), 401 | 403) =>
-            {
-                let error = create_key_mismatch_error(url);
-                tracing::error!("{error}");
-                error
-            }
-            error => Error::unavailable(format!("cannot connect to {url}: {error}")),
-        };
         let is_https = url.starts_with("https:");
         let trust = Trust::load(self.authority_path.as_deref(), is_https)?;
         if trust.requires_tls && !is_https {
@@ -82,22 +69,19 @@ impl LeaderConnector for WebSocketConnector {
             tracing::error!("{error}");
             return Err(error);
         }
-        let socket_url = url.replacen("http", "ws", 1) + WORKER_PATH;
-        let mut request = socket_url.into_client_request().map_err(describe)?;
-        if let Some(key) = &self.cluster_key {
-            let headers = request.headers_mut();
-            headers.insert(AUTHORIZATION, key.to_bearer_header());
-        }
-        let disable_nagle = true;
-        let connect = tokio_tungstenite::connect_async_tls_with_config(
-            request,
-            Some(create_client_configuration()),
-            disable_nagle,
-            Some(tokio_tungstenite::Connector::Rustls(trust.configuration)),
-        );
-        let result = tokio::time::timeout(CONNECT_TIMEOUT, connect).await;
-        let result = result.unwrap_or_else(|elapsed| Err(std::io::Error::from(elapsed).into()));
-        let (socket, _) = result.map_err(describe)?;
+        let client = NodeClient::new(self.cluster_key.clone(), &trust)?;
+        let connect =
+            tokio::time::timeout(CONNECT_TIMEOUT, client.open_websocket(url, WORKER_PATH));
+        let create_timeout_error =
+            |_| Error::unavailable(format!("{url} did not answer in {CONNECT_TIMEOUT:?}"));
+        let socket = connect
+            .await
+            .map_err(create_timeout_error)?
+            .inspect_err(|error| {
+                if !error.is_retryable() {
+                    tracing::error!("{error}");
+                }
+            })?;
         tracing::info!(leader = url, "connected to the leader");
 
         let (worker_end, socket_end) = Connection::create_pair();
