@@ -12,7 +12,6 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{HttpError, HttpResponse, s3_error};
@@ -135,13 +134,12 @@ impl FileStore {
     }
 
     /// Serves until `shutdown` completes, then closes all connections; each write in progress is
-    /// applied whole or not at all. It raises the process's soft limit on open files.
+    /// applied whole or not at all.
     pub async fn serve(
         &self,
         listener: TcpListener,
         shutdown: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        raise_open_file_limit();
         let idle_timeout = self.0.options.upload_idle_timeout;
         let mut expiry = tokio::time::interval(idle_timeout / 10 + Duration::from_millis(1));
         let mut connections = JoinSet::new();
@@ -223,16 +221,4 @@ impl FileStore {
 fn get_content_length(headers: &HeaderMap) -> u64 {
     let value = headers.get(CONTENT_LENGTH);
     (value.and_then(|value| value.to_str().ok()?.parse().ok())).unwrap_or(0)
-}
-
-/// A few hundred workers exceed the usual soft limit of 1,024.
-fn raise_open_file_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    let raised = Rlimit {
-        current: limit.maximum,
-        ..limit
-    };
-    if let Err(error) = setrlimit(Resource::Nofile, raised) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
-    }
 }

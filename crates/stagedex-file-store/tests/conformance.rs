@@ -20,7 +20,6 @@ const RACE_ROUND_COUNT: usize = 10;
 async fn check_conformance(store: &Store) {
     store.probe_conditional_writes().await.unwrap();
     assert_eq!(store.list("").await.unwrap(), []);
-    assert!(store.list_directories("").await.unwrap().is_empty());
     check_conditions(store).await;
     check_races(store).await;
     check_files(store).await;
@@ -131,10 +130,6 @@ async fn check_listing_and_deletion(store: &Store) {
     store.put_record("list-sibling", &0_u8).await.unwrap();
     let listing = store.list("list").await.unwrap();
     assert!(listing.iter().map(|object| &object.path).eq(&paths));
-    assert_eq!(
-        store.list_directories("list").await.unwrap(),
-        ["0", "1", "2"]
-    );
 
     let kept = paths.pop().unwrap();
     paths.push("list/missing".into());

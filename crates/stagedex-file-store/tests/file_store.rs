@@ -71,6 +71,34 @@ async fn a_restart_keeps_the_latest_objects_and_removes_leftovers() {
 }
 
 #[tokio::test]
+async fn a_listing_with_a_delimiter_groups_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(create_options(directory.path())).await;
+    let client = server.create_client();
+    for key in [
+        "list/0/a",
+        "list/0/b",
+        "list/1/a",
+        "list/file",
+        "list-sibling",
+    ] {
+        client.put(&key.into(), "".into()).await.unwrap();
+    }
+    let listing = client
+        .list_with_delimiter(Some(&"list".into()))
+        .await
+        .unwrap();
+    assert_eq!(listing.common_prefixes, ["list/0".into(), "list/1".into()]);
+    assert!(
+        listing
+            .objects
+            .iter()
+            .map(|object| object.location.as_ref())
+            .eq(["list/file"])
+    );
+}
+
+#[tokio::test]
 async fn a_locked_or_damaged_directory_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let get_open_error = || {

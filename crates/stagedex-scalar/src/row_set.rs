@@ -36,12 +36,6 @@ impl RowSet {
         self.0.remove(&fragment_id).unwrap_or_default()
     }
 
-    /// Removes `offsets`, such as the deleted rows, from the rows of `fragment_id`.
-    pub fn remove_offsets(&mut self, fragment_id: FragmentId, offsets: &RoaringBitmap) {
-        let remaining = self.take_offsets(fragment_id) - offsets;
-        self.insert_offsets(fragment_id, remaining);
-    }
-
     /// Iterates over the fragments in ascending order of id.
     pub fn iter_fragments(&self) -> impl Iterator<Item = (FragmentId, &RoaringBitmap)> {
         self.0.iter().map(|(&id, offsets)| (id, offsets))

@@ -1,6 +1,5 @@
 //! Listings, metadata, the store's clock and deletion.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -39,26 +38,6 @@ impl Store {
         objects.retain(|object| object.path.split('/').next() != Some(RESERVED_DIRECTORY));
         objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(objects)
-    }
-
-    /// Returns the names of the non-empty directories directly below `directory`, in order.
-    pub async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
-        let key = &self.parse_key(directory)?;
-        let listings = self.shared.endpoints.iter().map(|endpoint| {
-            self.retry(LARGE_REQUEST_TIMEOUT, move |timeout| {
-                self.shared.counters.list_count.add(1);
-                let request = endpoint.listing_client.list_with_delimiter(Some(key));
-                self.await_response(timeout, request)
-            })
-        });
-        let listings = try_join_all(listings).await;
-        let listings = listings.map_err(|failure| failure.into_error("list", directory))?;
-        let names: BTreeSet<&str> = (listings.iter())
-            .flat_map(|listing| &listing.common_prefixes)
-            .filter(|key| self.strip_prefix(key) != RESERVED_DIRECTORY)
-            .filter_map(Path::filename)
-            .collect();
-        Ok(names.into_iter().map(String::from).collect())
     }
 
     /// Returns the size and timestamp of the object at `path`, or `None` if there is none.

@@ -1,13 +1,11 @@
 //! The rows of one request, as they arrive.
 
-use std::path::Path;
-
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use stagedex_core::Result;
 use stagedex_rows::{Input, InputFormat, InputSpool};
 
-use crate::run_blocking;
+use crate::{Writer, run_blocking};
 
 /// The bytes that are collected before they are handed to a blocking thread.
 const SPOOL_WRITE_BYTES: usize = 2 << 20;
@@ -28,13 +26,15 @@ impl RowBody {
             chunks: stream::iter([Ok(content)]).boxed(),
         }
     }
+}
 
+impl Writer {
     /// Receives the whole body. This precedes the transaction, so a slow client holds none.
-    pub(crate) async fn receive_input(mut self, spool_directory: &Path) -> Result<Input> {
-        let mut spool = InputSpool::new(spool_directory);
+    pub(crate) async fn receive_input(&self, mut body: RowBody) -> Result<Input> {
+        let mut spool = InputSpool::new(&self.options.spool_directory);
         let (mut pending, mut pending_bytes) = (Vec::new(), 0);
         loop {
-            let chunk = self.chunks.next().await.transpose()?;
+            let chunk = body.chunks.next().await.transpose()?;
             let is_complete = chunk.is_none();
             pending_bytes += chunk.as_ref().map_or(0, Bytes::len);
             pending.extend(chunk);
@@ -50,7 +50,7 @@ impl RowBody {
                 .await?;
             }
             if is_complete {
-                return Ok(spool.finish(&self.name, self.format));
+                return Ok(spool.finish(&body.name, body.format));
             }
         }
     }

@@ -74,7 +74,7 @@ impl Writer {
         body: RowBody,
     ) -> Result<PartResult> {
         check_part_count(part_index.saturating_add(1))?;
-        let receive = body.receive_input(&self.options.spool_directory);
+        let receive = self.receive_input(body);
         let (input, summary) = match self.resume_append(table, id).await? {
             Ok(transaction) => {
                 let write = transaction.keep_alive_during(async {

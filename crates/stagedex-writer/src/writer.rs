@@ -63,10 +63,9 @@ impl From<Committed> for WriteResult {
     }
 }
 
-#[derive(Clone, Copy)]
 enum RowChange<'a> {
-    Append(&'a Input),
-    Upsert(&'a Input),
+    Append(Input),
+    Upsert(Input),
     Delete(&'a str),
 }
 
@@ -107,9 +106,8 @@ impl Writer {
         body: RowBody,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let input = body.receive_input(&self.options.spool_directory).await?;
-        self.change_rows(table, RowChange::Append(&input), idempotency_key)
-            .await
+        let change = RowChange::Append(self.receive_input(body).await?);
+        self.change_rows(table, &change, idempotency_key).await
     }
 
     /// Adds the rows of `body`, and deletes all other rows with their keys. Of several rows in
@@ -120,9 +118,8 @@ impl Writer {
         body: RowBody,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let input = body.receive_input(&self.options.spool_directory).await?;
-        self.change_rows(table, RowChange::Upsert(&input), idempotency_key)
-            .await
+        let change = RowChange::Upsert(self.receive_input(body).await?);
+        self.change_rows(table, &change, idempotency_key).await
     }
 
     /// Deletes the rows that match the SQL predicate `filter` in the version before its own.
@@ -132,14 +129,14 @@ impl Writer {
         filter: &str,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        self.change_rows(table, RowChange::Delete(filter), idempotency_key)
+        self.change_rows(table, &RowChange::Delete(filter), idempotency_key)
             .await
     }
 
     async fn change_rows(
         &self,
         table: &str,
-        change: RowChange<'_>,
+        change: &RowChange<'_>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
         let (operation, fingerprint) = match change {
@@ -183,14 +180,18 @@ fn get_fingerprint(input: &Input) -> Fingerprint {
 
 impl WriteTransaction<'_> {
     /// Commits `change`. Any other end, cancellation included, aborts the transaction.
-    async fn run_change(&self, change: RowChange<'_>, fingerprint: Fingerprint) -> Result<Outcome> {
+    async fn run_change(
+        &self,
+        change: &RowChange<'_>,
+        fingerprint: Fingerprint,
+    ) -> Result<Outcome> {
         let mut guard = AbortOnDrop(Some(self));
         let result = self.keep_alive_during(async {
             match change {
                 RowChange::Append(input) => self.commit_input(input, fingerprint).await,
                 RowChange::Upsert(input) => self.commit_upsert(input, fingerprint).await,
                 RowChange::Delete(filter) => {
-                    self.commit_update(RowSelector::Filter(filter.into()), None, fingerprint)
+                    self.commit_update(RowSelector::Filter((*filter).into()), None, fingerprint)
                         .await
                 }
             }
