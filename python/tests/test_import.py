@@ -48,6 +48,8 @@ def test_objects_of_any_codec_and_name_are_one_version(table, write_object):
     assert (status["committed_version"], status["row_count"]) == (2, 6000)
     rows = table.search().select("title", "vector").limit(10_000).to_list()
     assert rows == create_rows(range(6000)).to_pylist()
+    rows = table.search().where("day = ?", "4").limit(10_000).to_list()
+    assert [row["id"] for row in rows] == list(range(4000, 5000))
 
     assert table.import_parquet(source, idempotency_key="nightly").build_id == job.build_id
     with pytest.raises(stagedex.ConflictError):
@@ -63,6 +65,14 @@ def test_one_object_without_an_extension_extends_a_table(table, write_object):
     table.import_parquet(source, ignore_extensions=True).wait()
     rows = table.search().select("title", "vector").to_list()
     assert rows == create_rows(range(3)).to_pylist()
+
+
+def test_delta_table_is_refused(table, write_object):
+    source = write_object("replaced.parquet", create_rows([1])).removesuffix("replaced.parquet")
+    write_object("_delta_log/0.checkpoint.parquet", create_rows([2]))
+    with pytest.raises(stagedex.BuildError, match="Delta Lake"):
+        table.import_parquet(source).wait()
+    assert table.describe()["version"] == 1
 
 
 def test_invalid_vector_is_located_by_its_row_in_the_object(table, write_object):

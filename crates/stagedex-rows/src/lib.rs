@@ -14,5 +14,5 @@ pub use fragment::{
     EncodedFragment, FragmentCache, FragmentEncoder, MAX_ORDINARY_WINDOW_BYTES, TableReader,
     create_memory_fragment,
 };
-pub use input::{Input, InputFormat, InputPart, InputReader, InputSpool};
+pub use input::{Input, InputFormat, InputPart, InputReader, InputSpool, is_input_path};
 pub use json_output::convert_to_json;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
 use object_store::{GetOptions, ObjectMeta};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
@@ -52,7 +52,7 @@ impl SourceBuckets {
 
     /// It sends no request.
     pub fn open_bucket(&self, url: &SourceUrl) -> Result<SourceBucket> {
-        let mut stores = self.stores.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut stores = self.stores.lock();
         if !stores.contains_key(&url.bucket) {
             let store = self.create_store(url);
             let store = store.map_err(|error| error.with_context(format!("cannot open {url}")))?;
@@ -109,19 +109,25 @@ impl SourceBucket {
     }
 
     /// Returns the objects below the URL, or else the one at it, in the order of a directory walk.
-    /// It skips those with a segment below the URL that starts with `.` or `_`.
-    pub async fn list_objects(&self, max_count: usize) -> Result<Vec<SourceObject>> {
+    /// `is_selected` receives the part of each key that follows the URL.
+    pub async fn list_objects(
+        &self,
+        max_count: usize,
+        is_selected: fn(&str) -> Result<bool>,
+    ) -> Result<Vec<SourceObject>> {
         let (url, prefix) = (&self.url, self.url.key.as_str());
         let select = |metadata: &ObjectMeta| {
-            let relative_key = metadata.location.as_ref().strip_prefix(prefix)?;
-            let is_hidden = |segment: &str| segment.starts_with(['.', '_']);
-            (!relative_key.split('/').any(is_hidden)).then(|| SourceObject::from(metadata))
+            let is_selected = is_selected(metadata.location.as_ref().strip_prefix(prefix)?);
+            is_selected
+                .map(|is_selected| is_selected.then(|| SourceObject::from(metadata)))
+                .transpose()
         };
         let listing = self
             .store
             .select_objects(0, prefix, max_count, &select)
             .await;
-        let mut objects = listing.map_err(|error| Error::internal(error).with_context(url))?;
+        let objects: Result<Vec<_>> = listing.map_err(Error::internal).and_then(Result::from_iter);
+        let mut objects = objects.map_err(|error| error.with_context(url))?;
         if objects.len() > max_count {
             let message = format!("{url} has more than {max_count} objects");
             return Err(Error::new(ErrorKind::TooLarge, message));

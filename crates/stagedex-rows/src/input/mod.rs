@@ -1,6 +1,7 @@
 //! Decoding and validation of the rows that users send.
 
 mod conversion;
+mod directories;
 mod expansion;
 mod ipc;
 mod json_inference;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result, Schema};
 
+pub use directories::is_input_path;
 use normalizer::Normalizer;
 use source::Source;
 pub use source::{InputReader, InputSpool};
@@ -118,6 +120,7 @@ fn format_location(row: u64, line_number: Option<u64>, column: Option<&str>) -> 
 /// One file or request body. It can be decoded any number of times, and clones share its bytes.
 #[derive(Clone)]
 pub struct Input {
+    /// A path, whose directories of the form `NAME=VALUE` supply columns.
     name: String,
     format: InputFormat,
     source: Source,
@@ -158,12 +161,15 @@ impl Input {
     /// if the input has no rows.
     pub fn infer_schema(&self, key: &str) -> Result<Option<Schema>> {
         self.guard_decoder(|| {
-            let batches = match self.format {
-                InputFormat::JsonLines => return json_inference::infer_schema(&self.source, key),
-                InputFormat::ArrowStream => ipc::read_batches(&self.source),
-                InputFormat::Parquet => parquet_file::read_batches(&self.source, None)?,
+            let infer = |batches| schema_inference::infer_schema(batches, key);
+            let schema = match self.format {
+                InputFormat::JsonLines => json_inference::infer_schema(&self.source, key)?,
+                InputFormat::ArrowStream => infer(ipc::read_batches(&self.source))?,
+                InputFormat::Parquet => infer(parquet_file::read_batches(&self.source, None)?)?,
             };
-            schema_inference::infer_schema(batches, key)
+            let schema =
+                schema.map(|schema| directories::add_partition_columns(schema, &self.name));
+            schema.transpose()
         })
     }
 
@@ -195,7 +201,7 @@ impl Input {
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part))?,
             };
             Normalizer::new(
-                batches,
+                directories::fill_partition_columns(batches, &self.name, schema),
                 schema,
                 part.first_row,
                 part.stored_bytes.min(self.source.len()),

@@ -1,6 +1,7 @@
 //! Inputs that spell the same rows differently load alike, and bad ones are refused precisely.
 
 mod arrow_types;
+mod directories;
 mod json_lines;
 mod limits;
 

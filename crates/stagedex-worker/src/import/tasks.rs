@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Error, Result, Schema, TaskOutput, codec};
-use stagedex_rows::{FragmentEncoder, Input, InputFormat, InputPart};
+use stagedex_rows::{FragmentEncoder, Input, InputFormat, InputPart, is_input_path};
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
 use stagedex_table::NewFragment;
 use stagedex_writer::{FRAGMENT_BYTES, compute_part_bytes, finish_fragment};
@@ -68,7 +68,7 @@ impl ImportAttempt<'_> {
         };
         let mut objects = self
             .files
-            .block_on(self.bucket.list_objects(MAX_OBJECT_COUNT))?;
+            .block_on(self.bucket.list_objects(MAX_OBJECT_COUNT, is_input_path))?;
         // Consoles and Hadoop represent a directory by an object of zero bytes, and Spark's
         // directories often end in `.parquet`.
         let directories: BTreeSet<String> = (objects.iter())
@@ -158,9 +158,10 @@ impl ImportAttempt<'_> {
     /// first listing could be imported partly old and partly new.
     fn recheck_objects(&self, objects: &[SourceObject]) -> Result<()> {
         // The higher limit leaves room for objects that were added since, which are ignored.
-        let current = self
-            .files
-            .block_on(self.bucket.list_objects(2 * MAX_OBJECT_COUNT))?;
+        let current = self.files.block_on(
+            self.bucket
+                .list_objects(2 * MAX_OBJECT_COUNT, is_input_path),
+        )?;
         let current = BTreeSet::from_iter(current);
         match objects.iter().find(|object| !current.contains(object)) {
             Some(object) => Err(self.bucket.create_change_error(object)),

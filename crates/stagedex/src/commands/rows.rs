@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
-use walkdir::{DirEntry, WalkDir};
+use stagedex_rows::is_input_path;
+use walkdir::WalkDir;
 
 use super::ClientArgs;
 use super::build::wait_with_progress;
@@ -142,19 +143,22 @@ fn print_result(args: &ClientArgs, verb: &str, response: &WriteResult) -> Result
 
 /// Returns the files at or below `paths`, in the order of their names within each directory.
 pub(crate) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
-    // Spark and Hadoop write `_SUCCESS`, `_temporary/` and `.NAME.crc` beside their output.
-    let is_input = |entry: &DirEntry| {
-        let first_byte = entry.file_name().as_encoded_bytes().first();
-        entry.depth() == 0 || !matches!(first_byte, Some(b'.' | b'_'))
-    };
     let mut files = Vec::new();
     for path in paths {
         let previous_count = files.len();
         let entries = WalkDir::new(path).follow_links(true).sort_by_file_name();
-        for entry in entries.into_iter().filter_entry(is_input) {
+        let mut entries = entries.into_iter();
+        while let Some(entry) = entries.next() {
             let entry = entry.map_err(|error| anyhow::anyhow!("{error}"))?;
-            if !entry.file_type().is_dir() {
-                files.extend(split_large_file(describe_file(entry.path(), format)?)?);
+            let is_input = entry.depth() == 0
+                || is_input_path(&entry.file_name().to_string_lossy())
+                    .with_context(|| path.display().to_string())?;
+            match (is_input, entry.file_type().is_dir()) {
+                (true, false) => {
+                    files.extend(split_large_file(describe_file(entry.path(), format)?)?)
+                }
+                (false, true) => entries.skip_current_dir(),
+                _ => {}
             }
         }
         ensure!(
@@ -225,5 +229,9 @@ mod tests {
         create_file("notes.txt");
         let error = find_input_files(&paths, None).unwrap_err();
         assert!(error.to_string().contains("notes.txt"), "{error}");
+
+        create_file("_delta_log/0.json");
+        let error = find_input_files(&paths, None).unwrap_err();
+        assert!(format!("{error:#}").contains("Delta Lake"), "{error}");
     }
 }

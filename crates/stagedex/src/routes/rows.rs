@@ -22,7 +22,8 @@ use crate::http::{
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct FileNameParameter {
-    /// What error messages call the body.
+    /// The path of the body. Error messages name it, and its directories of the form `NAME=VALUE`
+    /// supply the columns of a Hive partition.
     file_name: Option<String>,
 }
 

@@ -1,0 +1,117 @@
+//! What the directories above an input file say about it.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
+use arrow_cast::{CastOptions, cast_with_options};
+use stagedex_core::{Column, ColumnType, Error, Result, Schema};
+use stagedex_index::get_arrow_type;
+
+use super::schema_inference::create_schema;
+use super::{RawBatch, RawBatches};
+
+/// Beside these logs lie files whose rows were deleted or rewritten.
+const TRANSACTION_LOGS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Hudi")];
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// Whether the file or directory at `relative_path`, below a directory of inputs, is read. Spark
+/// and Hadoop write `_SUCCESS`, `_temporary/` and `.NAME.crc` beside their output.
+pub fn is_input_path(relative_path: &str) -> Result<bool> {
+    let Some(hidden_name) = relative_path
+        .split('/')
+        .find(|name| name.starts_with(['.', '_']))
+    else {
+        return Ok(true);
+    };
+    match TRANSACTION_LOGS
+        .iter()
+        .find(|(name, _)| *name == hidden_name)
+    {
+        Some((name, format)) => Err(Error::invalid_input(format!(
+            "{name} marks a {format} table, whose files also hold deleted and replaced rows; \
+             export its current rows as Parquet first"
+        ))),
+        None => Ok(false),
+    }
+}
+
+/// Returns the name and value of each directory `NAME=VALUE` in `path`, innermost first. Writers of
+/// such a Hive partition leave its column out of the files.
+fn parse_partitions(path: &str) -> impl Iterator<Item = (&str, &str)> {
+    let directories = path.rsplit('/').skip(1);
+    let partitions = directories.filter_map(|directory| directory.split_once('='));
+    partitions.filter(|(name, _)| {
+        name.starts_with(char::is_alphabetic)
+            && name.chars().all(|c| c.is_alphanumeric() || c == '_')
+    })
+}
+
+/// Adds a text column for each partition in `path` that the file at `path` lacks.
+pub(super) fn add_partition_columns(mut schema: Schema, path: &str) -> Result<Schema> {
+    for (name, _) in parse_partitions(path) {
+        if schema.find_column(name).is_err() {
+            schema.columns.push(Column {
+                name: name.into(),
+                column_type: ColumnType::Text,
+            });
+        }
+    }
+    create_schema(schema.columns, &schema.key)
+}
+
+/// Gives the value of a partition in `path` to its column of `schema`, unless the file has values.
+pub(super) fn fill_partition_columns(
+    batches: RawBatches,
+    path: &str,
+    schema: &Schema,
+) -> RawBatches {
+    let values = schema.columns.iter().filter_map(|column| {
+        let (_, text) = parse_partitions(path).find(|(name, _)| *name == column.name)?;
+        let value = parse_value(text, &column.column_type)
+            .map_err(|error| error.with_context(format!("directory {}={text}", column.name)));
+        Some((column.name.clone(), value))
+    });
+    let values: Vec<_> = values.collect();
+    if values.is_empty() {
+        return batches;
+    }
+    Box::new(batches.map(move |batch| {
+        let RawBatch {
+            mut rows,
+            line_numbers,
+        } = batch?;
+        for (name, value) in &values {
+            // JSON Lines decodes a missing key as null.
+            let column = rows.column_by_name(name);
+            if column.is_none_or(|column| column.logical_null_count() == column.len()) {
+                rows = replace_column(&rows, name, &value.clone()?)?;
+            }
+        }
+        Ok(RawBatch { rows, line_numbers })
+    }))
+}
+
+/// Returns an array of one row.
+fn parse_value(text: &str, column_type: &ColumnType) -> Result<ArrayRef> {
+    let text = urlencoding::decode(text).map_err(Error::invalid_input)?;
+    let value = StringViewArray::from(vec![(text != NULL_PARTITION).then_some(&*text)]);
+    let strict = CastOptions {
+        safe: false,
+        ..CastOptions::default()
+    };
+    cast_with_options(&value, &get_arrow_type(column_type)?, &strict).map_err(Error::invalid_input)
+}
+
+fn replace_column(rows: &RecordBatch, name: &str, value: &ArrayRef) -> Result<RecordBatch> {
+    let indexes = UInt32Array::from_value(0, rows.num_rows());
+    let repeated = arrow_select::take::take(value, &indexes, None).map_err(Error::internal)?;
+    let names = rows
+        .schema_ref()
+        .fields()
+        .iter()
+        .map(|field| field.name().as_str());
+    let others = names
+        .zip(rows.columns().iter().map(Arc::clone))
+        .filter(|(other, _)| *other != name);
+    RecordBatch::try_from_iter(others.chain([(name, repeated)])).map_err(Error::internal)
+}
