@@ -3,14 +3,14 @@
 import argparse
 import sys
 
-from . import load, measure, roles
+from . import checks, faults, load, measure, roles
 from .api import FleetError
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.fleet")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (roles, load, measure):
+    for module in (roles, load, measure, faults, checks):
         module.add_commands(commands.add_parser)
     arguments = parser.parse_args()
     try:

@@ -8,6 +8,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 AddParser = Callable[..., argparse.ArgumentParser]
@@ -15,19 +16,33 @@ AddParser = Callable[..., argparse.ArgumentParser]
 RETRY_TIMEOUT_SECONDS = 60
 RETRY_DELAY_SECONDS = 0.2
 REQUEST_TIMEOUT_SECONDS = 300
+WAIT_TIMEOUT_SECONDS = 300
+POLL_INTERVAL_SECONDS = 0.1
 
 
 class FleetError(Exception):
     """A failure that is reported without a traceback."""
 
 
-def parse_hosts(text: str) -> list[str]:
-    return [host for host in text.split(",") if host]
+def parse_list(text: str) -> list[str]:
+    return [item for item in text.split(",") if item]
 
 
 def add_table_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", required=True, help="a coordinator or a query node")
-    parser.add_argument("--table", required=True)
+    parser.add_argument("--table", default="products", help="query load needs the default")
+    parser.add_argument("--output", type=Path, help="append the result to this JSON Lines file")
+
+
+def record_result(arguments: argparse.Namespace, result: dict[str, Any]) -> None:
+    if arguments.output:
+        with arguments.output.open("a") as output:
+            print(json.dumps(result, separators=(",", ":")), file=output)
+
+
+def report_result(arguments: argparse.Namespace, result: dict[str, Any]) -> None:
+    record_result(arguments, result)
+    print(json.dumps(result), flush=True)
 
 
 def get_table_url(arguments: argparse.Namespace) -> str:
@@ -60,3 +75,23 @@ def send_request(
         if not is_retryable or time.monotonic() >= deadline:
             raise FleetError(f"{url}: {message}")
         time.sleep(RETRY_DELAY_SECONDS)
+
+
+def wait_until(get_value: Callable[[], Any], condition: str) -> Any:
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise FleetError(f"timed out after {WAIT_TIMEOUT_SECONDS} s waiting until {condition}")
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return value
+
+
+def wait_for_running_build(arguments: argparse.Namespace) -> str:
+    """Returns the id of the table's oldest running build."""
+
+    def find_running_build() -> str | None:
+        builds = send_request(f"{get_table_url(arguments)}/builds")["builds"]
+        return next((build["build_id"] for build in builds if build["state"] == "running"), None)
+
+    return str(wait_until(find_running_build, f"a build of table {arguments.table} is running"))

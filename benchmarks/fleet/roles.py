@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 from typing import IO
 
-from .api import AddParser, FleetError, parse_hosts
+from .api import AddParser, FleetError, parse_list
 
 PORTS = {"coordinator": 7700, "query-node": 7701, "store": 7702}
 METRICS_PORTS = {"store": 7703, "worker": 7704}
@@ -26,13 +26,21 @@ def add_commands(add_parser: AddParser) -> None:
         parser.set_defaults(run=run)
     start.add_argument("--binary", default="stagedex")
     start.add_argument("--host", default=socket.gethostname(), help="this machine's name")
-    start.add_argument("--store", default="s3://stagedex/fleet", help="the bucket and prefix")
-    start.add_argument(
+    add_store_arguments(start)
+
+
+def add_store_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--store", default="s3://stagedex/fleet", help="the bucket and prefix")
+    parser.add_argument(
         "--store-hosts",
-        type=parse_hosts,
+        type=parse_list,
         default=[],
         help="the machines that run `store`, in the same order everywhere",
     )
+
+
+def get_role_url(role: str, host: str) -> str:
+    return f"http://{host}:{PORTS[role]}"
 
 
 def list_role_flags(arguments: argparse.Namespace) -> list[str]:
@@ -45,9 +53,9 @@ def list_role_flags(arguments: argparse.Namespace) -> list[str]:
     if role == "store":
         return [*flags, f"--data-dir={arguments.directory / 'store'}"]
     if role in PORTS:
-        flags.append(f"--advertise=http://{host}:{PORTS[role]}")
+        flags.append(f"--advertise={get_role_url(role, host)}")
     if arguments.store_hosts:
-        endpoints = (f"http://{name}:{PORTS['store']}" for name in arguments.store_hosts)
+        endpoints = (get_role_url("store", name) for name in arguments.store_hosts)
         flags.append(f"--store-endpoints={','.join(endpoints)}")
     return [*flags, f"--store={arguments.store}"]
 
@@ -91,9 +99,16 @@ def start_role(arguments: argparse.Namespace) -> None:
     raise FleetError(f"{arguments.role} exited with status {status}; see {log_path}")
 
 
-def stop_role(arguments: argparse.Namespace) -> None:
+def find_role_pid(arguments: argparse.Namespace) -> int | None:
     with open_pid_file(arguments) as pid_file:
-        if not try_lock(pid_file):
-            pid_file.seek(0)
-            os.kill(int(pid_file.read()), signal.SIGTERM)
+        pid_file.seek(0)
+        return None if try_lock(pid_file) else int(pid_file.read())
+
+
+def stop_role(arguments: argparse.Namespace) -> None:
+    if pid := find_role_pid(arguments):
+        # A paused process handles SIGTERM only once it is resumed.
+        os.kill(pid, signal.SIGCONT)
+        os.kill(pid, signal.SIGTERM)
+        with open_pid_file(arguments) as pid_file:
             fcntl.flock(pid_file, fcntl.LOCK_EX)

@@ -30,9 +30,19 @@ pub(super) struct LoadReport {
     pub p99_ms: f64,
     pub worst_second_p99_ms: f64,
     pub max_ms: f64,
+    /// Each whole second of the load, in order.
+    pub seconds: Vec<SecondReport>,
 }
 
 /// The queries that were scheduled in one second.
+#[derive(Debug, Serialize)]
+pub(super) struct SecondReport {
+    answered_count: usize,
+    p50_ms: f64,
+    p99_ms: f64,
+}
+
+/// What is recorded for one [`SecondReport`].
 #[derive(Default)]
 struct Interval {
     latencies: Vec<Duration>,
@@ -81,9 +91,13 @@ impl Recorder {
         let answered_count: usize = self.intervals.iter().map(|i| i.answered_count).sum();
         let query_count = latencies.len() + self.refused_count;
         self.intervals.truncate(duration.as_secs().max(1) as usize);
-        let p99_values = (self.intervals.iter_mut())
-            .map(|interval| compute_percentile_ms(&mut interval.latencies, 99));
-        let worst_second_p99_ms = p99_values.fold(0.0, f64::max);
+        let report_second = |interval: &mut Interval| SecondReport {
+            answered_count: interval.answered_count,
+            p50_ms: compute_percentile_ms(&mut interval.latencies, 50),
+            p99_ms: compute_percentile_ms(&mut interval.latencies, 99),
+        };
+        let seconds: Vec<_> = self.intervals.iter_mut().map(report_second).collect();
+        let worst_second_p99_ms = seconds.iter().map(|s| s.p99_ms).fold(0.0, f64::max);
         let answered_counts = self.intervals.iter().map(|i| i.answered_count);
         let refusal = (self.refused_count > 0).then(|| "status 429".into());
         LoadReport {
@@ -98,6 +112,7 @@ impl Recorder {
             p99_ms: compute_percentile_ms(&mut latencies, 99),
             worst_second_p99_ms,
             max_ms: compute_percentile_ms(&mut latencies, 100),
+            seconds,
         }
     }
 }

@@ -33,6 +33,8 @@ enum Case {
     Mix,
     /// The mix at --rate
     Steady,
+    /// The mix at --rate, until standard input ends, while another program changes the table
+    Continuous,
     /// Each kind of the mix alone at its share of --rate, and vector queries that return columns
     Kinds,
     /// The mix at twice its highest rate
@@ -161,6 +163,7 @@ impl<'a> Session<'a> {
         match case {
             Case::Vector | Case::Text | Case::Mix => self.measure_highest_rate(case).await,
             Case::Steady => self.measure_steady_load("steady").await,
+            Case::Continuous => self.measure_until_end_of_input().await,
             Case::Kinds => self.measure_kinds().await,
             Case::Overload => self.measure_overload().await,
             Case::Isolation => self.measure_isolation().await,
@@ -215,6 +218,17 @@ impl<'a> Session<'a> {
 
     async fn measure_steady_load(&self, name: &str) -> Result<()> {
         self.record(self.measure_rate(name, &self.mix, self.args.rate).await?);
+        Ok(())
+    }
+
+    /// The report's recall becomes that of the indexes at the end.
+    async fn measure_until_end_of_input(&self) -> Result<()> {
+        let read_input = || std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        let wait = async { Ok(tokio::task::spawn_blocking(read_input).await?.map(drop)?) };
+        let start = || QueryLoad::start_open_loop(&self.target, &self.mix, self.args.rate);
+        self.record(self.measure_load("continuous", start, wait).await?);
+        let recall = self.mix.measure_recall(&self.deployment.reader).await?;
+        self.report.lock().recall = recall;
         Ok(())
     }
 
