@@ -20,6 +20,10 @@ pub struct Fleet {
     /// The store's throughput, reads and writes together. The default is no limit.
     #[schema(value_type = Option<u64>, minimum = 1)]
     pub store_bytes_per_second: Option<NonZero<u64>>,
+    /// The query nodes that serve the table, and load its new indexes before the commit. The default
+    /// is a table that is not being queried.
+    #[schema(value_type = Option<u32>, minimum = 1)]
+    pub query_node_count: Option<NonZero<u32>>,
 }
 
 /// Task counts and memory are the planner's own. Traffic and times are estimates.

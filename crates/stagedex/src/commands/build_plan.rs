@@ -22,6 +22,9 @@ pub(super) struct PlanArgs {
     /// The bytes a second, in all, that --dry-run assumes the store moves [default: no limit]
     #[arg(long, value_name = "SIZE", requires = "dry_run", value_parser = parse_positive_size)]
     store_throughput: Option<NonZero<u64>>,
+    /// The query nodes that --dry-run assumes load the indexes before the commit [default: none]
+    #[arg(long, value_name = "N", requires = "dry_run")]
+    query_nodes: Option<NonZero<u32>>,
 }
 
 impl PlanArgs {
@@ -30,6 +33,7 @@ impl PlanArgs {
             thread_count: self.fleet_threads,
             thread_memory_bytes: self.thread_memory,
             store_bytes_per_second: self.store_throughput,
+            query_node_count: self.query_nodes,
         }
     }
 }

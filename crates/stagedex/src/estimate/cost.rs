@@ -51,6 +51,7 @@ pub(super) struct CostModel {
     column_bytes: u64,
     key_bytes: u64,
     fragment_count: u64,
+    worker_count: u64,
     kind: ModelKind,
 }
 
@@ -60,7 +61,7 @@ enum ModelKind {
 }
 
 impl CostModel {
-    pub fn new(job: &JobPlan) -> Result<Self> {
+    pub fn new(job: &JobPlan, worker_count: u64) -> Result<Self> {
         let sum_column_bytes = |name: &String| -> u64 {
             // Before its first append, a table has neither columns nor fragments.
             let index = job.schema.find_column(name).map(|(index, _)| index);
@@ -90,18 +91,25 @@ impl CostModel {
             column_bytes,
             key_bytes: sum_column_bytes(&job.schema.key),
             fragment_count: job.fragments.len() as u64,
+            worker_count,
             kind,
         })
+    }
+
+    pub fn estimate_index_bytes(&self) -> u64 {
+        match self.kind {
+            ModelKind::Vector(sizes) => sizes.encoded_bytes,
+            ModelKind::Inverted { size_ratio, .. } => {
+                (self.column_bytes as f64 * size_ratio) as u64
+            }
+        }
     }
 
     pub fn estimate_level(&self, stage: &str, level: &Level) -> Cost {
         let mut cost = match self.kind {
             ModelKind::Vector(sizes) => self.estimate_vector_level(&sizes, stage, level),
-            ModelKind::Inverted {
-                nanoseconds,
-                size_ratio,
-            } => {
-                let index_bytes = (self.column_bytes as f64 * size_ratio) as u64;
+            ModelKind::Inverted { nanoseconds, .. } => {
+                let index_bytes = self.estimate_index_bytes();
                 let mut cost = Cost::default();
                 if level.row_count > 0 {
                     self.add_scan(&mut cost, level);
@@ -154,6 +162,8 @@ impl CostModel {
                 cost.add_computation(level.row_count, SHUFFLE_ROW_NANOSECONDS);
                 cost.add_computation(self.column_bytes, SHUFFLE_NANOSECONDS);
                 cost.traffic.written_bytes = sizes.encoded_bytes;
+                // Each worker reads the model once.
+                cost.traffic.read_bytes += model_bytes * self.worker_count.min(level.task_count);
             }
             "merge" => {
                 // A merge task writes about one bucket, and a round may omit some buckets.

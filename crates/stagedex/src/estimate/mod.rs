@@ -25,6 +25,19 @@ const REQUEST_SECONDS: f64 = 0.0005;
 const TASK_SECONDS: f64 = 0.02;
 /// Planning, checking coverage and committing.
 const COMMIT_SECONDS: f64 = 0.2;
+/// The standard deviation of the durations of a stage's tasks, relative to their mean.
+const TASK_DURATION_SPREAD: f64 = 0.25;
+/// The bytes that one query node loads in a second while it answers queries.
+const QUERY_NODE_BYTES_PER_SECOND: f64 = 200e6;
+
+/// The machines that an estimate is for.
+#[derive(Clone, Copy)]
+struct Resources {
+    workers: FleetSummary,
+    worker_count: u64,
+    store_bytes_per_second: Option<NonZero<u64>>,
+    query_node_count: Option<NonZero<u32>>,
+}
 
 pub(crate) async fn plan_build(
     leader: &Coordinator,
@@ -32,9 +45,20 @@ pub(crate) async fn plan_build(
     request: &BuildRequest,
     fleet: Fleet,
 ) -> Result<BuildPlan> {
-    let summary = override_fleet(leader.summarize_fleet()?, fleet);
-    let jobs = leader.plan_build(table, request, summary).await?;
-    estimate_build(&jobs, summary, fleet.store_bytes_per_second)
+    let connected = leader.summarize_fleet()?;
+    let workers = override_fleet(connected, fleet);
+    let jobs = leader.plan_build(table, request, workers).await?;
+    // Assumed workers have as many threads each as the connected ones.
+    let connected_count = leader.list_workers()?.len().max(1) as u64;
+    let worker_count =
+        (u64::from(workers.parallelism) * connected_count).div_ceil(connected.parallelism.into());
+    let resources = Resources {
+        workers,
+        worker_count,
+        store_bytes_per_second: fleet.store_bytes_per_second,
+        query_node_count: fleet.query_node_count,
+    };
+    estimate_build(&jobs, resources)
 }
 
 fn override_fleet(connected: FleetSummary, fleet: Fleet) -> FleetSummary {
@@ -51,19 +75,19 @@ fn override_fleet(connected: FleetSummary, fleet: Fleet) -> FleetSummary {
     }
 }
 
-/// A build lasts as long as its slowest index would alone, or as long as all of its work takes on
-/// a saturated fleet or store, whichever is longest.
-fn estimate_build(
-    jobs: &[JobPlan],
-    fleet: FleetSummary,
-    store_bytes_per_second: Option<NonZero<u64>>,
-) -> Result<BuildPlan> {
+/// The tasks last as long as the slowest index would alone, or as long as all of their work takes
+/// on a saturated fleet or store and one stage's tail, whichever is longer.
+fn estimate_build(jobs: &[JobPlan], resources: Resources) -> Result<BuildPlan> {
+    let fleet = resources.workers;
     let thread_count = u64::from(fleet.parallelism);
-    let store_bytes_per_second = store_bytes_per_second.map_or(f64::INFINITY, |n| n.get() as f64);
+    let store_bytes_per_second =
+        (resources.store_bytes_per_second).map_or(f64::INFINITY, |rate| rate.get() as f64);
+    let (mut index_bytes, mut longest_tail_seconds) = (0, 0.0_f64);
     let mut stages = Vec::new();
     let (mut slowest_index_seconds, mut saturated_seconds) = (0.0_f64, 0.0);
     for job in jobs {
-        let model = CostModel::new(job)?;
+        let model = CostModel::new(job, resources.worker_count)?;
+        index_bytes += model.estimate_index_bytes();
         let create_stage = |stage: &stagedex_core::Stage| StagePlan {
             index: job.spec.name.clone(),
             name: stage.name.clone(),
@@ -76,18 +100,26 @@ fn estimate_build(
             let thread_seconds = compute_thread_seconds(&cost, level.task_count);
             let store_seconds = count_bytes(&cost.traffic) / store_bytes_per_second;
             let round_count = level.task_count.div_ceil(thread_count);
-            let seconds = thread_seconds / level.task_count as f64 * round_count as f64;
+            let task_seconds = thread_seconds / level.task_count as f64;
+            let tail_seconds = estimate_tail(task_seconds, level.task_count.min(thread_count));
+            longest_tail_seconds = longest_tail_seconds.max(tail_seconds);
             stage.task_count += level.task_count;
             stage.task_memory_bytes = stage.task_memory_bytes.max(level.max_memory_bytes);
             stage.traffic += cost.traffic;
             stage.cpu_seconds += cost.cpu_seconds;
-            stage.estimated_seconds += seconds.max(store_seconds);
-            saturated_seconds += (thread_seconds / thread_count as f64).max(store_seconds);
+            stage.estimated_seconds +=
+                combine_limits(task_seconds * round_count as f64, store_seconds) + tail_seconds;
+            saturated_seconds +=
+                combine_limits(thread_seconds / thread_count as f64, store_seconds);
         }
         let index_seconds = job_stages.iter().map(|stage| stage.estimated_seconds).sum();
         slowest_index_seconds = slowest_index_seconds.max(index_seconds);
         stages.extend(job_stages.into_iter().filter(|stage| stage.task_count > 0));
     }
+    let task_seconds = slowest_index_seconds.max(saturated_seconds + longest_tail_seconds);
+    let load_seconds = resources.query_node_count.map_or(0.0, |count| {
+        index_bytes as f64 / f64::from(count.get()) / QUERY_NODE_BYTES_PER_SECOND
+    });
     let mut traffic = StoreTraffic::default();
     stages.iter().for_each(|stage| traffic += stage.traffic);
     let fragments = jobs.iter().take(1).flat_map(|job| &job.fragments);
@@ -98,9 +130,20 @@ fn estimate_build(
         task_count: stages.iter().map(|stage| stage.task_count).sum(),
         traffic,
         cpu_seconds: stages.iter().map(|stage| stage.cpu_seconds).sum(),
-        estimated_seconds: slowest_index_seconds.max(saturated_seconds) + COMMIT_SECONDS,
+        estimated_seconds: task_seconds + load_seconds + COMMIT_SECONDS,
         stages,
     })
+}
+
+/// Returns how much later than the mean the last of `task_count` concurrent tasks ends. The maximum
+/// of `n` normal values is about `sqrt(2 ln n)` standard deviations above their mean.
+fn estimate_tail(task_seconds: f64, task_count: u64) -> f64 {
+    task_seconds * TASK_DURATION_SPREAD * (2.0 * (task_count as f64).ln()).sqrt()
+}
+
+/// A smooth maximum: workers and a store that are both near their limits also wait for each other.
+fn combine_limits(worker_seconds: f64, store_seconds: f64) -> f64 {
+    (worker_seconds.powi(3) + store_seconds.powi(3)).cbrt()
 }
 
 fn count_bytes(traffic: &StoreTraffic) -> f64 {

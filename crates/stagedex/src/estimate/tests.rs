@@ -10,7 +10,7 @@ use stagedex_core::{
 };
 use stagedex_worker::IndexPlanner;
 
-use super::estimate_build;
+use super::{Resources, estimate_build};
 use crate::api::{BuildPlan, IndexDefinition};
 
 const INDEXES: &str = r#"[
@@ -28,6 +28,8 @@ struct Case {
     row_count: u64,
     dimension: u32,
     thread_count: u32,
+    worker_count: u64,
+    query_node_count: Option<NonZero<u32>>,
     store_bytes_per_second: Option<NonZero<u64>>,
     task_row_count: Option<u64>,
 }
@@ -36,6 +38,8 @@ const PRODUCTION: Case = Case {
     row_count: 2_000_000_000,
     dimension: 768,
     thread_count: 3200,
+    worker_count: 400,
+    query_node_count: None,
     store_bytes_per_second: None,
     task_row_count: None,
 };
@@ -101,11 +105,16 @@ fn plan_case(case: Case) -> BuildPlan {
     };
     let definitions: Vec<IndexDefinition> = serde_json::from_str(INDEXES).unwrap();
     let jobs: Vec<_> = definitions.into_iter().map(plan_job).collect();
-    let fleet = FleetSummary {
-        parallelism: case.thread_count,
-        task_memory_bytes: TASK_MEMORY_BYTES,
+    let resources = Resources {
+        workers: FleetSummary {
+            parallelism: case.thread_count,
+            task_memory_bytes: TASK_MEMORY_BYTES,
+        },
+        worker_count: case.worker_count.min(case.thread_count.into()),
+        store_bytes_per_second: case.store_bytes_per_second,
+        query_node_count: case.query_node_count,
     };
-    let plan = estimate_build(&jobs, fleet, case.store_bytes_per_second).unwrap();
+    let plan = estimate_build(&jobs, resources).unwrap();
     let planned_task_count: usize = jobs.iter().map(|job| job.graph.tasks.len()).sum();
     assert_eq!(plan.task_count, planned_task_count as u64);
     assert_eq!(plan.row_count, case.row_count);
@@ -152,6 +161,20 @@ fn estimate_respects_the_fleet_and_the_store() {
     });
     let total_bytes = slow_store.traffic.read_bytes + slow_store.traffic.written_bytes;
     assert!(slow_store.estimated_seconds > total_bytes as f64 / 1e6);
+
+    let estimate_with_query_nodes = |count| {
+        let query_node_count = NonZero::new(count);
+        plan_case(Case {
+            query_node_count,
+            ..case
+        })
+        .estimated_seconds
+    };
+    assert!(
+        [0, 8, 1]
+            .map(estimate_with_query_nodes)
+            .is_sorted_by(|a, b| a < b)
+    );
 }
 
 /// These are the fleets of `docs/scaling.md`.
@@ -163,7 +186,7 @@ fn hundreds_of_workers_need_at_most_one_merge_round() {
             dimension: 64,
             thread_count,
             store_bytes_per_second: NonZero::new(50_000_000 * u64::from(thread_count)),
-            task_row_count: None,
+            ..PRODUCTION
         });
         println!("{}", crate::commands::build_plan::format_plan(&plan));
         let get_written_bytes = |name: &str| {
