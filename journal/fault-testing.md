@@ -68,7 +68,7 @@ By hand, on a local cluster: empty tables, string and extreme integer keys, null
 
 **Bug 3: a reused name answered with the dropped table.** Version numbers restart at 1, so after a drop, a create and an append, another node satisfied `version` and `min_version` from its view of the old table. The fix, in the commit named above, delays the reply to such a create by the staleness bound of 1 s, and makes these reads wait for the store when the view is older. Reading the head for each such query was rejected, since it adds a store round trip to every one. A writer that uses the new table before its create is acknowledged can still see the old one for that second.
 
-A build on a table without a schema commits whatever columns it names. If the first append lacks them, queries of that kind get a 400 and `auto_index` logs failures.
+A build on a table without a schema committed whatever columns it named. If the first append lacked them, queries of that kind got a 400 and `auto_index` logged failures. The later of the two commits is now refused, by the planner's own checks. Dropping the index silently would have undone an acknowledged commit, and refusing the build would have broken setting up a table before its first load.
 
 ## Run 4 on 12 machines: one violation, not fixed
 

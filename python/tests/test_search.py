@@ -155,3 +155,34 @@ def test_keys_are_checked(cluster, products):
     with pytest.raises(stagedex.InvalidInputError, match="api_key") as error:
         cluster.connect(api_key="secret\r\nHost: a")
     assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("index", "cause"),
+    [
+        (stagedex.VectorIndex("embeding"), "does not exist"),
+        (stagedex.VectorIndex("title"), "not a vector column"),
+        (stagedex.TextIndex("embedding"), "not a string column"),
+        (stagedex.ScalarIndex("embedding"), "does not support"),
+    ],
+)
+def test_first_rows_must_fit_the_indexes_of_an_empty_table(table, index, cause):
+    table.create_index(index).wait()
+    for write_rows in (table.add, table.upsert):
+        with pytest.raises(stagedex.InvalidInputError, match=f"first rows do not fit.*{cause}"):
+            write_rows([{"id": 1, "title": "red", "embedding": [1.0, 0.5]}])
+    assert (table.describe()["version"], table.describe()["schema"]) == (2, [])
+
+
+def test_indexes_of_a_table_without_rows_serve_later_rows(table):
+    indexes = [
+        stagedex.VectorIndex("embedding", partition_count=4),
+        stagedex.TextIndex("title"),
+        stagedex.ScalarIndex("id"),
+    ]
+    for key in (1, 2):
+        table.create_index(*indexes).wait()
+        table.add([{"id": key, "title": "red", "embedding": [1.0, 0.5]}])
+        rows = table.search([1, 0]).text("red").where("id > 0").to_list()
+        assert [row["id"] for row in rows] == [key]
+        table.delete("id > 0")

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use stagedex_core::{
-    Error, Fragment, IndexSpec, PlanRequest, Result, RowSpace, Segment, TaskGraph,
+    Error, Fragment, IndexSpec, PlanRequest, Result, RowSpace, Schema, Segment, TaskGraph,
 };
 use stagedex_table::Manifest;
 
@@ -108,15 +108,7 @@ impl RoundPlanner<'_> {
             task_memory_bytes: self.fleet.task_memory_bytes,
             min_read_bytes: self.min_read_bytes,
         };
-        // A panic would end the driver and leave the build open under every later leader.
-        let graph = catch_unwind(AssertUnwindSafe(|| self.planner.plan_segment(&request)))
-            .unwrap_or_else(|_| {
-                Err(Error::internal(
-                    "the planner panicked; see the leader's log",
-                ))
-            });
-        let graph = graph.and_then(|graph| validate_graph(&graph, &rows).map(|()| graph));
-        let graph = graph.map_err(|error| error.with_context(format!("index {:?}", spec.name)))?;
+        let graph = plan_graph(self.planner, &request)?;
         Ok(JobPlan {
             spec: spec.clone(),
             schema: self.manifest.schema.clone(),
@@ -124,6 +116,35 @@ impl RoundPlanner<'_> {
             graph: Arc::new(graph),
         })
     }
+}
+
+/// Fails if `spec` names a column that `schema` lacks, or one of a type that it cannot index.
+pub(crate) fn check_index(
+    planner: &dyn SegmentPlanner,
+    spec: &IndexSpec,
+    schema: &Schema,
+) -> Result<()> {
+    // Without rows, no size affects the plan.
+    let request = PlanRequest {
+        spec,
+        schema,
+        rows: &RowSpace::new(Vec::new()),
+        base_segment: None,
+        task_row_count: None,
+        parallelism: 1,
+        task_memory_bytes: 1 << 30,
+        min_read_bytes: 1,
+    };
+    plan_graph(planner, &request).map(drop)
+}
+
+fn plan_graph(planner: &dyn SegmentPlanner, request: &PlanRequest<'_>) -> Result<TaskGraph> {
+    // A panic would end the driver and leave the build open under every later leader.
+    let graph = catch_unwind(AssertUnwindSafe(|| planner.plan_segment(request)));
+    let report_panic = |_| Error::internal("the planner panicked; see the leader's log");
+    let graph = graph.map_err(report_panic).flatten();
+    let graph = graph.and_then(|graph| validate_graph(&graph, request.rows).map(|()| graph));
+    graph.map_err(|error| error.with_context(format!("index {:?}", request.spec.name)))
 }
 
 /// A malformed graph must fail its build before it is logged, or it would stop every successor.

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::dispatcher::Dispatcher;
 use crate::driver::drive_build;
+use crate::planning::check_index;
 use crate::retry::retry_until_available;
 use crate::scheduler::{BuildKey, Scheduler};
 use crate::{
@@ -83,7 +84,13 @@ pub(crate) struct Term {
 impl Term {
     pub fn start(store: &Store, options: &Arc<CoordinatorOptions>, epoch: u64) -> Arc<Self> {
         let environment = store.environment().clone();
-        let (leader, events) = Leader::new(store.clone(), epoch, options.settings);
+        let planner = options.planner.clone();
+        let (leader, events) = Leader::with_index_check(
+            store.clone(),
+            epoch,
+            options.settings,
+            Box::new(move |spec, schema| check_index(&*planner, spec, schema)),
+        );
         let term = Arc::new(Self {
             epoch,
             store: store.clone(),

@@ -269,6 +269,7 @@ impl TableModel {
                         nonce: writer as u64,
                     },
                     timestamp_ms: 0,
+                    check_index: &|_, _| Ok(()),
                 };
                 let id = context.manifest_id;
                 if let (_, Some(manifest)) = head.commit(&request, &context).ok()? {

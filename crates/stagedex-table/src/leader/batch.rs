@@ -159,6 +159,7 @@ impl<'a> Batch<'a> {
             restore_source: restore_source.as_ref().map(|stored| &*stored.manifest),
             manifest_id: self.objects.generate_id(),
             timestamp_ms: environment.get_unix_time().as_millis() as u64,
+            check_index: &*self.context.check_index,
         };
         let (response, manifest) = self.head.commit(request, &context)?;
         if let Some(manifest) = manifest {

@@ -23,8 +23,8 @@ pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
 use crate::format::{MetadataStore, list_heads};
 use crate::{
-    Head, Manifest, ManifestLoader, Operation, Outcome, Settings, TableClient, TableCommand,
-    TableRequest, TableResponse, TransactionId, TransactionState, TransactionStatus,
+    Head, IndexCheck, Manifest, ManifestLoader, Operation, Outcome, Settings, TableClient,
+    TableCommand, TableRequest, TableResponse, TransactionId, TransactionState, TransactionStatus,
     validate_table_name,
 };
 
@@ -63,6 +63,7 @@ struct LeaderContext {
     epoch: u64,
     leader_id: u64,
     settings: Settings,
+    check_index: Box<IndexCheck>,
     loader: ManifestLoader,
     events: mpsc::UnboundedSender<LeaderEvent>,
     is_stopped: AtomicBool,
@@ -140,6 +141,17 @@ impl Leader {
         epoch: u64,
         settings: Settings,
     ) -> (Self, mpsc::UnboundedReceiver<LeaderEvent>) {
+        Self::with_index_check(store, epoch, settings, Box::new(|_, _| Ok(())))
+    }
+
+    /// Like [`Self::new`], but refuses a commit that pairs an index with a schema that fails
+    /// `check_index`.
+    pub fn with_index_check(
+        store: Store,
+        epoch: u64,
+        settings: Settings,
+        check_index: Box<IndexCheck>,
+    ) -> (Self, mpsc::UnboundedReceiver<LeaderEvent>) {
         let (events, receiver) = mpsc::unbounded_channel();
         let context = Arc::new(LeaderContext {
             loader: ManifestLoader::new(store.clone()),
@@ -147,6 +159,7 @@ impl Leader {
             store,
             epoch,
             settings,
+            check_index,
             events,
             is_stopped: AtomicBool::new(false),
         });

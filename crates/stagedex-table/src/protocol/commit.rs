@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stagedex_core::{Error, ErrorKind, Result, Schema};
+use stagedex_core::{Error, ErrorKind, IndexSpec, Result, Schema};
 
 use super::head::create_key_error;
 use super::rebase::Rebase;
@@ -11,6 +11,9 @@ use crate::{
     ArchivedOutcomes, Change, CommitRequest, CommitResponse, Committed, Head, Manifest, ObjectId,
     Operation, Rejection, Transaction, TransactionState, VersionId, VersionRecord,
 };
+
+/// Fails if an index cannot be built on the columns of a schema.
+pub type IndexCheck = dyn Fn(&IndexSpec, &Schema) -> Result<()> + Send + Sync;
 
 /// What a commit needs besides the head.
 #[derive(Clone, Copy)]
@@ -23,6 +26,29 @@ pub struct CommitContext<'a> {
     /// Where the caller stores the new manifest before it swaps the head.
     pub manifest_id: ObjectId,
     pub timestamp_ms: u64,
+    pub check_index: &'a IndexCheck,
+}
+
+impl CommitContext<'_> {
+    /// A build on a table without a schema cannot check its columns, so whichever of that build
+    /// and the first append commits later does. `next` is the manifest that `change` gives.
+    fn check_indexes(&self, change: &Change, next: &Manifest) -> Result<()> {
+        let check = |spec| (self.check_index)(spec, &next.schema);
+        let lacked_schema = (self.latest).is_some_and(|latest| latest.schema.columns.is_empty());
+        match change {
+            Change::Build(indexes) => indexes.iter().try_for_each(|index| check(&index.spec)),
+            Change::Append(_) | Change::Update(_) if lacked_schema => {
+                let result = next.indexes.iter().try_for_each(|index| check(&index.spec));
+                result.map_err(|error| {
+                    Error::invalid_input(format!(
+                        "the table's first rows do not fit its {error}; change the rows, or drop \
+                         the empty table and create it again without that index"
+                    ))
+                })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Head {
@@ -153,6 +179,7 @@ impl Head {
                 )));
             }
         };
+        context.check_indexes(change, &manifest)?;
         let version = manifest.version;
         let record = VersionRecord {
             id: version,

@@ -13,7 +13,7 @@ pub use change::{
     Change, CommitRequest, CommitResponse, IndexUpdate, NewFragment, NewIndex, NewRows,
     OpenRequest, RowUpdate,
 };
-pub use commit::CommitContext;
+pub use commit::{CommitContext, IndexCheck};
 pub use expiry::Observation;
 pub use head::Head;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};

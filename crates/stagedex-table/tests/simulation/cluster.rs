@@ -45,6 +45,15 @@ pub fn run_seed(seed: u64, scenario: impl AsyncFn(Cluster)) {
     });
 }
 
+fn check_index(spec: &IndexSpec, schema: &Schema) -> Result<()> {
+    match &spec.kind {
+        IndexKind::Scalar { column } if !schema.columns.is_empty() => {
+            schema.find_column(column).map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
 pub fn get_error_kind<T: std::fmt::Debug>(result: Result<T>) -> ErrorKind {
     result.unwrap_err().kind
 }
@@ -140,7 +149,8 @@ impl Cluster {
         let mut coordinators = self.coordinators.lock();
         let epoch = coordinators.len() as u64 + 1;
         let node = self.simulation.add_node(&format!("leader-{epoch}"));
-        let (leader, events) = Leader::new(node.store(), epoch, settings);
+        let (leader, events) =
+            Leader::with_index_check(node.store(), epoch, settings, Box::new(check_index));
         let server = leader.clone();
         self.network.serve(&node, LEADER_ADDRESS, move |request| {
             let leader = server.clone();

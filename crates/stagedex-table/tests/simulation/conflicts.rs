@@ -1,7 +1,7 @@
 //! The conflict rules between concurrent transactions.
 
 use futures::future::{join, join_all};
-use stagedex_core::ErrorKind;
+use stagedex_core::{ErrorKind, IndexKind};
 use stagedex_table::*;
 
 use crate::cluster::*;
@@ -172,6 +172,26 @@ fn append_rechecks_the_schema() {
         assert_eq!(manifest.version.number, 3);
         assert_eq!(manifest.fragments[1].column_bytes, [400, 8]);
     });
+}
+
+#[test]
+fn later_of_a_first_append_and_a_build_of_a_column_that_it_lacks_is_refused() {
+    for is_build_first in [true, false] {
+        run_scenario(async |cluster| {
+            let mut build = cluster.prepare_build("index", &[]).await;
+            if let Change::Build(indexes) = &mut build.change {
+                let column = "missing".into();
+                indexes[0].spec.kind = IndexKind::Scalar { column };
+            }
+            let mut requests = [cluster.prepare_append(1).await, build];
+            requests.rotate_left(is_build_first.into());
+            let [earlier, later] = requests;
+            cluster.commit(earlier).await.unwrap();
+            let error = cluster.commit(later).await.unwrap_err();
+            assert!(error.message.contains("\"missing\""), "{error}");
+            assert_eq!(cluster.load_latest().await.version.number, 2);
+        });
+    }
 }
 
 #[test]
