@@ -37,8 +37,9 @@ half old and half new. A final listing closes that. New objects are ignored, sin
 keeps receiving files could otherwise never be imported. Version ids would let an import succeed
 despite a change, but only in a versioned bucket.
 
-A failing task is tried four times, even for a bad row, because the scheduler does not know which
-errors are deterministic. A source that stays unreachable fails the import, unlike the cluster's own
+At first a failing task was tried four times, even for a bad row. Now `InvalidInput` and `Conflict`,
+which describe the input, fail the build at once; a worker reports its own configuration errors as
+`Internal`, so that others still try. A source that stays unreachable fails the import, unlike the cluster's own
 store, for which a build waits.
 
 ## Memory
@@ -55,8 +56,31 @@ took a worker to 464 MiB, against 174 MiB for half as many from polars. A task t
 reservation by the pages that its decoder holds. The first version counted only their stored size,
 which misses pages that compress well. With 16 pages of 96 MB, each stored in 3 MB, a worker limited
 to 1 GiB peaked at 815 MiB in 3.9 s before that change, and at 514 MiB in 6.9 s after it, since fewer
-tasks run at once (one run each, on a loaded machine). A page is counted after its decompression, so concurrent
-tasks can briefly hold one unreserved page each.
+tasks run at once (one run each, on a loaded machine).
+
+That version counted a page after its decompression, and a task that needed more than the worker had
+ran alone and exceeded the limit.
+
+| Option for pages that do not fit | Verdict |
+| --- | --- |
+| Split a page while it is decompressed | Needs our own decoders of levels and of Snappy, which has no streaming form. Not built. |
+| Map it from a temporary file | `TMPDIR` may be memory. Not built. |
+| Count exactly, shrink the rest, and refuse what still does not fit (chosen) | Below |
+
+The sizes now come from the page's header before anything is allocated, and a page counts until its
+last reference is dropped. That showed three copies at the peak: the previous page, which the
+`parquet` crate holds until it has the next, and that one's stored and decompressed forms. Beyond the
+worker's capacity, the task restarts alone, with 16 MiB fragments and without the worker's caches.
+Two DuckDB files of 125,000 x 768 peak at 438 MiB under a limit of 512 MiB, and are refused at 384 and
+256 MiB, with peaks of 320 and 77 MiB. A first attempt kept the caches' allowance and refused them at
+512 MiB too.
+
+`DELTA_BYTE_ARRAY` was charged as 16 copies of its page, on the assumption of batches of 16 rows. One
+row of a list can hold every value of the page, so 100 KB could decode to gigabytes. The prefix lengths
+are now summed before decoding, which also removed the 16-row batches. Reading that decoder showed that
+it allocates as many lengths as the page declares, so the count is checked too.
+
+Not counted: a batch has as many rows as take 4 MiB on average, so very uneven lists can decode to more.
 
 Blocks of at most 4 MiB are fetched on demand, while another task takes the thread. There is no
 read-ahead; whether the two or three tasks of a thread hide a cloud store's latency is not measured.

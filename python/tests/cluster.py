@@ -7,18 +7,23 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import pyarrow.fs
 import stagedex
 import urllib3
+
+# Keeps pyarrow's S3 client from looking for an instance-metadata service.
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 EXECUTABLE = os.environ.get("STAGEDEX_TEST_EXECUTABLE", str(REPOSITORY / "target/debug/stagedex"))
 API_KEY = "test-full-key"
 READ_API_KEY = "test-read-key"
+SMALL_SIZES = ("--workers=2", "--worker-threads=1", "--memory-limit=1GiB", "--cache-size=512MiB")
 
 
 def wait_until(get_value: Callable[[], Any], timeout: float = 60) -> Any:
@@ -38,7 +43,7 @@ def fetch_text(url: str) -> str:
 
 def find_free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+        return int(listener.getsockname()[1])
 
 
 def is_listening(port: int) -> bool:
@@ -47,7 +52,7 @@ def is_listening(port: int) -> bool:
 
 
 @contextlib.contextmanager
-def start_process(command: list[str], **options: Any) -> Iterator[subprocess.Popen]:
+def start_process(command: list[str], **options: Any) -> Iterator[subprocess.Popen[Any]]:
     with subprocess.Popen(command, **options) as process:
         try:
             yield process
@@ -60,8 +65,8 @@ class Cluster:
     directory: Path
 
     def list_processes(self, role: str) -> list[dict[str, Any]]:
-        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
-        processes = [process for process in processes if process["role"] == role]
+        all_processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        processes = [process for process in all_processes if process["role"] == role]
         assert processes, f"no process has role {role}"
         return processes
 
@@ -82,7 +87,16 @@ class Cluster:
             "AWS_SECRET_ACCESS_KEY": credentials["secret_access_key"],
         }
 
-    def describe(self) -> dict[str, Any]:
+    def open_store(self) -> pyarrow.fs.S3FileSystem:
+        variables = self.get_store_environment()
+        return pyarrow.fs.S3FileSystem(
+            access_key=variables["AWS_ACCESS_KEY_ID"],
+            secret_key=variables["AWS_SECRET_ACCESS_KEY"],
+            region=variables["AWS_REGION"],
+            endpoint_override=variables["AWS_ENDPOINT_URL"],
+        )
+
+    def describe(self) -> Any:
         return json.loads(fetch_text(self.list_urls()[0] + "/v1/cluster"))
 
     def run_command(self, *arguments: str) -> str:
@@ -92,16 +106,19 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(directory: Path, *flags: str) -> Iterator[Cluster]:
-    command = [EXECUTABLE, "up", f"--data-dir={directory}", "--port=0", "--workers=2"]
-    command += ["--worker-threads=1", "--memory-limit=1GiB", "--cache-size=512MiB", *flags]
+def start_cluster(
+    directory: Path, *flags: str, sizes: Sequence[str] = SMALL_SIZES
+) -> Iterator[Cluster]:
+    command = [EXECUTABLE, "up", f"--data-dir={directory}", "--port=0", *sizes, *flags]
     environment = {
         "STAGEDEX_API_KEY": API_KEY,
         "STAGEDEX_READ_API_KEY": READ_API_KEY,
         "STAGEDEX_LOG_FORMAT": "json",
     }
     with start_process(command, env=environment, stdout=subprocess.PIPE) as process:
-        assert process.stdout.readline(), "stagedex up exited before it was ready"
+        assert process.stdout and process.stdout.readline(), (
+            "stagedex up exited before it was ready"
+        )
         yield Cluster(directory)
 
 

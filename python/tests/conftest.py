@@ -4,8 +4,6 @@ import uuid
 import pytest
 from cluster import start_cluster
 
-# Keeps pyarrow's S3 client from looking for an instance-metadata service.
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 os.environ.pop("STAGEDEX_TLS_CA", None)
 
 

@@ -1,22 +1,19 @@
 """Imports of Parquet objects that pyarrow wrote."""
 
+import json
+
+import numpy as np
 import pyarrow as pa
-import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 import stagedex
+from cluster import fetch_text, start_cluster
 
 
 @pytest.fixture
 def write_object(cluster, table):
     """Return a function that writes rows below the table's own prefix, and returns their URL."""
-    variables = cluster.get_store_environment()
-    store = pyarrow.fs.S3FileSystem(
-        access_key=variables["AWS_ACCESS_KEY_ID"],
-        secret_key=variables["AWS_SECRET_ACCESS_KEY"],
-        region=variables["AWS_REGION"],
-        endpoint_override=variables["AWS_ENDPOINT_URL"],
-    )
+    store = cluster.open_store()
 
     def write(name, rows, **options):
         path = f"stagedex/incoming/{table.name}/{name}"
@@ -75,10 +72,36 @@ def test_delta_table_is_refused(table, write_object):
     assert table.describe()["version"] == 1
 
 
-def test_invalid_vector_is_located_by_its_row_in_the_object(table, write_object):
+def test_invalid_vector_is_located_by_its_row_in_the_object(cluster, table, write_object):
     vectors = [[1.0, float("nan") if row == 750 else 2.0] for row in range(1000)]
     rows = pa.table({"id": range(1000), "vector": vectors})
     source = write_object("rows.parquet", rows, row_group_size=100)
+    job = table.import_parquet(source)
     with pytest.raises(stagedex.BuildError, match=r'rows\.parquet: row 750, column "vector"'):
-        table.import_parquet(source).wait()
+        job.wait()
     assert table.describe()["version"] == 1
+    url = f"{cluster.list_urls()[0]}/v1/tables/{table.name}/builds/{job.build_id}/timeline"
+    outcomes = [attempt["outcome"] for attempt in json.loads(fetch_text(url))["attempts"]]
+    assert outcomes.count("failed") == 1
+
+
+def test_large_pages_are_imported_or_refused_within_the_memory_limit(tmp_path):
+    sizes = ["--workers=1", "--worker-threads=2", "--memory-limit=256MiB", "--cache-size=256MiB"]
+    with start_cluster(tmp_path, "--import-prefixes=s3://stagedex/in", sizes=sizes) as cluster:
+        table = cluster.connect().create_table("large", auto_index=False)
+        elements = np.random.default_rng(1).random(20_000 * 2048, np.float32)
+        vectors = pa.FixedSizeListArray.from_arrays(elements, 2048)
+        rows = pa.table({"id": range(len(vectors)), "vector": vectors})
+
+        def import_rows(page_mib):
+            options = {"data_page_size": page_mib << 20, "use_dictionary": False}
+            pq.write_table(
+                rows, "stagedex/in/a.parquet", filesystem=cluster.open_store(), **options
+            )
+            return table.import_parquet("s3://stagedex/in/").wait()
+
+        assert import_rows(20)["row_count"] == len(rows)
+        with pytest.raises(stagedex.BuildError, match=r"a\.parquet: its pages .* --memory-limit"):
+            import_rows(120)
+        usage = fetch_text(cluster.list_processes("worker")[0]["metrics_url"] + "/metrics.json")
+        assert json.loads(usage)["peak_memory_bytes"] <= 256 << 20

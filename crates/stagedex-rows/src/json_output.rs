@@ -1,49 +1,104 @@
-//! Conversion of returned columns to JSON values.
+//! Encoding of returned columns as JSON.
 
 use std::sync::Arc;
 
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
-use arrow_json::writer::{EncoderOptions, make_encoder};
-use arrow_schema::{DataType, Field};
+use arrow_array::types::{Float32Type, Float64Type};
+use arrow_cast::display::ArrayFormatter;
+use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef};
+use serde::Serialize;
 use serde_json::Value;
 use stagedex_core::{Error, Result};
 
 /// The number of decimal digits that every `f64` preserves.
 const EXACT_DIGIT_COUNT: u8 = 15;
 
-/// Returns one value for each row of `array`.
+/// The JSON text of each row of an array.
 ///
 /// Vectors become arrays of numbers, dates and times ISO 8601 strings, binary values hexadecimal
 /// strings, and decimals of over 15 digits strings. A float that is not finite becomes null.
-pub fn convert_to_json(array: &dyn Array) -> Result<Vec<Value>> {
-    match array.data_type() {
-        DataType::Utf8View => Ok(array.as_string_view().iter().map(Value::from).collect()),
-        DataType::Decimal64(digits, _)
-        | DataType::Decimal128(digits, _)
-        | DataType::Decimal256(digits, _)
-            if *digits > EXACT_DIGIT_COUNT =>
-        {
-            let text = arrow_cast::cast(array, &DataType::Utf8View);
-            convert_to_json(&text.map_err(Error::internal)?)
+pub struct JsonColumn {
+    text: Vec<u8>,
+    /// The start of each row in `text`, and the end of the last.
+    offsets: Vec<usize>,
+}
+
+impl JsonColumn {
+    pub fn encode(array: &dyn Array) -> Result<Self> {
+        let field = Arc::new(Field::new("", array.data_type().clone(), true));
+        let options = EncoderOptions::default()
+            .with_explicit_nulls(true)
+            .with_encoder_factory(Arc::new(NumberEncoders));
+        let mut encoder = make_encoder(&field, array, &options).map_err(Error::internal)?;
+        let (mut text, mut offsets) = (Vec::new(), vec![0]);
+        for row in 0..array.len() {
+            match encoder.is_null(row) {
+                true => text.extend_from_slice(b"null"),
+                false => encoder.encode(row, &mut text),
+            }
+            offsets.push(text.len());
         }
-        _ => convert_through_text(array),
+        Ok(Self { text, offsets })
+    }
+
+    pub fn get_text(&self, row: usize) -> &[u8] {
+        &self.text[self.offsets[row]..self.offsets[row + 1]]
+    }
+
+    /// Returns the length of the text of all rows.
+    pub fn count_bytes(&self) -> usize {
+        self.text.len()
     }
 }
 
-/// Going through text also gives each `f32` its shortest decimal form.
-fn convert_through_text(array: &dyn Array) -> Result<Vec<Value>> {
-    let field = Arc::new(Field::new("", array.data_type().clone(), true));
-    let options = EncoderOptions::default().with_explicit_nulls(true);
-    let mut encoder = make_encoder(&field, array, &options).map_err(Error::internal)?;
-    let mut text = Vec::new();
-    let convert_row = |row| {
-        if encoder.is_null(row) {
-            return Ok(Value::Null);
-        }
-        text.clear();
-        encoder.encode(row, &mut text);
-        serde_json::from_slice(&text).map_err(Error::internal)
-    };
-    (0..array.len()).map(convert_row).collect()
+/// Returns the value of each row of `array`, as [`JsonColumn`] encodes it.
+pub fn convert_to_json(array: &dyn Array) -> Result<Vec<Value>> {
+    let column = JsonColumn::encode(array)?;
+    let parse = |row| serde_json::from_slice(column.get_text(row)).map_err(Error::internal);
+    (0..array.len()).map(parse).collect()
+}
+
+/// Replaces the encoders of floats and wide decimals, at any depth.
+#[derive(Debug)]
+struct NumberEncoders;
+
+impl EncoderFactory for NumberEncoders {
+    fn make_default_encoder<'a>(
+        &self,
+        _field: &'a FieldRef,
+        array: &'a dyn Array,
+        _options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let encoder: Box<dyn Encoder> = match array.data_type() {
+            DataType::Float32 => {
+                let values = array.as_primitive::<Float32Type>();
+                Box::new(SerdeEncoder(|row| values.value(row)))
+            }
+            DataType::Float64 => {
+                let values = array.as_primitive::<Float64Type>();
+                Box::new(SerdeEncoder(|row| values.value(row)))
+            }
+            DataType::Decimal64(digits, _)
+            | DataType::Decimal128(digits, _)
+            | DataType::Decimal256(digits, _)
+                if *digits > EXACT_DIGIT_COUNT =>
+            {
+                let formatter = ArrayFormatter::try_new(array, &Default::default())?;
+                Box::new(SerdeEncoder(move |row| formatter.value(row).to_string()))
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
+    }
+}
+
+/// Encodes what a function returns for each row.
+struct SerdeEncoder<F>(F);
+
+impl<T: Serialize, F: Fn(usize) -> T> Encoder for SerdeEncoder<F> {
+    fn encode(&mut self, row: usize, output: &mut Vec<u8>) {
+        serde_json::to_writer(output, &self.0(row)).expect("numbers and strings have a JSON form");
+    }
 }

@@ -15,4 +15,4 @@ pub use fragment::{
     create_memory_fragment,
 };
 pub use input::{Input, InputFormat, InputPart, InputReader, InputSpool, is_input_path};
-pub use json_output::convert_to_json;
+pub use json_output::{JsonColumn, convert_to_json};

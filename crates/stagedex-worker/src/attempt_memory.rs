@@ -8,13 +8,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result};
 
-use crate::memory::{MemoryBudget, Reservation};
+use crate::memory::{MIB, MemoryBudget, Reservation};
 
 #[derive(Default)]
 struct State {
     task_bytes: u64,
     overhead_bytes: u64,
     reservation: Option<Reservation>,
+    is_exclusive: bool,
     needs_restart: bool,
     restart_count: u32,
 }
@@ -63,6 +64,41 @@ impl AttemptMemory {
         state.overhead_bytes = state.overhead_bytes.max(bytes);
         state.grow_reservation()
     }
+
+    /// Returns the memory that this run may use for its own data.
+    pub fn get_task_bytes(&self) -> u64 {
+        self.0.lock().task_bytes
+    }
+
+    /// Whether the attempt needs all of the worker's memory, that of its caches included.
+    pub fn is_exclusive(&self) -> bool {
+        self.0.lock().is_exclusive
+    }
+
+    /// Like [`Self::require_overhead_bytes`], but never exceeds the worker's limit. Beyond the
+    /// worker's capacity, the attempt restarts alone and with only `min_task_bytes`.
+    pub fn fit_overhead_bytes(&self, bytes: u64, min_task_bytes: u64) -> Result<()> {
+        let mut state = self.0.lock();
+        let budget = state.reservation.as_ref().map(Reservation::budget);
+        let budget = budget.ok_or_else(|| Error::internal("the attempt is not running"))?;
+        let (capacity_bytes, max_bytes) =
+            (budget.get_capacity_bytes(), budget.get_exclusive_bytes());
+        let min_task_bytes = min_task_bytes.min(state.task_bytes);
+        if min_task_bytes + bytes > max_bytes {
+            return Err(Error::internal(format!(
+                "the task needs {} MiB, but this worker's --memory-limit leaves it {} MiB",
+                (min_task_bytes + bytes).div_ceil(MIB),
+                max_bytes / MIB
+            )));
+        }
+        if state.task_bytes + bytes > capacity_bytes && !state.is_exclusive {
+            (state.task_bytes, state.overhead_bytes) = (min_task_bytes, capacity_bytes);
+            state.is_exclusive = true;
+            return Err(state.request_restart());
+        }
+        state.overhead_bytes = state.overhead_bytes.max(bytes);
+        state.grow_reservation()
+    }
 }
 
 impl State {
@@ -75,8 +111,13 @@ impl State {
         if (self.reservation.as_mut()).is_some_and(|reservation| reservation.try_grow(bytes)) {
             return Ok(());
         }
+        Err(self.request_restart())
+    }
+
+    fn request_restart(&mut self) -> Error {
         self.needs_restart = true;
+        let bytes = self.count_bytes();
         let message = format!("the attempt restarts once {bytes} bytes of memory are free");
-        Err(Error::new(ErrorKind::Cancelled, message))
+        Error::new(ErrorKind::Cancelled, message)
     }
 }

@@ -17,13 +17,10 @@ use crate::compute_permits::ComputePermits;
 use crate::context::{AttemptFiles, run_attempt};
 use crate::import::run_import_task;
 use crate::index_types::{get_index_type, get_overhead_bytes};
-use crate::memory::{MIB, MemoryBudget};
+use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
 
 /// The smallest supported `memory_limit_bytes`.
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 256 * MIB;
-
-/// Each of the three caches holds up to this fraction of the memory limit.
-const CACHE_DIVISOR: u64 = 32;
 
 const MAX_THREAD_COUNT: u32 = 1024;
 
@@ -157,6 +154,11 @@ impl Executor {
         control
             .run_cancellable(memory.start_run(&self.resources.memory))
             .await?;
+        if memory.is_exclusive() {
+            self.resources.fragments.clear();
+            self.resources.shared_files.invalidate_all();
+            self.resources.shared_files.run_pending_tasks();
+        }
         let index_type = (self.get_index_type)(&lease.assignment.spec.kind);
         let (resources, sources) = (self.resources.clone(), self.sources.clone());
         let span = tracing::info_span!("task", build_id = %lease.scope.transaction,

@@ -18,6 +18,9 @@ pub(crate) const MIB: u64 = 1 << 20;
 /// The memory of the process without tasks: code, runtime, connections and their buffers.
 const BASE_MEMORY_BYTES: u64 = 64 * MIB;
 
+/// Each of the three caches holds up to this fraction of the memory limit.
+pub(crate) const CACHE_DIVISOR: u64 = 32;
+
 /// The shortest time between two reads of the resident size by running attempts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -57,6 +60,11 @@ impl MemoryBudget {
     /// Returns the upper limit on the sum of all reservations.
     pub fn get_capacity_bytes(&self) -> u64 {
         u64::from(self.capacity_mib) * MIB
+    }
+
+    /// Returns what an attempt may use if it runs alone, and only the cache of checksums is kept.
+    pub fn get_exclusive_bytes(&self) -> u64 {
+        self.limit_bytes - BASE_MEMORY_BYTES - self.limit_bytes / CACHE_DIVISOR
     }
 
     /// Waits until `bytes` are free. More than the capacity reserves all of it.
@@ -127,6 +135,10 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    pub fn budget(&self) -> &MemoryBudget {
+        &self.budget
+    }
+
     /// Grows to `bytes` if they are free. Waiting for them could deadlock with another attempt.
     pub fn try_grow(&mut self, bytes: u64) -> bool {
         let held_mib = self.permit.num_permits() as u32;

@@ -110,6 +110,10 @@ impl Scheduler {
         if error.kind == ErrorKind::Cancelled || self.report_damage(key.build, &error) {
             return;
         }
+        // These errors describe the task's input, so every worker would repeat them.
+        if let ErrorKind::InvalidInput | ErrorKind::Conflict = error.kind {
+            return self.fail_build(key.build, error);
+        }
         self.record_worker_failure(worker);
         if error.is_retryable() {
             return;

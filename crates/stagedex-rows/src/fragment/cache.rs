@@ -52,6 +52,14 @@ impl FragmentCache {
         }
     }
 
+    /// Frees the memory of all entries.
+    pub fn clear(&self) {
+        self.footers.invalidate_all();
+        self.footers.run_pending_tasks();
+        self.deletions.invalidate_all();
+        self.deletions.run_pending_tasks();
+    }
+
     /// Returns the footer of each fragment, in at most two rounds of concurrent reads.
     pub(super) fn load_footers(
         &self,

@@ -8,11 +8,14 @@ mod json_inference;
 mod json_lines;
 mod json_values;
 mod normalizer;
+mod parquet_codecs;
+mod parquet_deltas;
 mod parquet_file;
 mod parquet_pages;
 mod parquet_schema;
 mod schema_inference;
 mod source;
+mod thrift_cursor;
 mod vectors;
 
 use std::ops::Range;

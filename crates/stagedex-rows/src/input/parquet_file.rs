@@ -7,15 +7,13 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups,
 };
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::Encoding;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use stagedex_core::{Error, Result};
 
 use super::parquet_pages::{
-    BoundedPageReader, DECODED_VALUE_BYTES, MAX_BATCH_ROW_COUNT, PREFIX_ENCODED_BATCH_ROW_COUNT,
-    PageBudget,
+    BoundedPageReader, DECODED_VALUE_BYTES, MAX_BATCH_ROW_COUNT, PageBudget,
 };
 use super::parquet_schema::read_schema;
 use super::source::Source;
@@ -112,20 +110,13 @@ struct RowGroupPages<'a> {
 
 impl RowGroupPages<'_> {
     fn choose_batch_row_count(&self) -> usize {
-        let mut max_row_count = MAX_BATCH_ROW_COUNT;
         let mut bytes = 0u64;
         for column in self.row_group.columns() {
             let value_bytes = (column.num_values() as u64).saturating_mul(DECODED_VALUE_BYTES);
             bytes = bytes.saturating_add(value_bytes.max(column.uncompressed_size() as u64));
-            if column
-                .encodings()
-                .any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY)
-            {
-                max_row_count = PREFIX_ENCODED_BATCH_ROW_COUNT;
-            }
         }
         let row_bytes = (bytes / self.num_rows().max(1) as u64).max(1);
-        (BATCH_BYTES / row_bytes).clamp(1, max_row_count) as usize
+        (BATCH_BYTES / row_bytes).clamp(1, MAX_BATCH_ROW_COUNT) as usize
     }
 
     fn read_batches(self, levels: &FieldLevels) -> Result<RawBatches, ParquetError> {

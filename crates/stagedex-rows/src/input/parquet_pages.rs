@@ -1,28 +1,35 @@
 //! Reads and decompresses Parquet pages within a memory budget.
 //!
 //! The `parquet` crate trusts a page's declared size, and some of its codecs ignore even that.
-//! Here it sees every column as uncompressed, and this module decompresses.
+//! Here it sees every column as uncompressed, and this module decompresses. Each page is charged
+//! before it is allocated.
 
-use std::io::{self, BufReader, Read};
+use std::io::BufReader;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use parquet::basic::{CompressionCodec, Encoding};
+use parquet::basic::CompressionCodec;
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::ColumnDescPtr;
 use stagedex_core::Error;
 
 use super::expansion::BATCH_LIMIT;
+use super::parquet_codecs::decompress;
+use super::parquet_deltas::{count_length_lists, count_prefix_bytes};
 use super::source::{Source, SourceReader};
+use super::thrift_cursor::{I32_TYPE, ThriftCursor};
 
 /// The memory that a decoder needs for one value, be it null or repeated from a dictionary.
 pub(super) const DECODED_VALUE_BYTES: u64 = 8;
 pub(super) const MAX_BATCH_ROW_COUNT: u64 = 4096;
-/// The batch size for files that use `DELTA_BYTE_ARRAY`.
-pub(super) const PREFIX_ENCODED_BATCH_ROW_COUNT: u64 = 16;
+
+/// The upper limit on the first three fields of a page header: its type and its two sizes.
+const HEADER_START_BYTES: u64 = 18;
 
 impl Length for Source {
     fn len(&self) -> u64 {
@@ -43,6 +50,53 @@ impl ChunkReader for Source {
     }
 }
 
+/// The pages of one column of a row group.
+struct ColumnChunk {
+    source: Source,
+    /// The offset of the header of the next page.
+    next_offset: AtomicU64,
+}
+
+impl ColumnChunk {
+    /// Returns the declared sizes of the next page, which the `parquet` crate does not expose.
+    fn read_next_sizes(&self) -> Result<Option<PageCost>> {
+        let offset = self.next_offset.load(Relaxed);
+        let length = HEADER_START_BYTES.min(self.source.len().saturating_sub(offset));
+        let header = self.source.read_bytes(offset, length as usize)?;
+        let mut cursor = ThriftCursor(&header);
+        let [_page_type, decoded_bytes, stored_bytes] = [1, 2, 3].map(|id| {
+            (cursor.read_field_header(id - 1)? == (id, I32_TYPE)).then_some(())?;
+            cursor
+                .read_count()
+                .filter(|count| *count <= i32::MAX as u64)
+        });
+        let sizes = stored_bytes.zip(decoded_bytes);
+        Ok(sizes.map(|(stored_bytes, decoded_bytes)| PageCost {
+            stored_bytes,
+            decoded_bytes,
+        }))
+    }
+}
+
+impl Length for ColumnChunk {
+    fn len(&self) -> u64 {
+        self.source.len()
+    }
+}
+
+impl ChunkReader for ColumnChunk {
+    type T = BufReader<SourceReader>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T> {
+        self.source.get_read(start)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        self.next_offset.store(start + length as u64, Relaxed);
+        self.source.get_bytes(start, length)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct PageCost {
     stored_bytes: u64,
@@ -51,8 +105,10 @@ struct PageCost {
 
 #[derive(Default)]
 struct BudgetState {
-    /// The cost of the pages that the decoders of all columns may still hold.
+    /// The cost of the pages from which the current batch is decoded, in all columns.
     total: PageCost,
+    /// The memory of the pages that have not been dropped.
+    allocated_bytes: u64,
     batch_index: u64,
     /// Kept because the Arrow reader reduces errors to text.
     error: Option<Error>,
@@ -75,12 +131,30 @@ impl PageBudget {
     }
 }
 
+/// A page's content, whose memory counts as allocated until the last array that views it is dropped.
+struct AllocatedPage {
+    content: Bytes,
+    memory_bytes: u64,
+    budget: PageBudget,
+}
+
+impl AsRef<[u8]> for AllocatedPage {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+impl Drop for AllocatedPage {
+    fn drop(&mut self) {
+        self.budget.lock().allocated_bytes -= self.memory_bytes;
+    }
+}
+
 pub(super) struct BoundedPageReader {
-    pages: SerializedPageReader<Source>,
-    source: Arc<Source>,
+    pages: SerializedPageReader<ColumnChunk>,
+    chunk: Arc<ColumnChunk>,
     codec: CompressionCodec,
-    value_bytes: u64,
-    is_repeated: bool,
+    column: ColumnDescPtr,
     budget: PageBudget,
     /// The cost of the data pages that were read during the batch `batch_index`.
     data_cost: PageCost,
@@ -98,94 +172,127 @@ impl BoundedPageReader {
         let uncompressed = builder
             .set_compression_codec(CompressionCodec::UNCOMPRESSED)
             .build()?;
-        let source = Arc::new(source.clone());
+        let chunk = Arc::new(ColumnChunk {
+            source: source.clone(),
+            next_offset: column.byte_range().0.into(),
+        });
         Ok(Self {
-            pages: SerializedPageReader::new(source.clone(), &uncompressed, row_count, None)?,
-            source,
+            pages: SerializedPageReader::new(chunk.clone(), &uncompressed, row_count, None)?,
+            chunk,
             codec: column.compression_codec(),
-            value_bytes: DECODED_VALUE_BYTES.max(column.column_descr().type_length().max(0) as u64),
-            is_repeated: column.column_descr().max_rep_level() > 0,
+            column: column.column_descr_ptr(),
             budget,
             data_cost: PageCost::default(),
             batch_index: 0,
         })
     }
 
-    /// Adds to the usage, and returns the decoded bytes that remain. A column's data pages are
-    /// released when a later batch reads the next one; its dictionary never is.
-    fn charge_bytes(
-        &mut self,
-        is_dictionary: bool,
-        stored_bytes: u64,
-        decoded_bytes: u64,
-    ) -> Result<u64> {
+    /// Fails if the batch's pages exceed [`BATCH_LIMIT`]. A column's data pages are released when
+    /// a later batch reads the next one; its dictionary never is.
+    fn charge_batch(&mut self, page: &Page, stored_bytes: u64, decoded_bytes: u64) -> Result<()> {
         let state = &mut *self.budget.lock();
         if std::mem::replace(&mut self.batch_index, state.batch_index) != state.batch_index {
             let released = std::mem::take(&mut self.data_cost);
             state.total.stored_bytes -= released.stored_bytes;
             state.total.decoded_bytes -= released.decoded_bytes;
         }
-        let own_cost = (!is_dictionary).then_some(&mut self.data_cost);
+        let own_cost = (!page.is_dictionary_page()).then_some(&mut self.data_cost);
         for cost in own_cost.into_iter().chain([&mut state.total]) {
             cost.stored_bytes += stored_bytes;
             cost.decoded_bytes += decoded_bytes;
         }
-        let PageCost {
-            stored_bytes,
-            decoded_bytes,
-        } = state.total;
-        match BATCH_LIMIT.check_size(stored_bytes, decoded_bytes) {
-            Ok(()) => {
-                if let Source::Remote(reader, _) = &*self.source {
-                    reader.require_memory(stored_bytes + decoded_bytes)?;
-                }
-                Ok(BATCH_LIMIT.get_max_bytes(stored_bytes) - decoded_bytes)
-            }
-            Err(error) => Err(ParquetError::General(state.error.insert(error).to_string())),
-        }
+        let result = BATCH_LIMIT.check_size(state.total.stored_bytes, state.total.decoded_bytes);
+        result.map_err(|error| ParquetError::General(state.error.insert(error).to_string()))
     }
 
-    fn decompress_page(&mut self, page: &mut Page) -> Result<()> {
-        let is_dictionary = page.is_dictionary_page();
-        // A single row of a repeated column may hold all values of the page.
-        let value_count = match is_dictionary || self.is_repeated {
-            true => page.num_values().into(),
-            false => MAX_BATCH_ROW_COUNT.min(page.num_values().into()),
-        };
-        let stored_bytes = page.buffer().len() as u64;
-        let remaining_bytes =
-            self.charge_bytes(is_dictionary, stored_bytes, value_count * self.value_bytes)?;
-        let (buffer, level_bytes, is_compressed) = match page {
-            Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => (buf, 0, true),
-            Page::DataPageV2 {
-                buf,
-                def_levels_byte_len,
-                rep_levels_byte_len,
-                is_compressed,
-                ..
-            } => {
-                let level_bytes = *def_levels_byte_len as usize + *rep_levels_byte_len as usize;
-                (buf, level_bytes, std::mem::take(is_compressed))
-            }
-        };
-        if is_compressed
-            && self.codec != CompressionCodec::UNCOMPRESSED
-            && level_bytes < buffer.len()
-        {
-            let (levels, compressed) = buffer.split_at(level_bytes);
-            let mut output = Vec::with_capacity(buffer.len() * 2);
-            output.extend_from_slice(levels);
-            let size = decompress(self.codec, compressed, remaining_bytes, &mut output)?;
-            self.charge_bytes(is_dictionary, 0, size)?;
-            *buffer = output.into();
-        }
-        if page.encoding() == Encoding::DELTA_BYTE_ARRAY {
-            // Each value may repeat all of the previous one.
-            let value_count = u64::from(page.num_values()).min(PREFIX_ENCODED_BATCH_ROW_COUNT);
-            self.charge_bytes(is_dictionary, 0, value_count * page.buffer().len() as u64)?;
+    /// Asks the input's reader for `bytes` beyond the pages that are allocated.
+    fn require_memory(&self, bytes: u64) -> Result<()> {
+        if let Source::Remote(reader, _) = &self.chunk.source {
+            let allocated_bytes = self.budget.lock().allocated_bytes;
+            reader.require_memory(allocated_bytes + bytes)?;
         }
         Ok(())
     }
+
+    /// Returns the memory that decoding the values of `page` may take within one batch.
+    fn estimate_value_bytes(&self, page: &Page) -> u64 {
+        // A single row of a repeated column may hold all values of the page.
+        let is_read_whole = page.is_dictionary_page() || self.column.max_rep_level() > 0;
+        let value_count = match is_read_whole {
+            true => page.num_values().into(),
+            false => MAX_BATCH_ROW_COUNT.min(page.num_values().into()),
+        };
+        value_count * DECODED_VALUE_BYTES.max(self.column.type_length().max(0) as u64)
+    }
+
+    /// Decompresses `page`, which declares `decoded_bytes`, and counts its memory as allocated.
+    fn prepare_page(&mut self, page: &mut Page, decoded_bytes: u64) -> Result<()> {
+        let value_bytes = self.estimate_value_bytes(page);
+        let length_count = count_length_lists(page.encoding()) * u64::from(page.num_values());
+        let mut extra_bytes = length_count * size_of::<u32>() as u64;
+        let stored_bytes = page.buffer().len() as u64;
+        self.charge_batch(
+            page,
+            stored_bytes,
+            decoded_bytes + value_bytes + extra_bytes,
+        )?;
+        if self.codec != CompressionCodec::UNCOMPRESSED {
+            decompress_page(page, self.codec, decoded_bytes as usize)?;
+        }
+        if length_count > 0 {
+            let prefix_bytes = count_prefix_bytes(page, &self.column);
+            let prefix_bytes = prefix_bytes.ok_or_else(|| report_corrupt("list of lengths"))?;
+            self.charge_batch(page, 0, prefix_bytes)?;
+            extra_bytes += prefix_bytes;
+        }
+        // The decoded dictionary outlives its page.
+        let permanent_bytes = if page.is_dictionary_page() {
+            value_bytes
+        } else {
+            0
+        };
+        let (Page::DataPage { buf, .. }
+        | Page::DataPageV2 { buf, .. }
+        | Page::DictionaryPage { buf, .. }) = page;
+        let memory_bytes = buf.len() as u64 + extra_bytes;
+        self.budget.lock().allocated_bytes += memory_bytes + permanent_bytes;
+        *buf = Bytes::from_owner(AllocatedPage {
+            content: std::mem::take(buf),
+            memory_bytes,
+            budget: self.budget.clone(),
+        });
+        self.require_memory(0)
+    }
+}
+
+fn report_corrupt(subject: &str) -> ParquetError {
+    ParquetError::General(format!("a page has a corrupt {subject}"))
+}
+
+/// `decoded_bytes` includes the levels of a page of version 2, which are never compressed.
+fn decompress_page(page: &mut Page, codec: CompressionCodec, decoded_bytes: usize) -> Result<()> {
+    let (buffer, level_bytes, is_compressed) = match page {
+        Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => (buf, 0, true),
+        Page::DataPageV2 {
+            buf,
+            def_levels_byte_len,
+            rep_levels_byte_len,
+            is_compressed,
+            ..
+        } => {
+            let level_bytes = *def_levels_byte_len as usize + *rep_levels_byte_len as usize;
+            (buf, level_bytes, std::mem::take(is_compressed))
+        }
+    };
+    if is_compressed && level_bytes < buffer.len() {
+        let mut output = vec![0; decoded_bytes];
+        let sections = output.split_at_mut_checked(level_bytes);
+        let (levels, values) = sections.ok_or_else(|| report_corrupt("header"))?;
+        levels.copy_from_slice(&buffer[..level_bytes]);
+        decompress(codec, &buffer[level_bytes..], values)?;
+        *buffer = output.into();
+    }
+    Ok(())
 }
 
 impl Iterator for BoundedPageReader {
@@ -198,9 +305,18 @@ impl Iterator for BoundedPageReader {
 
 impl PageReader for BoundedPageReader {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
+        if self.pages.peek_next_page()?.is_none() {
+            return Ok(None);
+        }
+        let sizes = self.chunk.read_next_sizes()?;
+        let sizes = sizes.ok_or_else(|| report_corrupt("header"))?;
+        self.require_memory(match self.codec {
+            CompressionCodec::UNCOMPRESSED => sizes.stored_bytes,
+            _ => sizes.stored_bytes + sizes.decoded_bytes,
+        })?;
         let mut page = self.pages.get_next_page()?;
         if let Some(page) = &mut page {
-            self.decompress_page(page)?;
+            self.prepare_page(page, sizes.decoded_bytes)?;
         }
         Ok(page)
     }
@@ -210,75 +326,6 @@ impl PageReader for BoundedPageReader {
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.pages.skip_next_page()
-    }
-}
-
-/// Appends the decompressed `input` to `output` and returns its size. If that size exceeds
-/// `max_bytes`, the function stops early and returns some value above `max_bytes`.
-fn decompress(
-    codec: CompressionCodec,
-    input: &[u8],
-    max_bytes: u64,
-    output: &mut Vec<u8>,
-) -> io::Result<u64> {
-    let start = output.len();
-    let decoder: Box<dyn Read> = match codec {
-        CompressionCodec::GZIP => Box::new(flate2::bufread::MultiGzDecoder::new(input)),
-        CompressionCodec::BROTLI => Box::new(brotli::Decompressor::new(input, 64 << 10)),
-        CompressionCodec::ZSTD => Box::new(zstd::Decoder::with_buffer(input)?),
-        CompressionCodec::SNAPPY => {
-            let size = snap::raw::decompress_len(input)?;
-            if size as u64 <= max_bytes {
-                output.resize(start + size, 0);
-                snap::raw::Decoder::new().decompress(input, &mut output[start..])?;
-            }
-            return Ok(size as u64);
-        }
-        CompressionCodec::LZ4 | CompressionCodec::LZ4_RAW => {
-            // Writers of the deprecated LZ4 codec disagree on whether it has Hadoop's framing.
-            let frames = (codec == CompressionCodec::LZ4).then(|| split_hadoop_frames(input));
-            let mut size = 0;
-            for block in frames.flatten().unwrap_or_else(|| vec![input]) {
-                size += decompress_lz4_block(block, max_bytes.saturating_sub(size), output)?;
-            }
-            return Ok(size);
-        }
-        _ => return Err(io::Error::other(format!("codec {codec} is not supported"))),
-    };
-    Ok(decoder.take(max_bytes + 1).read_to_end(output)? as u64)
-}
-
-/// Each frame is a big-endian decompressed size, a big-endian compressed size and a block.
-fn split_hadoop_frames(mut input: &[u8]) -> Option<Vec<&[u8]>> {
-    let mut blocks = Vec::new();
-    while !input.is_empty() {
-        let (length, rest) = input.get(size_of::<u32>()..)?.split_first_chunk()?;
-        let block;
-        (block, input) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
-        blocks.push(block);
-    }
-    Some(blocks)
-}
-
-/// A block does not record its size, so the output grows until it suffices.
-fn decompress_lz4_block(block: &[u8], max_bytes: u64, output: &mut Vec<u8>) -> io::Result<u64> {
-    let start = output.len();
-    let mut capacity = (block.len() as u64 * 4).max(64);
-    loop {
-        output.resize(start + capacity.min(max_bytes) as usize, 0);
-        match lz4_flex::block::decompress_into(block, &mut output[start..]) {
-            Ok(size) => {
-                output.truncate(start + size);
-                return Ok(size as u64);
-            }
-            Err(lz4_flex::block::DecompressError::OutputTooSmall { .. }) => {
-                if capacity >= max_bytes {
-                    return Ok(max_bytes + 1);
-                }
-                capacity *= 4;
-            }
-            Err(error) => return Err(io::Error::other(error)),
-        }
+        self.get_next_page().map(drop)
     }
 }

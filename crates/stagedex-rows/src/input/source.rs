@@ -78,7 +78,7 @@ pub trait InputReader: Send + Sync {
     /// Returns all of `range`, which lies within the input.
     fn read_range(&self, range: Range<u64>) -> io::Result<Bytes>;
 
-    /// Reports the memory of the pages that the decoder holds. An error ends the decoding.
+    /// Reports the memory of the pages that the decoder is about to hold. An error ends the decoding.
     fn require_memory(&self, bytes: u64) -> io::Result<()>;
 }
 

@@ -284,3 +284,18 @@ fn integers_that_a_vector_would_round_are_refused() {
         );
     }
 }
+
+#[test]
+fn wide_decimals_are_json_strings_at_any_depth() {
+    let decimals = Decimal128Array::from(vec![Some(123_456_789_012_345_678_901), None]);
+    let decimals = Arc::new(decimals.with_precision_and_scale(30, 2).unwrap());
+    let field = arrow_schema::Field::new("price", decimals.data_type().clone(), true);
+    let rows = StructArray::new(vec![field].into(), vec![decimals], None);
+    assert_eq!(
+        convert_to_json(&rows).unwrap(),
+        [
+            json!({"price": "1234567890123456789.01"}),
+            json!({"price": null})
+        ]
+    );
+}

@@ -3,7 +3,8 @@ use std::sync::Arc;
 use arrow_array::*;
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::IpcWriteOptions;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
+use parquet::file::properties::WriterVersion;
 use stagedex_core::ErrorKind;
 use stagedex_rows::InputSpool;
 
@@ -48,6 +49,69 @@ fn decompression_bombs_are_refused() {
             "{error}"
         );
     }
+}
+
+/// Returns a file of one row, whose column `texts` lists `texts` in `encoding`.
+fn encode_text_list(texts: &[Option<&str>], encoding: Encoding, version: WriterVersion) -> Vec<u8> {
+    let mut lists =
+        builder::ListBuilder::new(builder::StringViewBuilder::new().with_deduplicate_strings());
+    lists.append_value(texts.iter().copied());
+    let batch = create_batch([
+        ("id", Arc::new(Int64Array::from(vec![1]))),
+        ("texts", Arc::new(lists.finish())),
+    ]);
+    let path = ["texts", "list", "item"].map(String::from).to_vec();
+    let properties = WriterProperties::builder()
+        .set_writer_version(version)
+        .set_dictionary_enabled(false)
+        .set_column_encoding(path.into(), encoding);
+    encode_parquet(&batch, Some(properties.build()))
+}
+
+#[test]
+fn delta_encoded_strings_in_a_list_are_charged_their_decoded_size() {
+    let urls: Vec<_> = (0..700)
+        .map(|index| format!("https://example.com/{}{index}", "x".repeat(index * 7 % 300)))
+        .collect();
+    let urls: Vec<_> = urls.iter().map(|url| Some(&**url)).chain([None]).collect();
+    let long_text = "x".repeat(100_000);
+    for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+        let create = |texts: &[_], encoding| {
+            create_input(
+                InputFormat::Parquet,
+                encode_text_list(texts, encoding, version),
+            )
+        };
+        for encoding in [
+            Encoding::DELTA_BYTE_ARRAY,
+            Encoding::DELTA_LENGTH_BYTE_ARRAY,
+        ] {
+            for texts in [&urls[..], &urls[..1], &[None], &[]] {
+                let (_, rows) = load_first(&create(texts, encoding)).unwrap();
+                assert_eq!(rows[0]["texts"], json!(texts));
+            }
+        }
+        let bomb = create(&vec![Some(&*long_text); 3000], Encoding::DELTA_BYTE_ARRAY);
+        assert!(bomb.size_bytes() < 1 << 20);
+        let error = load_first(&bomb).unwrap_err();
+        assert!(error.message.contains("decodes to more"), "{error}");
+    }
+}
+
+#[test]
+fn a_page_that_declares_more_lengths_than_values_is_refused() {
+    let texts = [Some("a"); 200];
+    let mut content = encode_text_list(
+        &texts,
+        Encoding::DELTA_BYTE_ARRAY,
+        WriterVersion::PARQUET_1_0,
+    );
+    // Blocks of 128 lengths, in 4 miniblocks, and 200 lengths in all.
+    let header = [0x80, 0x01, 0x04, 0xC8, 0x01];
+    let offset = content.windows(5).position(|bytes| bytes == header);
+    content[offset.unwrap() + 4] = 0x7F;
+    let input = create_input(InputFormat::Parquet, content);
+    assert_refused(load_first(&input), "corrupt list of lengths");
 }
 
 #[test]

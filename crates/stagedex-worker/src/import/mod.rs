@@ -27,6 +27,10 @@ const DECODER_MEMORY_BYTES: u64 = 80 * MIB;
 /// An encoder holds the columns of its fragment, and at the end also the file.
 const FRAGMENT_COPY_COUNT: u64 = 2;
 
+/// The size of a fragment on a worker that has no memory for larger ones.
+const MIN_FRAGMENT_BYTES: u64 = 16 * MIB;
+const MIN_TASK_BYTES: u64 = DECODER_MEMORY_BYTES + FRAGMENT_COPY_COUNT * MIN_FRAGMENT_BYTES;
+
 /// The `parameters` of a round's graph.
 #[derive(Serialize, Deserialize)]
 struct RoundParameters {

@@ -12,6 +12,7 @@ use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_rows::{Input, InputReader};
 use stagedex_storage::{SourceBucket, SourceObject};
 
+use super::MIN_TASK_BYTES;
 use crate::context::AttemptFiles;
 use crate::memory::MIB;
 
@@ -20,11 +21,9 @@ pub(super) const MIN_BLOCK_BYTES: u64 = 64 << 10;
 const MAX_BLOCK_BYTES: u64 = 4 * MIB;
 
 /// `DECODER_MEMORY_BYTES` covers pages up to this total size.
-const MAX_ORDINARY_PAGE_BYTES: u64 = 16 * MIB;
+const MAX_ORDINARY_PAGE_BYTES: u64 = 32 * MIB;
 /// The upper limit on one page or footer.
 const MAX_READ_BYTES: u64 = 256 * MIB;
-/// A decoder still holds a page while it reads the next one.
-const PAGE_COPY_COUNT: u64 = 2;
 
 /// Returns a block size at which the cache holds a block for each column, since a decoder
 /// alternates between the columns of a row group.
@@ -67,7 +66,11 @@ impl ObjectReader {
             object.size_bytes,
         ));
         let error = reader.error.lock().take();
-        error.map_or(result, Err)
+        // To the scheduler, `TooLarge` means that a larger worker may succeed.
+        error.map_or(result, Err).map_err(|error| match error.kind {
+            ErrorKind::TooLarge => Error::invalid_input(error),
+            _ => error,
+        })
     }
 
     fn record_error(&self, error: Error) -> io::Error {
@@ -75,12 +78,13 @@ impl ObjectReader {
     }
 
     fn reserve_pages(&self, bytes: u64) -> Result<()> {
-        if bytes <= MAX_ORDINARY_PAGE_BYTES {
-            return Ok(());
-        }
-        self.files
-            .memory
-            .require_overhead_bytes(PAGE_COPY_COUNT * bytes)
+        let extra_bytes = bytes.saturating_sub(MAX_ORDINARY_PAGE_BYTES);
+        let result = (self.files.memory).fit_overhead_bytes(extra_bytes, MIN_TASK_BYTES);
+        result.map_err(|error| {
+            let name = self.bucket.url().format_object(&self.object.key);
+            let page_mib = bytes / MIB;
+            error.with_context(format!("{name}: its pages take {page_mib} MiB at once"))
+        })
     }
 
     fn read_bytes(&self, range: Range<u64>) -> Result<Bytes> {

@@ -13,14 +13,15 @@ use stagedex_table::NewFragment;
 use stagedex_writer::{FRAGMENT_BYTES, compute_part_bytes, finish_fragment};
 
 use super::object_reader::{MIN_BLOCK_BYTES, ObjectReader, choose_block_bytes};
-use super::{DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, RoundParameters};
+use super::{
+    DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_FRAGMENT_BYTES,
+    RoundParameters,
+};
 use crate::context::AttemptFiles;
 use crate::memory::MIB;
 
 /// The listing passes through the leader and its log.
 const MAX_OBJECT_COUNT: usize = 100_000;
-
-const MIN_FRAGMENT_BYTES: u64 = 16 * MIB;
 
 /// Runs the attempt on the calling thread.
 pub(crate) fn run_import_task(
@@ -31,7 +32,8 @@ pub(crate) fn run_import_task(
     let sources = sources.ok_or_else(|| Error::internal("this worker runs no imports"))?;
     let RoundParameters { source, schema } = codec::decode(&lease.assignment.graph_parameters)?;
     let attempt = ImportAttempt {
-        bucket: sources.open_bucket(&source)?,
+        // The cause lies in this worker's configuration, so another worker may succeed.
+        bucket: sources.open_bucket(&source).map_err(Error::internal)?,
         lease,
         files,
         schema,
@@ -121,7 +123,7 @@ impl ImportAttempt<'_> {
         if self.schema.columns.is_empty() {
             return Ok(fragments);
         }
-        let memory_bytes = self.lease.assignment.task.memory_bytes;
+        let memory_bytes = self.files.memory.get_task_bytes();
         let fragment_bytes = (memory_bytes.saturating_sub(DECODER_MEMORY_BYTES)
             / FRAGMENT_COPY_COUNT)
             .clamp(MIN_FRAGMENT_BYTES, FRAGMENT_BYTES);
