@@ -1,175 +1,152 @@
-"""Time each operation through Python, the command line and plain HTTP, on a running cluster.
+"""Time every feature through Python, the command line and plain HTTP, on a small and a large table.
 
-HTTP is the floor: it sends bodies that are already encoded, and decodes no rows.
+`make bench-interfaces` runs it. The cluster and its store are in `TMPDIR`.
 """
 
 import argparse
-import http.client
-import json
-import os
 import statistics
-import subprocess
 import tempfile
 import time
-import uuid
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from operator import methodcaller
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import stagedex
+from cluster import Cluster, start_cluster
+from interfaces import CommandInterface, HttpInterface, PythonInterface, RowCounter
 
-ARROW = "application/vnd.apache.arrow.stream"
-JSON = "application/json"
-Operation = Callable[[], object]
-
-
-def print_times(
-    name: str, repeat_count: int, *operations: Operation | None, reset: Operation = lambda: None
-) -> None:
-    """Run `operations` in turn, each after an untimed `reset`, and print their medians."""
-    durations: list[list[float]] = [[] for _ in operations]
-    for _ in range(repeat_count):
-        for operation, values in zip(operations, durations, strict=True):
-            if operation:
-                reset()
-                start_time = time.perf_counter()
-                operation()
-                values.append(1000 * (time.perf_counter() - start_time))
-    cells = [f"{statistics.median(values):,.2f}" if values else "" for values in durations]
-    print(f"| {name} | {' | '.join(cells)} |", flush=True)
+SMALL_ROW_COUNT = 100
+MAX_LIMIT = 100_000
+IMPORT_PREFIX = "s3://stagedex/incoming"
 
 
-class Comparison:
-    def __init__(self, url: str, executable: str, directory: Path) -> None:
-        self.url, self.executable, self.directory = url, executable, directory
-        self.database = stagedex.connect(url)
-        self.http = http.client.HTTPConnection(urlsplit(url).netloc)
-        self.table = self.database.create_table(f"benchmark-{uuid.uuid4().hex}", auto_index=False)
+@dataclass
+class Case:
+    name: str
+    # Through Python, the command line and HTTP; `None` where an interface lacks the feature.
+    operations: list[Callable[[], RowCounter] | None]
+    expected_row_count: int
+    # The version that the table is restored to before each operation.
+    base_version: int | None = None
 
-    def run_command(self, command: str, *arguments: object) -> None:
-        words = [self.executable, command, self.table.name, *map(str, arguments)]
-        subprocess.run([*words, "--json", f"--url={self.url}"], check=True, capture_output=True)
 
-    def send_request(self, route: str, body: Any = None, accept: str = JSON) -> bytes:
-        is_json = isinstance(body, dict)
-        headers = {"Content-Type": JSON if is_json else ARROW, "Accept": accept}
-        headers["Authorization"] = f"Bearer {os.environ.get('STAGEDEX_API_KEY')}"
-        method, path = "GET" if body is None else "POST", f"/v1/tables/{self.table.name}/{route}"
-        self.http.request(method, path, json.dumps(body) if is_json else body, headers)
-        response = self.http.getresponse()
-        content = response.read()
-        if response.status >= 300:
-            raise RuntimeError(f"{path} failed: {content!r}")
-        return content
+def write_inputs(cluster: Cluster, rows: pa.Table, name: str) -> dict[str, Path]:
+    """Write `rows` in each format, and as an object below `IMPORT_PREFIX`."""
+    paths = {kind: cluster.directory / f"{name}.{kind}" for kind in ["parquet", "arrows", "jsonl"]}
+    pq.write_table(rows, paths["parquet"], row_group_size=1 << 16)
+    with pa.ipc.new_stream(paths["arrows"], rows.schema) as writer:
+        writer.write_table(rows, max_chunksize=8192)
+    pl.DataFrame(rows).write_ndjson(paths["jsonl"])
+    object_path = f"{IMPORT_PREFIX.removeprefix('s3://')}/{name}.parquet"
+    with cluster.open_store().open_output_stream(object_path) as stream:
+        stream.write(paths["parquet"].read_bytes())
+    return paths
 
-    def compare_writes(self, rows: pa.Table, repeat_count: int) -> None:
-        """Leave the table with `rows` and their indexes."""
-        table, path, sink = self.table, self.directory / "rows.arrows", pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, rows.schema) as writer:
-            writer.write_table(rows, max_chunksize=8192)
-        stream = sink.getvalue().to_pybytes()
-        path.write_bytes(stream)
 
-        def clear_table() -> None:
-            table.restore(1)
+def create_cases(cluster: Cluster, table: stagedex.Table, rows: pa.Table) -> Iterator[Case]:
+    """Each case must run before the next is created, since it leaves that one's base version."""
+    row_count, url = len(rows), cluster.list_urls()[0]
+    paths = write_inputs(cluster, rows, table.name)
+    python = PythonInterface(table)
+    interfaces = [python, CommandInterface(table, url), HttpInterface(table, url)]
 
-        def compare(
-            name: str, *operations: Operation | None, reset: Operation = clear_table
-        ) -> None:
-            print_times(f"{name}, {len(rows):,} rows", repeat_count, *operations, reset=reset)
+    def bind_method(name: str, *arguments: Any) -> list[Callable[[], RowCounter] | None]:
+        return [partial(methodcaller(name, *arguments), interface) for interface in interfaces]
 
-        def add_rows(source: Any) -> Operation:
-            return lambda: table.add(source)
+    for name, kind in [("Append Parquet", "parquet"), ("Append Arrow", "arrows")]:
+        yield Case(name, bind_method("write_file", "append", paths[kind]), row_count, 1)
+    operations = bind_method("write_file", "append", paths["jsonl"])
+    yield Case("Append JSON Lines", [None, *operations[1:]], row_count, 1)
+    for name, convert_rows in [
+        ("Append dicts", rows.to_pylist),
+        ("Append pandas", rows.to_pandas),
+        ("Append polars", partial(pl.DataFrame, rows)),
+    ]:
+        yield Case(name, [partial(python.add_rows, convert_rows()), None, None], row_count, 1)
+    source = f"{IMPORT_PREFIX}/{table.name}.parquet"
+    yield Case("Import", bind_method("import_objects", source), row_count, 1)
 
-        compare("`add` pandas", add_rows(rows.to_pandas()), None, None)
-        compare("`add` polars", add_rows(pl.DataFrame(rows)), None, None)
-        compare("`add` dicts", add_rows(rows.to_pylist()), None, None)
-        compare(
-            "`add` pyarrow",
-            add_rows(rows),
-            lambda: self.run_command("append", path),
-            lambda: self.send_request("append", stream),
-        )
-        version = table.describe()["version"]
+    version, half_count = table.describe()["version"], row_count // 2
+    yield Case(
+        "Upsert all", bind_method("write_file", "upsert", paths["arrows"]), row_count, version
+    )
+    yield Case("Delete half", bind_method("delete_rows", f"id < {half_count}"), half_count, version)
+    yield Case("Build", bind_method("build_indexes"), row_count, version)
+    yield Case("Verify", bind_method("verify_table"), row_count)
 
-        def restore_rows() -> None:
-            table.restore(version)
+    vector, text = rows["embedding"][0].as_py(), rows["body"][0].as_py()
+    words = " ".join(text.split()[:3])
+    wide_fields = {"vector": vector, "columns": ["title", "embedding"], "limit": MAX_LIMIT}
+    queries: list[tuple[str, dict[str, Any]]] = [
+        ("Vector", {"vector": vector}),
+        ("Filtered vector", {"vector": vector, "filter": "category < 3"}),
+        ("Exhaustive", {"vector": vector, "exhaustive": True}),
+        ("Text", {"text": words}),
+        ("Phrase", {"phrase": words}),
+        ("Hybrid", {"vector": vector, "text": words}),
+        ("Filter", {"filter": "category < 3"}),
+        ("100,000 by key", {"limit": MAX_LIMIT}),
+        ("100,000 by text", {"text": text, "limit": MAX_LIMIT}),
+        ("100,000 vectors", wide_fields),
+    ]
+    for name, fields in queries:
+        fields = {"columns": ["title"], **fields}
+        # This first query also fills the cache.
+        expected_row_count = python.run_query(fields, False)()
+        if expected_row_count == 0:
+            raise RuntimeError(f"query {name!r} matches no row")
+        yield Case(name, bind_method("run_query", fields, False), expected_row_count)
+    operations = bind_method("run_query", wide_fields, True)
+    yield Case("As dicts, text, Arrow", operations, min(row_count, MAX_LIMIT))
 
-        compare(
-            "`upsert`",
-            lambda: table.upsert(rows),
-            lambda: self.run_command("upsert", path),
-            lambda: self.send_request("upsert", stream),
-            reset=restore_rows,
-        )
-        compare(
-            "`delete` half",
-            lambda: table.delete("id < ?", len(rows) // 2),
-            lambda: self.run_command("delete", f"--filter=id < {len(rows) // 2}"),
-            lambda: self.send_request("delete", {"filter": f"id < {len(rows) // 2}"}),
-            reset=restore_rows,
-        )
-        indexes = (stagedex.VectorIndex("embedding"), stagedex.TextIndex("title"))
 
-        def build_over_http() -> None:
-            request = {"indexes": [index.to_dict() for index in indexes]}
-            status = json.loads(self.send_request("builds", request))
-            while status["state"] == "running":
-                status = json.loads(self.send_request(f"builds/{status['build_id']}?wait_ms=20000"))
-
-        compare(
-            "Build",
-            lambda: table.create_index(*indexes).wait(progress=False),
-            lambda: self.run_command("build", "--vector=embedding", "--text=title"),
-            build_over_http,
-            reset=restore_rows,
-        )
-
-    def compare_queries(self, vector: list[float], limit: int, repeat_count: int) -> None:
-        columns = ["title", "embedding"]
-        query = self.table.search(vector).select(columns).limit(limit)
-        request = {"vector": vector, "columns": columns, "limit": limit}
-        flags = [f"--vector={vector}", f"--columns={','.join(columns)}", f"--limit={limit}"]
-        query.to_arrow()
-        print_times(
-            f"Vector query as Arrow, limit {limit:,}",
-            repeat_count,
-            query.to_arrow,
-            None,
-            lambda: self.send_request("query", request, ARROW),
-        )
-        print_times(
-            f"Vector query as dicts or JSON, limit {limit:,}",
-            repeat_count,
-            query.to_list,
-            lambda: self.run_command("query", "--consistency=bounded", *flags),
-            lambda: self.send_request("query", request),
-        )
+def time_case(case: Case, table: stagedex.Table, min_seconds: float) -> list[str]:
+    """Run the operations in turn for `min_seconds`, and return their medians in milliseconds."""
+    durations: list[list[float]] = [[] for _ in case.operations]
+    deadline = time.monotonic() + min_seconds
+    while not any(durations) or time.monotonic() < deadline:
+        for operation, values in zip(case.operations, durations, strict=True):
+            if operation is None:
+                continue
+            if case.base_version is not None:
+                table.restore(case.base_version)
+            start_time = time.perf_counter()
+            count_rows = operation()
+            values.append(1000 * (time.perf_counter() - start_time))
+            if (row_count := count_rows()) != case.expected_row_count:
+                raise RuntimeError(f"{case.name}: {row_count} rows, not {case.expected_row_count}")
+    medians = [statistics.median(values) if values else None for values in durations]
+    return ["" if ms is None else f"{ms:.{1 if ms < 10 else 0}f}" for ms in medians]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url", help="the http:// URL of a query node")
-    parser.add_argument("--executable", default="stagedex")
-    parser.add_argument("--row-count", type=int, default=300_000)
+    parser.add_argument("--row-count", type=int, default=200_000, help="of the large table")
+    parser.add_argument("--min-seconds", type=float, default=0.3, help="for repeating each case")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        command = [arguments.executable, "generate", directory, f"--rows={arguments.row_count}"]
-        subprocess.run([*command, "--dimension=64"], check=True, capture_output=True)
-        rows = pq.read_table(sorted(Path(directory).glob("*.parquet")))
-        comparison = Comparison(arguments.url, arguments.executable, Path(directory))
-        print("| Median, ms | Python | CLI | HTTP |\n| --- | --: | --: | --: |")
-        try:
-            comparison.compare_writes(rows.slice(0, 100), 21)
-            comparison.compare_writes(rows, 3)
-            for limit, repeat_count in [(10, 201), (100_000, 3)]:
-                comparison.compare_queries(rows["embedding"][0].as_py(), limit, repeat_count)
-        finally:
-            comparison.database.drop_table(comparison.table.name)
+    cells: dict[str, list[str]] = defaultdict(list)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        start_cluster(Path(directory), f"--import-prefixes={IMPORT_PREFIX}", sizes=()) as cluster,
+    ):
+        flags = [f"--rows={arguments.row_count}", "--dimension=64"]
+        cluster.run_command("generate", f"{directory}/rows", *flags)
+        all_rows = pq.read_table(sorted(Path(directory).glob("rows/*.parquet")))
+        for rows in [all_rows.slice(0, SMALL_ROW_COUNT), all_rows]:
+            table = cluster.connect().create_table(f"rows-{len(rows)}", auto_index=False)
+            for case in create_cases(cluster, table, rows):
+                cells[case.name] += time_case(case, table, arguments.min_seconds)
+    print(f"| ms | Python, {SMALL_ROW_COUNT} rows | CLI | HTTP ", end="")
+    print(f"| Python, {len(all_rows):,} rows | CLI | HTTP |\n| --- |{' --: |' * 6}")
+    for name, values in cells.items():
+        print(f"| {name} | {' | '.join(values)} |")
 
 
 if __name__ == "__main__":
