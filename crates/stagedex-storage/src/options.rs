@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
@@ -12,6 +13,10 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use stagedex_core::{Error, Result};
 
 use crate::store::{Endpoint, MAX_CONCURRENT_TRANSFERS};
+
+/// Connections outlast the pause between two builds, so that a fleet does not connect to every
+/// endpoint at once. TCP keep-alives preserve their network state. It is below the file store's limit.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_mins(9);
 
 /// Where the store is and how to authenticate. It has no `Debug`, since it holds secrets.
 #[derive(Clone, Default)]
@@ -193,6 +198,7 @@ impl StoreOptions {
         ClientOptions::new()
             // The default of 30 s would cut off large transfers; `Store` applies its own timeouts.
             .with_timeout_disabled()
+            .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .with_pool_max_idle_per_host(idle_connection_count.max(2))
     }
 
