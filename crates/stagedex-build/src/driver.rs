@@ -91,10 +91,10 @@ impl OpenBuild<'_> {
         let base_version = driver.base.version.number;
         let find_conflict = |state: &TableState| {
             // An import commits by the rules of an append.
-            let Request::Indexes(request) = &request else {
+            if matches!(request, Request::Import(_)) {
                 return None;
-            };
-            let names = request.indexes.iter().map(|spec| spec.name.as_str());
+            }
+            let names = request.list_index_names();
             check_build_conflict(state.manifest.as_ref()?, base_version, names).err()
         };
         // The commit would be refused for the same reason, after occupying the fleet for nothing.
@@ -142,6 +142,7 @@ impl<'a> OpenBuild<'a> {
             logged,
             counters,
             is_auto_index: self.transaction.operation == Operation::AutoIndex,
+            replaced_index_names: request.list_index_names().map(Into::into).collect(),
             age: unix_time.saturating_sub(submitted_at),
         });
         self.handle.key.get_or_init(|| key);
@@ -164,6 +165,15 @@ enum Request {
 }
 
 impl Request {
+    /// Returns the names of the requested indexes. An import and `auto_index` request none.
+    fn list_index_names(&self) -> impl Iterator<Item = &str> {
+        let indexes = match self {
+            Self::Indexes(request) => &request.indexes[..],
+            Self::Import(_) => &[],
+        };
+        indexes.iter().map(|spec| spec.name.as_str())
+    }
+
     /// Returns the request of `transaction` and the Unix time of its submission.
     fn decode(transaction: &Transaction) -> Result<(Self, Duration)> {
         Ok(if transaction.operation == Operation::Import {

@@ -56,6 +56,20 @@ fn create_plan(tasks: Vec<TaskSpec>) -> LogEntry {
     }])
 }
 
+fn create_build(transaction: &str, index_name: &str) -> NewBuild {
+    NewBuild {
+        scope: Arc::new(BuildScope {
+            table: "table".into(),
+            transaction: transaction.parse().unwrap(),
+        }),
+        logged: LoggedBuild::default(),
+        counters: AttemptCounters::default(),
+        is_auto_index: false,
+        replaced_index_names: vec![index_name.into()],
+        age: Duration::ZERO,
+    }
+}
+
 struct Harness {
     scheduler: Scheduler,
     key: BuildKey,
@@ -69,16 +83,7 @@ impl Harness {
     /// Connects one-thread workers with the given memory, and then plans `tasks`.
     fn new(worker_memory_bytes: &[u64], tasks: Vec<TaskSpec>) -> Self {
         let mut scheduler = Scheduler::new(1, Duration::from_secs(10), Duration::ZERO);
-        let build = NewBuild {
-            scope: Arc::new(BuildScope {
-                table: "table".into(),
-                transaction: "1-1".parse().unwrap(),
-            }),
-            logged: LoggedBuild::default(),
-            counters: AttemptCounters::default(),
-            is_auto_index: false,
-            age: Duration::ZERO,
-        };
+        let build = create_build("1-1", "index");
         let mut harness = Self {
             key: scheduler.add_build(Duration::ZERO, build),
             scheduler,
@@ -188,6 +193,24 @@ fn threads_are_shared_only_under_a_backlog() {
         .len()
     };
     assert_eq!([3, 8, 10, 100].map(count_leases), [3, 4, 6, 8]);
+}
+
+#[test]
+fn later_rival_gets_a_tenth_of_the_threads_until_the_earlier_build_ends() {
+    for (index_name, expected_count) in [("index", 10), ("other", 100)] {
+        let mut harness = Harness::new(&[MEMORY_BYTES; 100], vec![create_task(0, 0..0, 1)]);
+        let earlier_key = harness.key;
+        let build = create_build("2-1", index_name);
+        harness.key = harness.scheduler.add_build(harness.now, build);
+        let plan = create_plan(vec![create_task(3, 0..0, 1); 100]);
+        harness.scheduler.propose_entry(harness.key, plan);
+        harness.flush_log();
+        assert_eq!(harness.leases.len() - 1, expected_count);
+
+        harness.scheduler.remove_build(harness.now, earlier_key);
+        harness.collect_leases();
+        assert_eq!(harness.leases.len() - 1, 100);
+    }
 }
 
 #[test]

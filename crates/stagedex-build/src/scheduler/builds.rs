@@ -22,6 +22,8 @@ pub struct NewBuild {
     pub counters: AttemptCounters,
     /// Whether the build's tasks run before those of all requested builds.
     pub is_auto_index: bool,
+    /// The indexes that the commit creates or replaces. Builds that share one conflict.
+    pub replaced_index_names: Vec<String>,
     /// The time since submission.
     pub age: Duration,
 }
@@ -39,6 +41,8 @@ impl Scheduler {
             scope: build.scope,
             logged: build.logged,
             is_auto_index: build.is_auto_index,
+            replaced_index_names: build.replaced_index_names,
+            is_deferred: false,
             added_at: now,
             initial_age: build.age,
             progressed_at: now,
@@ -51,6 +55,7 @@ impl Scheduler {
             omitted_attempt_count: 0,
         };
         self.builds.insert(key, build);
+        self.update_deferrals();
         self.requeue_build(key);
         self.dispatch_tasks();
         key
@@ -66,8 +71,24 @@ impl Scheduler {
             self.removed_builds.pop_first();
         }
         self.builds.remove(&key);
+        self.update_deferrals();
         self.dispatch_tasks();
         Some(timeline)
+    }
+
+    /// Defers each build that has an earlier rival. Its work is of use only if that rival fails.
+    fn update_deferrals(&mut self) {
+        let has_changed = |build: &Build| {
+            build.is_deferred != (self.builds.values()).any(|other| build.is_later_rival(other))
+        };
+        let changed_builds = self.builds.iter().filter(|(_, build)| has_changed(build));
+        for key in changed_builds.map(|(&key, _)| key).collect::<Vec<_>>() {
+            (self.builds.entry(key)).and_modify(|build| build.is_deferred = !build.is_deferred);
+            for tasks in &mut self.ready_tasks {
+                tasks.retain(|task| task.build != key);
+            }
+            self.requeue_build(key);
+        }
     }
 
     /// Queues `entry` for the build's log.

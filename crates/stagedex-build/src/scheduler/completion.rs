@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result, TaskOutput};
 
-use super::{Attempt, Effect, Scheduler, TaskKey, WorkerId};
+use super::{Attempt, DEFERRED_PRIORITY, Effect, Scheduler, TaskKey, WorkerId};
 use crate::{
     AcceptedAttempt, AttemptId, AttemptOutcome, AttemptRecord, BuildScope, LeaderMessage, LeaseId,
     LogEntry,
@@ -189,6 +189,7 @@ impl Scheduler {
     }
 
     pub(super) fn occupy_slot(&mut self, attempt: &Attempt, heartbeat_interval: Duration) {
+        self.deferred_attempt_count += u64::from(attempt.priority == DEFERRED_PRIORITY);
         self.fleet.update_worker(attempt.worker, |worker| {
             worker.leases.insert(attempt.id.lease);
             worker.lease_counts_by_priority[attempt.priority] += 1;
@@ -201,6 +202,7 @@ impl Scheduler {
 
     fn release_slot(&mut self, lease: LeaseId) {
         let attempt = self.attempts.remove(&lease).expect("the attempt exists");
+        self.deferred_attempt_count -= u64::from(attempt.priority == DEFERRED_PRIORITY);
         self.fleet.update_worker(attempt.worker, |worker| {
             worker.leases.remove(&lease);
             worker.lease_counts_by_priority[attempt.priority] -= 1;

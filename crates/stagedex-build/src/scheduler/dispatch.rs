@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::fleet::{Demand, Liveness, Placement, Vacancy};
-use super::{Attempt, Effect, PRIORITY_COUNT, Scheduler, StartedTask, TaskKey, WorkerId};
+use super::{
+    Attempt, DEFERRED_PRIORITY, Effect, PRIORITY_COUNT, Scheduler, StartedTask, TaskKey, WorkerId,
+};
 use crate::{AttemptId, LeaderMessage, Lease, LeaseId};
 
 /// An attempt is slow once it has taken twice the mean of its stage plus this margin.
@@ -15,10 +17,10 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(750);
 /// The upper limit on the concurrent attempts of a task on responsive workers.
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 3;
 
-/// Backups of slow and stalled attempts take at most this fraction of the fleet's threads, or
-/// `MIN_BACKUP_LIMIT`. When a saturated store stalls every task, more would only add to its load.
-const BACKUP_THREAD_DIVISOR: u64 = 10;
-const MIN_BACKUP_LIMIT: u64 = 4;
+/// Backups and deferred builds are speculative. Each kind takes at most this fraction of the
+/// fleet's threads, or `MIN_SPECULATION_LIMIT`, because it adds to the load of the store.
+const SPECULATION_THREAD_DIVISOR: u64 = 10;
+const MIN_SPECULATION_LIMIT: u64 = 4;
 
 impl Scheduler {
     /// Queues the task, if its job still exists. Dispatch decides whether it needs a lease.
@@ -30,9 +32,10 @@ impl Scheduler {
             return;
         };
         let stage = &job.graph.stages[job.get_stage_index(key.task.task)];
-        let priority = match build.is_auto_index {
-            true => PRIORITY_COUNT - 1,
-            false => usize::from(stage.priority).min(PRIORITY_COUNT - 2),
+        let priority = match (build.is_auto_index, build.is_deferred) {
+            (true, _) => PRIORITY_COUNT - 1,
+            (_, true) => DEFERRED_PRIORITY,
+            _ => (usize::from(stage.priority) + 1).min(PRIORITY_COUNT - 2),
         };
         self.ready_tasks[priority].insert(key);
     }
@@ -70,6 +73,9 @@ impl Scheduler {
         {
             return None;
         }
+        if build.is_deferred && self.deferred_attempt_count >= self.get_speculation_limit() {
+            return Some(Placement::NoVacancy);
+        }
         let failed_workers = started.map_or(&[][..], |task| &task.failed_workers);
         let has_untried_worker = self.has_untried_worker(failed_workers);
         // A task that shares a thread could instead start on the next idle one. That costs time
@@ -78,7 +84,7 @@ impl Scheduler {
         Some(self.fleet.find_worker(&Demand {
             priority,
             memory_bytes: job.graph.tasks[key.task.task as usize].memory_bytes,
-            worst_vacancy: match has_backlog {
+            worst_vacancy: match has_backlog && !build.is_deferred {
                 true => Vacancy::Shared,
                 false => Vacancy::Preempted,
             },
@@ -89,6 +95,10 @@ impl Scheduler {
             },
             needs_reliable_worker: !failed_workers.is_empty() && self.fleet.has_reliable_worker(),
         }))
+    }
+
+    fn get_speculation_limit(&self) -> u64 {
+        MIN_SPECULATION_LIMIT.max(self.fleet.count_threads() / SPECULATION_THREAD_DIVISOR)
     }
 
     /// Whether a responsive worker is not among `failed_workers`.
@@ -157,7 +167,7 @@ impl Scheduler {
 
     /// Starts a backup of each task whose attempts are all slow or stalled, if there is room.
     pub(super) fn dispatch_backups(&mut self) {
-        let limit = MIN_BACKUP_LIMIT.max(self.fleet.count_threads() / BACKUP_THREAD_DIVISOR);
+        let limit = self.get_speculation_limit();
         let tasks = self
             .builds
             .values()

@@ -27,8 +27,10 @@ use crate::{
 pub use self::builds::NewBuild;
 pub use self::views::FleetSummary;
 
-/// Stage priorities are clamped to the lower ten values; `auto_index` tasks have the highest.
-const PRIORITY_COUNT: usize = 11;
+/// The tasks of a deferred build have the lowest priority, and those of `auto_index` the highest.
+/// Stage priorities are clamped to the ten values between them.
+const PRIORITY_COUNT: usize = 12;
+const DEFERRED_PRIORITY: usize = 0;
 
 /// Identifies a worker's connection.
 pub type WorkerId = u64;
@@ -55,6 +57,9 @@ struct Build {
     scope: Arc<BuildScope>,
     logged: LoggedBuild,
     is_auto_index: bool,
+    replaced_index_names: Vec<String>,
+    /// Whether the commit of an earlier open build would end this one in a conflict.
+    is_deferred: bool,
     added_at: Duration,
     /// The time since submission at `added_at`.
     initial_age: Duration,
@@ -72,6 +77,14 @@ struct Build {
 }
 
 impl Build {
+    /// Whether this build began after `other`, and only one of them can commit.
+    fn is_later_rival(&self, other: &Self) -> bool {
+        let mut names = self.replaced_index_names.iter();
+        self.scope.table == other.scope.table
+            && self.scope.transaction > other.scope.transaction
+            && names.any(|name| other.replaced_index_names.contains(name))
+    }
+
     /// Returns the microseconds from submission until `time`.
     fn get_age_us(&self, time: Duration) -> u64 {
         (self.initial_age + time.saturating_sub(self.added_at)).as_micros() as u64
@@ -131,6 +144,8 @@ pub struct Scheduler {
     ready_tasks: [BTreeSet<TaskKey>; PRIORITY_COUNT],
     /// Tasks to make ready again, by time.
     delayed_tasks: BTreeSet<(Duration, TaskKey)>,
+    /// The number of `attempts` with [`DEFERRED_PRIORITY`].
+    deferred_attempt_count: u64,
     next_worker_id: WorkerId,
     next_build_key: BuildKey,
     next_lease_id: LeaseId,
@@ -151,6 +166,7 @@ impl Scheduler {
             attempts: BTreeMap::new(),
             ready_tasks: Default::default(),
             delayed_tasks: BTreeSet::new(),
+            deferred_attempt_count: 0,
             next_worker_id: 0,
             next_build_key: 0,
             next_lease_id: 0,
