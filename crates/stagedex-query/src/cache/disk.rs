@@ -2,11 +2,12 @@
 //!
 //! A local file holds one checksum for each block, then the blocks. Nothing is synced or locked,
 //! because a torn, stale or damaged block fails its checksum and counts as a miss.
+//! The blocks are table data, so only the process's user may read them.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -108,7 +109,7 @@ impl DiskCache {
             return;
         }
         let mut options = File::options();
-        let local_file = options.create(true).write(true).truncate(false);
+        let local_file = options.create(true).write(true).truncate(false).mode(0o600);
         let result = local_file
             .open(get_path(&self.directory, key))
             .and_then(|local_file| {
@@ -136,7 +137,7 @@ impl DiskCache {
     }
 
     fn adopt_files(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.directory)?;
+        (DirBuilder::new().recursive(true).mode(0o700)).create(&self.directory)?;
         for directory_entry in fs::read_dir(&self.directory)? {
             let path = directory_entry?.path();
             let stem = path.file_stem().unwrap_or_default().to_string_lossy();

@@ -1,3 +1,4 @@
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
@@ -131,6 +132,21 @@ fn disk_tier_survives_a_restart_and_refetches_damaged_entries() {
     for damaged_content in [&content[..], &content[..5000], &[]] {
         std::fs::write(&path, damaged_content).unwrap();
         assert_eq!([read_after_restart(), read_after_restart()], [1, 0]);
+    }
+}
+
+#[test]
+fn disk_tier_is_private_to_its_user() {
+    let store = Arc::new(CountingStore::default());
+    let file = store.add_file("a", 10);
+    let parent_directory = tempfile::tempdir().unwrap();
+    let directory = parent_directory.path().join("cache");
+    let cache = Cache::new(store, 1 << 30, Some((&directory, 1 << 30))).unwrap();
+    cache.read_file(&file).unwrap();
+    cache.disk.as_ref().unwrap().wait_for_writes();
+    let entry = directory.read_dir().unwrap().next().unwrap().unwrap();
+    for path in [directory, entry.path()] {
+        assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");
     }
 }
 
