@@ -3,6 +3,7 @@
 import datetime
 import decimal
 import math
+import threading
 
 import duckdb
 import numpy as np
@@ -113,6 +114,7 @@ def test_key_keeps_its_type(table, key_type):
         ([{"id": 4, "embedding": [1.0, math.nan]}], 'row 0.*"embedding"'),
         ([{"id": 4, "embedding": [1, 2]}, {"id": 5, "embedding": [1]}], 'row 1.*"embedding"'),
         ([{"id": 4, "embedding": [1.0, 1e39]}], 'row 0.*"embedding"'),
+        ([{"id": 4, "embedding": [1, 2**24 + 1]}], 'row 0.*"embedding"'),
         ([{"id": 4, "embedding": [1.0, "2"]}], "column 'embedding'"),
         ([{"id": 4}, {"id": 5, "color": "red"}], "color"),
         ([{"id": 4}, {"id": "five"}], "column 'id'"),
@@ -136,6 +138,24 @@ def test_large_input_is_one_version_or_nothing(table, monkeypatch):
     assert table.add(rows) == {"version": 2, "row_count": 10_000}
     assert sum(file["kind"] == "data" for file in table.list_files()) > 4
     assert read_rows(table) == rows
+
+
+def test_invalid_part_is_reported_if_it_overtakes_a_valid_one(table, monkeypatch):
+    post_rows, is_aborted = _upload.post_rows, threading.Event()
+
+    def post_first_part_last(transport, path, batches, headers):
+        if "/parts/0" in path:
+            assert is_aborted.wait(30)
+        try:
+            return post_rows(transport, path, batches, headers)
+        finally:
+            is_aborted.set()
+
+    monkeypatch.setattr(_rows, "_BATCH_BYTES", 1)
+    monkeypatch.setattr(_upload, "PART_BYTES", 1)
+    monkeypatch.setattr(_upload, "post_rows", post_first_part_last)
+    with pytest.raises(stagedex.InvalidInputError, match="infinity"):
+        table.add([{"id": 1, "embedding": [1.0, 0]}, {"id": 2, "embedding": [math.inf, 0]}])
 
 
 @pytest.mark.parametrize("convert", [pl.DataFrame, lambda rows: rows])

@@ -136,8 +136,9 @@ def _is_vector(array: pa.Array, column_type: str | None) -> bool:
     is_float = pa.types.is_floating(array.type.value_type)
     if not (is_float or pa.types.is_integer(array.type.value_type)):
         return False
-    if column_type is not None:
-        return column_type == "vector"
+    if column_type not in (None, "vector"):
+        return False
+    # Larger integers are sent unchanged, so that the service refuses those that a vector would round.
     return is_float or all(
         abs(value or 0) <= _MAX_EXACT_FLOAT32_INTEGER for value in array.flatten().to_pylist()
     )

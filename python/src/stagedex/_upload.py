@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from ._rows import encode_batches, group_batches
 from ._transport import ARROW_MEDIA_TYPE, Transport, create_write_headers, format_path
-from .errors import StagedexError
+from .errors import ConflictError, InvalidInputError, StagedexError
 
 PART_BYTES = 64 << 20
 _CONCURRENT_PART_COUNT = 4
@@ -69,12 +69,23 @@ def _upload_parts(
     with ThreadPoolExecutor(_CONCURRENT_PART_COUNT) as executor:
         for part in parts:
             if len(uploads) == _CONCURRENT_PART_COUNT:
-                uploads.popleft().result()
+                _wait_for_oldest(uploads)
             file_name = f"rows[{row_count}:]"
             path = format_path(*segments, "parts", str(part_count), file_name=file_name)
             uploads.append(executor.submit(post_rows, transport, path, part, {}))
             part_count += 1
             row_count += sum(batch.num_rows for batch in part)
-        for upload in uploads:
-            upload.result()
+        while uploads:
+            _wait_for_oldest(uploads)
     return part_count
+
+
+def _wait_for_oldest(uploads: deque[Future[Any]]) -> None:
+    try:
+        uploads.popleft().result()
+    except ConflictError:
+        # An invalid part aborts the transaction, which fails the concurrent parts with a conflict.
+        for upload in uploads:
+            if isinstance(cause := upload.exception(), InvalidInputError):
+                raise cause from None
+        raise
