@@ -30,7 +30,9 @@ def parse_list(text: str) -> list[str]:
 
 def add_table_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", required=True, help="a coordinator or a query node")
-    parser.add_argument("--table", default="products", help="query load needs the default")
+    parser.add_argument(
+        "--table", default="stagedex_benchmark", help="query load needs the default"
+    )
     parser.add_argument("--output", type=Path, help="append the result to this JSON Lines file")
 
 

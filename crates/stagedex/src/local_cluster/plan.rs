@@ -119,7 +119,13 @@ pub(super) fn plan_cluster(
                 remove_cloud_variables(&mut command);
             }
             command.envs(store_environment.iter().cloned());
-            command.envs(keys.iter().map(|(name, key)| (name, key.expose())));
+            for (name, key) in &keys {
+                // An inherited key would lock out the cluster's own clients.
+                match key {
+                    Some(key) => command.env(name, key.expose()),
+                    None => command.env_remove(name),
+                };
+            }
             command.envs(options.environment.iter().cloned());
 
             let log_name = format!("{}-{index}.log", role.as_str());
@@ -181,16 +187,14 @@ fn create_store_environment(
 }
 
 /// Keys travel in the environment, because every user can read a command line.
-fn create_key_environment(options: &ClusterOptions) -> Vec<(&'static str, Secret)> {
+fn create_key_environment(options: &ClusterOptions) -> [(&'static str, Option<Secret>); 3] {
     let generate_key = || options.api_key.as_ref().map(|_| Secret::generate());
     let cluster_key = options.cluster_key.clone().or_else(generate_key);
-    let keys = [
+    [
         ("STAGEDEX_API_KEY", options.api_key.clone()),
         ("STAGEDEX_READ_API_KEY", options.read_api_key.clone()),
         ("STAGEDEX_CLUSTER_KEY", cluster_key),
-    ];
-    let keys = keys.into_iter();
-    keys.filter_map(|(name, key)| Some((name, key?))).collect()
+    ]
 }
 
 /// Keeps the user's own cloud configuration, such as a session token or another endpoint, from

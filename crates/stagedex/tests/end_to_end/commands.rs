@@ -4,7 +4,7 @@ use std::path::Path;
 
 use tokio::process::Command;
 
-use crate::cluster::{EXECUTABLE, TestCluster};
+use crate::cluster::{EXECUTABLE, TABLE, TestCluster};
 
 const README: &str = include_str!("../../../../README.md");
 
@@ -18,7 +18,11 @@ async fn run_command(command: &mut Command) -> String {
 
 #[tokio::test]
 async fn demo_survives_its_faults_and_checks_its_result() {
-    let output = run_command(Command::new(EXECUTABLE).args(["demo", "--rows", "200000"])).await;
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["demo", "--rows", "200000"]);
+    // The key of another cluster must not reach the demo's processes.
+    command.env("STAGEDEX_API_KEY", "0123456789abcdef0123456789abcdef");
+    let output = run_command(&mut command).await;
     for expected in [
         "was killed while",
         "was paused while",
@@ -50,6 +54,23 @@ async fn client_commands_of_the_readme_work() {
     for expected in ["Appended 100,000 rows", "committed as version 3", "_score"] {
         assert!(output.contains(expected), "{output}");
     }
+}
+
+#[tokio::test]
+async fn query_benchmark_leaves_other_tables_unchanged() {
+    let cluster = TestCluster::start(|_| ()).await;
+    let version = cluster.append_rows(0..100).await;
+    let arguments = "bench-queries --rows 2000 --rate 20 --duration 200ms --after-commit 0s \
+        --recall-queries 0 rebuild";
+    let mut command = Command::new(EXECUTABLE);
+    command
+        .args(arguments.split(' '))
+        .env("STAGEDEX_URL", cluster.processes.get_url());
+    run_command(&mut command).await;
+    let table = cluster.client.get_table(TABLE, None).await.unwrap();
+    assert_eq!(table.version, version);
+    let benchmark_table = cluster.client.get_table("stagedex_benchmark", None);
+    assert!(benchmark_table.await.unwrap().row_count >= 2000);
 }
 
 #[tokio::test]

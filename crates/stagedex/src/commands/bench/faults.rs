@@ -98,7 +98,7 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    pub fn list_victims(&self) -> Vec<&ProcessInfo> {
+    pub fn list_targets(&self) -> Vec<&ProcessInfo> {
         self.faults.iter().map(|fault| &fault.process).collect()
     }
 

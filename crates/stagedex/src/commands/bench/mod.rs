@@ -33,7 +33,8 @@ use crate::api::CreateTableRequest;
 use crate::client::Client;
 use crate::local_cluster::{ClusterOptions, LocalCluster, Role};
 
-const TABLE: &str = "products";
+/// `bench-queries --url` modifies an existing table of this name, so no user table may have it by chance.
+const TABLE: &str = "stagedex_benchmark";
 /// Bounds the time that exhaustive searches take when the data set has no ground truth.
 const EXHAUSTIVE_QUERY_COUNT: usize = 300;
 
@@ -244,7 +245,7 @@ impl Benchmark<'_> {
         };
         let ((status, seconds), appended_row_count, ()) =
             tokio::try_join!(time_commit, append_rows, injector.inject_faults(&build_id))?;
-        let usage = UsageSnapshot::take(self.cluster, &injector.list_victims()).await?;
+        let usage = UsageSnapshot::take(self.cluster, &injector.list_targets()).await?;
 
         let query_duration = load
             .as_ref()

@@ -22,7 +22,7 @@ const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 #[command(next_help_heading = "Cluster")]
 pub(super) struct DeploymentArgs {
     /// The query nodes of an existing cluster, which get equal shares of the load. Start them with
-    /// --no-filter-cache. The table `products` is created unless it exists, and is kept
+    /// --no-filter-cache. The table `stagedex_benchmark` is created unless it exists, and is kept
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["query_nodes", "query_cores", "cache_size", "store_latency", "data_dir"])]
     url: Vec<String>,
     /// The API key of the existing cluster
