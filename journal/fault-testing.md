@@ -17,7 +17,7 @@ The tests of each crate were written by its author, against its own types. Nothi
 | No grace period after a fault | Excuse a second or two | It would have hidden the second bug. |
 | A write's first attempt has a timeout of 1 s, and a fifth of the writes are sent twice at once | Long timeouts | Repeats then race their own originals. |
 
-`tests/doctored_histories.rs` damages a correct history in 31 ways, at least one for each promise, and expects the matching violation.
+`tests/corrupted_histories.rs` damages a correct history in 31 ways, at least one for each promise, and expects the matching violation.
 
 Not checked: BM25 and fused scores (only matches and order), the cosine and dot metrics, string keys, table drops, leftover metadata objects, and that bounded queries keep being served during an outage (only that their staleness is within the limit and truthful).
 

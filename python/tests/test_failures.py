@@ -122,10 +122,10 @@ def test_killed_nodes_lose_and_duplicate_no_row(tmp_path):
             assert table.search().where("id = ?", key).to_list() == [{"id": key}]
 
         calls = [executor.submit(add_and_read, key) for key in range(200)]
-        victims = cluster.list_processes("query-node") + cluster.list_processes("coordinator")
-        for index, victim in enumerate(victims):
+        processes = cluster.list_processes("query-node") + cluster.list_processes("coordinator")
+        for index, process in enumerate(processes):
             calls[30 * index + 10].result()
-            os.kill(victim["pid"], signal.SIGKILL)
+            os.kill(process["pid"], signal.SIGKILL)
             assert not calls[-1].done()
         for call in calls:
             call.result()

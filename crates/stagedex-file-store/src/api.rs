@@ -136,7 +136,7 @@ impl S3 for Api {
             if_none_match: input.if_none_match,
         };
         let commit = move |bucket: &Bucket| bucket.commit(body.file, metadata, &condition);
-        let object = self.bucket.run_short(commit).await?;
+        let object = self.bucket.run_blocking_on_disk(commit).await?;
         Ok(S3Response::new(PutObjectOutput {
             e_tag: Some(object.metadata.get_etag()),
             ..PutObjectOutput::default()

@@ -65,7 +65,7 @@ impl Bucket {
     }
 
     /// Runs an operation that is slow only on a disk. In memory it costs less than a thread switch.
-    pub async fn run_short<T: Send + 'static>(
+    pub async fn run_blocking_on_disk<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Self) -> S3Result<T> + Send + 'static,
     ) -> S3Result<T> {
@@ -76,12 +76,12 @@ impl Bucket {
         }
     }
 
-    /// [`Self::run_short`] for one read or write of a file.
+    /// [`Self::run_blocking_on_disk`] for one read or write of a file.
     pub async fn run_io<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> S3Result<T> {
-        self.run_short(|bucket| operation(bucket).map_err(convert_io_error))
+        self.run_blocking_on_disk(|bucket| operation(bucket).map_err(convert_io_error))
             .await
     }
 

@@ -14,6 +14,15 @@ struct Membership {
     endpoint_index: usize,
 }
 
+impl Membership {
+    fn format_urls(&self) -> String {
+        match self.urls.is_empty() {
+            true => "at most one endpoint".into(),
+            false => format!("{:?}", self.urls.join(",")),
+        }
+    }
+}
+
 fn get_record_path() -> String {
     format!("{RESERVED_DIRECTORY}/endpoints")
 }
@@ -57,9 +66,9 @@ impl Store {
         let recorded = record.value;
         if recorded.urls != expected.urls {
             return Err(Error::invalid_input(format!(
-                "--store-endpoints is {:?}, but the store was created with {:?}",
-                expected.urls.join(","),
-                recorded.urls.join(",")
+                "--store-endpoints lists {}, but the store was created with {}",
+                expected.format_urls(),
+                recorded.format_urls()
             )));
         }
         if recorded.endpoint_index != expected.endpoint_index {

@@ -20,7 +20,7 @@ use crate::index_types::{get_index_type, get_overhead_bytes};
 use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
 
 /// The smallest supported `memory_limit_bytes`.
-pub const MIN_MEMORY_LIMIT_BYTES: u64 = 256 * MIB;
+const MIN_MEMORY_LIMIT_BYTES: u64 = 256 * MIB;
 
 const MAX_THREAD_COUNT: u32 = 1024;
 

@@ -10,6 +10,6 @@ mod import;
 mod index_types;
 mod memory;
 
-pub use executor::{Executor, ExecutorOptions, MIN_MEMORY_LIMIT_BYTES};
+pub use executor::{Executor, ExecutorOptions};
 pub use import::ParquetImportPlanner;
 pub use index_types::{IndexPlanner, get_index_type};

@@ -98,7 +98,7 @@ async fn other_nodes_fail_no_query_while_one_is_cut_off_paused_or_killed() {
     let cases: Vec<_> = cases.collect();
 
     let mut nodes = cluster.list_role(Role::QueryNode);
-    let victim = nodes.remove(0);
+    let target_node = nodes.remove(0);
     let (answer_count, is_done) = (Cell::new(0), Cell::new(false));
     let send_queries = async |url: String| {
         let client = (cluster.create_client_for([url])).with_retry_timeout(Duration::ZERO);
@@ -112,7 +112,7 @@ async fn other_nodes_fail_no_query_while_one_is_cut_off_paused_or_killed() {
         wait_until("answers", async || answer_count.get() >= target_count).await;
     };
     let inject_faults = async {
-        let proxy = network.get_node_proxy(&victim);
+        let proxy = network.get_node_proxy(&target_node);
         for state in [LinkState::BlackHole, LinkState::Cut] {
             wait_for_answers().await;
             let count = proxy.get_disruption_count();
@@ -125,18 +125,18 @@ async fn other_nodes_fail_no_query_while_one_is_cut_off_paused_or_killed() {
             proxy.set_link_state(LinkState::Open);
         }
         wait_for_answers().await;
-        cluster.pause_process(&victim).await.unwrap();
+        cluster.pause_process(&target_node).await.unwrap();
         wait_for_answers().await;
-        cluster.resume_process(&victim).await.unwrap();
+        cluster.resume_process(&target_node).await.unwrap();
         wait_for_answers().await;
-        cluster.kill_process(&victim).await.unwrap();
+        cluster.kill_process(&target_node).await.unwrap();
         let is_removed = async || {
             let client = cluster.create_client_for(&nodes[0].url);
             client.get_cluster().await.unwrap().query_nodes.len() == nodes.len()
         };
         wait_until("the removal of the dead node", is_removed).await;
         wait_for_answers().await;
-        cluster.start_process(&victim).await.unwrap();
+        cluster.start_process(&target_node).await.unwrap();
         cluster.wait_until_ready().await.unwrap();
         wait_for_answers().await;
         is_done.set(true);
@@ -145,6 +145,6 @@ async fn other_nodes_fail_no_query_while_one_is_cut_off_paused_or_killed() {
     let urls = receivers.into_iter().flat_map(|process| process.url);
     tokio::join!(join_all(urls.map(send_queries)), inject_faults);
     for case in &cases {
-        check_case(&cluster.create_client_for(&victim.url), case).await;
+        check_case(&cluster.create_client_for(&target_node.url), case).await;
     }
 }
