@@ -33,6 +33,7 @@ mod retry;
 mod source;
 mod source_url;
 mod store;
+mod stripes;
 mod table_cache;
 
 pub use checksum::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, verify_object};

@@ -10,14 +10,13 @@ use stagedex_core::{FileRef, FileSource, RangeRequest, Result, TaskOutput};
 use stagedex_index::{IndexType, RowSource, TaskContext};
 use stagedex_rows::TableReader;
 use stagedex_storage::EncodedFile;
+use stagedex_table::TableLayout;
 
 use crate::attempt_memory::AttemptMemory;
 use crate::compute_permits::PermitClaim;
 use crate::executor::Resources;
 use crate::index_types::{SCAN_WINDOW_COUNT, THREAD_MEMORY_BYTES};
-
-/// Every shuffle and partition task of a vector segment reads the file whose name ends in this.
-const SHARED_FILE_SUFFIX: &str = "-model";
+use crate::shared_files::is_shared_file;
 
 /// Runs the attempt on the calling thread.
 pub(crate) fn run_attempt(
@@ -39,6 +38,7 @@ pub(crate) fn run_attempt(
 
 pub(crate) struct AttemptFiles {
     resources: Arc<Resources>,
+    layout: TableLayout,
     control: Arc<AttemptControl>,
     pub memory: Arc<AttemptMemory>,
     claim: Mutex<PermitClaim>,
@@ -57,6 +57,7 @@ impl AttemptFiles {
         Self {
             claim: Mutex::new(resources.permits.create_claim(lease.priority)),
             task_thread: thread::current().id(),
+            layout: TableLayout::new(&lease.scope.table),
             resources,
             control,
             memory,
@@ -73,7 +74,11 @@ impl AttemptFiles {
 
     /// Most tasks end with a write, so the permit is taken again only by the next read or report.
     pub fn upload_file(&self, encoded: EncodedFile) -> Result<FileRef> {
-        let file = self.block_on(self.resources.store.upload_file(encoded))?;
+        let resources = &self.resources;
+        let file = match is_shared_file(&encoded.file.path) {
+            true => self.block_on(resources.shared_files.upload_file(&self.layout, encoded))?,
+            false => self.block_on(resources.store.upload_file(encoded))?,
+        };
         self.control.record_progress();
         Ok(file)
     }
@@ -105,20 +110,12 @@ impl AttemptFiles {
     }
 
     fn read_shared_file(&self, file: &FileRef) -> Result<Bytes> {
-        let Resources {
-            store,
-            runtime,
-            shared_files,
-            ..
-        } = &*self.resources;
-        if let Some(content) = shared_files.get(&file.path) {
+        let shared_files = &self.resources.shared_files;
+        if let Some(content) = shared_files.get_cached_file(file) {
             return Ok(content);
         }
         self.release_permit();
-        // Other attempts wait for this read, so it must outlast a cancellation of this one.
-        let read = || runtime.block_on(store.read_file(file));
-        let content = shared_files.try_get_with(file.path.clone(), read);
-        let content = content.map_err(Arc::unwrap_or_clone)?;
+        let content = shared_files.read_file(&self.resources.runtime, &self.layout, file)?;
         self.resume_computing().map(|()| content)
     }
 }
@@ -127,7 +124,7 @@ impl FileSource for AttemptFiles {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
         if let [(file, range)] = requests
             && *range == (0..file.content_length)
-            && file.path.ends_with(SHARED_FILE_SUFFIX)
+            && is_shared_file(&file.path)
         {
             return Ok(vec![self.read_shared_file(file)?]);
         }

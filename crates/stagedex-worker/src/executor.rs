@@ -3,8 +3,6 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::Bytes;
-use moka::sync::Cache;
 use stagedex_build::{AttemptControl, Lease, TaskExecutor, WorkerCapacity};
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
 use stagedex_index::IndexType;
@@ -18,9 +16,13 @@ use crate::context::{AttemptFiles, run_attempt};
 use crate::import::run_import_task;
 use crate::index_types::{get_index_type, get_overhead_bytes};
 use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
+use crate::shared_files::SharedFiles;
 
 /// The smallest supported `memory_limit_bytes`.
 const MIN_MEMORY_LIMIT_BYTES: u64 = 256 * MIB;
+
+/// With this fraction, a limit of 3 GiB keeps a model of 65,536 centroids of 768 dimensions.
+const SHARED_FILE_DIVISOR: u64 = 12;
 
 const MAX_THREAD_COUNT: u32 = 1024;
 
@@ -39,8 +41,7 @@ pub(crate) struct Resources {
     pub permits: Arc<ComputePermits>,
     pub memory: Arc<MemoryBudget>,
     pub fragments: FragmentCache,
-    /// Whole files that many tasks read, by path.
-    pub shared_files: Cache<Arc<str>, Bytes>,
+    pub shared_files: SharedFiles,
 }
 
 /// Runs the tasks of the built-in index types against the store.
@@ -74,19 +75,14 @@ impl Executor {
         let memory_bytes = memory.get_capacity_bytes();
         let cache_bytes = memory_limit_bytes / CACHE_DIVISOR;
         store.limit_checksum_cache(cache_bytes);
-        let get_weight =
-            |_: &Arc<str>, content: &Bytes| content.len().try_into().unwrap_or(u32::MAX);
+        let shared_bytes = memory_limit_bytes / SHARED_FILE_DIVISOR;
         let resources = Resources {
+            shared_files: SharedFiles::new(store.clone(), shared_bytes),
             store,
             runtime: Handle::current(),
             permits: ComputePermits::new(thread_count),
             memory,
             fragments: FragmentCache::new(cache_bytes),
-            shared_files: Cache::builder()
-                .max_capacity(cache_bytes)
-                .weigher(get_weight)
-                .eviction_policy(moka::policy::EvictionPolicy::lru())
-                .build(),
         };
         Ok(Self {
             resources: Arc::new(resources),
@@ -156,8 +152,7 @@ impl Executor {
             .await?;
         if memory.is_exclusive() {
             self.resources.fragments.clear();
-            self.resources.shared_files.invalidate_all();
-            self.resources.shared_files.run_pending_tasks();
+            self.resources.shared_files.clear_cache();
         }
         let index_type = (self.get_index_type)(&lease.assignment.spec.kind);
         let (resources, sources) = (self.resources.clone(), self.sources.clone());

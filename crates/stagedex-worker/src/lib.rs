@@ -9,6 +9,7 @@ mod executor;
 mod import;
 mod index_types;
 mod memory;
+mod shared_files;
 
 pub use executor::{Executor, ExecutorOptions};
 pub use import::ParquetImportPlanner;

@@ -18,7 +18,7 @@ pub(crate) const MIB: u64 = 1 << 20;
 /// The memory of the process without tasks: code, runtime, connections and their buffers.
 const BASE_MEMORY_BYTES: u64 = 64 * MIB;
 
-/// Each of the three caches holds up to this fraction of the memory limit.
+/// The caches of footers and of checksums each hold up to this fraction of the memory limit.
 pub(crate) const CACHE_DIVISOR: u64 = 32;
 
 /// The shortest time between two reads of the resident size by running attempts.
