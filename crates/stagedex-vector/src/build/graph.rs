@@ -5,6 +5,7 @@ use std::ops::Range;
 use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
 
 use super::known_query::estimate_router_bytes;
+use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_TASK_BYTES, Plan, QUERY_COUNT, get_encoded_bytes};
 use super::step::{TaskKind, TaskParameters};
 
@@ -17,7 +18,10 @@ const STAGE_NAMES: [&str; 6] = [
     "calibrate",
 ];
 /// Limits the sample's exchange, which has no merge round, unless memory requires more tasks.
-const MAX_TRAINING_TASK_COUNT: u64 = 128;
+const MAX_TRAINING_TASK_COUNT: u64 = 256;
+/// Files are read in checksummed blocks of this size, so a consumer pays at least one for its
+/// offsets and one for its section of each producer's file.
+const MIN_SECTION_BYTES: u64 = 64 << 10;
 /// A task with no more inputs than this reads them directly, however small they are. At 80 inputs,
 /// another merge round was slower than the small reads (`journal/fleet-scaling.md`).
 const MAX_DIRECT_INPUT_COUNT: u64 = 128;
@@ -177,8 +181,10 @@ impl GraphBuilder<'_> {
 
     /// Returns the number of tasks among which one step of training is worth dividing.
     fn count_training_tasks(&self) -> u64 {
-        let worthwhile_count = self.plan.total_bytes.div_ceil(MIN_TASK_BYTES);
-        worthwhile_count
+        let plan = self.plan;
+        let packed_bytes = plan.sample_row_count * get_packed_bytes(plan.padded_dimension()) as u64;
+        (plan.total_bytes.div_ceil(MIN_TASK_BYTES))
+            .min((packed_bytes / MIN_SECTION_BYTES).isqrt().max(1))
             .min(self.request.parallelism.into())
             .min(MAX_TRAINING_TASK_COUNT)
     }

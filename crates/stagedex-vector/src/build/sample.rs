@@ -29,8 +29,9 @@ const LONG_RUN_BYTES: u64 = 256 << 10;
 const MIN_LONG_RUN_COUNT: u64 = 8;
 /// With shorter gaps between runs, every page is read anyway.
 const MIN_GAP_BYTES: u64 = 256 << 10;
-const ORDER_TEST_COUNT: usize = 512;
-/// Three standard deviations above the 0.5 of an unordered table.
+/// One task that mistakes its rows for ordered delays the build, and a build has hundreds.
+const ORDER_TEST_COUNT: usize = 4096;
+/// An unordered table gives 0.5, with a standard deviation of 0.008.
 const MAX_UNORDERED_FRACTION: f64 = 0.566;
 
 /// A row that training does not see, and that calibration uses as a query.
