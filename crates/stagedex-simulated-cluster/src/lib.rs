@@ -10,4 +10,4 @@ pub use fake_index::{
     FakePlanner, StartedAttempt, TaskBehavior, TaskScript, create_build_request, create_schema,
     list_live_rows, read_segment_rows,
 };
-pub use operations::{append_fragment, check_indexes};
+pub use operations::check_indexes;

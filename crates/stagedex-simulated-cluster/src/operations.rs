@@ -20,7 +20,7 @@ use crate::{
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Appends one fragment that stands for `row_count` rows.
-pub async fn append_fragment(
+async fn append_fragment(
     client: &TransactionClient,
     store: &Store,
     table: &str,

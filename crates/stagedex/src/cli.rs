@@ -30,6 +30,8 @@ enum Command {
     Demo(commands::demo::DemoArgs),
     /// Measure builds and queries on a temporary cluster
     Bench(commands::bench::BenchArgs),
+    /// Measure the coordinator with simulated workers, on a table that exists only as metadata
+    BenchCoordinator(commands::bench::coordinator::CoordinatorBenchArgs),
     /// Time append, upsert, delete, auto_index, verify and cleanup on a temporary cluster
     BenchOperations(commands::bench::operations::OperationsArgs),
     /// Measure query rates and latencies, on a temporary or an existing cluster
@@ -71,6 +73,7 @@ impl Command {
             Self::Up(args) => roles::up::run(args).await,
             Self::Demo(args) => commands::demo::run(args).await,
             Self::Bench(args) => commands::bench::run(args).await,
+            Self::BenchCoordinator(args) => commands::bench::coordinator::run(args).await,
             Self::BenchOperations(args) => commands::bench::operations::run(args).await,
             Self::BenchQueries(args) => commands::bench::queries::run(args).await,
             Self::Generate(args) => commands::generate::run(args),
@@ -107,7 +110,7 @@ pub fn run() -> ExitCode {
     let matches = add_environment_variables(Command::command()).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     system::raise_descriptor_limit();
-    match initialize_logging().and_then(|()| run_on_runtime(command)) {
+    match initialize_logging(&command).and_then(|()| run_on_runtime(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -144,10 +147,15 @@ fn add_environment_variables(command: clap::Command) -> clap::Command {
 }
 
 /// Like `RUST_LOG`, the format is only a variable, so that the processes of `up` inherit it.
-fn initialize_logging() -> Result<()> {
+fn initialize_logging(command: &Command) -> Result<()> {
+    let default_filter = match command {
+        // Each simulated worker would log its connections.
+        Command::BenchCoordinator(_) => "warn",
+        _ => "warn,stagedex=info",
+    };
     let filter = EnvFilter::try_from_default_env();
     let subscriber = tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("warn,stagedex=info")))
+        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new(default_filter)))
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr);
     let format = std::env::var_os("STAGEDEX_LOG_FORMAT").unwrap_or_default();

@@ -83,7 +83,7 @@ struct WorkerMonitor {
 
 impl Monitor for WorkerMonitor {
     fn check_readiness(&self) -> stagedex_core::Result<()> {
-        match self.connector.is_connected() {
+        match self.connector.count_connections() > 0 {
             true => Ok(()),
             false => Err(Error::unavailable(
                 "the worker is not connected to a leader",

@@ -54,8 +54,8 @@ impl WebSocketConnector {
         })
     }
 
-    pub fn is_connected(&self) -> bool {
-        self.connection_count.load(Relaxed) > 0
+    pub fn count_connections(&self) -> usize {
+        self.connection_count.load(Relaxed)
     }
 }
 

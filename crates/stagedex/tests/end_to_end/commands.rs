@@ -133,3 +133,13 @@ async fn dry_run_plans_the_tasks_of_the_build_and_starts_none() {
         );
     }
 }
+
+#[tokio::test]
+async fn coordinator_benchmark_commits_and_sweeps_a_synthetic_table() {
+    let arguments = "bench-coordinator --rows 20000000 --workers 20 --json";
+    let output = run_command(Command::new(EXECUTABLE).args(arguments.split(' '))).await;
+    let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+    let mut phases = report["phases"].as_array().unwrap().iter();
+    let sweep = phases.find(|phase| phase["phase"] == "sweep objects");
+    assert!(sweep.unwrap()["count"].as_u64().unwrap() > 100, "{output}");
+}

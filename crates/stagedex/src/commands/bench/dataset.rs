@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use stagedex_core::Metric;
 use stagedex_generator::{Generator, GeneratorOptions};
 
 use super::TABLE;
@@ -16,6 +17,7 @@ use crate::client::{Client, Rows};
 use crate::system::get_core_count;
 
 const GENERATED_QUERY_COUNT: u64 = 1_000;
+const NEIGHBOR_COUNT: usize = 10;
 const PART_BYTES: u64 = 64 << 20;
 /// The approximate size of a generated row without its vector.
 const SCALAR_BYTES: u64 = 420;
@@ -112,6 +114,21 @@ impl Dataset {
             text_queries,
             ground_truth: ground_truth.transpose()?,
         })
+    }
+
+    /// Computes the ground truth of the first `query_count` queries, if the rows are generated.
+    pub fn compute_ground_truth(&mut self, metric: Metric, query_count: usize) {
+        if let Source::Generated {
+            generator,
+            row_count,
+            ..
+        } = &self.source
+        {
+            let queries = &self.vector_queries[..query_count];
+            let lists = generator.find_neighbors(0..*row_count, queries, metric, NEIGHBOR_COUNT);
+            let convert_ids = |ids: Vec<u64>| ids.into_iter().map(|id| id as i64).collect();
+            self.ground_truth = Some(lists.into_iter().map(convert_ids).collect());
+        }
     }
 
     pub fn get_dimension(&self) -> usize {

@@ -22,7 +22,10 @@ pub(super) struct IndexArgs {
     pub indexes: Vec<IndexChoice>,
     /// The vector index's metric: l2, cosine or dot
     #[arg(long, value_parser = parse_variant::<Metric>, default_value = "l2")]
-    metric: Metric,
+    pub metric: Metric,
+    /// The vector index's partitions [default: from the row count]
+    #[arg(long, value_name = "N")]
+    partition_count: Option<u32>,
     /// The upper limit on the table rows that a task reads
     #[arg(long, value_name = "N")]
     task_row_count: Option<u64>,
@@ -44,7 +47,7 @@ impl IndexArgs {
                 name: "vector".into(),
                 column: "embedding".into(),
                 metric: self.metric,
-                partition_count: None,
+                partition_count: self.partition_count,
                 quantizer: None,
             },
             IndexChoice::Text => IndexDefinition::Text {

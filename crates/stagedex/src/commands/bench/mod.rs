@@ -1,5 +1,6 @@
 //! `stagedex bench`: runs the main job on a local cluster, measures it and checks its results.
 
+pub(crate) mod coordinator;
 mod dataset;
 mod faults;
 mod indexes;
@@ -88,7 +89,11 @@ impl BenchArgs {
 }
 
 pub(crate) async fn run(args: BenchArgs) -> Result<()> {
-    let dataset = Arc::new(Dataset::open(&args.dataset)?);
+    let mut dataset = Dataset::open(&args.dataset)?;
+    if args.indexes.indexes.contains(&IndexChoice::Vector) {
+        dataset.compute_ground_truth(args.indexes.metric, EXHAUSTIVE_QUERY_COUNT);
+    }
+    let dataset = Arc::new(dataset);
     let directory = create_cluster_directory(&args.data_dir)?;
     let mut options = ClusterOptions::new(std::env::current_exe()?, directory.path())
         .with_flags(
