@@ -170,8 +170,10 @@ pub enum LeaderMessage {
     Assign(Box<Lease>),
     /// The attempt's output can no longer be accepted.
     Cancel(LeaseId),
-    /// Shows that the leader is alive.
-    Heartbeat,
+    /// Shows that the leader is alive, and tells how many workers will look for its successor.
+    Heartbeat {
+        worker_count: u32,
+    },
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -20,6 +20,10 @@ use crate::{
 };
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+
+/// Keeps a fleet that lost its leader at about 3,300 reads of the lease a second. S3 throttles a
+/// prefix at 5,500, which would also delay the standby.
+const RECONNECT_DELAY_PER_WORKER: Duration = Duration::from_micros(400);
 
 /// The leader's silence is counted in checks, not read from the clock, so that a pause of the
 /// worker does not look like one.
@@ -82,6 +86,24 @@ fn create_cancellation_error() -> Error {
     Error::new(ErrorKind::Cancelled, "the attempt was cancelled")
 }
 
+/// What a worker has heard from its leaders.
+#[derive(Default)]
+struct LeaderActivity {
+    has_message_since_connect: AtomicBool,
+    has_message_since_check: AtomicBool,
+    /// From the latest heartbeat.
+    worker_count: AtomicU32,
+}
+
+impl LeaderActivity {
+    /// Returns the shortest time between this worker's reads of the lease.
+    fn get_min_delay(&self, settings: &Settings) -> Duration {
+        (RECONNECT_DELAY_PER_WORKER * self.worker_count.load(Ordering::Relaxed))
+            .min(settings.lease_timeout / 2)
+            .max(MIN_RECONNECT_DELAY)
+    }
+}
+
 /// A worker process.
 pub struct Worker {
     pub store: Store,
@@ -107,27 +129,26 @@ impl Worker {
         };
         let mut settings = Settings::default();
         let mut delay = MIN_RECONNECT_DELAY;
+        let activity = LeaderActivity::default();
         loop {
-            let has_heard_leader = AtomicBool::new(false);
             let error = match self.find_leader(&settings).await {
                 Err(error) => error,
                 Ok(leader) => {
                     settings = leader.settings;
-                    let has_news = AtomicBool::new(false);
-                    let flags = [&has_news, &has_heard_leader];
                     tokio::select! {
                         biased;
-                        error = self.serve_leader(&leader, &description, flags) => error,
-                        error = self.watch_leader(&leader, &has_news) => error,
+                        error = self.serve_leader(&leader, &description, &activity) => error,
+                        error = self.watch_leader(&leader, &activity) => error,
                     }
                 }
             };
-            if has_heard_leader.into_inner() {
+            if (activity.has_message_since_connect).swap(false, Ordering::Relaxed) {
                 tracing::info!(%error, "lost the leader");
                 delay = MIN_RECONNECT_DELAY;
             } else {
                 tracing::debug!(%error, "cannot reach a leader");
             }
+            delay = delay.max(activity.get_min_delay(&settings));
             // Jitter keeps a fleet that lost its leader from reading the lease all at once.
             let percent = 50 + (environment.generate_random() % 51) as u32;
             environment.sleep(delay * percent / 100).await;
@@ -145,17 +166,19 @@ impl Worker {
         leader.ok_or_else(|| Error::unavailable("no coordinator holds the lease"))
     }
 
-    /// Returns once `leader` is silent and has a successor, or is silent for a lease timeout.
-    async fn watch_leader(&self, leader: &LeaderRecord, has_news: &AtomicBool) -> Error {
+    /// Returns once `leader` is silent for a lease timeout or, in a fleet that is small enough to
+    /// poll for one, is silent and has a successor.
+    async fn watch_leader(&self, leader: &LeaderRecord, activity: &LeaderActivity) -> Error {
         let lease_timeout = leader.settings.lease_timeout;
         let mut silent_check_count = 0;
         while silent_check_count < CHECKS_PER_LEASE_TIMEOUT {
             let interval = lease_timeout / CHECKS_PER_LEASE_TIMEOUT;
             self.store.environment().sleep(interval).await;
             silent_check_count += 1;
-            if has_news.swap(false, Ordering::Relaxed) {
+            if (activity.has_message_since_check).swap(false, Ordering::Relaxed) {
                 silent_check_count = 0;
             } else if silent_check_count >= CHECKS_PER_LEASE_TIMEOUT / 2
+                && activity.get_min_delay(&leader.settings) <= interval
                 && let Ok(latest) = self.find_leader(&leader.settings).await
                 && latest.epoch != leader.epoch
             {
@@ -165,12 +188,12 @@ impl Worker {
         Error::unavailable(format!("{} was silent for {lease_timeout:?}", leader.url))
     }
 
-    /// Serves `leader` until the connection closes. Each of its messages sets `message_flags`.
+    /// Serves `leader` until the connection closes.
     async fn serve_leader(
         &self,
         leader: &LeaderRecord,
         description: &WorkerDescription,
-        message_flags: [&AtomicBool; 2],
+        activity: &LeaderActivity,
     ) -> Error {
         let environment = self.store.environment();
         let mut connection = match self.connector.connect(&leader.url).await {
@@ -198,7 +221,9 @@ impl Worker {
                 message = connection.receiver.recv() => {
                     match message {
                         None => return Error::unavailable(format!("{} disconnected", leader.url)),
-                        Some(LeaderMessage::Heartbeat) => {}
+                        Some(LeaderMessage::Heartbeat { worker_count }) => {
+                            activity.worker_count.store(worker_count, Ordering::Relaxed);
+                        }
                         Some(LeaderMessage::Cancel(lease)) => attempts.cancel_attempt(lease),
                         Some(LeaderMessage::Assign(lease)) => {
                             busy_interval = lease.heartbeat_interval;
@@ -208,9 +233,8 @@ impl Worker {
                             attempts.start_attempt(*lease);
                         }
                     }
-                    for flag in message_flags {
-                        flag.store(true, Ordering::Relaxed);
-                    }
+                    activity.has_message_since_connect.store(true, Ordering::Relaxed);
+                    activity.has_message_since_check.store(true, Ordering::Relaxed);
                 }
                 () = &mut heartbeat => {
                     let progress = attempts.collect_progress();

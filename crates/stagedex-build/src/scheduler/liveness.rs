@@ -39,8 +39,7 @@ impl Scheduler {
         self.next_worker_id += 1;
         description.capacity.thread_count = description.capacity.thread_count.max(1);
         self.fleet.add_worker(id, Worker::new(description, now));
-        self.effects
-            .push(Effect::Send(id, LeaderMessage::Heartbeat));
+        self.send_heartbeat(id);
         self.dispatch_tasks();
         id
     }
@@ -68,8 +67,7 @@ impl Scheduler {
             needs_heartbeat
         });
         if needs_heartbeat == Some(true) {
-            self.effects
-                .push(Effect::Send(id, LeaderMessage::Heartbeat));
+            self.send_heartbeat(id);
         }
         match message {
             WorkerMessage::Register(_) => {}
@@ -84,6 +82,12 @@ impl Scheduler {
             WorkerMessage::Finish { lease, result } => self.finish_attempt(id, lease, result),
         }
         self.dispatch_tasks();
+    }
+
+    fn send_heartbeat(&mut self, id: WorkerId) {
+        let worker_count = self.fleet.count_responsive_workers() as u32;
+        let message = LeaderMessage::Heartbeat { worker_count };
+        self.effects.push(Effect::Send(id, message));
     }
 
     pub(super) fn get_heartbeat_interval(&self) -> Duration {

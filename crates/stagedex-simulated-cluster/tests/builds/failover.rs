@@ -235,3 +235,23 @@ fn build_commits_under_random_faults() {
         });
     });
 }
+
+#[test]
+fn large_fleet_spreads_its_reads_of_the_lease() {
+    let shape = Shape {
+        worker_count: 500,
+        ..SMALL
+    };
+    run_once(0, shape, async |cluster| {
+        cluster.sleep(LEASE_TIMEOUT).await;
+        let store = cluster.simulation.object_store();
+        let reads = store.add_persistent_rule(Fault::Delay(Duration::ZERO), |request| {
+            request.path() == "cluster/leader"
+        });
+        cluster.wait_for_leader().await.node.kill();
+        cluster.sleep(Duration::from_millis(200)).await;
+        let read_count = reads.match_count();
+        assert!((1..=550).contains(&read_count), "{read_count} reads");
+        cluster.time_build().await;
+    });
+}
