@@ -14,8 +14,8 @@ use stagedex_build::{
     WorkerCapacity, WorkerDescription, WorkerMessage,
 };
 use stagedex_core::{
-    Error, IndexKind, IndexSpec, MemoryFiles, Result, Schema, Stage, TaskGraph, TaskOutput,
-    TaskSpec,
+    Error, ErrorKind, IndexKind, IndexSpec, MemoryFiles, Result, Schema, Stage, TaskGraph,
+    TaskOutput, TaskSpec,
 };
 
 const MEMORY_BYTES: u64 = 1000;
@@ -132,6 +132,17 @@ impl Harness {
         self.collect_leases();
     }
 
+    fn send_heartbeats(&mut self, worker_count: u64) {
+        for worker in 0..worker_count {
+            let progress = Vec::new();
+            (self.scheduler).handle_message(
+                self.now,
+                worker,
+                WorkerMessage::Heartbeat { progress },
+            );
+        }
+    }
+
     fn advance_time(&mut self, tick_count: u32) {
         for _ in 0..tick_count {
             self.now += self.scheduler.get_tick_interval();
@@ -245,6 +256,40 @@ fn task_that_fits_no_worker_runs_alone() {
         Harness::new(&[MEMORY_BYTES], tasks).list_placements(),
         [(0, 0)]
     );
+}
+
+#[test]
+fn failed_task_returns_to_the_only_large_worker() {
+    let mut harness = Harness::new(&[100, MEMORY_BYTES], vec![create_task(0, 0..0, 600)]);
+    harness.finish_lease(0, Err(Error::internal("failure")));
+    harness.advance_time(2);
+    assert_eq!(harness.list_placements(), [(1, 0)]);
+}
+
+#[test]
+fn task_that_is_too_large_waits_for_a_larger_worker_before_it_fails_the_build() {
+    let error = Error::new(ErrorKind::TooLarge, "--memory-limit");
+    for has_larger_worker in [true, false] {
+        let mut harness = Harness::new(&[100], vec![create_task(0, 0..0, 600)]);
+        for failure_count in 1..=3 {
+            harness.finish_lease(0, Err(error.clone()));
+            if has_larger_worker && failure_count == 3 {
+                harness.connect_worker(MEMORY_BYTES);
+            }
+            // An idle worker's heartbeat, within each lease timeout of 200 ticks.
+            for _ in 0..4 {
+                assert_eq!(harness.list_placements(), []);
+                harness.send_heartbeats(1 + u64::from(has_larger_worker));
+                harness.advance_time(50);
+            }
+        }
+        assert_eq!(harness.list_placements(), [(has_larger_worker.into(), 0)]);
+        if !has_larger_worker {
+            harness.finish_lease(0, Err(error.clone()));
+            let failure = harness.scheduler.get_failure(harness.key).unwrap();
+            assert!(failure.message.contains("--memory-limit"), "{failure}");
+        }
+    }
 }
 
 #[test]

@@ -106,7 +106,13 @@ impl Scheduler {
         );
         tracing::warn!(build_id = %self.builds[&key.build].scope.transaction,
             task_id = %key.task, attempt_id = %attempt.id, stage, %error, "an attempt failed");
-        self.delayed_tasks.insert((self.now + RETRY_DELAY, key));
+        // No connected worker is large enough, but one may be restarting or reconnecting.
+        let is_too_large = error.kind == ErrorKind::TooLarge;
+        let delay = match is_too_large {
+            true => self.lease_timeout,
+            false => RETRY_DELAY,
+        };
+        self.delayed_tasks.insert((self.now + delay, key));
         if error.kind == ErrorKind::Cancelled || self.report_damage(key.build, &error) {
             return;
         }
@@ -114,7 +120,9 @@ impl Scheduler {
         if let ErrorKind::InvalidInput | ErrorKind::Conflict = error.kind {
             return self.fail_build(key.build, error);
         }
-        self.record_worker_failure(worker);
+        if !is_too_large {
+            self.record_worker_failure(worker);
+        }
         if error.is_retryable() {
             return;
         }
@@ -196,7 +204,6 @@ impl Scheduler {
             worker.used_memory_bytes += attempt.memory_bytes;
             worker.heartbeat_interval = heartbeat_interval;
             worker.suspect_at = worker.suspect_at.min(worker.compute_deadline(self.now));
-            worker.last_sent_at = self.now;
         });
     }
 

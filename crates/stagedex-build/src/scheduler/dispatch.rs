@@ -76,38 +76,35 @@ impl Scheduler {
         if build.is_deferred && self.deferred_attempt_count >= self.get_speculation_limit() {
             return Some(Placement::NoVacancy);
         }
+        let memory_bytes = job.graph.tasks[key.task.task as usize].memory_bytes;
         let failed_workers = started.map_or(&[][..], |task| &task.failed_workers);
-        let has_untried_worker = self.has_untried_worker(failed_workers);
+        // A retry avoids the workers that failed, unless no other is large enough.
+        let mut candidates = self.fleet.list_large_workers(memory_bytes);
+        let excluded_workers = match candidates.any(|(id, _)| !failed_workers.contains(&id)) {
+            true => failed_workers,
+            false => &[],
+        };
+        let mut candidates = self.fleet.list_large_workers(memory_bytes);
+        let needs_reliable_worker = !failed_workers.is_empty()
+            && candidates
+                .any(|(id, worker)| worker.failure_count == 0 && !excluded_workers.contains(&id));
         // A task that shares a thread could instead start on the next idle one. That costs time
         // only near the end of the queue.
         let has_backlog = self.ready_tasks[priority].len() as u64 > self.fleet.count_threads();
         Some(self.fleet.find_worker(&Demand {
             priority,
-            memory_bytes: job.graph.tasks[key.task.task as usize].memory_bytes,
+            memory_bytes,
             worst_vacancy: match has_backlog && !build.is_deferred {
                 true => Vacancy::Shared,
                 false => Vacancy::Preempted,
             },
-            excluded_workers: if has_untried_worker {
-                failed_workers
-            } else {
-                &[]
-            },
-            needs_reliable_worker: !failed_workers.is_empty() && self.fleet.has_reliable_worker(),
+            excluded_workers,
+            needs_reliable_worker,
         }))
     }
 
     fn get_speculation_limit(&self) -> u64 {
         MIN_SPECULATION_LIMIT.max(self.fleet.count_threads() / SPECULATION_THREAD_DIVISOR)
-    }
-
-    /// Whether a responsive worker is not among `failed_workers`.
-    pub(super) fn has_untried_worker(&self, failed_workers: &[WorkerId]) -> bool {
-        let mut tried_workers = failed_workers.to_vec();
-        tried_workers.sort_unstable();
-        tried_workers.dedup();
-        tried_workers.retain(|&worker| self.is_responsive(worker));
-        self.fleet.count_responsive_workers() > tried_workers.len()
     }
 
     fn is_responsive(&self, worker: WorkerId) -> bool {

@@ -80,11 +80,6 @@ impl Worker {
         self.liveness == Liveness::Responsive
     }
 
-    /// Whether the worker is responsive and its latest attempt did not fail.
-    fn is_reliable(&self) -> bool {
-        self.is_responsive() && self.failure_count == 0
-    }
-
     fn get_free_memory_bytes(&self) -> u64 {
         let memory_bytes = self.description.capacity.memory_bytes;
         memory_bytes.saturating_sub(self.used_memory_bytes)
@@ -139,7 +134,6 @@ pub(super) struct Fleet {
     by_free_memory: BTreeSet<(u64, WorkerId)>,
     /// The responsive workers.
     by_memory: BTreeSet<(u64, WorkerId)>,
-    reliable_worker_count: usize,
     thread_count: u64,
 }
 
@@ -161,8 +155,18 @@ impl Fleet {
         self.thread_count
     }
 
-    pub fn has_reliable_worker(&self) -> bool {
-        self.reliable_worker_count > 0
+    /// A task that is too large for every worker runs alone on one of the largest.
+    fn limit_memory(&self, memory_bytes: u64) -> u64 {
+        memory_bytes.min(self.by_memory.last().map_or(0, |&(bytes, _)| bytes))
+    }
+
+    /// Returns the responsive workers that are large enough for a task of `memory_bytes`.
+    pub fn list_large_workers(
+        &self,
+        memory_bytes: u64,
+    ) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        let workers = self.by_memory.range((self.limit_memory(memory_bytes), 0)..);
+        workers.map(|&(_, id)| (id, &self.workers[&id]))
     }
 
     pub fn add_worker(&mut self, id: WorkerId, mut worker: Worker) {
@@ -184,9 +188,7 @@ impl Fleet {
     ) -> Option<T> {
         let worker = self.workers.get_mut(&id)?;
         let was_responsive = worker.is_responsive();
-        self.reliable_worker_count -= usize::from(worker.is_reliable());
         let output = update(worker);
-        self.reliable_worker_count += usize::from(worker.is_reliable());
         let capacity = worker.description.capacity;
         if worker.is_responsive() && !was_responsive {
             self.thread_count += u64::from(capacity.thread_count);
@@ -207,9 +209,7 @@ impl Fleet {
 
     /// Returns the least loaded worker that satisfies `demand`.
     pub fn find_worker(&self, demand: &Demand<'_>) -> Placement {
-        // A task that is too large for every worker runs alone on one of the largest.
-        let largest_bytes = self.by_memory.last().map_or(0, |&(bytes, _)| bytes);
-        let memory_bytes = demand.memory_bytes.min(largest_bytes);
+        let memory_bytes = self.limit_memory(demand.memory_bytes);
         let is_vacant = |rank: Rank| rank.vacancy <= demand.worst_vacancy;
         let is_allowed = |rank: Rank, id: WorkerId| {
             let is_unreliable = demand.needs_reliable_worker && rank.has_failures;

@@ -76,6 +76,26 @@ pub fn limit_batch_bytes(plan: &Plan, kind: &TaskKind, memory_bytes: u64) -> u64
     plan.batch_bytes.min(max_bytes.max(MIN_TASK_BYTES))
 }
 
+/// Returns the memory of what a task must hold at once, however small its batches are.
+pub fn get_required_bytes(plan: &Plan, kind: &TaskKind, row_count: u64) -> u64 {
+    let (model_bytes, vector_bytes) = (plan.get_model_bytes(), plan.get_vector_bytes());
+    let sample_bytes = plan.sample_row_count * vector_bytes;
+    match kind {
+        TaskKind::Single if plan.base.is_some() => model_bytes + 3 * plan.total_bytes,
+        TaskKind::Single => model_bytes + 3 * plan.total_bytes.max(sample_bytes),
+        TaskKind::TrainTopLevel => 3 * plan.top_level_row_count * vector_bytes,
+        TaskKind::GroupSample => {
+            2 * plan.sample_row_count * row_count / plan.row_count * vector_bytes
+        }
+        TaskKind::TrainGroups { groups } => {
+            groups.len() as u64 * plan.get_max_group_row_count() * vector_bytes
+        }
+        TaskKind::WriteModel => 2 * model_bytes,
+        TaskKind::Shuffle | TaskKind::Partition { .. } | TaskKind::Calibrate => model_bytes,
+        _ => 0,
+    }
+}
+
 /// Splits `0..length` into `count` ranges of nearly equal length, none of them empty.
 fn split_evenly(length: u64, count: u64) -> impl Iterator<Item = Range<u64>> {
     let count = count.clamp(1, length.max(1));
@@ -119,7 +139,10 @@ impl GraphBuilder<'_> {
             TaskKind::Partition { .. } | TaskKind::Single => 4,
             TaskKind::MergeReports | TaskKind::Calibrate => 5,
         };
-        let (has_inputs, memory_bytes) = (!inputs.is_empty(), self.estimate_memory(&kind));
+        let has_inputs = !inputs.is_empty();
+        // The model of a base segment may exceed the memory that the request gives a task.
+        let required_bytes = get_required_bytes(self.plan, &kind, rows.end - rows.start);
+        let memory_bytes = self.estimate_memory(&kind).max(required_bytes);
         let dependencies = [
             has_inputs.then_some(inputs),
             trained.map(|task| task..task + 1),

@@ -18,8 +18,8 @@ mod step;
 mod train;
 
 use stagedex_core::{
-    Error, FileSource, PlanRequest, Result, RowAddress, Segment, TaskAssignment, TaskGraph,
-    TaskOutput, codec,
+    Error, ErrorKind, FileSource, PlanRequest, Result, RowAddress, Segment, TaskAssignment,
+    TaskGraph, TaskOutput, TaskSpec, codec,
 };
 use stagedex_index::{IndexType, TaskContext};
 
@@ -41,6 +41,18 @@ impl IndexType for VectorIndex {
         let TaskParameters { kind, has_inputs } = codec::decode(&task.task.parameters)?;
         let (inputs, trained) = task.inputs.split_at(usize::from(has_inputs));
         let mut plan: Plan = codec::decode(&task.graph_parameters)?;
+        let TaskSpec {
+            rows, memory_bytes, ..
+        } = &task.task;
+        let required_bytes = graph::get_required_bytes(&plan, &kind, rows.end - rows.start);
+        if required_bytes > *memory_bytes {
+            let message = format!(
+                "the task needs {required_bytes} bytes of memory, but the worker's --memory-limit \
+                 leaves it {memory_bytes}; start a larger worker, or build the index again, which \
+                 plans it for the connected workers"
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
         plan.batch_bytes = graph::limit_batch_bytes(&plan, &kind, task.task.memory_bytes);
         let step = Step {
             plan: &plan,
