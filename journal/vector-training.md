@@ -89,3 +89,22 @@ The vector index alone, through real processes on 8 shared cores, one run each. 
 | Submission to commit, s | 7.4 | 4.6 | 6.4 | 5.0 |
 
 **A failure.** The task that writes the model read it back, to prepare calibration. A fault test takes a read as proof that a file was accepted, and failed. The task now opens the model from memory.
+
+## What sampling and training read
+
+**Problem.** On 16 machines the two stages were charged 0.9 GB for a sample of 0.12 GB, and they are the serial start of every build. To count exactly, a temporary patch kept shuffle tasks from starting, and the workers' own counters were read once the model was written. The table is 10M x 64; 21,213 partitions give it the sample of 50M rows, 0.26 GB. One run each.
+
+| Workers | Partitions | Before: GB, GETs | After: GB, GETs | Tasks of `train` |
+| --: | --: | --- | --- | --- |
+| 16 | 9,486 | 0.52, 2,900 | 0.36, 2,800 | 34 |
+| 128 | 9,486 | 2.20, 45,400 | 0.45, 5,200 | 226, then 62 |
+| 128 | 21,213 | 2.96, 56,000 | 0.88, 9,400 | 258, then 92 |
+
+There were four causes.
+
+1. **The measurement.** It charged each polling interval to the first unfinished stage, so the first reads of the shuffle counted as training. The two stages write 0.07 GB, and had been charged 0.12.
+2. **A false positive of the order test**, which is the whole gain of the first row. With 512 comparisons and a threshold of three standard deviations, one task took its rows for ordered and read its whole range, 160 MB, while the build waited. Among 128 tasks that happens in one build of six. The threshold stays, and 4,096 comparisons make it eight deviations.
+3. **Checksum blocks in the exchange**, which is most of the other two rows. A consumer reads one 64 KiB block of each producer's file for the offsets, and one or two for a section of 4 KiB. The task count is now at most the root of the exchange's size in blocks. That also allows 256 tasks, not 128, at 2 billion x 768.
+4. **Checksum blocks in `sample`**: 0.11 GB for 1,024 single rows and 384 runs of 8 KiB. It is left, because it is a few MB for each task, and drawing the queries from the training runs would bias calibration on a sorted table.
+
+The sample's size and distribution are unchanged. Offsets in the task's output would save a third of the remaining exchange, about 3 MB a task; that was not built.

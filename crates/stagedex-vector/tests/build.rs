@@ -5,13 +5,15 @@ mod common;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray};
+use bytes::Bytes;
 use common::{
     BuildOptions, TestIndex, create_query, create_table, generate_vectors, get_row_number,
 };
 use stagedex_core::{
-    ErrorKind, Fragment, Key, Metric, PlanRequest, RowAddress, RowSpace, TaskGraph,
+    ErrorKind, FileRef, FileSource, Fragment, Key, Metric, PlanRequest, Result, RowAddress,
+    RowSpace, TaskGraph,
 };
-use stagedex_index::{AllRows, IndexType, MemoryTable};
+use stagedex_index::{AllRows, IndexType, MemoryTable, RowSource, TaskContext};
 use stagedex_vector::{PartitionFile, VectorIndex, VectorModel};
 
 fn plan_graph(table: &MemoryTable, options: BuildOptions<'_>) -> TaskGraph {
@@ -300,4 +302,34 @@ fn reused_model_keeps_recall_after_the_rows_drift() {
             index.assert_recall(&vectors[..150]);
         }
     }
+}
+
+#[test]
+fn task_refuses_a_worker_that_cannot_hold_the_model() {
+    struct NoContext;
+    impl TaskContext for NoContext {
+        fn files(&self) -> &dyn FileSource {
+            unreachable!("the task must fail before it reads a file")
+        }
+        fn rows(&self) -> &dyn RowSource {
+            unreachable!("the task must fail before it reads a row")
+        }
+        fn write_file(&self, _: &str, _: Vec<Bytes>) -> Result<FileRef> {
+            unreachable!("the task must fail before it writes a file")
+        }
+        fn report_progress(&self) -> Result<()> {
+            Ok(())
+        }
+    }
+    let table = create_table(&generate_vectors(5_000, 16, 1), 16);
+    let mut task = BuildOptions::new(Metric::L2).with_request(&table, |request| {
+        let graph = VectorIndex.plan_segment(request).unwrap();
+        let (spec, schema) = (request.spec.clone().into(), request.schema.clone().into());
+        let last_task = graph.tasks.len() as u32 - 1;
+        graph.create_assignment(last_task, &spec, &schema, request.rows, |_| Arc::default())
+    });
+    task.task.memory_bytes = 1_000;
+    let error = VectorIndex.run_task(&task, &NoContext).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::TooLarge);
+    assert!(error.message.contains("--memory-limit"), "{error}");
 }
