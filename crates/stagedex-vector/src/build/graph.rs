@@ -317,7 +317,12 @@ impl GraphBuilder<'_> {
         for sections in split_range(0..exchange.section_count, part_count) {
             let section_count = sections.len() as u32;
             // A task that would read very many small inputs is bound by their latency.
-            let task_count = u64::from(section_count).max(producer_count / 256);
+            let mut task_count = u64::from(section_count).max(producer_count / 256);
+            // Fewer and larger tasks save the next round, if each still writes only one file.
+            let bytes = u64::from(section_count) * bucket_bytes;
+            if bytes / MAX_DIRECT_INPUT_COUNT <= self.plan.batch_bytes * 3 / 4 {
+                task_count = task_count.min(MAX_DIRECT_INPUT_COUNT);
+            }
             let producers = self.add_tasks(
                 split_range(exchange.producers.clone(), task_count),
                 |graph, inputs| {
