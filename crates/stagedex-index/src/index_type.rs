@@ -52,6 +52,12 @@ pub trait TaskContext: Sync {
     /// Durably writes the concatenation of `chunks`. `name` is unique within the task.
     fn write_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef>;
 
+    /// Like [`Self::write_file`], for a file that only later tasks of the graph read. It may stay
+    /// in this worker's memory, and its ranges have no alignment.
+    fn write_intermediate_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
+        self.write_file(name, chunks)
+    }
+
     /// Raises the task's memory to `bytes`, for rows that are larger than its plan assumed. An
     /// error must end the task, which then runs again when that much is free.
     fn require_memory(&self, _bytes: u64) -> Result<()> {

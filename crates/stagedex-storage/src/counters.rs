@@ -1,5 +1,6 @@
 //! Request and byte counters.
 
+use std::ops::{Add, Sub};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,34 @@ pub struct StoreCounters {
 impl StoreCounters {
     pub fn request_count(&self) -> u64 {
         self.get_count + self.put_count + self.list_count + self.delete_count
+    }
+
+    fn combine_fields(self, other: Self, operator: fn(u64, u64) -> u64) -> Self {
+        Self {
+            get_count: operator(self.get_count, other.get_count),
+            put_count: operator(self.put_count, other.put_count),
+            list_count: operator(self.list_count, other.list_count),
+            delete_count: operator(self.delete_count, other.delete_count),
+            retry_count: operator(self.retry_count, other.retry_count),
+            read_bytes: operator(self.read_bytes, other.read_bytes),
+            written_bytes: operator(self.written_bytes, other.written_bytes),
+        }
+    }
+}
+
+impl Add for StoreCounters {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine_fields(other, u64::add)
+    }
+}
+
+impl Sub for StoreCounters {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        self.combine_fields(earlier, u64::sub)
     }
 }
 

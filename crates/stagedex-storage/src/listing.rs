@@ -102,7 +102,7 @@ impl Store {
                 objects.extend(page.iter().filter_map(select));
             }
             let page_count = objects.len().div_ceil(KEYS_PER_REQUEST).max(1);
-            self.shared.counters.list_count.add(page_count);
+            self.counters.list_count.add(page_count);
             Ok(objects)
         };
         let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
@@ -113,7 +113,7 @@ impl Store {
         let client = &self.shared.endpoints[endpoint_index].client;
         for batch in keys.chunks(KEYS_PER_REQUEST) {
             let attempt = |timeout| async move {
-                self.shared.counters.delete_count.add(1);
+                self.counters.delete_count.add(1);
                 let keys: Vec<_> = batch.iter().cloned().map(Ok).collect();
                 let mut results = client.delete_stream(stream::iter(keys).boxed());
                 loop {

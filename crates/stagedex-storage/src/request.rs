@@ -49,7 +49,7 @@ impl Store {
         options: GetOptions,
         timeout: Duration,
     ) -> Result<GetResult, Failure> {
-        self.shared.counters.get_count.add(1);
+        self.counters.get_count.add(1);
         let request = location.client.get_opts(&location.key, options);
         self.await_response(timeout, request).await
     }
@@ -71,7 +71,7 @@ impl Store {
             let mut body = AlignedBuffer::with_capacity(length as usize);
             let mut chunks = response.into_stream();
             while let Some(chunk) = self.await_response(timeout, chunks.try_next()).await? {
-                self.shared.counters.read_bytes.add(chunk.len());
+                self.counters.read_bytes.add(chunk.len());
                 body.buffer.extend_from_slice(&chunk);
             }
             let received_length = (body.buffer.len() - body.padding) as u64;
@@ -93,8 +93,8 @@ impl Store {
         timeout: Duration,
     ) -> Result<PutResult, Failure> {
         let length = payload.content_length();
-        self.shared.counters.put_count.add(1);
-        self.shared.counters.written_bytes.add(length);
+        self.counters.put_count.add(1);
+        self.counters.written_bytes.add(length);
         let transfer_time = Duration::from_secs_f64(length as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
         let request = location
             .client

@@ -148,7 +148,7 @@ impl<'a> Retry<'a> {
         environment.sleep(delay).await;
         self.elapsed += delay;
         self.attempt_start = environment.now();
-        self.store.shared.counters.retry_count.add(1);
+        self.store.counters.retry_count.add(1);
         Ok(())
     }
 }

@@ -1,11 +1,14 @@
 //! The store handle, and the mapping from paths to endpoints and keys.
 
+use std::collections::BTreeMap;
+use std::ops::Add;
 use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use stagedex_core::{Error, Result, SharedEnvironment, SystemEnvironment};
 use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
@@ -39,7 +42,8 @@ pub(crate) struct Shared {
     /// Empty, or ends with a slash.
     pub prefix: String,
     pub environment: SharedEnvironment,
-    pub counters: AtomicCounters,
+    /// The label of a new store is empty.
+    counters_by_label: Mutex<BTreeMap<String, Arc<AtomicCounters>>>,
     pub tables: TableCache,
     pub transfer_permits: Semaphore,
 }
@@ -59,6 +63,8 @@ pub(crate) struct Location<'a> {
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) retry_timeout: Duration,
+    /// The counters of this handle's label.
+    pub(crate) counters: Arc<AtomicCounters>,
 }
 
 impl Store {
@@ -89,17 +95,19 @@ impl Store {
         prefix: String,
         environment: SharedEnvironment,
     ) -> Self {
+        let counters = Arc::<AtomicCounters>::default();
         let shared = Shared {
             endpoints,
             prefix,
             environment,
-            counters: AtomicCounters::default(),
+            counters_by_label: Mutex::new([(String::new(), counters.clone())].into()),
             tables: TableCache::default(),
             transfer_permits: Semaphore::new(MAX_CONCURRENT_TRANSFERS),
         };
         Self {
             shared: Arc::new(shared),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            counters,
         }
     }
 
@@ -107,8 +115,18 @@ impl Store {
     #[must_use]
     pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
         Self {
-            shared: self.shared.clone(),
             retry_timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a handle whose requests are counted under `label`. Labels are never removed.
+    #[must_use]
+    pub fn with_label(&self, label: &str) -> Self {
+        let mut counters = self.shared.counters_by_label.lock();
+        Self {
+            counters: counters.entry(label.into()).or_default().clone(),
+            ..self.clone()
         }
     }
 
@@ -121,8 +139,19 @@ impl Store {
         &self.shared.environment
     }
 
+    /// Returns the totals of all handles.
     pub fn get_counters(&self) -> StoreCounters {
-        self.shared.counters.load()
+        let counters = self.shared.counters_by_label.lock();
+        let counters = counters.values().map(|counters| counters.load());
+        counters.fold(StoreCounters::default(), Add::add)
+    }
+
+    /// Returns the totals of each label that was passed to [`Self::with_label`].
+    pub fn get_counters_by_label(&self) -> BTreeMap<String, StoreCounters> {
+        let counters = self.shared.counters_by_label.lock();
+        (counters.iter().filter(|(label, _)| !label.is_empty()))
+            .map(|(label, counters)| (label.clone(), counters.load()))
+            .collect()
     }
 
     /// Returns the key of `path` in the bucket, which includes the store's prefix.

@@ -9,7 +9,7 @@ use stagedex_build::{AttemptControl, Lease};
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result, TaskOutput};
 use stagedex_index::{IndexType, RowSource, TaskContext};
 use stagedex_rows::TableReader;
-use stagedex_storage::EncodedFile;
+use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::TableLayout;
 
 use crate::attempt_memory::AttemptMemory;
@@ -39,6 +39,8 @@ pub(crate) fn run_attempt(
 pub(crate) struct AttemptFiles {
     resources: Arc<Resources>,
     layout: TableLayout,
+    /// Counts requests under the name of the task's stage.
+    store: Store,
     control: Arc<AttemptControl>,
     pub memory: Arc<AttemptMemory>,
     claim: Mutex<PermitClaim>,
@@ -58,6 +60,7 @@ impl AttemptFiles {
             claim: Mutex::new(resources.permits.create_claim(lease.priority)),
             task_thread: thread::current().id(),
             layout: TableLayout::new(&lease.scope.table),
+            store: resources.store.with_label(&lease.stage),
             resources,
             control,
             memory,
@@ -77,7 +80,7 @@ impl AttemptFiles {
         let resources = &self.resources;
         let file = match is_shared_file(&encoded.file.path) {
             true => self.block_on(resources.shared_files.upload_file(&self.layout, encoded))?,
-            false => self.block_on(resources.store.upload_file(encoded))?,
+            false => self.block_on(self.store.upload_file(encoded))?,
         };
         self.control.record_progress();
         Ok(file)
@@ -128,7 +131,7 @@ impl FileSource for AttemptFiles {
         {
             return Ok(vec![self.read_shared_file(file)?]);
         }
-        let buffers = self.block_on(self.resources.store.read_ranges(requests))?;
+        let buffers = self.block_on(self.store.read_ranges(requests))?;
         self.resume_computing().map(|()| buffers)
     }
 }
@@ -166,6 +169,14 @@ impl TaskContext for AttemptContext<'_> {
         let path = self.files.get_file_path(self.lease, name);
         self.files
             .upload_file(EncodedFile::encode(&path, chunks, 0))
+    }
+
+    fn write_intermediate_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
+        let path = self.files.get_file_path(self.lease, name);
+        // With all content after the checksum table, the read of a file's first block gets both.
+        let length = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        self.files
+            .upload_file(EncodedFile::encode(&path, chunks, length))
     }
 
     fn require_memory(&self, bytes: u64) -> Result<()> {

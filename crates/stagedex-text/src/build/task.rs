@@ -166,8 +166,9 @@ impl<'a> TaskRunner<'a> {
         let Some(buffer) = self.buffer.take() else {
             return Ok(());
         };
-        let (extension, content) = if self.writes_runs {
-            ("run", encode_run(buffer))
+        let (context, number) = (self.context, self.output.files.len());
+        let file = if self.writes_runs {
+            context.write_intermediate_file(&format!("{number}.run"), encode_run(buffer))?
         } else {
             self.output.rows += buffer.addresses.iter().collect();
             let inverter = Inverter {
@@ -176,10 +177,8 @@ impl<'a> TaskRunner<'a> {
                 report_progress: &|| self.context.report_progress(),
             };
             let content = buffer.encode_part(self.definition.columns, &inverter)?;
-            ("text", content)
+            context.write_file(&format!("{number}.text"), content)?
         };
-        let name = format!("{}.{extension}", self.output.files.len());
-        let file = self.context.write_file(&name, content)?;
         self.output.files.push(file);
         Ok(())
     }

@@ -33,7 +33,7 @@ pub fn write_sections(step: Step<'_>, name: &str, sections: Sections) -> Result<
         .into_iter()
         .flatten()
         .filter(|buffer| !buffer.is_empty());
-    step.context.write_file(
+    step.context.write_intermediate_file(
         name,
         [convert_to_bytes(offsets)]
             .into_iter()

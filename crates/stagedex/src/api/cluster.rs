@@ -1,5 +1,7 @@
 //! The state and maintenance of the whole cluster.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stagedex_storage::StoreCounters;
 use utoipa::ToSchema;
@@ -15,13 +17,17 @@ pub struct ClusterStatus {
 }
 
 /// The totals of one process since it started.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ProcessUsage {
     pub cpu_seconds: f64,
     pub peak_memory_bytes: u64,
     /// The store requests that the process sent or, for a file store, served.
     #[schema(value_type = Object)]
     pub store: StoreCounters,
+    /// For a worker, the part of `store` that the tasks of each stage sent.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub stages: BTreeMap<String, StoreCounters>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -86,6 +86,7 @@ pub(super) fn get_usage(monitor: &dyn Monitor) -> ProcessUsage {
         cpu_seconds: system::get_cpu_time().as_secs_f64(),
         peak_memory_bytes: system::get_peak_memory_bytes(),
         store: monitor.get_store_counters(),
+        stages: monitor.get_stage_counters(),
     }
 }
 

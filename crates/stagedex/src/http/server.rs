@@ -1,5 +1,6 @@
 //! The HTTP server of every role: authentication, admission, metrics, probes and shutdown.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
@@ -35,6 +36,10 @@ pub(crate) trait Monitor: Send + Sync + 'static {
     fn check_readiness(&self) -> Result<()>;
 
     fn get_store_counters(&self) -> StoreCounters;
+
+    fn get_stage_counters(&self) -> BTreeMap<String, StoreCounters> {
+        BTreeMap::new()
+    }
 
     fn list_gauges(&self) -> Vec<Gauge> {
         Vec::new()

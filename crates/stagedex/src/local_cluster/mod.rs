@@ -91,6 +91,8 @@ pub struct ClusterOptions {
     pub port: u16,
     /// An existing store. `None` starts a file store in the data directory.
     pub store_url: Option<String>,
+    /// The number of file stores, over which keys are spread; at least 1.
+    pub file_store_count: usize,
     /// Whether a process that exits is started again.
     pub restart: bool,
     pub api_key: Option<Secret>,
@@ -117,6 +119,7 @@ impl ClusterOptions {
             coordinator_count: 1,
             port: 0,
             store_url: None,
+            file_store_count: 1,
             restart: false,
             api_key: None,
             read_api_key: None,

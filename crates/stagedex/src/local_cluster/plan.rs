@@ -62,18 +62,20 @@ pub(super) fn plan_cluster(
         0 => Role::Coordinator,
         _ => Role::QueryNode,
     };
-    let store_address = ports.reserve_port(0)?;
     let has_file_store = options.store_url.is_none();
+    let store_count = usize::from(has_file_store) * options.file_store_count.max(1);
+    let store_addresses = (0..store_count).map(|_| ports.reserve_port(0));
+    let store_addresses = store_addresses.collect::<Result<Vec<_>>>()?;
     let store_url = options.store_url.as_deref().unwrap_or("s3://stagedex/data");
     let store_environment = match has_file_store {
-        true => create_store_environment(directory, store_address)?,
+        true => create_store_environment(directory, store_addresses[0])?,
         false => Vec::new(),
     };
     let keys = create_key_environment(options);
 
     let mut processes = Vec::new();
     for (role, count) in [
-        (Role::Store, usize::from(has_file_store)),
+        (Role::Store, store_count),
         (Role::Coordinator, options.coordinator_count),
         (Role::QueryNode, options.query_node_count),
         (Role::Worker, options.worker_count),
@@ -82,13 +84,20 @@ pub(super) fn plan_cluster(
             let mut command = Command::new(&options.executable);
             command.arg(role.as_str());
             if role == Role::Store {
-                command.arg("--data-dir").arg(directory.path.join("store"));
+                let name = match index {
+                    0 => "store".to_owned(),
+                    _ => format!("store-{index}"),
+                };
+                command.arg("--data-dir").arg(directory.path.join(name));
             } else {
                 command.args(["--store", store_url]);
+                let endpoints = store_addresses.iter().filter(|_| store_count > 1);
+                command
+                    .args(endpoints.map(|address| format!("--store-endpoints=http://{address}")));
             }
             let address = match role {
                 Role::Worker => None,
-                Role::Store => Some(store_address),
+                Role::Store => Some(store_addresses[index]),
                 _ if role == main_role && index == 0 => Some(main_address),
                 _ => Some(ports.reserve_port(0)?),
             };

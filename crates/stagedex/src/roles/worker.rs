@@ -1,5 +1,6 @@
 //! `stagedex worker`.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
@@ -93,5 +94,9 @@ impl Monitor for WorkerMonitor {
 
     fn get_store_counters(&self) -> StoreCounters {
         self.store.get_counters()
+    }
+
+    fn get_stage_counters(&self) -> BTreeMap<String, StoreCounters> {
+        self.store.get_counters_by_label()
     }
 }

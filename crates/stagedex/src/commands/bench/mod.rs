@@ -9,6 +9,7 @@ mod load_report;
 pub(crate) mod operations;
 pub(crate) mod queries;
 mod report;
+mod stores;
 mod target;
 mod usage;
 mod workload;
@@ -26,6 +27,7 @@ use self::faults::{FaultArgs, FaultInjector};
 use self::indexes::{IndexArgs, IndexChoice, build_indexes, wait_for_commit};
 use self::load::QueryLoad;
 use self::report::{BuildReport, Report};
+use self::stores::StoreArgs;
 use self::target::Target;
 use self::usage::UsageSnapshot;
 use self::workload::Workload;
@@ -71,6 +73,8 @@ pub(crate) struct BenchArgs {
     idle_query_rate: u32,
     #[command(flatten)]
     faults: FaultArgs,
+    #[command(flatten)]
+    stores: StoreArgs,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -110,8 +114,9 @@ pub(crate) async fn run(args: BenchArgs) -> Result<()> {
         options = options.with_flags(Role::Coordinator, flags);
     }
     options.worker_count = args.workers.get();
+    let options = args.stores.configure_cluster(options);
     eprintln!(
-        "Starting a store, a coordinator, a query node and {} workers",
+        "Starting the store, a coordinator, a query node and {} workers",
         args.workers
     );
     let cluster = LocalCluster::start(options).await?;
@@ -266,6 +271,7 @@ impl Benchmark<'_> {
             appended_row_count,
             status,
             usage: usage.subtract(&usage_before),
+            stage_traffic: usage.subtract_stages(&usage_before),
             faults: faults?,
             planned_fault_count,
             queries: match load {

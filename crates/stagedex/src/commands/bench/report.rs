@@ -5,6 +5,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use serde::Serialize;
+use stagedex_storage::StoreCounters;
 
 use super::faults::FaultReport;
 use super::load::LoadReport;
@@ -40,6 +41,8 @@ pub(super) struct BuildReport {
     pub status: BuildStatus,
     /// It omits the workers that were killed or paused.
     pub usage: BTreeMap<Role, RoleUsage>,
+    /// The store traffic of each stage's tasks, from the same workers as `usage`.
+    pub stage_traffic: BTreeMap<String, StoreCounters>,
     pub faults: Vec<FaultReport>,
     pub planned_fault_count: usize,
     pub queries: Option<LoadReport>,
@@ -116,6 +119,23 @@ impl fmt::Display for Report {
     }
 }
 
+impl BuildReport {
+    fn format_stage_traffic(&self) -> String {
+        let rows = self.stage_traffic.iter().map(|(stage, counters)| {
+            [
+                stage.clone(),
+                format_count(counters.get_count),
+                format_count(counters.put_count),
+                format_count(counters.retry_count),
+                format_size(counters.read_bytes),
+                format_size(counters.written_bytes),
+            ]
+        });
+        let header = ["STAGE", "GETS", "PUTS", "RETRIES", "READ", "WRITTEN"];
+        format_table(&header, rows)
+    }
+}
+
 impl fmt::Display for BuildReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = self.usage.iter().map(|(role, usage)| {
@@ -142,6 +162,7 @@ impl fmt::Display for BuildReport {
             format_build(&self.status),
             format_table(&header, rows)
         )?;
+        writeln!(output, "{}\n", self.format_stage_traffic())?;
         for FaultReport {
             action,
             worker_index,

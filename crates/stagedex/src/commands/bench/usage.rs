@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::Serialize;
+use stagedex_storage::StoreCounters;
 
 use crate::api::ProcessUsage;
 use crate::local_cluster::{LocalCluster, ProcessInfo, Role};
@@ -47,5 +48,18 @@ impl UsageSnapshot {
             role.written_bytes += end.store.written_bytes - start.store.written_bytes;
         }
         roles
+    }
+
+    /// Returns the store traffic of each stage's tasks since `earlier`.
+    pub fn subtract_stages(&self, earlier: &Self) -> BTreeMap<String, StoreCounters> {
+        let mut stages = BTreeMap::<_, StoreCounters>::new();
+        for (id, usage) in &self.0 {
+            for (stage, &end) in &usage.stages {
+                let start = earlier.0[id].stages.get(stage).copied();
+                let total = stages.entry(stage.clone()).or_default();
+                *total = *total + (end - start.unwrap_or_default());
+            }
+        }
+        stages
     }
 }
