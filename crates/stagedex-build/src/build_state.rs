@@ -9,7 +9,7 @@ use stagedex_core::{
 };
 
 use crate::job::Job;
-use crate::{AttemptId, RoundOutputs, StageStatus, TaskId};
+use crate::{AttemptId, RoundOutputs, StageStatus, TaskId, get_holder_url};
 
 /// The plan of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -234,6 +234,7 @@ impl LoggedBuild {
                 files.extend_from_slice(&output.files);
             }
         }
+        files.retain(|file| get_holder_url(&file.path).is_none());
         files.sort_unstable();
         files.dedup();
         files

@@ -12,6 +12,7 @@ mod coverage;
 mod dispatcher;
 mod driver;
 mod final_files;
+mod held_file;
 mod import;
 mod job;
 mod leader_lease;
@@ -28,6 +29,7 @@ mod worker;
 
 pub use build_state::{AcceptedAttempt, JobPlan, LogEntry, LoggedBuild};
 pub use coordinator::{CommitHook, Coordinator, CoordinatorOptions};
+pub use held_file::{format_held_path, get_holder_url};
 pub use import::{ImportPlanner, ImportRequest, RoundOutputs};
 pub use leader_lease::{LeaderRecord, read_leader};
 pub use log::LogRecord;

@@ -98,7 +98,7 @@ impl AttemptId {
 }
 
 /// The table and transaction that own the files of a build.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BuildScope {
     pub table: String,
     pub transaction: TransactionId,

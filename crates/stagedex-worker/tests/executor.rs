@@ -105,6 +105,7 @@ fn create_executor(store: &Store, thread_count: u32) -> Arc<Executor> {
     let options = ExecutorOptions {
         thread_count,
         memory_limit_bytes: MEMORY_LIMIT_BYTES,
+        ..ExecutorOptions::default()
     };
     let executor = Executor::new(store.clone(), options).unwrap();
     Arc::new(executor.with_index_types(|_| &ScriptedIndex))
@@ -284,6 +285,7 @@ async fn invalid_options_name_their_flag() {
         let options = ExecutorOptions {
             thread_count,
             memory_limit_bytes,
+            ..ExecutorOptions::default()
         };
         let error = Executor::new(Store::new_in_memory(), options)
             .err()

@@ -4,14 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, ErrorKind};
+use stagedex_core::Error;
 
 use super::{Build, BuildKey, Effect, Scheduler, TaskKey};
 use crate::build_state::Change;
 use crate::{AttemptCounters, AttemptOutcome, BuildScope, BuildTimeline, LogEntry, LoggedBuild};
-
-/// How often the output of one task is recomputed before the damage fails the build.
-const MAX_INVALIDATION_COUNT: u32 = 8;
 
 const MAX_REMOVED_BUILD_COUNT: usize = 256;
 
@@ -111,6 +108,7 @@ impl Scheduler {
     /// Applies `entries`, which are now durable, and leases the tasks that they release.
     pub fn apply_log_entries(&mut self, now: Duration, key: BuildKey, entries: Vec<LogEntry>) {
         self.now = now;
+        let mut is_restructured = false;
         for entry in entries {
             let Some(build) = self.builds.get_mut(&key) else {
                 return;
@@ -127,40 +125,15 @@ impl Scheduler {
                         self.enqueue_task(TaskKey { build: key, task });
                     }
                 }
-                Change::Restructured => self.requeue_build(key),
+                Change::Restructured => is_restructured = true,
             }
+        }
+        // This visits every task, and one lost worker can invalidate hundreds of them.
+        if is_restructured {
+            self.requeue_build(key);
         }
         self.effects.push(Effect::WakeBuild(key));
         self.dispatch_tasks();
-    }
-
-    /// If `error` names a file that an accepted attempt of the build wrote, proposes to invalidate
-    /// that attempt and returns true.
-    pub fn report_damage(&mut self, key: BuildKey, error: &Error) -> bool {
-        let (ErrorKind::DamagedFile { path }, Some(build)) =
-            (&error.kind, self.builds.get_mut(&key))
-        else {
-            return false;
-        };
-        let Some(producer) = build.logged.find_producer(path) else {
-            return false;
-        };
-        let previous = build.invalidations.get(&producer.task).copied();
-        if previous.is_some_and(|(_, attempt)| attempt == producer) {
-            return true;
-        }
-        let count = previous.map_or(1, |(count, _)| count + 1);
-        build.invalidations.insert(producer.task, (count, producer));
-        tracing::warn!(build_id = %build.scope.transaction, task_id = %producer.task,
-            attempt_id = %producer, %error,
-            "recomputing a damaged output");
-        if count > MAX_INVALIDATION_COUNT {
-            let context = format!("recomputing a file {MAX_INVALIDATION_COUNT} times did not help");
-            self.fail_build(key, error.clone().with_context(context));
-        } else {
-            self.propose_entry(key, LogEntry::Invalidate(producer));
-        }
-        true
     }
 
     /// Records the first cause of the build's failure, and stops its tasks.

@@ -52,6 +52,8 @@ pub(super) struct Worker {
     /// Failures since the last success, not counting those while sidelined.
     pub failure_count: u32,
     pub sidelined_until: Option<Duration>,
+    /// The URL in the paths of the files that the worker holds, once it has reported one.
+    pub holder_url: Option<String>,
     /// The keys under which the worker is in the fleet's indexes.
     ranks: [Option<Rank>; PRIORITY_COUNT],
     indexed_free_memory_bytes: Option<u64>,
@@ -71,6 +73,7 @@ impl Worker {
             heartbeat_interval: Duration::ZERO,
             failure_count: 0,
             sidelined_until: None,
+            holder_url: None,
             ranks: [None; PRIORITY_COUNT],
             indexed_free_memory_bytes: None,
         }

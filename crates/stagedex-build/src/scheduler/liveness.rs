@@ -50,6 +50,7 @@ impl Scheduler {
         for lease in self.list_leases(id) {
             self.abandon_attempt(lease);
         }
+        self.suspect_holder(id);
         self.fleet.remove_worker(id);
         self.dispatch_tasks();
     }
@@ -156,6 +157,7 @@ impl Scheduler {
     fn mark_silent(&mut self, id: WorkerId, liveness: Liveness) {
         self.fleet
             .update_worker(id, |worker| worker.liveness = liveness);
+        self.suspect_holder(id);
         for lease in self.list_leases(id) {
             if liveness == Liveness::Expired {
                 self.revoke_lease(lease, AttemptOutcome::Lost);

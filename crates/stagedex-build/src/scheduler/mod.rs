@@ -7,6 +7,7 @@
 
 mod builds;
 mod completion;
+mod damage;
 mod dispatch;
 mod fleet;
 mod liveness;

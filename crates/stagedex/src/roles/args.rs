@@ -157,24 +157,37 @@ impl ApiArgs {
             has_tls || self.trust.tls_ca.is_none(),
             "--tls-ca on this role requires --tls-certificate"
         );
-        let scheme = if has_tls { "https:" } else { "http:" };
-        let acceptor = self.identity.create_acceptor()?;
-        let socket = bind_listener(address)?;
-        let address = socket.local_addr()?;
-        let url = match &self.advertise {
-            Some(url) => url.clone(),
-            None if address.ip().is_unspecified() => {
-                format!("{scheme}//{}:{}", system::get_host_name(), address.port())
-            }
-            None => format!("{scheme}//{address}"),
-        };
-        ensure!(
-            url.starts_with(scheme),
-            "--advertise is {url}; it must start with https:// if and only if --tls-certificate is set"
-        );
-        tracing::info!(%address, url, "listening");
-        Ok((Listener { socket, acceptor }, url))
+        bind_advertised_listener(address, self.advertise.as_deref(), &self.identity)
     }
+}
+
+/// Returns the listener and its URL, which is `advertise` or else follows from `address`.
+pub(super) fn bind_advertised_listener(
+    address: SocketAddr,
+    advertise: Option<&str>,
+    identity: &IdentityArgs,
+) -> Result<(Listener, String)> {
+    let scheme = if identity.is_enabled() {
+        "https:"
+    } else {
+        "http:"
+    };
+    let acceptor = identity.create_acceptor()?;
+    let socket = bind_listener(address)?;
+    let address = socket.local_addr()?;
+    let url = match advertise {
+        Some(url) => url.to_owned(),
+        None if address.ip().is_unspecified() => {
+            format!("{scheme}//{}:{}", system::get_host_name(), address.port())
+        }
+        None => format!("{scheme}//{address}"),
+    };
+    ensure!(
+        url.starts_with(scheme),
+        "--advertise or --shuffle-advertise is {url}; it must start with https:// if and only if --tls-certificate is set"
+    );
+    tracing::info!(%address, url, "listening");
+    Ok((Listener { socket, acceptor }, url))
 }
 
 /// The flags of a process that serves no API of its own over HTTP.
@@ -186,7 +199,7 @@ pub(super) struct MonitoringArgs {
     #[command(flatten)]
     pub keys: Keys,
     #[command(flatten)]
-    identity: IdentityArgs,
+    pub identity: IdentityArgs,
 }
 
 impl MonitoringArgs {
@@ -220,7 +233,7 @@ pub(super) fn parse_address(text: &str) -> Result<SocketAddr> {
     address.context("the host has no address")
 }
 
-fn parse_node_url(text: &str) -> Result<String> {
+pub(super) fn parse_node_url(text: &str) -> Result<String> {
     let url = parse_base_url(text)?;
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }

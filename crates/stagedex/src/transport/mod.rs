@@ -11,6 +11,7 @@ macro_rules! internal_path {
     };
 }
 
+mod held_files;
 mod leader;
 mod node_client;
 mod peer_socket;
@@ -18,6 +19,7 @@ mod query_tier;
 mod websocket;
 mod worker_socket;
 
+pub(crate) use held_files::create_held_file_routes;
 pub(crate) use leader::{LeaderClient, LeaderRequest, create_leader_routes};
 pub(crate) use node_client::NodeClient;
 pub(crate) use query_tier::{QueryForwarder, create_query_tier_routes};
