@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
-use stagedex::api::{BuildState, CreateTableRequest};
+use stagedex::api::{AttemptOutcome, BuildState, CreateTableRequest};
 use stagedex::client::{Client, Rows};
 use stagedex_file_store::{FileStore, FileStoreOptions};
 use tokio::net::{TcpListener, TcpSocket};
@@ -70,7 +70,7 @@ async fn cluster_works_over_tls_and_refuses_other_connections() {
     let _processes = [
         format!("coordinator --listen={coordinator}"),
         format!("query-node --listen={query_node}"),
-        "worker".into(),
+        "worker --shuffle-listen=127.0.0.1:0".into(),
     ]
     .map(|arguments| create_command(&arguments).spawn().unwrap());
 
@@ -105,11 +105,16 @@ async fn cluster_works_over_tls_and_refuses_other_connections() {
     writer
         .append(
             "notes",
-            Rows::from_json([json!({"id": 7, "text": "private"})]),
+            Rows::from_json([
+                json!({"id": 7, "text": "private"}),
+                json!({"id": 8, "text": "other"}),
+            ]),
         )
         .await
         .unwrap();
-    let request = json!({"indexes": [{"name": "words", "type": "text", "columns": ["text"]}]});
+    // Each row becomes a run, which the worker holds and reads back by TLS.
+    let index = json!({"name": "words", "type": "text", "columns": ["text"]});
+    let request = json!({"indexes": [index], "task_row_count": 1});
     let build = writer
         .create_build("notes", &serde_json::from_value(request).unwrap())
         .await;
@@ -118,6 +123,9 @@ async fn cluster_works_over_tls_and_refuses_other_connections() {
         .await
         .unwrap();
     assert_eq!(build.state, BuildState::Committed);
+    let timeline = writer.get_timeline("notes", &build.build_id).await.unwrap();
+    let outcomes: Vec<_> = timeline.attempts.iter().map(|a| a.outcome).collect();
+    assert!(!outcomes.contains(&AttemptOutcome::Failed), "{timeline:?}");
     let query = format!("query notes --text=private --json --url=https://{coordinator}");
     let output = create_command(&query).output().await.unwrap();
     assert!(
@@ -142,6 +150,7 @@ async fn cluster_works_over_tls_and_refuses_other_connections() {
             "query-node --listen=127.0.0.1:0 --advertise=http://127.0.0.1:1",
             "--advertise",
         ),
+        ("worker --shuffle-listen=0.0.0.0:0", "--cluster-key"),
         ("worker --tls-ca=missing.pem", "cannot use missing.pem"),
     ] {
         let output = create_command(arguments).output().await.unwrap();

@@ -15,6 +15,7 @@ mod scenario;
 mod auto_index;
 mod cleanup;
 mod damage;
+mod direct_shuffle;
 mod imports;
 mod leader_failover;
 mod reported_failures;
