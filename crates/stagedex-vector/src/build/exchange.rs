@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytemuck::pod_collect_to_vec;
 use bytes::Bytes;
-use stagedex_core::{FileRef, Result, TaskOutput};
+use stagedex_core::{Result, TaskOutput};
 
 use super::step::{Step, convert_to_bytes};
 
@@ -18,7 +18,8 @@ const MAX_BATCH_FILE_COUNT: usize = 256;
 /// For each section, the buffers whose concatenation is its content.
 pub type Sections = Vec<Vec<Bytes>>;
 
-pub fn write_sections(step: Step<'_>, name: &str, sections: Sections) -> Result<FileRef> {
+/// Returns the buffers whose concatenation is the file.
+pub fn encode_sections(sections: Sections) -> Vec<Bytes> {
     let mut offsets = vec![(sections.len() as u64 + 1) * OFFSET_BYTES];
     for (index, buffers) in sections.iter().enumerate() {
         offsets.push(
@@ -33,13 +34,10 @@ pub fn write_sections(step: Step<'_>, name: &str, sections: Sections) -> Result<
         .into_iter()
         .flatten()
         .filter(|buffer| !buffer.is_empty());
-    step.context.write_intermediate_file(
-        name,
-        [convert_to_bytes(offsets)]
-            .into_iter()
-            .chain(buffers)
-            .collect(),
-    )
+    [convert_to_bytes(offsets)]
+        .into_iter()
+        .chain(buffers)
+        .collect()
 }
 
 /// Reads `sections` of every input file, and passes them to `visit` in batches of at most
@@ -114,7 +112,8 @@ pub fn merge_sections(step: Step<'_>, sections: Range<u32>) -> Result<TaskOutput
     let mut output = TaskOutput::default();
     read_sections(step, sections, step.plan.batch_bytes, |batch| {
         let name = format!("merge-{}", output.files.len());
-        output.files.push(write_sections(step, &name, batch)?);
+        let file = (step.context).write_intermediate_file(&name, encode_sections(batch))?;
+        output.files.push(file);
         Ok(())
     })?;
     Ok(output)

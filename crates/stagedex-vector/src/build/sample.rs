@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, FragmentSlice, Metric, Result, RowAddress, TaskOutput, codec};
 
-use super::exchange::write_sections;
+use super::exchange::encode_sections;
 use super::plan::QUERY_COUNT;
 use super::step::{Step, convert_to_bytes, create_output};
 use crate::matrix::Matrix;
@@ -95,7 +95,8 @@ pub fn draw_top_level_sample(step: Step<'_>) -> Result<TaskOutput> {
     let count = get_share(step, step.plan.top_level_row_count);
     let rows = draw_rows(step, count, SHORT_RUN_ROW_COUNT, &held_out, &mut random)?;
     let sections = [codec::encode(&held_out), convert_to_bytes(rows)];
-    write_sections(step, "sample", sections.map(|buffer| vec![buffer]).into()).map(create_output)
+    let chunks = encode_sections(sections.map(|buffer| vec![buffer]).into());
+    step.context.write_file("sample", chunks).map(create_output)
 }
 
 /// Returns the task's share of the sample from which the partitions are trained.

@@ -4,7 +4,7 @@ use stagedex_core::{Result, RowAddress, RowChecksum, TaskOutput};
 use stagedex_index::{KeyColumnBuilder, RowBatch};
 
 use super::assign::Assigner;
-use super::exchange::write_sections;
+use super::exchange::encode_sections;
 use super::record::{Chunk, RecordEncoder, get_record_bytes};
 use super::step::Step;
 use crate::matrix::Matrix;
@@ -167,9 +167,9 @@ impl Shuffler<'_> {
             },
         );
         let name = format!("shuffle-{}", self.output.files.len());
-        self.output
-            .files
-            .push(write_sections(self.step, &name, sections.collect())?);
+        let chunks = encode_sections(sections.collect());
+        let file = self.step.context.write_intermediate_file(&name, chunks)?;
+        self.output.files.push(file);
         Ok(())
     }
 }

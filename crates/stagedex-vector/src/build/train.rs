@@ -11,7 +11,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, MemoryFiles, Result, TaskOutput, codec};
 
-use super::exchange::{read_sections, write_sections};
+use super::exchange::{encode_sections, read_sections};
 use super::packed_row::{get_packed_bytes, pack_row, unpack_row};
 use super::report::limit_neighbor_search;
 use super::sample::{
@@ -169,7 +169,7 @@ pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
     }
     let row_count = (sample.len() / plan.dimension) as u64;
     drop(sample);
-    let file = write_sections(step, "grouped-sample", groups)?;
+    let file = (step.context).write_file("grouped-sample", encode_sections(groups))?;
     Ok(TaskOutput {
         metadata: codec::encode(&row_count),
         ..create_output(file)
