@@ -28,6 +28,9 @@ const SHARED_FILE_DIVISOR: u64 = 12;
 /// A worker with a `holder_url` sets this fraction of the memory limit aside for held files.
 const HELD_FILE_DIVISOR: u64 = 4;
 
+/// Tasks of several stages share these reads, so their requests are counted as a stage of their own.
+const SHARED_FILE_LABEL: &str = "model";
+
 const MAX_THREAD_COUNT: u32 = 1024;
 
 #[derive(Clone, Default)]
@@ -92,7 +95,7 @@ impl Executor {
         store.limit_checksum_cache(cache_bytes);
         let shared_bytes = memory_limit_bytes / SHARED_FILE_DIVISOR;
         let resources = Resources {
-            shared_files: SharedFiles::new(store.clone(), shared_bytes),
+            shared_files: SharedFiles::new(store.with_label(SHARED_FILE_LABEL), shared_bytes),
             store,
             runtime: Handle::current(),
             permits: ComputePermits::new(thread_count),

@@ -67,7 +67,10 @@ impl MemoryBudget {
 
     /// Returns what an attempt may use if it runs alone, and only the cache of checksums is kept.
     pub fn get_exclusive_bytes(&self) -> u64 {
-        self.limit_bytes - BASE_MEMORY_BYTES - self.limit_bytes / CACHE_DIVISOR
+        self.limit_bytes
+            - BASE_MEMORY_BYTES
+            - self.held_file_bytes
+            - self.limit_bytes / CACHE_DIVISOR
     }
 
     /// Waits until `bytes` are free. More than the capacity reserves all of it.
