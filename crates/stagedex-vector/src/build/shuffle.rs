@@ -12,9 +12,9 @@ use crate::model::VectorModel;
 use crate::simd::prefetch;
 use crate::vectors::VectorColumn;
 
-/// The most rows that are assigned at once. More rows give each group fuller matrix tiles.
-const MAX_BLOCK_ROW_COUNT: usize = 2048;
-const MAX_BLOCK_BYTES: usize = 4 << 20;
+/// The rows that are assigned at once, if the centroids fit in the cache.
+const SMALL_BLOCK_ROW_COUNT: usize = 2048;
+const MAX_SMALL_BLOCK_BYTES: usize = 4 << 20;
 /// The size of the centroids whose loads are in flight during encoding.
 const PREFETCH_BYTES: usize = 1024;
 
@@ -54,6 +54,24 @@ struct Bucket {
     keys: KeyColumnBuilder,
 }
 
+/// Returns the number of rows that are assigned at once. Each block reads all int8 centroids from
+/// memory, so the blocks of a large model have half of their size.
+fn get_block_row_count(model: &VectorModel) -> usize {
+    let vector_bytes = model.padded_dimension() * size_of::<f32>();
+    let centroid_bytes = model.partition_count() * model.padded_dimension();
+    let small_row_count = SMALL_BLOCK_ROW_COUNT.min(MAX_SMALL_BLOCK_BYTES / vector_bytes);
+    small_row_count.max(centroid_bytes / 2 / vector_bytes)
+}
+
+/// Rows that are not assigned yet.
+#[derive(Default)]
+struct Block {
+    /// In the model's space.
+    vectors: Vec<f32>,
+    addresses: Vec<RowAddress>,
+    keys: KeyColumnBuilder,
+}
+
 struct Shuffler<'a> {
     step: Step<'a>,
     model: &'a VectorModel,
@@ -64,8 +82,8 @@ struct Shuffler<'a> {
     /// The expected size of one bucket's records, which avoids most reallocation.
     bucket_capacity: usize,
     buffered_bytes: u64,
-    /// The transformed vectors of one block.
-    vectors: Vec<f32>,
+    block: Block,
+    block_row_count: usize,
     output: TaskOutput,
 }
 
@@ -83,72 +101,82 @@ pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
         buckets: (0..plan.bucket_count).map(|_| Bucket::default()).collect(),
         bucket_capacity: buffer_bytes * 5 / 4 / plan.bucket_count as usize,
         buffered_bytes: 0,
-        vectors: Vec::new(),
+        block: Block::default(),
+        block_row_count: get_block_row_count(model),
         output: TaskOutput::default(),
     };
+    let value_count = shuffler.block_row_count.min(row_count) * plan.padded_dimension();
+    shuffler.block.vectors.reserve_exact(value_count);
     let columns = [plan.column.as_str(), &plan.key_column];
     step.context
         .rows()
         .scan_rows(step.slices, &columns, &mut |batch| {
             shuffler.add_batch(&batch)
         })?;
+    shuffler.encode_block()?;
     shuffler.flush_buckets()?;
     Ok(shuffler.output)
 }
 
 impl Shuffler<'_> {
     fn add_batch(&mut self, batch: &RowBatch) -> Result<()> {
-        let (plan, model) = (self.step.plan, self.model);
-        let column = VectorColumn::new(&batch.columns[0], plan.metric)?;
+        let model = self.model;
+        let column = VectorColumn::new(&batch.columns[0], self.step.plan.metric)?;
         let mut keys = KeyColumnBuilder::default();
         keys.extend_from_array(&batch.columns[1])?;
         let keys = keys.build();
         self.buffered_bytes += keys.as_bytes().len() as u64;
-        let mut rows = Vec::with_capacity(batch.addresses.len());
         for (row, &address) in batch.addresses.iter().enumerate() {
-            match column.get_vector(row) {
-                Some(vector) => rows.push((row, vector)),
-                None => self.output.rows += address.into(),
-            }
-        }
-        let prefetch_count = PREFETCH_BYTES.div_ceil(plan.get_vector_bytes() as usize);
-        for block in
-            rows.chunks(MAX_BLOCK_ROW_COUNT.min(MAX_BLOCK_BYTES / plan.get_vector_bytes() as usize))
-        {
-            self.step.context.report_progress()?;
-            self.vectors.clear();
-            for (_, vector) in block {
-                model
-                    .header
-                    .transform
-                    .append_row(model.kernels, vector, &mut self.vectors);
-            }
-            let vectors = Matrix::new(&self.vectors, plan.padded_dimension());
-            let partitions = self.assigner.assign_rows(vectors);
-            // In a loop of their own, the cache misses of the bucket map overlap.
-            let find_bucket = |(&partition, &(row, _)): (&u32, &(usize, _))| {
-                self.bucket_map.find_bucket(partition, batch.addresses[row])
+            let Some(vector) = column.get_vector(row) else {
+                self.output.rows += address.into();
+                continue;
             };
-            let bucket_indexes: Vec<_> = partitions.iter().zip(block).map(find_bucket).collect();
-            for (index, (&partition, &(row, _))) in partitions.iter().zip(block).enumerate() {
-                if let Some(&upcoming) = partitions.get(index + prefetch_count) {
-                    prefetch(model.centroids().get_row(upcoming as usize));
-                }
-                let vector = vectors.get_row(index);
-                let address = batch.addresses[row];
-                let bucket = &mut self.buckets[bucket_indexes[index]];
-                if bucket.records.is_empty() {
-                    bucket.records.reserve(self.bucket_capacity);
-                }
-                let record = self.encoder.encode_row(vector, partition, address);
-                bucket.records.extend_from_slice(record);
-                bucket.keys.push_from_column(&keys, row);
-                self.buffered_bytes += record.len() as u64;
+            let block = &mut self.block;
+            (model.header.transform).append_row(model.kernels, vector, &mut block.vectors);
+            block.addresses.push(address);
+            block.keys.push_from_column(&keys, row);
+            if block.addresses.len() == self.block_row_count {
+                self.encode_block()?;
             }
         }
-        if self.buffered_bytes > plan.batch_bytes {
+        // Large keys must not accumulate in the block.
+        if self.buffered_bytes > self.step.plan.batch_bytes {
+            self.encode_block()?;
             self.flush_buckets()?;
         }
+        self.step.context.report_progress()
+    }
+
+    /// Moves the block's rows to their buckets.
+    fn encode_block(&mut self) -> Result<()> {
+        let (plan, model, block) = (self.step.plan, self.model, &mut self.block);
+        if block.addresses.is_empty() {
+            return Ok(());
+        }
+        self.step.context.report_progress()?;
+        let keys = std::mem::take(&mut block.keys).build();
+        let vectors = Matrix::new(&block.vectors, plan.padded_dimension());
+        let partitions = self.assigner.assign_rows(vectors);
+        // In a loop of their own, the cache misses of the bucket map overlap.
+        let find_bucket = |(&partition, &address)| self.bucket_map.find_bucket(partition, address);
+        let rows = partitions.iter().zip(&block.addresses);
+        let bucket_indexes: Vec<_> = rows.clone().map(find_bucket).collect();
+        let prefetch_count = PREFETCH_BYTES.div_ceil(plan.get_vector_bytes() as usize);
+        for (row, (&partition, &address)) in rows.enumerate() {
+            if let Some(&upcoming) = partitions.get(row + prefetch_count) {
+                prefetch(model.centroids().get_row(upcoming as usize));
+            }
+            let bucket = &mut self.buckets[bucket_indexes[row]];
+            if bucket.records.is_empty() {
+                bucket.records.reserve(self.bucket_capacity);
+            }
+            let record = (self.encoder).encode_row(vectors.get_row(row), partition, address);
+            bucket.records.extend_from_slice(record);
+            bucket.keys.push_from_column(&keys, row);
+            self.buffered_bytes += record.len() as u64;
+        }
+        block.vectors.clear();
+        block.addresses.clear();
         Ok(())
     }
 
