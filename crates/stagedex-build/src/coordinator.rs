@@ -242,14 +242,10 @@ impl Coordinator {
         Ok(files.unwrap_or_default())
     }
 
-    /// Runs a cleanup pass over `table`, or over all tables. With `dry_run`, it changes nothing.
-    pub async fn run_cleanup(
-        &self,
-        table: Option<&str>,
-        dry_run: bool,
-    ) -> Result<Vec<TableCleanup>> {
+    /// Runs a cleanup pass over all tables. With `dry_run`, it changes nothing.
+    pub async fn run_cleanup(&self, dry_run: bool) -> Result<Vec<TableCleanup>> {
         let term = self.get_term()?;
-        run_in_term(&term, term.run_cleanup(table, dry_run)).await
+        run_in_term(&term, term.run_cleanup(dry_run)).await
     }
 
     fn get_term(&self) -> Result<Arc<Term>> {

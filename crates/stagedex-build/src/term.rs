@@ -128,7 +128,7 @@ impl Term {
     async fn follow_events(self: Arc<Self>, mut events: mpsc::UnboundedReceiver<LeaderEvent>) {
         while let Some(event) = events.recv().await {
             match event {
-                LeaderEvent::Changed { state, .. } => self.observe_table(state),
+                LeaderEvent::Changed(state) => self.observe_table(state),
                 LeaderEvent::Deposed { epoch } => {
                     self.highest_epoch.fetch_max(epoch, Ordering::Relaxed);
                     self.ended.cancel();
@@ -231,10 +231,7 @@ impl Term {
     }
 
     pub async fn wait_until_closed(&self, table: &str, id: TransactionId) {
-        let is_closed = |TableState { head, .. }: &TableState| {
-            id.number < head.next_transaction_number && !head.transactions.contains_key(&id)
-        };
-        let poll = |state: &TableState| is_closed(state).then_some(());
+        let poll = |state: &TableState| state.head.is_closed(id).then_some(());
         self.wait_for_table(table, poll).await;
     }
 
@@ -282,23 +279,16 @@ impl Term {
             let interval = self
                 .environment
                 .sleep(self.options.settings.cleanup_interval);
-            let ((), result) = join(interval, self.run_cleanup(None, false)).await;
+            let ((), result) = join(interval, self.run_cleanup(false)).await;
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot list the tables for cleanup");
             }
         }
     }
 
-    /// Runs one cleanup pass over `table`, or over all tables.
-    pub async fn run_cleanup(
-        &self,
-        table: Option<&str>,
-        dry_run: bool,
-    ) -> Result<Vec<TableCleanup>> {
-        let tables = match table {
-            Some(table) => vec![table.to_owned()],
-            None => self.leader.list_tables().await?,
-        };
+    /// Runs one cleanup pass over all tables.
+    pub async fn run_cleanup(&self, dry_run: bool) -> Result<Vec<TableCleanup>> {
+        let tables = self.leader.list_tables().await?;
         let passes = stream::iter(tables).map(|table| self.clean_table(table, dry_run).boxed());
         Ok(passes.buffered(MAX_CONCURRENT_TABLE_COUNT).collect().await)
     }

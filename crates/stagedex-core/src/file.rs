@@ -34,6 +34,17 @@ pub struct FileRef {
     pub checksum: u64,
 }
 
+impl FileRef {
+    /// Fails unless `range` lies within the content.
+    pub fn check_range(&self, range: &Range<u64>) -> Result<()> {
+        if range.start > range.end || range.end > self.content_length {
+            let cause = format!("range {range:?} is out of bounds");
+            return Err(Error::damaged_file(&self.path, cause));
+        }
+        Ok(())
+    }
+}
+
 /// A byte range of a file's content.
 pub type RangeRequest<'a> = (&'a FileRef, Range<u64>);
 

@@ -17,8 +17,9 @@ const FILE_BYTES: u64 = 84 << 20;
 const TEXT_BYTES_PER_ROW: u64 = 440;
 const BATCH_ROW_COUNT: u64 = 1024;
 
-fn split_range(ids: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
-    let starts = ids.clone().step_by(length as usize);
+/// Splits `ids` into consecutive ranges of at most `length` ids.
+pub fn split_range(ids: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
+    let starts = ids.clone().step_by(length.max(1) as usize);
     starts.map(move |start| start..ids.end.min(start + length))
 }
 

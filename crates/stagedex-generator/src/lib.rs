@@ -17,6 +17,7 @@ use arrow_array::{
 use arrow_schema::{DataType, Field, SchemaRef};
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 
+pub use files::split_range;
 use random::{Stream, ZipfTable, create_rng};
 use text::Vocabulary;
 use vectors::Mixture;

@@ -32,10 +32,7 @@ fn plan_spans<'a>(requests: &[RangeRequest<'a>]) -> Result<Vec<Span<'a>>> {
     let mut spans: Vec<Span<'a>> = Vec::new();
     for index in order {
         let (file, ref range) = requests[index];
-        if range.start > range.end || range.end > file.content_length {
-            let cause = format!("range {range:?} is out of bounds");
-            return Err(Error::damaged_file(&file.path, cause));
-        }
+        file.check_range(range)?;
         // An empty file is still fetched, so that reading it whole proves that it exists.
         if range.is_empty() && file.content_length > 0 {
             continue;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
+use stagedex_core::{FileRef, FileSource, RangeRequest, Result};
 
 use super::lru::{Entry, EvictionPolicy, IDLE_TIME};
 use super::sparse_file::{BLOCK_BYTES, SparseFile, get_block_range, get_byte_range};
@@ -144,10 +144,7 @@ impl Cache {
     }
 
     fn create_view(&self, (file, range): &RangeRequest<'_>) -> Result<FileView> {
-        if range.start > range.end || range.end > file.content_length {
-            let cause = format!("range {range:?} exceeds {} bytes", file.content_length);
-            return Err(Error::damaged_file(&file.path, cause));
-        }
+        file.check_range(range)?;
         let key = get_file_key(file);
         let entry = match self.memory.get(key) {
             Some(entry) => entry,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
+use stagedex_core::{FileRef, FileSource, RangeRequest, Result};
 use stagedex_storage::verify_object;
 
 use crate::compute::Cancellation;
@@ -58,12 +58,7 @@ impl<'a> VerifiedFiles<'a> {
 impl FileSource for VerifiedFiles<'_> {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
         let read = |(file, range): &RangeRequest<'_>| {
-            if range.start > range.end || range.end > file.content_length {
-                return Err(Error::damaged_file(
-                    &file.path,
-                    format!("it lacks range {range:?}"),
-                ));
-            }
+            file.check_range(range)?;
             Ok(self
                 .load_file(file)?
                 .slice(range.start as usize..range.end as usize))

@@ -183,7 +183,7 @@ fn loser_is_not_accepted_after_the_winner_is_invalidated() {
         let leader = cluster.wait_for_leader().await;
         leader
             .node
-            .spawn(async move { leader.coordinator.run_cleanup(None, false).await });
+            .spawn(async move { leader.coordinator.run_cleanup(false).await });
         assert!(
             delete
                 .wait_until_matched()

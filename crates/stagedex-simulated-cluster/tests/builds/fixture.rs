@@ -127,7 +127,7 @@ impl Fixture {
     /// Runs a cleanup pass, and returns the paths of its garbage.
     pub async fn clean_up(&self, dry_run: bool) -> Vec<String> {
         let report = self.call_leader(|leader| async move {
-            leader.run_cleanup(None, dry_run).await?.remove(0).result
+            leader.run_cleanup(dry_run).await?.remove(0).result
         });
         let garbage = report.await.unwrap().garbage;
         garbage.into_iter().map(|garbage| garbage.path).collect()

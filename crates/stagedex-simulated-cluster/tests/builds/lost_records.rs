@@ -146,7 +146,7 @@ fn paused_leader_does_not_sweep_by_an_entry_in_a_swept_log() {
         let coordinator = old_leader.coordinator.clone();
         let sweep = old_leader
             .node
-            .spawn(async move { coordinator.run_cleanup(None, false).await });
+            .spawn(async move { coordinator.run_cleanup(false).await });
         manifest_read.wait_until_matched().await;
         old_leader.node.pause();
         store.add_persistent_rule(Fault::DropRequest, move |request| {

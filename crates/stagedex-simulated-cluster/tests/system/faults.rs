@@ -56,7 +56,7 @@ async fn request_cleanups(world: &World) {
     while world.wait_for_next_step(SECOND * 10).await {
         for CoordinatorNode { node, coordinator } in world.list_coordinators() {
             let dry_run = world.simulation.draw_bool(0.1);
-            node.spawn(async move { coordinator.run_cleanup(None, dry_run).await });
+            node.spawn(async move { coordinator.run_cleanup(dry_run).await });
         }
     }
 }

@@ -24,7 +24,7 @@ use super::{LeaderContext, LeaderEvent, TableState};
 use crate::format::{MetadataStore, StoredHead, StoredManifest};
 use crate::{
     ArchivedOutcomes, CommitRequest, CommitResponse, Head, TableCommand, TableResponse,
-    TransactionId, TransactionState,
+    TransactionId,
 };
 
 const MAX_BATCH_SIZE: usize = 256;
@@ -283,14 +283,7 @@ impl Committer {
         if head.sequence == previous_head.sequence || head.epoch != self.context.epoch {
             return;
         }
-        let closed_ids = (previous_head.transactions.keys()).filter(|id| head.is_closed(**id));
-        let closed = closed_ids.filter_map(|id| match head.get_transaction(&self.archived, *id) {
-            Ok(TransactionState::Closed(outcome)) => Some(outcome),
-            _ => None,
-        });
-        self.context.send_event(LeaderEvent::Changed {
-            state: TableState::from(&self.snapshot),
-            closed: closed.collect(),
-        });
+        let state = TableState::from(&self.snapshot);
+        self.context.send_event(LeaderEvent::Changed(state));
     }
 }

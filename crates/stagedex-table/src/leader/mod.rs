@@ -23,8 +23,8 @@ pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
 use crate::format::{MetadataStore, list_heads};
 use crate::{
-    Head, IndexCheck, Manifest, ManifestLoader, Operation, Outcome, Settings, TableClient,
-    TableCommand, TableRequest, TableResponse, TransactionId, TransactionState, TransactionStatus,
+    Head, IndexCheck, Manifest, ManifestLoader, Operation, Settings, TableClient, TableCommand,
+    TableRequest, TableResponse, TransactionId, TransactionState, TransactionStatus,
     validate_table_name,
 };
 
@@ -48,11 +48,7 @@ impl From<&Snapshot> for TableState {
 #[derive(Clone, Debug)]
 pub enum LeaderEvent {
     /// A head changed. It is sent before the replies to the requests that changed it.
-    Changed {
-        state: TableState,
-        /// The outcomes of the transactions that the previous head had open, and this one has not.
-        closed: Vec<Outcome>,
-    },
+    Changed(TableState),
     /// Another leader, of the same or a higher `epoch`, has acted, and this one has stopped.
     Deposed { epoch: u64 },
 }

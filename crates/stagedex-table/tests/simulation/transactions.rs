@@ -193,12 +193,19 @@ fn drop_aborts_builds_and_starts_a_new_incarnation() {
         let coordinator = cluster.get_coordinator();
         coordinator.take_events();
         cluster.client.drop_table(TABLE, None).await.unwrap();
-        let Some(LeaderEvent::Changed { state, closed }) = coordinator.take_events().pop() else {
+        let Some(LeaderEvent::Changed(state)) = coordinator.take_events().pop() else {
             panic!("the drop was not reported");
         };
         assert!(state.manifest.is_none());
-        assert!(matches!(closed[0].result, Err(Rejection::Aborted(_))));
-        assert_eq!(closed[0].transaction.id, build.transaction);
+        assert!(state.head.is_closed(build.transaction));
+        let transaction = coordinator
+            .leader
+            .get_transaction(TABLE, build.transaction)
+            .await;
+        let Ok(TransactionState::Closed(outcome)) = transaction else {
+            panic!("the build is not closed");
+        };
+        assert!(matches!(outcome.result, Err(Rejection::Aborted(_))));
 
         let created = cluster.client.create_table(TABLE, "id", true, None).await;
         assert_eq!(created.unwrap().version.number, 1);

@@ -138,7 +138,7 @@ async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Byt
         LeaderRequest::ListBuilds { table } => encode(&leader.list_builds(&table).await?),
         LeaderRequest::ListWorkers => encode(&leader.list_workers()?),
         LeaderRequest::RunCleanup { dry_run } => {
-            let tables = leader.run_cleanup(None, dry_run).await?.into_iter();
+            let tables = leader.run_cleanup(dry_run).await?.into_iter();
             encode(&tables.map(TableCleanup::from).collect::<Vec<_>>())
         }
     })

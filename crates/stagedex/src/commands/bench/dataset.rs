@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use stagedex_core::Metric;
-use stagedex_generator::{Generator, GeneratorOptions};
+use stagedex_generator::{Generator, GeneratorOptions, split_range};
 
 use super::TABLE;
 use crate::api::RowFormat;
@@ -178,12 +178,6 @@ impl Dataset {
         );
         futures::future::try_join_all(parts.map(|ids| encode_rows(generator, ids))).await
     }
-}
-
-pub(super) fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
-    let end = range.end;
-    let starts = range.step_by(length.max(1) as usize);
-    starts.map(move |start| start..end.min(start + length))
 }
 
 pub(super) async fn encode_rows(generator: &Arc<Generator>, ids: Range<u64>) -> Result<Rows> {

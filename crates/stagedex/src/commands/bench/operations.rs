@@ -9,9 +9,9 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
-use stagedex_generator::{Generator, GeneratorOptions};
+use stagedex_generator::{Generator, GeneratorOptions, split_range};
 
-use super::dataset::{encode_rows, split_range};
+use super::dataset::encode_rows;
 use super::indexes::{IndexArgs, build_indexes};
 use super::{TABLE, create_cluster_directory};
 use crate::api::{CreateTableRequest, RowFormat};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use stagedex_core::{ColumnType, Key, Schema};
+use stagedex_generator::split_range;
 use stagedex_storage::Store;
 use stagedex_table::{
     Change, CommitRequest, NewFragment, NewRows, OpenRequest, Operation, TableLayout,
@@ -12,7 +13,6 @@ use stagedex_table::{
 };
 
 use crate::commands::bench::TABLE;
-use crate::commands::bench::dataset::split_range;
 
 /// The size of the fragments that an append of generated rows writes.
 const FRAGMENT_BYTES: u64 = 84 << 20;
