@@ -22,3 +22,5 @@ def test_certificate_is_verified(cluster, table, tmp_path):
             stagedex.connect(url).list_tables()
     with pytest.raises(stagedex.InvalidInputError, match="start with https://"):
         stagedex.connect(cluster.list_urls(), tls_ca=tls_ca)
+    with pytest.raises(stagedex.InvalidInputError, match="start with https://"):
+        stagedex.connect([url, *cluster.list_urls()])

@@ -69,6 +69,10 @@ fn literals_are_compared_without_rounding() {
     assert_eq!(select("c > 2.5"), [2, 3]);
     assert_eq!(select("c <= -2.5"), [0]);
     assert_eq!(select("c < 1e60 AND -1e60 < c AND 1 = 1"), [0, 1, 2, 3]);
+    assert_eq!(
+        select("c < 1e60 AND 1e30 > 1e25 AND 1e-30 < 1e-25"),
+        [0, 1, 2, 3]
+    );
     let large = UInt64Array::from(vec![u64::MAX - 1, u64::MAX]);
     assert_eq!(
         select_offsets(large, "c = 18446744073709551615"),

@@ -78,7 +78,9 @@ class Transport:
         retry_timeout: float,
         tls_ca: str | None,
     ) -> None:
-        schemes = ("https://",) if tls_ca else ("http://", "https://")
+        # A failover must not send the key and the rows of an encrypted connection in plain text.
+        requires_tls = tls_ca or any(url.startswith("https://") for url in urls)
+        schemes = ("https://",) if requires_tls else ("http://", "https://")
         if not urls or not all(url.startswith(schemes) for url in urls):
             message = f"urls must be 1 or more URLs that start with {' or '.join(schemes)}: {urls}"
             raise errors.InvalidInputError(message)

@@ -10,8 +10,12 @@ use stagedex_index::get_arrow_type;
 use super::schema_inference::create_schema;
 use super::{RawBatch, RawBatches};
 
-/// Beside these logs lie files whose rows were deleted or rewritten.
-const TRANSACTION_LOGS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Hudi")];
+/// Beside these logs lie files whose rows were deleted, rewritten or never committed.
+const TRANSACTION_LOGS: [(&str, &str); 3] = [
+    ("_delta_log", "Delta Lake"),
+    (".hoodie", "Hudi"),
+    ("_spark_metadata", "Spark Structured Streaming"),
+];
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Whether the file or directory at `relative_path`, below a directory of inputs, is read. Spark
@@ -28,7 +32,7 @@ pub fn is_input_path(relative_path: &str) -> Result<bool> {
         .find(|(name, _)| *name == hidden_name)
     {
         Some((name, format)) => Err(Error::invalid_input(format!(
-            "{name} marks a {format} table, whose files also hold deleted and replaced rows; \
+            "{name} marks a {format} table, whose files also hold deleted, replaced or uncommitted rows; \
              export its current rows as Parquet first"
         ))),
         None => Ok(false),

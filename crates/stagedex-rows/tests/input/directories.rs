@@ -59,6 +59,7 @@ fn markers_are_skipped_and_transaction_logs_refused() {
         "_delta_log",
         "sales/_delta_log/0.json",
         ".hoodie/hoodie.properties",
+        "_spark_metadata/0",
     ] {
         assert!(is_input_path(path).is_err(), "{path}");
     }

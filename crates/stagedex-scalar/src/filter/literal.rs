@@ -86,17 +86,21 @@ impl Literal {
     }
 }
 
-fn parse_exact(digits: &str, scale: i8) -> Result<EqualRange> {
+pub(super) fn parse_number(digits: &str) -> Result<BigDecimal> {
     let is_bounded =
         |number: &BigDecimal| number.fractional_digit_count().unsigned_abs() <= MAX_NUMBER_DIGITS;
-    let number = (digits.len() as u64 <= MAX_NUMBER_DIGITS)
+    (digits.len() as u64 <= MAX_NUMBER_DIGITS)
         .then(|| BigDecimal::from_str(digits).ok().filter(is_bounded))
         .flatten()
         .ok_or_else(|| {
             Error::invalid_input(format!(
                 "{digits:.40} is not a number of at most {MAX_NUMBER_DIGITS} digits"
             ))
-        })?;
+        })
+}
+
+fn parse_exact(digits: &str, scale: i8) -> Result<EqualRange> {
+    let number = parse_number(digits)?;
     let count_units = |mode| {
         let rounded = number.with_scale_round(scale.into(), mode);
         let (units, _) = rounded.into_bigint_and_exponent();

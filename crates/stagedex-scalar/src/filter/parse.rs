@@ -7,7 +7,7 @@ use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
-use super::literal::{EqualRange, Literal};
+use super::literal::{EqualRange, Literal, parse_number};
 use super::{Filter, Pattern, Predicate, Test};
 use crate::value::{Domain, ValueSet};
 
@@ -252,10 +252,14 @@ fn compare_literals(left: &Expr, orderings: &[Ordering], right: &Expr) -> Result
         Literal::from_expression(left)?,
         Literal::from_expression(right)?,
     );
+    if let (Literal::Number(left), Literal::Number(right)) = &literals {
+        let ordering = parse_number(left)?.cmp(&parse_number(right)?);
+        return Ok(combine(orderings.contains(&ordering), Vec::new()));
+    }
     let data_type = match literals.0 {
         Literal::Null => return Ok(FALSE),
         Literal::Boolean(_) => DataType::Boolean,
-        Literal::Number(_) => DataType::Decimal128(38, 18),
+        Literal::Number(_) => DataType::Float64,
         Literal::Text(_) => DataType::Utf8View,
     };
     let left = literals.0.find_equal_range(&data_type)?;
