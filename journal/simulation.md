@@ -21,7 +21,7 @@ STAGEDEX_SEEDS=52 STAGEDEX_SIMULATION_LOG=1 cargo test -p stagedex-simulated-clu
 | Promise | Check |
 | --- | --- |
 | 1, 3 | At each swap of the head, every new version is read whole. Its rows and indexes must equal a serial model's, and each index must hold each covered row once. Queries are compared with the same model. |
-| 2 | Outcomes never change, each key takes effect once, acknowledgements equal outcomes, and no build commits over a restore or a rival. |
+| 2 | Outcomes never change, each key takes effect once, acknowledgements equal outcomes, and no build commits over a restore or a conflicting build. |
 | 4 | Each delete is compared with the objects of all retained versions, and each expiry with the queries of the last 10 minutes. One hour after the last fault, nothing else is left. |
 | 5 | A query node without faults of its own never fails a query. A build fails only on a damaged log or on damage that recurs nine times. One commits within five minutes of healing. |
 | Failover | No later epoch starts a task whose acceptance is logged. |

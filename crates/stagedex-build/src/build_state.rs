@@ -128,12 +128,12 @@ impl LoggedBuild {
         };
         let task = attempt.task.task;
         let is_superseded = |generation: u32| generation > attempt.generation;
-        let is_rival = |accepted: &AcceptedAttempt| {
+        let is_other_attempt = |accepted: &AcceptedAttempt| {
             accepted.attempt.generation == attempt.generation && accepted.attempt != *attempt
         };
         job.is_discarded
             || job.get_generation(task).is_some_and(is_superseded)
-            || job.get_accepted(task).is_some_and(is_rival)
+            || job.get_accepted(task).is_some_and(is_other_attempt)
     }
 
     /// Whether `attempt` belongs to the current generation of a runnable task.

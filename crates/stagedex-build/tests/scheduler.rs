@@ -214,7 +214,7 @@ fn threads_are_shared_only_under_a_backlog() {
 }
 
 #[test]
-fn later_rival_gets_a_tenth_of_the_threads_until_the_earlier_build_ends() {
+fn conflicting_build_gets_a_tenth_of_the_threads_until_the_earlier_build_ends() {
     for (index_name, expected_count) in [("index", 10), ("other", 100)] {
         let mut harness = Harness::new(&[MEMORY_BYTES; 100], vec![create_task(0, 0..0, 1)]);
         let earlier_key = harness.key;
@@ -492,15 +492,15 @@ proptest! {
         prop_assert!(harness.get_logged().is_complete());
         let replayed = LoggedBuild::from_entries(harness.log.clone());
         prop_assert_eq!(replayed.list_segments(), harness.get_logged().list_segments());
-        let mut survivor_count = 0;
+        let mut retained_count = 0;
         for entry in &harness.log {
             if let LogEntry::Accept(accepted) = entry && !replayed.is_garbage(&accepted.attempt) {
-                survivor_count += 1;
+                retained_count += 1;
                 let input_names = std::str::from_utf8(&accepted.output.metadata).unwrap();
                 let mut names = input_names.split([' ', '#']);
                 prop_assert!(names.all(|name| !garbage.contains(name)));
             }
         }
-        prop_assert_eq!(survivor_count, task_count);
+        prop_assert_eq!(retained_count, task_count);
     }
 }

@@ -73,10 +73,11 @@ impl Scheduler {
         Some(timeline)
     }
 
-    /// Defers each build that has an earlier rival. Its work is of use only if that rival fails.
+    /// Defers each build that conflicts with an earlier one, since it commits only if that fails.
     fn update_deferrals(&mut self) {
         let has_changed = |build: &Build| {
-            build.is_deferred != (self.builds.values()).any(|other| build.is_later_rival(other))
+            build.is_deferred
+                != (self.builds.values()).any(|other| build.conflicts_with_earlier(other))
         };
         let changed_builds = self.builds.iter().filter(|(_, build)| has_changed(build));
         for key in changed_builds.map(|(&key, _)| key).collect::<Vec<_>>() {

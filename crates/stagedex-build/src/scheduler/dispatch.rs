@@ -208,16 +208,16 @@ impl Scheduler {
             return None;
         }
         let started = &build.started_tasks[&attempt.id.task];
-        let rivals: Vec<&Attempt> = self.list_responsive_attempts(started).collect();
+        let live_attempts: Vec<&Attempt> = self.list_responsive_attempts(started).collect();
         // A slow task may only be large, so its backup takes no thread from another task.
-        let worst_vacancy = match rivals.len() {
+        let worst_vacancy = match live_attempts.len() {
             MAX_CONCURRENT_ATTEMPT_COUNT.. => return None,
-            _ if rivals.iter().copied().all(is_stalled) => Vacancy::Preempted,
-            1 if is_slow && rivals[0].id == attempt.id => Vacancy::Idle,
+            _ if live_attempts.iter().copied().all(is_stalled) => Vacancy::Preempted,
+            1 if is_slow && live_attempts[0].id == attempt.id => Vacancy::Idle,
             _ => return None,
         };
         let mut excluded_workers = started.failed_workers.clone();
-        excluded_workers.extend(rivals.iter().map(|rival| rival.worker));
+        excluded_workers.extend(live_attempts.iter().map(|other| other.worker));
         Some(self.fleet.find_worker(&Demand {
             priority: attempt.priority,
             memory_bytes: attempt.memory_bytes,

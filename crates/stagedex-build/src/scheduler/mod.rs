@@ -79,7 +79,7 @@ struct Build {
 
 impl Build {
     /// Whether this build began after `other`, and only one of them can commit.
-    fn is_later_rival(&self, other: &Self) -> bool {
+    fn conflicts_with_earlier(&self, other: &Self) -> bool {
         let mut names = self.replaced_index_names.iter();
         self.scope.table == other.scope.table
             && self.scope.transaction > other.scope.transaction

@@ -53,7 +53,7 @@ impl TextOperation {
     }
 }
 
-/// The places that hold the text of a version.
+/// The sources of the text of a version.
 #[derive(Default)]
 struct TextSources<'a> {
     sharded_files: Vec<ShardItem>,
