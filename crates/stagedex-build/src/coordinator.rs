@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stagedex_core::{Error, FileRef, Result};
+use stagedex_core::{Error, FileRef, IndexSpec, Result, Segment};
 use stagedex_storage::Store;
 use stagedex_table::{NewIndex, Settings, TableClient, TableRequest, TableResponse};
 use tokio_util::sync::CancellationToken;
@@ -26,6 +26,16 @@ pub trait CommitHook: Send + Sync + 'static {
     /// Called when all tasks are accepted. For `auto_index`, `indexes` has only the new segments.
     /// It may fail only with `DamagedFile`, after which the build recomputes that file.
     async fn prepare_commit(&self, scope: &BuildScope, indexes: &[NewIndex]) -> Result<()>;
+
+    /// Called periodically while a build runs, with what has become final since the last call:
+    /// finished `segments`, and accepted `files` of unfinished ones.
+    async fn announce_files(
+        &self,
+        _scope: &BuildScope,
+        _segments: Vec<(Arc<IndexSpec>, Segment)>,
+        _files: Vec<FileRef>,
+    ) {
+    }
 }
 
 #[derive(Clone)]

@@ -13,7 +13,7 @@ use stagedex_table::{
 
 use crate::auto_index::create_update;
 use crate::coverage::ExpectedChecksums;
-use crate::final_files::find_damaged_files;
+use crate::final_files::{announce_final_files, find_damaged_files};
 use crate::log::BuildLog;
 use crate::retry::retry_until_available;
 use crate::scheduler::{BuildKey, NewBuild, Scheduler};
@@ -99,10 +99,15 @@ impl OpenBuild<'_> {
         };
         // The commit would be refused for the same reason, after occupying the fleet for nothing.
         let conflict = self.term.wait_for_table(&self.scope.table, find_conflict);
+        let is_rebuild = matches!(request, Request::Indexes(_)) && !driver.is_auto_index();
+        let hook = self.term.options.commit_hook.as_deref();
+        let hook = hook.filter(|_| is_rebuild);
+        let announcements = announce_final_files(self.term, self.scope, driver.key, hook);
         tokio::select! {
             biased;
             error = conflict => Err(Rejection::Conflict(error.message)),
             result = driver.run() => result.map_err(Rejection::Failed),
+            never = announcements => match never {},
         }
     }
 

@@ -1,16 +1,46 @@
-//! The leader's check of the files that a build is about to publish.
+//! The leader's announcement and check of the files that a build is about to publish.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, ErrorKind, FileRef, Result};
 use stagedex_storage::Store;
 use stagedex_table::TableLayout;
 
-use crate::BuildScope;
 use crate::retry::retry_until_available;
+use crate::scheduler::BuildKey;
+use crate::term::Term;
+use crate::{BuildScope, CommitHook};
 
 const MAX_CONCURRENT_FILE_CHECKS: usize = 128;
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Passes each final file and finished segment of a running build to `hook` once.
+pub(crate) async fn announce_final_files(
+    term: &Term,
+    scope: &BuildScope,
+    key: BuildKey,
+    hook: Option<&dyn CommitHook>,
+) -> Infallible {
+    let Some(hook) = hook else {
+        return std::future::pending().await;
+    };
+    let (mut known_files, mut known_segments) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        term.environment.sleep(ANNOUNCEMENT_INTERVAL).await;
+        let listing = term.dispatcher.inspect(|scheduler| {
+            let logged = scheduler.get_logged_build(key)?;
+            Some((logged.list_segments(), logged.list_final_files()))
+        });
+        let (mut segments, mut files) = listing.unwrap_or_default();
+        segments.retain(|(_, segment)| known_segments.insert(segment.files.clone()));
+        known_files.extend(segments.iter().flat_map(|(_, it)| it.files.iter().cloned()));
+        files.retain(|file| known_files.insert(file.clone()));
+        hook.announce_files(scope, segments, files).await;
+    }
+}
 
 /// Returns an error for each of `files` that is missing or has the wrong size. It also verifies
 /// the content of the build's own files, smallest first, up to `max_verified_bytes` in total.

@@ -64,13 +64,15 @@ struct LaneState {
     backlog_start: Option<Instant>,
     used_slot_count: usize,
     thread_count: usize,
+    /// What each thread without work waits on. The last is woken first: its memory is in the CPU's
+    /// cache, and the surplus threads of a burst time out.
+    idle_threads: Vec<Arc<Condvar>>,
 }
 
 /// A queue of jobs and the threads that run them.
 pub(crate) struct Lane {
     options: LaneOptions,
     state: Mutex<LaneState>,
-    job_ready: Condvar,
 }
 
 thread_local! {
@@ -117,7 +119,6 @@ impl Lane {
         Arc::new(Self {
             options,
             state: Mutex::default(),
-            job_ready: Condvar::new(),
         })
     }
 
@@ -161,11 +162,15 @@ impl Lane {
     }
 
     fn wake_thread(self: &Arc<Self>, mut state: MutexGuard<'_, LaneState>) {
-        if state.queue.is_empty()
-            || state.used_slot_count >= self.options.slot_count
-            || self.job_ready.notify_one()
-            || state.thread_count >= self.options.max_thread_count
-        {
+        if state.queue.is_empty() || state.used_slot_count >= self.options.slot_count {
+            return;
+        }
+        if let Some(job_ready) = state.idle_threads.pop() {
+            drop(state);
+            job_ready.notify_one();
+            return;
+        }
+        if state.thread_count >= self.options.max_thread_count {
             return;
         }
         state.thread_count += 1;
@@ -183,6 +188,7 @@ impl Lane {
             lower_thread_priority();
         }
         CURRENT_LANE.set(Some(self.clone()));
+        let job_ready = Arc::new(Condvar::new());
         let (mut state, mut is_expired) = (self.state.lock(), false);
         loop {
             if state.used_slot_count < self.options.slot_count
@@ -197,10 +203,11 @@ impl Lane {
                 state.thread_count -= 1;
                 return;
             } else {
-                is_expired = self
-                    .job_ready
-                    .wait_for(&mut state, IDLE_TIMEOUT)
-                    .timed_out();
+                state.idle_threads.push(job_ready.clone());
+                is_expired = job_ready.wait_for(&mut state, IDLE_TIMEOUT).timed_out();
+                if is_expired {
+                    (state.idle_threads).retain(|other| !Arc::ptr_eq(other, &job_ready));
+                }
             }
         }
     }

@@ -5,7 +5,7 @@
 //!
 //! | Step | Module |
 //! | --- | --- |
-//! | Choose a version, and warm up new ones | `versions`, `warm_up` |
+//! | Choose a version, and warm up new ones | `versions`, `warm_up`, `prefetch` |
 //! | Admit, schedule and cancel the work | `compute`, `bulk` |
 //! | Prepare what all queries of the version share | `snapshot`, `mask`, `uncovered` |
 //! | Check the request and choose indexes | `plan` |
@@ -25,6 +25,7 @@ mod mask;
 mod node;
 mod options;
 mod plan;
+mod prefetch;
 mod search;
 mod snapshot;
 mod uncovered;
@@ -35,8 +36,8 @@ mod warm_up;
 pub use api::*;
 pub use cache::CacheStatistics;
 pub use cluster::{
-    Peer, PrefetchRequest, QueryNodeDescription, list_query_nodes, prefetch_segments,
-    remove_dead_query_nodes,
+    BuildAnnouncement, Peer, PrefetchRequest, QueryNodeDescription, announce_build_files,
+    list_query_nodes, prefetch_segments, remove_dead_query_nodes,
 };
 pub use describe::describe_manifest;
 pub use engine::QueryEngine;

@@ -13,8 +13,9 @@ use tokio::sync::Semaphore;
 use crate::QueryEngineOptions;
 use crate::bulk::BulkExecutor;
 use crate::cache::Cache;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ManifestLoads};
 use crate::compute::{Lane, LaneOptions, lower_thread_priority};
+use crate::prefetch::PREFETCH_THREAD_COUNT;
 use crate::versions::ServedVersions;
 
 /// A read that the store does not answer holds its thread for about this long.
@@ -24,7 +25,7 @@ const WAITING_THREAD_COUNT: usize = 256;
 /// Refusing a shard wastes the work of its other shards, so overload is refused where queries enter.
 const MAX_SHARD_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Snapshots with filter results, and Parquet footers, each get this fraction of the memory.
-const METADATA_MEMORY_DIVISOR: u64 = 16;
+const METADATA_MEMORY_DIVISOR: u64 = 32;
 
 /// Together, the permits stand for the working memory.
 pub(crate) const MISS_PERMIT_COUNT: u32 = 1024;
@@ -48,9 +49,14 @@ pub(crate) struct Node {
     pub shard_lane: Arc<Lane>,
     pub background_lane: Arc<Lane>,
     pub bulk: BulkExecutor,
+    /// Loads files. Its threads mostly wait, so they do not count against those of `bulk`.
+    pub prefetch: BulkExecutor,
+    /// Makes announced files load in order, with one job of `background_lane`.
+    pub announcement_lock: tokio::sync::Mutex<()>,
     /// Runs the tasks of large in-memory segments.
     pub build_pool: BuildPool,
     pub versions: ServedVersions,
+    pub manifest_loads: ManifestLoads,
     pub cluster: Option<Cluster>,
 }
 
@@ -102,9 +108,12 @@ impl Node {
             }),
             background_lane: Lane::new(background_lane),
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
+            prefetch: BulkExecutor::new(PREFETCH_THREAD_COUNT, max_bulk_query_count),
+            announcement_lock: tokio::sync::Mutex::default(),
             build_pool: LazyLock::new(Box::new(build_pool)),
             versions: ServedVersions::default(),
-            cluster: options.cluster.clone().map(Cluster::new),
+            manifest_loads: ManifestLoads::default(),
+            cluster: (options.cluster.clone()).map(|options| Cluster::new(options, thread_count)),
             options,
             store,
             runtime,

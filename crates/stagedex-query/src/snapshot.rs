@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use stagedex_core::{FileRef, FileSource, Fragment, Result};
+use stagedex_core::{FileRef, FileSource, Fragment, Result, Segment};
 use stagedex_table::{Index, Manifest, VersionRecord};
 
 use crate::cache::{Cache, CacheKey, compute_object_key};
@@ -47,8 +47,12 @@ pub(crate) struct SegmentView {
 }
 
 impl Snapshot {
+    pub fn compute_key(table: &str, record: &VersionRecord) -> CacheKey {
+        compute_object_key((table, record.manifest))
+    }
+
     pub fn load(node: &Node, version: &TableVersion, files: &dyn FileSource) -> Result<Arc<Self>> {
-        let key = compute_object_key((&version.table, version.record.manifest));
+        let key = Self::compute_key(&version.table, &version.record);
         node.version_cache.get_object(key, || {
             let manifest = &version.manifest;
             let indexes = manifest.indexes.iter();
@@ -102,7 +106,7 @@ impl IndexView {
         let mut segments: Vec<_> = (index.segments.iter().enumerate())
             .map(|(position, entry)| SegmentView {
                 position,
-                key: compute_object_key((&version.table, entry.id)),
+                key: compute_segment_key(&entry.segment),
                 size_bytes: count_file_bytes(&entry.segment.files),
             })
             .collect();
@@ -116,6 +120,11 @@ impl IndexView {
             segments,
         }
     }
+}
+
+/// The key depends only on the content, so a segment can be opened before its commit names it.
+pub(crate) fn compute_segment_key(segment: &Segment) -> CacheKey {
+    compute_object_key((segment, Vec::from_iter(&segment.fragment_ids)))
 }
 
 /// Returns the size of the distinct `files`.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use parking_lot::Mutex;
 use stagedex_core::Result;
 use stagedex_table::{MAX_STALENESS, ReadTarget, VersionId, VersionLease};
@@ -21,6 +22,8 @@ const MAX_SWITCH_STALENESS: Duration = Duration::from_millis(900);
 /// A version in use is warmed again this often, since placement changes and warm-ups can fail.
 const WARM_UP_INTERVAL: Duration = Duration::from_secs(5);
 const PEER_TRACKING_INTERVAL: Duration = Duration::from_millis(500);
+/// A build counts as running for this long after the leader has sent its files.
+const BUILD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A table counts as being queried for this long after a query.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_mins(10);
 
@@ -38,6 +41,9 @@ struct TableState {
     warm_up: Option<(VersionId, Duration)>,
     is_warming: bool,
     is_merging: bool,
+    is_replicating: bool,
+    /// When the leader last sent files of a build.
+    build_time: Option<Duration>,
 }
 
 /// The tables that are being queried.
@@ -55,6 +61,21 @@ impl ServedVersions {
             .lock()
             .get(table)
             .map(|state| state.served.version.clone())
+    }
+
+    /// Whether the node has not read the head of `table` lately, as when it cannot reach the store.
+    pub fn is_stale(&self, table: &str, now: Duration) -> bool {
+        let latest_time = self.update_table(table, |state| state.served.latest_time);
+        latest_time.is_some_and(|time| now > time + 2 * MAX_STALENESS)
+    }
+
+    pub fn record_build(&self, table: &str, now: Duration) {
+        self.update_table(table, |state| state.build_time = Some(now));
+    }
+
+    pub fn is_build_running(&self, table: &str, now: Duration) -> bool {
+        let build_time = self.update_table(table, |state| state.build_time).flatten();
+        build_time.is_some_and(|time| now < time + BUILD_TIMEOUT)
     }
 
     pub fn remove_table(&self, table: &str) {
@@ -132,6 +153,8 @@ impl Node {
                 warm_up: None,
                 is_warming: false,
                 is_merging: false,
+                is_replicating: false,
+                build_time: None,
             });
         let (served_id, latest_id) = (state.served.version.record.id, latest.version.record.id);
         let needs_warm_up = !state.is_warming
@@ -156,15 +179,15 @@ impl Node {
     }
 
     /// Makes a table that only peers ask about count as being queried, so that it is kept warm.
-    pub fn track_peer_query(self: &Arc<Self>, version: &TableVersion) {
+    pub fn track_peer_query(self: &Arc<Self>, table: &Arc<str>) {
         let now = self.environment().now();
         let mut times = self.versions.peer_query_times.lock();
         if times
-            .get(&version.table)
+            .get(table)
             .is_none_or(|&time| now > time + PEER_TRACKING_INTERVAL)
         {
-            times.insert(version.table.clone(), now);
-            let (node, table) = (self.clone(), version.table.clone());
+            times.insert(table.clone(), now);
+            let (node, table) = (self.clone(), table.clone());
             self.environment().spawn(Box::pin(async move {
                 drop(
                     node.select_version(&table, &QueryRequest::default(), now)
@@ -178,16 +201,37 @@ impl Node {
         let table = &resolved.version.table;
         self.run_in_background(&resolved, |context| context.warm_up_version())
             .await;
-        let is_already_merging = self.versions.update_table(table, |state| {
+        self.versions.update_table(table, |state| {
             state.is_warming = false;
             state.advance_to(&resolved);
-            std::mem::replace(&mut state.is_merging, true)
         });
-        if is_already_merging == Some(false) {
-            self.run_in_background(&resolved, |context| context.merge_local_segments())
-                .await;
-            self.versions
-                .update_table(table, |state| state.is_merging = false);
+        let merge = self.run_unless_running(
+            &resolved,
+            |state| &mut state.is_merging,
+            |context| context.merge_local_segments(),
+        );
+        let replicate = self.run_unless_running(
+            &resolved,
+            |state| &mut state.is_replicating,
+            |context| context.load_secondary_replicas(),
+        );
+        join(merge, replicate).await;
+    }
+
+    /// Runs `job` in the background, unless the flag that `get_flag` returns shows that it runs.
+    async fn run_unless_running(
+        self: &Arc<Self>,
+        resolved: &ResolvedVersion,
+        get_flag: fn(&mut TableState) -> &mut bool,
+        job: fn(&Context<'_>) -> Result<()>,
+    ) {
+        let replace_flag = |is_running| {
+            let replace = |state: &mut _| std::mem::replace(get_flag(state), is_running);
+            self.versions.update_table(&resolved.version.table, replace)
+        };
+        if replace_flag(true) == Some(false) {
+            self.run_in_background(resolved, job).await;
+            replace_flag(false);
         }
     }
 

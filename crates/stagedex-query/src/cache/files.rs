@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,11 +17,6 @@ use crate::compute::release_slot_during;
 const MAX_REQUEST_BLOCK_COUNT: usize = 16;
 /// Bounds the temporary memory of loading a whole file.
 const PREFETCH_STEP_BYTES: u64 = 64 * BLOCK_BYTES;
-
-const PREFETCH_POLICY: EvictionPolicy = EvictionPolicy {
-    min_idle_time: Duration::ZERO,
-    min_priority_idle_time: IDLE_TIME,
-};
 
 /// What a read may evict to make room for its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +93,8 @@ impl Cache {
         })
     }
 
-    /// Loads all of `file` into memory without evicting an index in use. Returns whether it fits.
-    pub fn prefetch_into_memory(&self, file: &FileRef) -> Result<bool> {
+    /// Loads all of `file` into memory and evicts what `policy` allows. Returns whether it fits.
+    pub(super) fn load_whole_file(&self, file: &FileRef, policy: EvictionPolicy) -> Result<bool> {
         let whole_file = self.create_view(&(file, 0..file.content_length))?;
         (whole_file.get_file().is_prefetched).store(true, Relaxed);
         if whole_file.is_loaded() {
@@ -109,7 +103,7 @@ impl Cache {
         self.expect_whole_file(&whole_file);
         for request in split_file(file) {
             let view = [self.create_view(&request)?];
-            if !self.load_missing_blocks(&[request], &view, PREFETCH_POLICY)? {
+            if !self.load_missing_blocks(&[request], &view, policy)? {
                 return Ok(false);
             }
         }

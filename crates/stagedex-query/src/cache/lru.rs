@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
@@ -28,6 +28,28 @@ pub(crate) struct EvictionPolicy {
     pub min_idle_time: Duration,
     /// The same for an entry that [has priority](Evictable::has_priority).
     pub min_priority_idle_time: Duration,
+    /// Whether an entry with any [`Redundancy`] is evicted however recently it was used.
+    pub evicts_replicas: bool,
+}
+
+/// Whether another node serves an entry's content if this one evicts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Redundancy {
+    None,
+    /// It is evicted before other entries with priority.
+    Secondary,
+    /// It takes only memory that nothing else needs, so it is evicted before all entries in use.
+    Spare,
+}
+
+/// Entries are evicted in this order, and within a class in order of last use.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum EvictionClass {
+    Idle,
+    Spare,
+    Ordinary,
+    Secondary,
+    Priority,
 }
 
 impl EvictionPolicy {
@@ -37,12 +59,15 @@ impl EvictionPolicy {
         Self {
             min_idle_time,
             min_priority_idle_time: min_idle_time,
+            evicts_replicas: false,
         }
     }
 }
 
 pub(crate) struct Entry<V> {
     pub value: V,
+    /// A [`Redundancy`].
+    pub redundancy: AtomicU8,
     /// An entry that only `value` uses, and that is evicted together with this one.
     dependency: Option<CacheKey>,
     size_bytes: AtomicU64,
@@ -146,6 +171,7 @@ impl<V: Evictable> LruMap<V> {
         let create_entry = || {
             Arc::new(Entry {
                 value,
+                redundancy: AtomicU8::new(Redundancy::None as u8),
                 dependency,
                 size_bytes: AtomicU64::new(0),
                 last_used_tick: AtomicU32::new(self.get_tick()),
@@ -169,6 +195,13 @@ impl<V: Evictable> LruMap<V> {
         has_room
     }
 
+    /// Evicts what `policy` allows until `bytes` are free, and returns whether they are.
+    pub fn make_room(&self, bytes: u64, policy: EvictionPolicy) -> bool {
+        let _guard = self.reservation_lock.lock();
+        let max_bytes = self.capacity_bytes.checked_sub(bytes);
+        max_bytes.is_some_and(|max_bytes| self.shrink_to(max_bytes, policy))
+    }
+
     /// Evicts entries until the total is within the capacity, or all others are in use.
     pub fn enforce_capacity(&self) {
         let _guard = self.reservation_lock.lock();
@@ -177,22 +210,23 @@ impl<V: Evictable> LruMap<V> {
 
     /// Evicts every entry that is not in use and was not used for `min_idle_time`.
     pub fn evict_idle(&self, min_idle_time: Duration) {
-        self.evict_entries(0, EvictionPolicy::after(min_idle_time));
+        self.evict_entries(0, 0, EvictionPolicy::after(min_idle_time));
     }
 
     fn shrink_to(&self, max_bytes: u64, policy: EvictionPolicy) -> bool {
         let target_bytes = max_bytes.saturating_sub(self.capacity_bytes / HEADROOM_DIVISOR);
         // Evicting an entry can release the last outside reference to an older one.
         while self.get_total_bytes() > max_bytes {
-            if self.evict_entries(target_bytes, policy) == 0 {
+            if self.evict_entries(target_bytes, max_bytes, policy) == 0 {
                 return false;
             }
         }
         true
     }
 
-    /// Evicts in order of last use until the total is `target_bytes`. Returns the entry count.
-    fn evict_entries(&self, target_bytes: u64, policy: EvictionPolicy) -> usize {
+    /// Evicts in order of last use until the total is `target_bytes`, but entries with priority
+    /// that are in the working set only until it is `max_bytes`. Returns the entry count.
+    fn evict_entries(&self, target_bytes: u64, max_bytes: u64, policy: EvictionPolicy) -> usize {
         let now = self.get_tick();
         let mut candidates: Vec<_> = (self.entries.iter())
             .filter_map(|entry| {
@@ -205,13 +239,25 @@ impl<V: Evictable> LruMap<V> {
                     true => policy.min_priority_idle_time,
                     false => policy.min_idle_time,
                 };
-                let order = (has_priority && idle_time < IDLE_TIME, tick, *entry.key());
-                (idle_time >= min_idle_time).then_some(order)
+                let redundancy = entry.redundancy.load(Relaxed);
+                let is_replica = redundancy != Redundancy::None as u8;
+                let class = match has_priority {
+                    _ if idle_time >= IDLE_TIME => EvictionClass::Idle,
+                    _ if redundancy == Redundancy::Spare as u8 => EvictionClass::Spare,
+                    false => EvictionClass::Ordinary,
+                    true if is_replica => EvictionClass::Secondary,
+                    true => EvictionClass::Priority,
+                };
+                let is_allowed = idle_time >= min_idle_time || is_replica && policy.evicts_replicas;
+                is_allowed.then_some((class, tick, *entry.key()))
             })
             .collect();
         candidates.sort_unstable();
         (candidates.iter())
-            .take_while(|_| self.get_total_bytes() > target_bytes)
+            .take_while(|(class, ..)| match *class > EvictionClass::Ordinary {
+                true => self.get_total_bytes() > max_bytes,
+                false => self.get_total_bytes() > target_bytes,
+            })
             .filter(|&&(.., key)| self.evict_entry(key))
             .count()
     }
@@ -253,6 +299,31 @@ mod tests {
         assert!(insert_entry(&map, 4, 10));
         let is_present = [1, 2, 3, 4].map(|key| map.get(key).is_some());
         assert_eq!(is_present, [true, false, true, true]);
+    }
+
+    impl Evictable for bool {
+        fn has_priority(&self) -> bool {
+            *self
+        }
+    }
+
+    #[test]
+    fn replicas_are_evicted_before_other_entries_and_headroom_costs_no_priority_entry() {
+        let map = LruMap::new(320, Box::new(|_| ()));
+        let insert = |key, has_priority, redundancy: Redundancy, bytes| {
+            let entry = map.insert(key, has_priority);
+            entry.redundancy.store(redundancy as u8, Relaxed);
+            assert!(map.reserve_bytes(&entry, bytes, EvictionPolicy::ANY));
+            [1, 2, 3, 4].map(|key| map.get(key).is_some())
+        };
+        insert(1, true, Redundancy::None, 80);
+        insert(2, true, Redundancy::Secondary, 80);
+        insert(3, false, Redundancy::None, 80);
+        insert(4, true, Redundancy::Spare, 80);
+        let insert_primary = |key, bytes| insert(key, true, Redundancy::None, bytes);
+        assert_eq!(insert_primary(5, 60), [true, true, true, false]);
+        assert_eq!(insert_primary(6, 100), [true, true, false, false]);
+        assert_eq!(insert_primary(7, 80), [true, false, false, false]);
     }
 
     #[test]

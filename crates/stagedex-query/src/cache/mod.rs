@@ -7,6 +7,7 @@ mod disk;
 mod files;
 mod lru;
 mod objects;
+mod replicas;
 mod sparse_file;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use stagedex_core::{FileRef, FileSource, Result};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128_with_seed};
 
 pub(crate) use files::Admission;
-pub(crate) use lru::CacheKey;
+pub(crate) use lru::{CacheKey, Redundancy};
 
 use disk::DiskCache;
 use lru::{Evictable, LruMap};

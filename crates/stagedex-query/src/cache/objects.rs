@@ -103,6 +103,6 @@ impl Cache {
     }
 }
 
-fn get_opened_file_key(file: &FileRef) -> CacheKey {
+pub(super) fn get_opened_file_key(file: &FileRef) -> CacheKey {
     !get_file_key(file)
 }

@@ -1,9 +1,10 @@
 //! Sends the work in each file to a node that holds the file.
 //!
-//! Work in an index file goes to the first of its owners that has the file in memory, so a node
-//! that has just started, or has just been assigned the file, delays no query. If none has it, the
-//! primary reads it, or else the secondary, or else this node. Each file's work is taken from
-//! exactly one answer, however many nodes did it.
+//! Work in an index file goes to the first of its owners that has the file in memory, starting with
+//! the one in this node's replica group. A node that has just started, or has no room for a secondary
+//! replica, therefore delays no query. If none has the file, the primary reads it, or else the
+//! secondary, or else this node. Each file's work is taken from exactly one answer, however many
+//! nodes did it.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -14,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use stagedex_core::{Error, ErrorKind, Result, codec};
 
+use super::Cluster;
 use super::placement::{Owner, Owners, Placement};
 use super::protocol::{PeerRequest, Shard, ShardItem, ShardOperation, ShardQuery, ShardResult};
 use crate::PeerTransport;
@@ -21,7 +23,7 @@ use crate::cache::compute_object_key;
 use crate::context::Context;
 use crate::node::Node;
 use crate::search::SelectedRows;
-use crate::snapshot::TableVersion;
+use crate::snapshot::Snapshot;
 
 /// A peer that is alive but slow, as with a cold cache, gets this long before a second node starts.
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,12 +31,14 @@ const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW_ROW_TIMEOUT: Duration = Duration::from_micros(20);
 /// How often items that wait for a silent peer are dispatched again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Longer than it takes to notice a silent peer. A peer that is only slow then blocks no other query.
+const SLOT_HOLD_TIMEOUT: Duration = Duration::from_millis(60);
 
 type PlacedItem = (ShardItem, Owners);
 
 struct FanOut {
     node: Arc<Node>,
-    version: TableVersion,
+    snapshot: Arc<Snapshot>,
     transport: Arc<dyn PeerTransport>,
     placement: Arc<Placement>,
     query: Arc<ShardQuery>,
@@ -60,7 +64,7 @@ impl Context<'_> {
         let cluster = cluster.ok_or_else(|| Error::internal("the node has no peers"))?;
         let fan_out = FanOut {
             node: self.node.clone(),
-            version: self.snapshot.version.clone(),
+            snapshot: self.snapshot.clone(),
             transport: cluster.options.transport.clone(),
             placement: cluster.get_placement(),
             query: Arc::new(ShardQuery {
@@ -71,9 +75,19 @@ impl Context<'_> {
             }),
         };
         let (mut local_items, mut other_items) = (Vec::new(), Vec::new());
+        let uses_both_replicas = matches!(&fan_out.query.operation,
+            ShardOperation::ReadColumns { columns, .. }
+                if self.are_columns_replicated(columns, fan_out.placement.peers.len() + 1));
         for item in items {
-            let owners = self.find_owners(&fan_out.placement, &item)?;
-            match owners.0[0] == Owner::Local && !self.is_cold(&item)? {
+            let mut owners = self.find_owners(&fan_out.placement, &item)?;
+            if uses_both_replicas {
+                owners = fan_out.placement.prefer_local_group(owners);
+            }
+            let is_local = match item {
+                ShardItem::IndexFile { .. } => owners.get_local_role().is_some(),
+                ShardItem::Rows { .. } => owners.0[0] == Owner::Local,
+            };
+            match is_local && !self.is_cold(&item)? {
                 true => local_items.push(item),
                 false => other_items.push((item, owners)),
             }
@@ -94,11 +108,32 @@ impl Context<'_> {
             .then(|| self.read_shard(&query.operation, local_items, &rows.mask));
         let local_result = local_result.transpose()?;
         let mut results = match other_results {
-            Some(results) => self.wait_for(results)??,
+            Some(results) => self.wait_for_peers(cluster, results)??,
             None => Vec::new(),
         };
         results.extend(local_result);
         Ok(results)
+    }
+
+    /// Waits like [`Self::wait_for`], but keeps the CPU slot for a while if many queries wait.
+    ///
+    /// A released slot starts another query on another thread, and a new thread costs several
+    /// milliseconds of page faults. The backlog of a stall therefore stays in the queue.
+    fn wait_for_peers<T>(&self, cluster: &Cluster, results: impl Future<Output = T>) -> Result<T> {
+        let (mut results, permit) = (pin!(results), cluster.waiting_permits.try_acquire());
+        if permit.is_err() {
+            let wait = async {
+                (self
+                    .node
+                    .environment()
+                    .timeout(SLOT_HOLD_TIMEOUT, &mut results))
+                .await
+            };
+            if let Some(results) = self.node.runtime.block_on(wait) {
+                return Ok(results);
+            }
+        }
+        self.wait_for(results)
     }
 
     fn find_owners(&self, placement: &Placement, item: &ShardItem) -> Result<Owners> {
@@ -141,8 +176,15 @@ impl FanOut {
         for item in items {
             let mut owners = item.1.0.into_iter().filter(is_usable);
             let is_index_file = matches!(item.0, ShardItem::IndexFile { .. });
-            let mut untried = owners.clone().filter(|owner| !history.cold.contains(owner));
-            let key = match untried.next().filter(|_| is_index_file) {
+            let is_warm = |owner: &Owner| {
+                !history.cold.contains(owner) && self.may_hold_file(*owner, &item.0)
+            };
+            let preferred = self.placement.prefer_local_group(item.1);
+            let candidates = match is_index_file {
+                true => &preferred.0,
+                false => &item.1.0[..2],
+            };
+            let key = match candidates.iter().copied().filter(is_usable).find(is_warm) {
                 Some(owner) => (owner, true),
                 None if is_index_file && item.1.0[..2].iter().any(may_return) => {
                     delayed_items.push(item);
@@ -172,6 +214,21 @@ impl FanOut {
         .boxed()
     }
 
+    /// Returns false if `owner` is known to skip `item`.
+    fn may_hold_file(&self, owner: Owner, item: &ShardItem) -> bool {
+        item.find_file(&self.snapshot)
+            .is_ok_and(|file| match owner {
+                Owner::Local => {
+                    matches!(item, ShardItem::Rows { .. })
+                        || self.node.cache.is_file_in_memory(file)
+                }
+                Owner::Peer(index) => {
+                    let cold_files = self.placement.peers[index as usize].cold_files.read();
+                    !cold_files.contains(&file.checksum)
+                }
+            })
+    }
+
     async fn call_owner(
         &self,
         owner: Owner,
@@ -186,7 +243,7 @@ impl FanOut {
             skips_cold_files,
         };
         let Owner::Peer(index) = owner else {
-            let result = node.run_shard(self.version.clone(), shard);
+            let result = node.run_shard(self.snapshot.version.clone(), shard);
             return (self.complete_result(result.await?, owner, &items, history)).await;
         };
         let peer = &self.placement.peers[index as usize];
@@ -237,8 +294,15 @@ impl FanOut {
         }
         history.cold.push(owner);
         let skipped = result.skipped_items.iter().map(|&i| items.get(i).cloned());
-        let skipped = skipped.collect::<Option<_>>();
+        let skipped = skipped.collect::<Option<Vec<_>>>();
         let skipped = skipped.ok_or_else(|| Error::internal("a peer skipped an unknown item"))?;
+        if let Owner::Peer(index) = owner {
+            let files = skipped
+                .iter()
+                .flat_map(|(item, _)| item.find_file(&self.snapshot));
+            let cold_files = &self.placement.peers[index as usize].cold_files;
+            cold_files.write().extend(files.map(|file| file.checksum));
+        }
         let mut results = self.dispatch_items(skipped, history).await?;
         results.push(result);
         Ok(results)

@@ -21,7 +21,7 @@ use crate::node::Node;
 const DIRECTORY: &str = "query-nodes";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often a peer that is being avoided is checked again.
+/// How often a peer that is being avoided, wholly or for some files, is tried again.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -173,6 +173,7 @@ async fn run_pings(node: Weak<Node>) {
         && let Some(cluster) = &node.cluster
     {
         let placement = cluster.get_placement();
+        (placement.peers.iter()).for_each(|peer| peer.cold_files.write().clear());
         let suspects = placement.peers.iter().filter(|peer| peer.is_suspect());
         let pings = join_all(suspects.map(|peer| peer.ping(&*cluster.options.transport)));
         node.environment().timeout(PING_INTERVAL, pings).await;

@@ -4,21 +4,25 @@
 //! agree on the members, and a lost node costs only time.
 
 mod fan_out;
+mod manifests;
 mod membership;
 mod peer;
 mod placement;
+mod prefetch;
 mod protocol;
 mod shard;
 
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use tokio::sync::Semaphore;
 
+pub(crate) use manifests::ManifestLoads;
 pub use membership::{QueryNodeDescription, list_query_nodes, remove_dead_query_nodes};
 pub use peer::Peer;
 pub(crate) use placement::FileRole;
+pub use prefetch::{BuildAnnouncement, PrefetchRequest, announce_build_files, prefetch_segments};
 pub(crate) use protocol::{FilePosition, ShardItem, ShardOperation, ShardResult};
-pub use protocol::{PrefetchRequest, prefetch_segments};
 
 use crate::ClusterOptions;
 use crate::context::Context;
@@ -29,16 +33,20 @@ use placement::Placement;
 const SMALL_SEGMENT_DIVISOR: u64 = 64;
 /// The same for the columns of a table, of which each node caches only the pages that it reads.
 const SMALL_COLUMN_DIVISOR: u64 = 16;
+/// Enough to keep every core busy at a round trip of 3 ms, for which 6 was too few.
+const WAITING_QUERIES_PER_THREAD: usize = 24;
 
 pub(crate) struct Cluster {
     options: ClusterOptions,
     placement: RwLock<Arc<Placement>>,
     /// Held during a heartbeat, so that none follows the removal of the node's record.
     has_left: tokio::sync::Mutex<bool>,
+    /// One for each query that waits for peers without holding a CPU slot.
+    waiting_permits: Semaphore,
 }
 
 impl Cluster {
-    pub fn new(options: ClusterOptions) -> Self {
+    pub fn new(options: ClusterOptions, thread_count: usize) -> Self {
         Self {
             placement: RwLock::new(Arc::new(Placement::new(
                 &options.advertised_url,
@@ -46,6 +54,7 @@ impl Cluster {
             ))),
             options,
             has_left: false.into(),
+            waiting_permits: Semaphore::new(WAITING_QUERIES_PER_THREAD * thread_count),
         }
     }
 
@@ -72,5 +81,12 @@ impl Context<'_> {
         let column_bytes = self.snapshot.count_column_bytes(columns);
         column_bytes > self.node.cache.memory_capacity_bytes() / SMALL_COLUMN_DIVISOR
             && (self.node).is_sharded(self.snapshot.index_bytes + column_bytes, column_bytes)
+    }
+
+    /// Whether sharded `columns` are small enough to be cached in both replica groups.
+    fn are_columns_replicated(&self, columns: &[String], node_count: usize) -> bool {
+        let columns = Vec::from_iter(columns.iter().map(String::as_str));
+        let share_bytes = 2 * self.snapshot.count_column_bytes(&columns) / node_count as u64;
+        share_bytes <= self.node.cache.memory_capacity_bytes() / SMALL_COLUMN_DIVISOR
     }
 }

@@ -1,11 +1,12 @@
 //! What this node knows about the health of another.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use stagedex_core::{Result, SharedEnvironment, codec};
 
 use super::protocol::{PeerRequest, ShardResult, send_request};
@@ -27,6 +28,8 @@ pub struct Peer {
     /// Until when a peer that has fallen silent may only be busy, on this node's clock.
     grace_end: Mutex<Option<Duration>>,
     response_count: AtomicU64,
+    /// The checksums of the files that the peer lately did not have in memory.
+    pub(super) cold_files: RwLock<BTreeSet<u64>>,
 }
 
 impl Peer {
@@ -36,6 +39,7 @@ impl Peer {
             is_suspect: AtomicBool::new(false),
             grace_end: Mutex::default(),
             response_count: AtomicU64::new(0),
+            cold_files: RwLock::default(),
         }
     }
 

@@ -1,4 +1,8 @@
 //! Assigns files to nodes by rendezvous hashing, with a bound on each node's share of a segment.
+//!
+//! The nodes form two replica groups, and a file's two replicas are in different groups. Where the
+//! secondary replicas fit in memory, each group holds every file, and a query stays in the group of
+//! the node that received it. See `journal/query-placement.md`.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -11,9 +15,9 @@ use crate::cache::{CacheKey, compute_object_key};
 
 /// A node takes no file that would exceed its even share by more than one part in this many,
 /// unless no node has room.
-const SHARE_SLACK_DIVISOR: u64 = 16;
+const SHARE_SLACK_DIVISOR: u64 = 32;
 
-/// Queries go to a file's primary while it answers, so only primaries must fit in memory.
+/// Queries go to a file's primary unless its secondary has it, so only primaries must fit in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileRole {
     Primary,
@@ -52,7 +56,11 @@ pub(crate) struct Placement {
     /// Identifies the members and their order.
     pub(super) key: CacheKey,
     pub(super) peers: Vec<Arc<Peer>>,
+    /// The peers, then this node.
     seeds: Vec<(Owner, u64)>,
+    /// Nodes with a smaller seed form the first replica group. A change of one member therefore
+    /// moves at most one other to the other group.
+    median_seed: u64,
 }
 
 impl Placement {
@@ -62,45 +70,95 @@ impl Placement {
         let seeds: Vec<_> = urls
             .map(|(owner, url)| (owner, xxh3_64(url.as_bytes())))
             .collect();
+        let mut sorted_seeds = Vec::from_iter(seeds.iter().map(|&(_, seed)| seed));
+        sorted_seeds.sort_unstable();
         Self {
+            median_seed: sorted_seeds[seeds.len() / 2],
             key: compute_object_key(Vec::from_iter(seeds.iter().map(|&(_, seed)| seed))),
             seeds,
             peers,
         }
     }
 
-    /// Returns the owners of a fragment. Fragments are many, so they need no bound.
-    pub(super) fn find_owners(&self, file: &FileRef) -> Owners {
-        Owners::from_ranking(&self.rank_nodes(file))
+    /// Returns `owners` with the replica in this node's group first.
+    pub(super) fn prefer_local_group(&self, mut owners: Owners) -> Owners {
+        if !self.is_in_local_group(owners.0[0]) {
+            owners.0.swap(0, 1);
+        }
+        owners
+    }
+
+    fn is_in_local_group(&self, owner: Owner) -> bool {
+        self.get_group(owner) == self.get_group(Owner::Local)
+    }
+
+    /// Returns the owners of a file without a bound, as for fragments, which are many.
+    pub fn find_owners(&self, file: &FileRef) -> Owners {
+        self.choose_owners(file, |_, _| 0)
     }
 
     /// Returns the owners of each of a segment's `files`. A segment has too few files for hashing
     /// alone to spread them evenly, and the fullest node limits the whole tier.
     pub fn place_files(&self, files: &[FileRef]) -> Vec<Owners> {
         let total_bytes: u64 = files.iter().map(|file| file.content_length).sum();
-        let even_bytes = total_bytes / self.seeds.len() as u64;
-        let max_bytes = even_bytes + even_bytes / SHARE_SLACK_DIVISOR;
-        let get_index = |owner: Owner| match owner {
-            Owner::Peer(index) => index as usize,
-            Owner::Local => self.peers.len(),
+        let get_max_bytes = |node_count: usize| {
+            let even_bytes = total_bytes / node_count.max(1) as u64;
+            even_bytes + even_bytes / SHARE_SLACK_DIVISOR
         };
         let mut order: Vec<_> = files.iter().enumerate().collect();
         order.sort_by_key(|(_, file)| Reverse(file.content_length));
-        let mut assigned_bytes = [0, 1].map(|_| vec![0; self.seeds.len()]);
+        let mut assigned_bytes = vec![0; self.seeds.len()];
         let mut owners = vec![Owners([Owner::Local; 4]); files.len()];
-        for (file_index, file) in order {
-            let mut ranking = self.rank_nodes(file);
-            for (rank, assigned_bytes) in (0..ranking.len()).zip(&mut assigned_bytes) {
-                let get_load = |&index: &usize| {
-                    (assigned_bytes[get_index(ranking[index])] + file.content_length).max(max_bytes)
+        for role in [FileRole::Primary, FileRole::Secondary] {
+            for &(file_index, file) in &order {
+                let primary = owners[file_index].0[0];
+                // A secondary's bound counts both roles, since queries use them alike.
+                let get_cost = |chosen_role, owner| match (role, chosen_role) {
+                    (FileRole::Secondary, FileRole::Primary) => u64::from(owner != primary),
+                    _ => {
+                        let node_count = match role {
+                            FileRole::Primary => self.seeds.len(),
+                            FileRole::Secondary => self.count_group_nodes(owner),
+                        };
+                        let bytes = assigned_bytes[self.get_index(owner)] + file.content_length;
+                        bytes.max(get_max_bytes(node_count))
+                    }
                 };
-                let chosen = (rank..ranking.len()).min_by_key(get_load).unwrap_or(rank);
-                ranking[rank..=chosen].rotate_right(1);
-                assigned_bytes[get_index(ranking[rank])] += file.content_length;
+                owners[file_index] = self.choose_owners(file, get_cost);
+                let owner = owners[file_index].0[role as usize];
+                assigned_bytes[self.get_index(owner)] += file.content_length;
             }
-            owners[file_index] = Owners::from_ranking(&ranking);
         }
         owners
+    }
+
+    /// Gives each role to the highest-ranked of the nodes with the lowest cost. The secondary is in
+    /// another group than the primary.
+    fn choose_owners(&self, file: &FileRef, get_cost: impl Fn(FileRole, Owner) -> u64) -> Owners {
+        let mut ranking = self.rank_nodes(file);
+        for (rank, role) in (0..ranking.len()).zip([FileRole::Primary, FileRole::Secondary]) {
+            let primary_group = (rank > 0).then(|| self.get_group(ranking[0]));
+            let candidates = (rank..ranking.len())
+                .filter(|&index| Some(self.get_group(ranking[index])) != primary_group);
+            let chosen = candidates.min_by_key(|&index| get_cost(role, ranking[index]));
+            ranking[rank..=chosen.unwrap_or(rank)].rotate_right(1);
+        }
+        Owners::from_ranking(&ranking)
+    }
+
+    fn get_index(&self, owner: Owner) -> usize {
+        match owner {
+            Owner::Peer(index) => index as usize,
+            Owner::Local => self.peers.len(),
+        }
+    }
+
+    fn get_group(&self, owner: Owner) -> usize {
+        usize::from(self.seeds[self.get_index(owner)].1 >= self.median_seed)
+    }
+
+    fn count_group_nodes(&self, owner: Owner) -> usize {
+        (self.seeds.len() + self.get_group(owner)) / 2
     }
 
     fn rank_nodes(&self, file: &FileRef) -> Vec<Owner> {
@@ -148,6 +206,26 @@ mod tests {
             for url in 'a'..='h' {
                 let primary_count = owners.iter().filter(|owners| owners[0] == url).count();
                 assert_eq!(primary_count, FILE_COUNT / 8);
+            }
+        }
+    }
+
+    #[test]
+    fn each_group_holds_every_file_in_even_shares() {
+        let peers = ["b", "c", "d", "e", "f", "g", "h"].map(|url| Arc::new(Peer::new(url)));
+        let placement = Placement::new("a", peers.into());
+        let members = (placement.seeds.iter()).zip("bcdefgha".chars());
+        let members = members.filter(|((owner, _), _)| placement.is_in_local_group(*owner));
+        let group: Vec<char> = members.map(|(_, url)| url).collect();
+        assert_eq!(group.len(), 4);
+        for seed in 0..20 {
+            let owners = place_files("abcdefgh", seed);
+            let is_split =
+                |owners: &[char; 4]| group.contains(&owners[0]) != group.contains(&owners[1]);
+            assert!(owners.iter().all(is_split));
+            for url in 'a'..='h' {
+                let file_count = owners.iter().filter(|o| o[..2].contains(&url)).count();
+                assert_eq!(file_count, FILE_COUNT / 4);
             }
         }
     }

@@ -2,40 +2,28 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, ErrorKind, FileRef, FragmentId, IndexSpec, Result, Segment, codec};
+use stagedex_core::{Error, FileRef, FragmentId, Result, codec};
 use stagedex_index::Hit;
-use stagedex_storage::Store;
 use stagedex_table::VersionRecord;
 use stagedex_text::TextStatistics;
 use stagedex_vector::{FileProbes, SearchResult, VectorQuery};
 
-use super::list_query_nodes;
+use super::{BuildAnnouncement, PrefetchRequest};
 use crate::PeerTransport;
 use crate::cache::Admission;
 use crate::node::Node;
 use crate::search::{EncodedRows, ExactQuery, TextOperation};
-use crate::snapshot::{Snapshot, TableVersion};
-
-/// A commit does not wait for a node that takes longer than this to answer a ping.
-const PREFETCH_PING_TIMEOUT: Duration = Duration::from_millis(500);
+use crate::snapshot::Snapshot;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum PeerRequest {
     Ping,
     Prefetch(PrefetchRequest),
     Shard(Shard),
-}
-
-/// The finished segments of a build that is about to commit.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PrefetchRequest {
-    pub table: String,
-    pub segments: Vec<(Arc<IndexSpec>, Arc<Segment>)>,
+    Announce(BuildAnnouncement),
 }
 
 /// What all shards of one fan-out have in common. The sender holds the right to use the version.
@@ -52,7 +40,8 @@ pub(super) struct ShardQuery {
 pub(super) struct Shard {
     pub query: Arc<ShardQuery>,
     pub items: Vec<ShardItem>,
-    /// Whether the node leaves the index files that it does not have in memory to other nodes.
+    /// Whether the node leaves to other nodes the index files that it does not have in memory, and
+    /// the items that would wait for a store that it cannot reach.
     pub skips_cold_files: bool,
 }
 
@@ -158,67 +147,13 @@ pub(super) async fn send_request(
     codec::decode(&transport.send_request(url, request).await?)
 }
 
-/// Asks every query node to load its share of a build's files, and returns when those that are
-/// alive have done so, or after `timeout`. It fails only if a node finds a file damaged.
-pub async fn prefetch_segments(
-    store: &Store,
-    transport: &dyn PeerTransport,
-    request: PrefetchRequest,
-    timeout: Duration,
-) -> Result<()> {
-    let environment = store.environment();
-    let request = &codec::encode(&PeerRequest::Prefetch(request));
-    let prefetch_on_node = |url: String| async move {
-        let wait_until_silent = async {
-            let ping = || send_request(transport, &url, codec::encode(&PeerRequest::Ping));
-            while let Some(Ok(_)) = environment.timeout(PREFETCH_PING_TIMEOUT, ping()).await {
-                environment.sleep(PREFETCH_PING_TIMEOUT).await;
-            }
-        };
-        let response = tokio::select! {
-            biased;
-            response = send_request(transport, &url, request.clone()) => response.flatten(),
-            () = wait_until_silent => return Ok(()),
-        };
-        if let Err(error) = response {
-            tracing::warn!(url, %error, "a query node did not prefetch a build's files");
-            if matches!(error.kind, ErrorKind::DamagedFile { .. }) {
-                return Err(error);
-            }
-        }
-        Ok(())
-    };
-    let prefetch = async {
-        let nodes = list_query_nodes(store).await.unwrap_or_default();
-        try_join_all(nodes.into_iter().map(|node| prefetch_on_node(node.url))).await
-    };
-    environment
-        .timeout(timeout, prefetch)
-        .await
-        .transpose()
-        .map(drop)
-}
-
 impl Node {
     pub async fn handle_peer_request(self: &Arc<Self>, request: &[u8]) -> Result<ShardResult> {
         match codec::decode(request)? {
             PeerRequest::Ping => {}
             PeerRequest::Prefetch(request) => self.prefetch_build(request).await?,
-            PeerRequest::Shard(shard) => {
-                let query = &shard.query;
-                let manifest = self
-                    .reader
-                    .loader()
-                    .load_manifest(&query.table, &query.record)
-                    .await?;
-                let version = TableVersion {
-                    table: query.table.clone(),
-                    record: query.record,
-                    manifest,
-                };
-                self.track_peer_query(&version);
-                return self.run_shard(version, shard).await;
-            }
+            PeerRequest::Announce(announcement) => self.start_prefetch(announcement),
+            PeerRequest::Shard(shard) => return self.answer_shard_request(shard).await,
         }
         Ok(ShardResult::default())
     }

@@ -1,6 +1,7 @@
 //! Does one node's share of a fanned-out query.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stagedex_core::{FileRef, FragmentSlice, Result, RowAddress};
 use stagedex_text::ScoreThreshold;
@@ -13,7 +14,34 @@ use crate::plan::FilterPlan;
 use crate::search::MAX_SMALL_LIMIT;
 use crate::snapshot::TableVersion;
 
+/// A node that takes longer than this to read a new manifest leaves the request to other nodes.
+const MANIFEST_TIMEOUT: Duration = Duration::from_millis(25);
+
 impl Node {
+    pub(super) async fn answer_shard_request(
+        self: &Arc<Self>,
+        shard: Shard,
+    ) -> Result<ShardResult> {
+        let query = shard.query.clone();
+        let (table, environment) = (&query.table, self.environment());
+        self.track_peer_query(table);
+        let load = self.load_peer_version(&query);
+        let version = match shard.skips_cold_files {
+            false => Some(load.await),
+            true if shard.count_rows() > 0 && self.versions.is_stale(table, environment.now()) => {
+                None
+            }
+            true => environment.timeout(MANIFEST_TIMEOUT, load).await,
+        };
+        match version {
+            Some(version) => self.run_shard(version?, shard).await,
+            None => Ok(ShardResult {
+                skipped_items: (0..shard.items.len()).collect(),
+                ..ShardResult::default()
+            }),
+        }
+    }
+
     pub(super) async fn run_shard(
         self: &Arc<Self>,
         version: TableVersion,

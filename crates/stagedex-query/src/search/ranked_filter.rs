@@ -12,7 +12,7 @@ use stagedex_scalar::{Filter, SegmentRanks, compute_ranks};
 use crate::cache::{Admission, CacheKey, compute_object_key};
 use crate::context::Context;
 use crate::mask::{OffsetSet, RankedOffsets, RowMask};
-use crate::snapshot::IndexView;
+use crate::snapshot::{IndexView, compute_segment_key, count_file_bytes};
 
 /// With fewer matches than one in this many rows, listing them is cheaper than the cache misses of
 /// testing ranks.
@@ -26,7 +26,9 @@ impl Context<'_> {
         let Some(test) = filter.to_column_test() else {
             return Ok(None);
         };
-        let Some(view) = (self.find_scalar_index(test.column)).filter(|v| self.has_ranks(v)) else {
+        let has_ranks =
+            |view: &&IndexView| self.has_ranks(view.segments.iter().map(|s| s.size_bytes).sum());
+        let Some(view) = self.find_scalar_index(test.column).filter(has_ranks) else {
             return Ok(None);
         };
         let cover = self.find_cover(&view.uncovered);
@@ -85,18 +87,17 @@ impl Context<'_> {
         })))
     }
 
-    /// Computes what [`Self::create_ranked_mask`] needs of the committed segments of `view`.
-    pub fn warm_up_ranks(&self, view: &IndexView) -> Result<()> {
-        for segment in view.segments.iter().filter(|_| self.has_ranks(view)) {
-            let content = &view.index.segments[segment.position].segment;
-            self.load_ranks(segment.key, content, self.get_files(Admission::Always))?;
+    /// Computes what [`Self::create_ranked_mask`] needs of a segment that is or will be committed.
+    pub fn warm_up_ranks(&self, segment: &Segment) -> Result<()> {
+        if self.has_ranks(count_file_bytes(&segment.files)) {
+            let files = self.get_files(Admission::Always);
+            self.load_ranks(compute_segment_key(segment), segment, files)?;
         }
         Ok(())
     }
 
-    /// A segment stores 4 bytes for each row, and its ranks take as many.
-    fn has_ranks(&self, view: &IndexView) -> bool {
-        let index_bytes: u64 = view.segments.iter().map(|segment| segment.size_bytes).sum();
+    /// An index stores 4 bytes for each row, and its ranks take as many.
+    fn has_ranks(&self, index_bytes: u64) -> bool {
         index_bytes < (self.node.get_working_memory_bytes() / 2).min(4 * u64::from(u32::MAX))
     }
 

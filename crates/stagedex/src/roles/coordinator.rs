@@ -8,8 +8,11 @@ use anyhow::Result;
 use async_trait::async_trait;
 use bytesize::ByteSize;
 use stagedex_build::{BuildScope, CommitHook, Coordinator, CoordinatorOptions};
-use stagedex_core::Error;
-use stagedex_query::{PrefetchRequest, prefetch_segments, remove_dead_query_nodes};
+use stagedex_core::{Error, FileRef, IndexSpec, Segment};
+use stagedex_query::{
+    BuildAnnouncement, PrefetchRequest, announce_build_files, prefetch_segments,
+    remove_dead_query_nodes,
+};
 use stagedex_storage::{Store, StoreCounters};
 use stagedex_table::NewIndex;
 use stagedex_worker::{IndexPlanner, ParquetImportPlanner};
@@ -119,6 +122,21 @@ impl CommitHook for PrefetchHook {
             segments: segments.collect(),
         };
         prefetch_segments(&self.store, &self.client, request, PREFETCH_TIMEOUT).await
+    }
+
+    async fn announce_files(
+        &self,
+        scope: &BuildScope,
+        segments: Vec<(Arc<IndexSpec>, Segment)>,
+        files: Vec<FileRef>,
+    ) {
+        let segments = segments.into_iter();
+        let finished = PrefetchRequest {
+            table: scope.table.clone(),
+            segments: (segments.map(|(spec, segment)| (spec, segment.into()))).collect(),
+        };
+        let announcement = BuildAnnouncement { finished, files };
+        announce_build_files(&self.store, &self.client, announcement).await;
     }
 }
 
