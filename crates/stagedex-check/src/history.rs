@@ -1,12 +1,13 @@
 //! The record of a run, stored as JSON Lines of [`Event`].
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Filter, Row};
+use crate::rows::{Filter, Metric, Row, deserialize_key};
 
 /// Milliseconds: the Unix time at the start of the run, advanced by the monotonic clock.
 pub type Time = u64;
@@ -14,7 +15,7 @@ pub type Time = u64;
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
-    Start { timers: Timers },
+    Start { timers: Timers, metric: Metric },
     Exchange(Exchange),
     Fault(Fault),
 }
@@ -52,6 +53,12 @@ pub struct Fault {
     /// Whether the store's clock was set, which shifts the retention time.
     #[serde(default)]
     pub changes_store_clock: bool,
+    /// Whether the impaired nodes lost only the store, so that their caches must keep serving.
+    #[serde(default)]
+    pub is_store_outage: bool,
+    /// Whether the store refused writes, which fails the queries that must pin their version.
+    #[serde(default)]
+    pub blocks_store_writes: bool,
 }
 
 /// One HTTP request and its reply.
@@ -69,6 +76,9 @@ pub struct Exchange {
 #[serde(rename_all = "snake_case")]
 pub enum Request {
     CreateTable,
+    DropTable,
+    /// A delete of all rows, with a credential that does not permit it.
+    DeleteWithoutPermission(Credential),
     Write(Write),
     /// A delete under the idempotency key of another, acknowledged delete.
     ReuseKey(Filter),
@@ -79,6 +89,10 @@ pub enum Request {
         rows: Vec<Row>,
     },
     StartBuild(Vec<IndexName>),
+    StartImport {
+        source: String,
+        rows: Vec<Row>,
+    },
     RetryBuild(String),
     GetBuild(String),
     AbortBuild(String),
@@ -89,6 +103,14 @@ pub enum Request {
     Verify,
     /// A listing of the table's objects, sent to the store.
     ListObjects,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Credential {
+    Missing,
+    Unknown,
+    ReadOnly,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,6 +164,7 @@ pub enum Reply {
     Written(Written),
     Transaction(String),
     PartUploaded,
+    Dropped,
     Build(Build),
     Rows(QueryResult),
     Table(Table),
@@ -195,6 +218,7 @@ pub struct QueryResult {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hit {
+    #[serde(deserialize_with = "deserialize_key")]
     pub id: u64,
     pub row_id: u64,
     #[serde(rename = "_distance", skip_serializing_if = "Option::is_none")]
@@ -289,6 +313,8 @@ impl Reply {
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub timers: Timers,
+    /// The metric of the table's vector index.
+    pub metric: Metric,
     /// In the order of their replies.
     pub exchanges: Vec<Exchange>,
     pub faults: Vec<Fault>,
@@ -300,10 +326,13 @@ impl History {
         let mut history = Self::default();
         for path in paths.iter().map(AsRef::as_ref) {
             let describe = || format!("cannot read history {}", path.display());
-            let text = std::fs::read_to_string(path).with_context(describe)?;
-            for event in serde_json::Deserializer::from_str(&text).into_iter() {
-                match event.with_context(describe)? {
-                    Event::Start { timers } => history.timers = timers,
+            let file = std::fs::File::open(path).with_context(describe)?;
+            for line in BufReader::new(file).lines() {
+                let line = line.with_context(describe)?;
+                match serde_json::from_str(&line).with_context(describe)? {
+                    Event::Start { timers, metric } => {
+                        (history.timers, history.metric) = (timers, metric)
+                    }
                     Event::Exchange(exchange) => history.exchanges.push(exchange),
                     Event::Fault(fault) => history.faults.push(fault),
                 }
@@ -317,6 +346,12 @@ impl History {
     pub fn list_faults(&self, start: Time, end: Time) -> impl Iterator<Item = &Fault> {
         let faults = self.faults.iter();
         faults.filter(move |fault| fault.start <= end && start <= fault.end)
+    }
+
+    /// Returns the first exchange that acknowledged the drop of the table.
+    pub fn find_drop(&self) -> Option<&Exchange> {
+        let mut exchanges = self.exchanges.iter();
+        exchanges.find(|exchange| exchange.reply == Reply::Dropped)
     }
 
     /// Whether the node of `exchange` was impaired at any time during it.

@@ -13,4 +13,4 @@ mod workload;
 pub use check::{Promise, Report, Violation, check_history};
 pub use history::{Fault, History, Timers};
 pub use recorder::Recorder;
-pub use workload::{BucketOptions, Workload, WorkloadOptions};
+pub use workload::{BucketOptions, Workload, WorkloadOptions, WriteMix};

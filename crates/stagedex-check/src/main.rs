@@ -2,19 +2,26 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use humantime::Duration;
-use stagedex_check::{BucketOptions, History, Timers, Workload, WorkloadOptions, check_history};
+use stagedex_check::rows::{KeyType, Metric};
+use stagedex_check::{
+    BucketOptions, History, Report, Timers, Workload, WorkloadOptions, WriteMix, check_history,
+};
 
 /// Checks a Stagedex cluster against its promises.
 #[derive(Parser)]
 enum Command {
     /// Runs the workload on a new table, records it and checks the record.
     Run(Box<RunArguments>),
-    /// Checks a record, together with any files that list the faults injected meanwhile.
+    /// Checks records, each of one table.
     Check {
+        /// A JSON Lines file of the faults that were injected meanwhile.
+        #[arg(long)]
+        faults: Option<PathBuf>,
         #[arg(required = true)]
         history_files: Vec<PathBuf>,
     },
@@ -27,15 +34,28 @@ struct RunArguments {
     url: Vec<String>,
     #[arg(long, env = "STAGEDEX_API_KEY", hide_env_values = true)]
     api_key: Option<String>,
+    /// The key of reads. It adds writes that the cluster must refuse.
+    #[arg(long, env = "STAGEDEX_READ_API_KEY", hide_env_values = true)]
+    read_api_key: Option<String>,
     /// The JSON Lines file that receives the record.
     #[arg(long)]
     history: PathBuf,
     /// The length of the load. All faults must be healed before it ends.
     #[arg(long, default_value = "60s")]
     duration: Duration,
-    /// The seed of the clients' choices. The table is named `check-SEED`.
+    /// Drops the table after this much load, and creates it again with other rows. Each table has
+    /// its own record, whose name is that of --history with a number as its extension.
+    #[arg(long)]
+    table_lifetime: Option<Duration>,
+    #[arg(long, value_enum, default_value_t)]
+    metric: Metric,
+    #[arg(long, value_enum, default_value_t)]
+    key_type: KeyType,
+    #[arg(long, value_enum, default_value_t)]
+    write_mix: WriteMix,
+    /// The seed of the rows and of the clients' choices. The table is named `check-SEED`.
     #[arg(long, default_value_t = 1)]
-    seed: u64,
+    seed: u32,
     /// The initial number of rows.
     #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=50_000))]
     rows: u64,
@@ -47,6 +67,13 @@ struct RunArguments {
     /// AWS_SECRET_ACCESS_KEY. It adds the cleanup check, which waits for old versions to expire.
     #[arg(long)]
     store: Option<String>,
+    /// The cluster's value, which replaces AWS_ENDPOINT_URL for --store.
+    #[arg(long, env = "STAGEDEX_STORE_ENDPOINTS", value_delimiter = ',')]
+    store_endpoints: Vec<String>,
+    /// An `s3://BUCKET/PREFIX` within the cluster's --import-prefixes. It adds imports, whose
+    /// sources are written there and not deleted.
+    #[arg(long)]
+    import_prefix: Option<String>,
     /// The coordinators' value.
     #[arg(long, env = "STAGEDEX_PIN_TTL", default_value = "10m")]
     pin_ttl: Duration,
@@ -61,22 +88,37 @@ struct RunArguments {
     version_retention: Duration,
 }
 
-fn read_bucket_options(store_url: String) -> Result<BucketOptions> {
-    let read = |name| std::env::var(name).with_context(|| format!("--store needs {name}"));
+fn read_bucket_options(store_url: String, endpoint_urls: &[String]) -> Result<BucketOptions> {
+    let read =
+        |name| std::env::var(name).with_context(|| format!("access to {store_url} needs {name}"));
     Ok(BucketOptions {
-        store_url,
-        endpoint_url: read("AWS_ENDPOINT_URL")?,
+        endpoint_urls: match endpoint_urls {
+            [] => vec![read("AWS_ENDPOINT_URL")?],
+            _ => endpoint_urls.to_vec(),
+        },
         access_key_id: read("AWS_ACCESS_KEY_ID")?,
         secret_access_key: read("AWS_SECRET_ACCESS_KEY")?,
+        store_url,
     })
 }
 
-async fn run_workload(arguments: RunArguments) -> Result<History> {
-    let workload = Workload::prepare(WorkloadOptions {
+fn create_options(arguments: RunArguments) -> Result<WorkloadOptions> {
+    let bucket = arguments
+        .store
+        .map(|url| read_bucket_options(url, &arguments.store_endpoints));
+    let import_bucket = arguments
+        .import_prefix
+        .map(|url| read_bucket_options(url, &[]));
+    Ok(WorkloadOptions {
         nodes: arguments.url,
         api_key: arguments.api_key,
+        read_api_key: arguments.read_api_key,
         table: format!("check-{}", arguments.seed),
         auto_index: true,
+        metric: arguments.metric,
+        key_type: arguments.key_type,
+        write_mix: arguments.write_mix,
+        drops_table: arguments.table_lifetime.is_some(),
         seed: arguments.seed,
         initial_row_count: arguments.rows,
         queries_per_second: arguments.queries_per_second,
@@ -87,21 +129,60 @@ async fn run_workload(arguments: RunArguments) -> Result<History> {
             orphan_timeout_ms: arguments.orphan_timeout.as_millis() as u64,
             version_retention_ms: arguments.version_retention.as_millis() as u64,
         },
-        bucket: arguments.store.map(read_bucket_options).transpose()?,
+        bucket: bucket.transpose()?,
+        import_bucket: import_bucket.transpose()?,
         history_path: arguments.history,
     })
-    .await?;
-    let load_end = tokio::time::sleep(arguments.duration.into());
-    workload.run(load_end).await
+}
+
+async fn run_table(options: WorkloadOptions, duration: Duration) -> Result<Report> {
+    let workload = Workload::prepare(options).await?;
+    let history = workload.run(tokio::time::sleep(duration.into())).await?;
+    Ok(check_history(&history))
+}
+
+async fn run_workload(arguments: RunArguments) -> Result<Report> {
+    let (duration, table_lifetime) = (arguments.duration, arguments.table_lifetime);
+    let options = create_options(arguments)?;
+    let Some(table_lifetime) = table_lifetime else {
+        return run_table(options, duration).await;
+    };
+    let (start, mut report) = (Instant::now(), Report::default());
+    for index in 0.. {
+        // Only the last table is free of faults, and no successor's files hide its cleanup.
+        let is_last = start.elapsed() >= *duration;
+        let table_options = WorkloadOptions {
+            seed: options.seed.wrapping_add(index),
+            bucket: options.bucket.clone().filter(|_| is_last),
+            history_path: options.history_path.with_extension(index.to_string()),
+            ..options.clone()
+        };
+        report.merge_report(run_table(table_options, table_lifetime).await?);
+        if is_last {
+            break;
+        }
+    }
+    Ok(report)
+}
+
+fn check_files(history_files: &[PathBuf], faults: Option<&PathBuf>) -> Result<Report> {
+    let mut report = Report::default();
+    for history_file in history_files {
+        let paths: Vec<_> = faults.into_iter().chain([history_file]).collect();
+        report.merge_report(check_history(&History::read_files(&paths)?));
+    }
+    Ok(report)
 }
 
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
-    let history = match Command::parse() {
+    let report = match Command::parse() {
         Command::Run(arguments) => run_workload(*arguments).await?,
-        Command::Check { history_files } => History::read_files(&history_files)?,
+        Command::Check {
+            faults,
+            history_files,
+        } => check_files(&history_files, faults.as_ref())?,
     };
-    let report = check_history(&history);
     println!("{report}");
     Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
 }

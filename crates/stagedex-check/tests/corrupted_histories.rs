@@ -1,235 +1,11 @@
 //! A correct history passes, and each kind of damage to it violates the expected promise.
 
+mod fixture;
+
+use fixture::*;
+use stagedex_check::Promise;
 use stagedex_check::history::*;
-use stagedex_check::rows::{DIMENSION, Filter, Row};
-use stagedex_check::{Promise, check_history};
-
-const NODE: &str = "http://node";
-const ORIGIN: [f32; DIMENSION] = [0.0; DIMENSION];
-const UPSERTED_ROW: Row = Row { id: 0, row_id: 100 };
-const DATA_PATH: &str = "tables/t/files/00/1-a/data";
-const TIMERS: Timers = Timers {
-    pin_ttl_ms: 10_000,
-    cleanup_interval_ms: 1000,
-    orphan_timeout_ms: 3000,
-    version_retention_ms: 5000,
-};
-
-// Each exchange of the correct history is identified by its start, in seconds.
-const APPEND: u64 = 1;
-const APPEND_REPEAT: u64 = 2;
-const START_BUILD: u64 = 3;
-const UPSERT: u64 = 4;
-const GET_BUILD: u64 = 5;
-const DELETE: u64 = 6;
-const STRONG_SCAN: u64 = 7;
-const BOUNDED_SCAN: u64 = 8;
-const SEARCH: u64 = 9;
-const PINNED_SCAN: u64 = 10;
-const GET_BUILD_AGAIN: u64 = 11;
-const VERIFY: u64 = 12;
-const LIST_VERSIONS: u64 = 13;
-const LIST_FILES: u64 = 59;
-const LIST_OBJECTS: u64 = 60;
-
-/// Version 2 appends 30 rows, 3 upserts key 0, 4 is a build, and 5 deletes keys 1 to 4.
-fn list_rows(version: u64) -> Vec<Row> {
-    let mut rows: Vec<_> = (0..30).map(|id| Row { id, row_id: id }).collect();
-    if version >= 3 {
-        rows[0] = UPSERTED_ROW;
-    }
-    rows.retain(|row| version < 5 || !(1..=4).contains(&row.id));
-    rows
-}
-
-fn create_result(version: u64, rows: impl IntoIterator<Item = Hit>) -> Reply {
-    let names = [IndexName::Vector, IndexName::Text].into_iter();
-    let indexes = names.map(|name| (name, "b".to_owned()));
-    Reply::Rows(QueryResult {
-        version,
-        indexes: indexes.filter(|_| version >= 4).collect(),
-        staleness_ms: 0,
-        flat_scan_row_count: 0,
-        rows: rows.into_iter().collect(),
-    })
-}
-
-fn list_hits(version: u64) -> Vec<Hit> {
-    let create_hit = |row: Row| Hit {
-        id: row.id,
-        row_id: row.row_id,
-        distance: Some(row.generate_content().compute_distance(&ORIGIN)),
-        score: None,
-    };
-    list_rows(version).into_iter().map(create_hit).collect()
-}
-
-fn create_scan_result(version: u64) -> Reply {
-    create_result(version, list_hits(version))
-}
-
-fn create_search_result(skipped_count: usize) -> Reply {
-    let mut hits = list_hits(5);
-    hits.sort_by(|left, right| left.distance.partial_cmp(&right.distance).unwrap());
-    create_result(5, hits.into_iter().skip(skipped_count).take(10))
-}
-
-fn create_scan(consistency: Consistency) -> Request {
-    Request::Query(Query {
-        filter: Some(Filter::All),
-        limit: 100,
-        consistency,
-        ..Query::default()
-    })
-}
-
-fn create_written(version: u64, row_count: usize) -> Reply {
-    let row_count = Some(row_count);
-    Reply::Written(Written { version, row_count })
-}
-
-fn create_build(build_id: &str, state: BuildState, committed_version: Option<u64>) -> Reply {
-    Reply::Build(Build {
-        build_id: build_id.to_owned(),
-        state,
-        base_version: 2,
-        committed_version,
-        error: None,
-    })
-}
-
-fn create_error(status: u16, code: &str) -> Reply {
-    let error = ApiError {
-        code: code.to_owned(),
-        message: String::new(),
-        retryable: code == "unavailable",
-    };
-    Reply::Error { status, error }
-}
-
-fn create_versions(entries: &[(u64, &str)]) -> Reply {
-    let create_entry = |&(version, operation): &(u64, &str)| VersionEntry {
-        version,
-        operation: operation.to_owned(),
-        build_id: None,
-    };
-    Reply::Versions(entries.iter().map(create_entry).collect())
-}
-
-fn create_verification(ok: bool) -> Reply {
-    Reply::Verified(Verification {
-        ok,
-        version: 5,
-        errors: Vec::new(),
-    })
-}
-
-fn create_objects(paths: &[&str]) -> Reply {
-    Reply::Objects(paths.iter().map(|&path| path.to_owned()).collect())
-}
-
-struct Fixture(History);
-
-impl Fixture {
-    fn new() -> Self {
-        let mut fixture = Self(History {
-            timers: TIMERS,
-            ..History::default()
-        });
-        let append = Request::Write(Write::Append(list_rows(2)));
-        fixture.add_keyed(APPEND, APPEND, append.clone(), create_written(2, 30));
-        fixture.add_keyed(APPEND_REPEAT, APPEND, append, create_written(2, 30));
-        let build = Request::StartBuild(vec![IndexName::Vector, IndexName::Text]);
-        let running = create_build("b", BuildState::Running, None);
-        fixture.add_keyed(START_BUILD, START_BUILD, build, running);
-        let upsert = Request::Write(Write::Upsert(vec![UPSERTED_ROW]));
-        fixture.add_keyed(UPSERT, UPSERT, upsert, create_written(3, 1));
-        let delete = Request::Write(Write::Delete(Filter::KeyRange(1, 4)));
-        fixture.add_keyed(DELETE, DELETE, delete, create_written(5, 4));
-        for second in [GET_BUILD, GET_BUILD_AGAIN] {
-            let committed = create_build("b", BuildState::Committed, Some(4));
-            fixture.add_read(second, Request::GetBuild("b".to_owned()), committed);
-        }
-        for (second, consistency, version) in [
-            (STRONG_SCAN, Consistency::Strong, 5),
-            (BOUNDED_SCAN, Consistency::Bounded, 5),
-            (PINNED_SCAN, Consistency::Version(3), 3),
-        ] {
-            let reply = create_scan_result(version);
-            fixture.add_read(second, create_scan(consistency), reply);
-        }
-        let search = Request::Query(Query {
-            vector: Some(ORIGIN.to_vec()),
-            limit: 10,
-            ..Query::default()
-        });
-        for _ in 0..40 {
-            fixture.add_read(SEARCH, search.clone(), create_search_result(0));
-        }
-        fixture.add_read(VERIFY, Request::Verify, create_verification(true));
-        let versions = create_versions(&[(3, "upsert"), (5, "delete")]);
-        fixture.add_read(LIST_VERSIONS, Request::ListVersions, versions);
-        let path = DATA_PATH.to_owned();
-        let files = vec![File { path }];
-        let files = Reply::Files(Files { version: 5, files });
-        fixture.add_read(LIST_FILES, Request::ListFiles, files);
-        let objects = create_objects(&[DATA_PATH]);
-        fixture.add_read(LIST_OBJECTS, Request::ListObjects, objects);
-        fixture
-    }
-
-    fn add_read(&mut self, second: u64, request: Request, reply: Reply) -> &mut Exchange {
-        self.0.exchanges.push(Exchange {
-            node: NODE.to_owned(),
-            start: second * 1000,
-            end: second * 1000 + 10,
-            idempotency_key: None,
-            request,
-            reply,
-        });
-        self.0.exchanges.last_mut().unwrap()
-    }
-
-    fn add_keyed(&mut self, second: u64, key: u64, request: Request, reply: Reply) {
-        self.add_read(second, request, reply).idempotency_key = Some(key.to_string());
-    }
-
-    fn add_fault(&mut self, second: u64, node: &str) {
-        self.0.faults.push(Fault {
-            start: second * 1000,
-            end: second * 1000 + 500,
-            impaired_nodes: vec![node.to_owned()],
-            ..Fault::default()
-        });
-    }
-
-    fn edit_replies(&mut self, second: u64, edit: impl Fn(&mut Reply)) {
-        let exchanges = self.0.exchanges.iter_mut();
-        let selected = exchanges.filter(|exchange| exchange.start == second * 1000);
-        selected.for_each(|exchange| edit(&mut exchange.reply));
-    }
-
-    fn with_reply(mut self, second: u64, reply: Reply) -> Self {
-        self.edit_replies(second, |old| *old = reply.clone());
-        self
-    }
-
-    fn with_result(mut self, second: u64, edit: impl Fn(&mut QueryResult)) -> Self {
-        self.edit_replies(second, |reply| match reply {
-            Reply::Rows(result) => edit(result),
-            _ => panic!("the exchange at {second} s is not a query"),
-        });
-        self
-    }
-
-    fn list_violated_promises(mut self) -> Vec<Promise> {
-        self.0.exchanges.sort_by_key(|exchange| exchange.end);
-        let violations = check_history(&self.0).violations;
-        let mut promises: Vec<_> = violations.iter().map(|found| found.promise).collect();
-        promises.dedup();
-        promises
-    }
-}
+use stagedex_check::rows::{Metric, Row};
 
 #[test]
 fn a_correct_history_passes() {
@@ -339,5 +115,281 @@ fn a_racing_build_is_refused_exactly_when_it_shares_an_index() {
         fixture.add_keyed(20, 20, Request::StartBuild(vec![name]), reply);
         let promises = fixture.list_violated_promises();
         assert_eq!(promises, expected, "{name:?} {state:?}");
+    }
+}
+
+/// The word of the text queries, which is the most frequent one.
+const WORD: u32 = 1;
+
+/// Returns the rows of version 5 that contain [`WORD`], ranked by BM25 over `statistics_rows`.
+fn rank_by_text(statistics_rows: &[Row]) -> Vec<Hit> {
+    let titles: Vec<_> = statistics_rows
+        .iter()
+        .map(|row| row.generate_content().words)
+        .collect();
+    let row_count = titles.len() as f32;
+    let average_length = titles.concat().len() as f32 / row_count;
+    let containing_count = titles.iter().filter(|title| title.contains(&WORD)).count() as f32;
+    let inverse_frequency = ((row_count + 1.0) / (containing_count + 0.5)).ln();
+    let mut hits = list_hits(5);
+    for hit in &mut hits {
+        let title = hit.get_row().generate_content().words;
+        let frequency = title.iter().filter(|&&word| word == WORD).count() as f32;
+        let length_norm = 0.3 + 0.9 * title.len() as f32 / average_length;
+        hit.score = Some(inverse_frequency * frequency * 2.2 / (frequency + length_norm));
+    }
+    hits.retain(|hit| hit.score > Some(0.0));
+    sort_by_score(hits)
+}
+
+/// Fuses the exact rankings of version 5 by reciprocal rank.
+fn rank_by_fusion(rank_offset: f32) -> Vec<Hit> {
+    let text_hits = rank_by_text(&list_rows(5));
+    let mut hits = list_hits(5);
+    hits.sort_by(|left, right| left.distance.partial_cmp(&right.distance).unwrap());
+    for (vector_index, hit) in hits.iter_mut().enumerate() {
+        let text_index = text_hits.iter().position(|other| other.id == hit.id);
+        let indexes = text_index.into_iter().chain([vector_index]);
+        hit.score = Some(
+            indexes
+                .map(|index| 1.0 / (rank_offset + 1.0 + index as f32))
+                .sum(),
+        );
+    }
+    sort_by_score(hits)
+}
+
+fn sort_by_score(mut hits: Vec<Hit>) -> Vec<Hit> {
+    hits.sort_by(|left, right| {
+        (right.score, left.id)
+            .partial_cmp(&(left.score, right.id))
+            .unwrap()
+    });
+    hits
+}
+
+fn check_text_result(vector: Option<Vec<f32>>, hits: &[Hit]) -> Vec<Promise> {
+    let query = Query {
+        vector,
+        words: Some(vec![WORD]),
+        limit: hits.len(),
+        ..Query::default()
+    };
+    let mut fixture = Fixture::new();
+    fixture.add_read(20, Request::Query(query), create_result(5, hits.to_vec()));
+    fixture.list_violated_promises()
+}
+
+#[test]
+fn text_scores_use_the_statistics_of_the_whole_version() {
+    let violated = &[Promise::TextScores][..];
+    let live_rows = list_rows(5);
+    let best_hits = rank_by_text(&live_rows);
+    let foreign_rows = [&live_rows[..], &[best_hits[0].get_row(); 26]].concat();
+    for (hits, expected) in [
+        (&best_hits[..3], &[][..]),
+        (&rank_by_text(&list_rows(4))[..3], &[]),
+        (&rank_by_text(&foreign_rows)[..3], violated),
+        (&best_hits[best_hits.len() - 1..], violated),
+    ] {
+        assert_eq!(check_text_result(None, hits), expected, "{hits:?}");
+    }
+}
+
+#[test]
+fn fused_scores_use_a_rank_offset_of_60() {
+    for (rank_offset, expected) in [(60.0, &[][..]), (59.0, &[Promise::FusedScores])] {
+        let hits = rank_by_fusion(rank_offset);
+        assert_eq!(
+            check_text_result(Some(QUERY_VECTOR.to_vec()), &hits),
+            expected
+        );
+    }
+}
+
+#[test]
+fn distances_follow_the_metric_of_the_index() {
+    let metrics = [Metric::L2, Metric::Cosine, Metric::Dot];
+    for index_metric in metrics {
+        for result_metric in metrics {
+            let mut hits = list_hits(5);
+            for hit in &mut hits {
+                let content = hit.get_row().generate_content();
+                hit.distance = Some(content.compute_distance(&QUERY_VECTOR, result_metric));
+            }
+            hits.sort_by(|left, right| left.distance.partial_cmp(&right.distance).unwrap());
+            let reply = create_result(5, hits.into_iter().take(10));
+            let mut fixture = Fixture::new().with_reply(SEARCH, reply);
+            fixture.0.metric = index_metric;
+            let expected =
+                Vec::from_iter((index_metric != result_metric).then_some(Promise::Ranking));
+            assert_eq!(fixture.list_violated_promises(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_string_key_is_parsed_only_in_its_original_form() {
+    let parse_key = |key: &str| {
+        let hit = serde_json::json!({"id": key, "row_id": 0});
+        serde_json::from_value::<Hit>(hit).ok().map(|hit| hit.id)
+    };
+    assert_eq!(parse_key("w1 é00000000000000000007"), Some(7));
+    assert_eq!(parse_key("w1 e00000000000000000007"), None);
+}
+
+#[test]
+fn imported_rows_appear_exactly_when_the_import_commits() {
+    let violated = &[Promise::ExactRows][..];
+    for (committed_version, has_imported_row, expected) in [
+        (Some(6), true, &[][..]),
+        (Some(6), false, violated),
+        (None, true, violated),
+        (None, false, &[]),
+    ] {
+        let hit = Hit {
+            id: 50,
+            row_id: 50,
+            distance: None,
+            score: None,
+        };
+        let request = Request::StartImport {
+            source: String::new(),
+            rows: vec![hit.get_row()],
+        };
+        let state = committed_version.map_or(BuildState::Aborted, |_| BuildState::Committed);
+        let reply = create_build("import", state, committed_version);
+        let mut fixture = Fixture::new();
+        fixture.add_keyed(20, 20, request, reply.clone());
+        fixture.add_read(21, Request::AbortBuild("import".to_owned()), reply);
+        let hits = list_hits(5)
+            .into_iter()
+            .chain(has_imported_row.then_some(hit));
+        let reply = create_result(committed_version.unwrap_or(5), hits);
+        fixture.add_read(22, create_scan(Consistency::Strong), reply);
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
+
+#[test]
+fn a_dropped_table_is_not_found_and_its_files_are_deleted() {
+    let not_found = create_error(404, "not_found");
+    for (read_second, reply, paths, expected) in [
+        (71, not_found.clone(), &[][..], &[][..]),
+        (71, create_scan_result(5), &[], &[Promise::DroppedTable]),
+        (69, not_found.clone(), &[], &[Promise::DocumentedReply]),
+        (71, not_found, &[DATA_PATH], &[Promise::Cleanup]),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_keyed(70, 70, Request::DropTable, Reply::Dropped);
+        fixture.add_read(read_second, create_scan(Consistency::Strong), reply);
+        fixture.add_read(100, Request::ListObjects, create_objects(paths));
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
+
+#[test]
+fn only_a_truthfully_stale_result_may_be_of_a_dropped_table() {
+    for (staleness_ms, has_fault, is_permitted) in [
+        (2500, true, true),
+        (1500, true, false),
+        (2500, false, false),
+    ] {
+        let mut fixture = Fixture::new();
+        let table = Table {
+            version: 1,
+            row_count: 0,
+            indexes: Vec::new(),
+        };
+        fixture.add_keyed(0, 0, Request::CreateTable, Reply::Table(table));
+        let mut reply = create_scan_result(5);
+        if let Reply::Rows(result) = &mut reply {
+            result.staleness_ms = staleness_ms;
+        }
+        fixture.add_read(2, create_scan(Consistency::Bounded), reply);
+        if has_fault {
+            fixture.add_fault(2, NODE);
+        }
+        assert_eq!(fixture.list_violated_promises().is_empty(), is_permitted);
+    }
+}
+
+#[test]
+fn metadata_beyond_the_archive_is_garbage() {
+    for (object_count, expected) in [(4, &[][..]), (5, &[Promise::Cleanup])] {
+        let paths = (0..object_count).map(|index| format!("tables/t/metadata/{index}-a"));
+        let reply = Reply::Objects(paths.chain([DATA_PATH.to_owned()]).collect());
+        let fixture = Fixture::new().with_reply(LIST_OBJECTS, reply);
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
+
+#[test]
+fn a_warm_node_serves_bounded_queries_early_in_a_store_outage() {
+    for (outage_second, query_second, consistency, expected) in [
+        (
+            30,
+            33,
+            Consistency::Bounded,
+            &[Promise::OutageAvailability][..],
+        ),
+        (30, 35, Consistency::Bounded, &[]),
+        (30, 33, Consistency::Strong, &[]),
+        (15, 18, Consistency::Bounded, &[]),
+    ] {
+        let mut fixture = Fixture::new();
+        let outage = fixture.add_fault(outage_second, NODE);
+        (outage.end, outage.is_store_outage) = (outage.start + 8000, true);
+        fixture.add_read(
+            query_second,
+            create_scan(consistency),
+            create_error(503, "unavailable"),
+        );
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
+
+#[test]
+fn no_result_is_older_than_half_of_the_pin_ttl() {
+    let staleness_ms = TIMERS.pin_ttl_ms / 2 + 100;
+    let fixture =
+        Fixture::new().with_result(BOUNDED_SCAN, |result| result.staleness_ms = staleness_ms);
+    assert_eq!(fixture.list_violated_promises(), [Promise::Freshness]);
+}
+
+#[test]
+fn a_full_store_excuses_only_queries_for_a_given_version() {
+    for (second, expected) in [
+        (PINNED_SCAN, &[][..]),
+        (STRONG_SCAN, &[Promise::Availability]),
+    ] {
+        let mut fixture = Fixture::new().with_reply(second, create_error(503, "unavailable"));
+        fixture
+            .add_fault(second, "http://other")
+            .blocks_store_writes = true;
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
+
+#[test]
+fn a_write_without_permission_is_refused_with_the_status_of_its_credential() {
+    let violated = &[Promise::Authorization][..];
+    for (credential, reply, expected) in [
+        (
+            Credential::Missing,
+            create_error(401, "unauthorized"),
+            &[][..],
+        ),
+        (Credential::ReadOnly, create_error(403, "forbidden"), &[]),
+        (
+            Credential::Unknown,
+            create_error(403, "forbidden"),
+            violated,
+        ),
+        (Credential::ReadOnly, create_written(6, 26), violated),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_read(20, Request::DeleteWithoutPermission(credential), reply);
+        assert_eq!(fixture.list_violated_promises(), expected);
     }
 }

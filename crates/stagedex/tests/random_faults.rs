@@ -144,7 +144,7 @@ impl Injector<'_> {
             start,
             end: self.recorder.get_time(),
             impaired_nodes,
-            changes_store_clock: false,
+            ..Fault::default()
         }));
     }
 
@@ -242,7 +242,7 @@ fn get_bucket_options(cluster: &LocalCluster) -> BucketOptions {
         variables.find(|(key, _)| key == name).unwrap().1.clone()
     };
     BucketOptions {
-        endpoint_url: get_variable("AWS_ENDPOINT_URL"),
+        endpoint_urls: vec![get_variable("AWS_ENDPOINT_URL")],
         store_url: cluster.get_store_url(),
         access_key_id: get_variable("AWS_ACCESS_KEY_ID"),
         secret_access_key: get_variable("AWS_SECRET_ACCESS_KEY"),
@@ -278,13 +278,14 @@ async fn promises_hold_through_random_faults() {
         api_key: None,
         table: "items".to_owned(),
         auto_index: true,
-        seed,
+        seed: seed.try_into().unwrap(),
         initial_row_count: 5000,
         queries_per_second: 40,
         query_timeout: Duration::from_secs(10),
         timers: TIMERS,
         bucket: Some(get_bucket_options(&cluster)),
         history_path: directory.join("history.jsonl"),
+        ..WorkloadOptions::default()
     });
     let workload = workload.await.unwrap();
 
@@ -316,7 +317,7 @@ async fn promises_hold_through_random_faults() {
         "queries to healthy nodes, served",
         "queries to impaired nodes, failed",
         "requests for a given version, not expired",
-        "recall per 1000, unfiltered",
+        "tables with a measured recall, unfiltered",
         "idle time at the last listing, ms",
     ] {
         assert!(report.get_statistic(statistic) > 0, "no {statistic}");

@@ -1,18 +1,28 @@
 //! Which requests may fail, and with which errors.
 
+use super::freshness::MAX_BOUNDED_STALENESS_MS;
+use super::model::Model;
 use super::{Promise, Report};
-use crate::history::{Consistency, Exchange, History, Reply, Request, Write};
+use crate::history::{Consistency, Credential, Exchange, History, Reply, Request, Write};
+
+/// The time without a commit or an impaired node after which the caches count as warm.
+const WARM_UP_MS: u64 = 15_000;
 
 pub(super) fn check_availability(history: &History, report: &mut Report) {
     for exchange in &history.exchanges {
         let reply = &exchange.reply;
-        if !is_documented(exchange) {
+        if let Request::DeleteWithoutPermission(credential) = exchange.request {
+            check_refusal(exchange, credential, report);
+        } else if !is_documented(history, exchange) {
             report.add_violation(Promise::DocumentedReply, exchange, format!("got {reply:?}"));
         }
-        if !matches!(exchange.request, Request::Query(_)) {
+        let Request::Query(query) = &exchange.request else {
             continue;
-        }
-        if history.is_impaired(exchange) {
+        };
+        let mut faults = history.list_faults(exchange.start, exchange.end);
+        let is_pin_blocked = matches!(query.consistency, Consistency::Version(_))
+            && faults.any(|fault| fault.blocks_store_writes);
+        if history.is_impaired(exchange) || is_pin_blocked {
             report.increment_statistic(match reply.is_indefinite() {
                 true => "queries to impaired nodes, failed",
                 false => "queries to impaired nodes, served",
@@ -28,13 +38,60 @@ pub(super) fn check_availability(history: &History, report: &mut Report) {
     }
 }
 
-fn is_documented(exchange: &Exchange) -> bool {
+/// Checks the bounded queries that arrive early in a store outage, at nodes with warm caches.
+pub(super) fn check_outage_availability(history: &History, model: &Model, report: &mut Report) {
+    // A node's view may already be as old as the bound when the outage begins.
+    let service_time_ms = (history.timers.pin_ttl_ms / 2).saturating_sub(MAX_BOUNDED_STALENESS_MS);
+    for outage in history.faults.iter().filter(|fault| fault.is_store_outage) {
+        let warm_up_start = outage.start.saturating_sub(WARM_UP_MS);
+        let service_end = outage.end.min(outage.start + service_time_ms);
+        let faults = history.list_faults(warm_up_start, service_end);
+        if faults
+            .filter(|fault| !fault.impaired_nodes.is_empty())
+            .count()
+            > 1
+            || model.find_visible_version(warm_up_start) != model.find_visible_version(outage.end)
+        {
+            continue;
+        }
+        for exchange in &history.exchanges {
+            if matches!(&exchange.request, Request::Query(query) if query.consistency == Consistency::Bounded)
+                && (outage.start..service_end).contains(&exchange.start)
+                && outage.impaired_nodes.contains(&exchange.node)
+            {
+                report.increment_statistic("bounded queries to warm nodes in a store outage");
+                if !matches!(exchange.reply, Reply::Rows(_)) {
+                    let problem = format!("got {:?} in {}", exchange.reply, outage.description);
+                    report.add_violation(Promise::OutageAvailability, exchange, problem);
+                }
+            }
+        }
+    }
+}
+
+fn check_refusal(exchange: &Exchange, credential: Credential, report: &mut Report) {
+    let expected = match credential {
+        Credential::Missing | Credential::Unknown => 401,
+        Credential::ReadOnly => 403,
+    };
+    if exchange.reply.has_status(expected) {
+        report.increment_statistic("writes without permission, refused");
+    } else if !matches!(exchange.reply, Reply::Lost(_)) {
+        let problem = format!("got {:?}, expected status {expected}", exchange.reply);
+        report.add_violation(Promise::Authorization, exchange, problem);
+    }
+}
+
+fn is_documented(history: &History, exchange: &Exchange) -> bool {
     let (status, error) = match &exchange.reply {
         Reply::Error { status, error } => (*status, error),
         reply => return !matches!(reply, Reply::Malformed(_)),
     };
     match (status, error.code.as_str(), &exchange.request) {
         (429, "overloaded", _) | (503, "unavailable", _) => error.retryable,
+        (404, "not_found", _) => history
+            .find_drop()
+            .is_some_and(|drop| exchange.start >= drop.end),
         (410, "expired", Request::Write(Write::Restore(_))) => true,
         (410, "expired", Request::Query(query)) => {
             matches!(query.consistency, Consistency::Version(_))

@@ -8,9 +8,12 @@ use super::{Promise, Report};
 use crate::history::{
     Build, BuildState, Exchange, History, IndexName, Reply, Request, Time, Write,
 };
+use crate::rows::Row;
 
 pub(super) struct ObservedBuild<'a> {
     pub names: &'a [IndexName],
+    /// The rows of an import, which has no `names`.
+    pub imported_rows: Option<&'a [Row]>,
     /// The start of the first attempt to submit it.
     pub start: Time,
     /// The first final state that was seen, or else the last state.
@@ -34,12 +37,16 @@ pub(super) fn resolve_builds<'a>(history: &'a History, report: &mut Report) -> B
             update_build(observed, build, exchange, report);
             continue;
         }
-        let names = match &exchange.request {
-            Request::StartBuild(names) => Some(names.as_slice()),
-            Request::RetryBuild(id) => builds.get(id.as_str()).map(|retried| retried.names),
+        let definition = match &exchange.request {
+            Request::StartBuild(names) => Some((names.as_slice(), None)),
+            Request::StartImport { rows, .. } => Some((&[][..], Some(rows.as_slice()))),
+            Request::RetryBuild(id) => builds
+                .get(id.as_str())
+                .map(|retried| (retried.names, retried.imported_rows)),
             _ => None,
         };
-        let (Some(names), Some(&start)) = (names, first_starts.get(&exchange.idempotency_key))
+        let (Some((names, imported_rows)), Some(&start)) =
+            (definition, first_starts.get(&exchange.idempotency_key))
         else {
             let problem = format!("build {} was never submitted", build.build_id);
             report.add_violation(Promise::SingleBuildOutcome, exchange, problem);
@@ -47,6 +54,7 @@ pub(super) fn resolve_builds<'a>(history: &'a History, report: &mut Report) -> B
         };
         let observed = ObservedBuild {
             names,
+            imported_rows,
             start,
             build,
             exchange,
@@ -78,13 +86,20 @@ fn update_build<'a>(
 
 fn check_final_state(history: &History, observed: &ObservedBuild, report: &mut Report) {
     let (build, exchange) = (observed.build, observed.exchange);
-    report.increment_statistic(&format!("builds {:?}", build.state).to_lowercase());
+    let kind = observed.imported_rows.map_or("builds", |_| "imports");
+    report.increment_statistic(&format!("{kind} {:?}", build.state).to_lowercase());
     let mut faults = history.list_faults(observed.start, exchange.end);
     let has_fault = faults.next().is_some();
     let abort = Request::AbortBuild(build.build_id.clone());
     let is_abort_requested = history.exchanges.iter().any(|other| other.request == abort);
     let is_committed = build.state == BuildState::Committed;
     let (promise, problem) = match build.state {
+        // A drop deletes the record of the build that it aborts.
+        BuildState::Running
+            if history.find_drop().is_some() && exchange.idempotency_key.is_some() =>
+        {
+            return;
+        }
         BuildState::Running => (Promise::Progress, "never ended"),
         BuildState::Failed if !has_fault => (Promise::SingleBuildOutcome, "failed without a fault"),
         BuildState::Aborted if !has_fault && !is_abort_requested => {
@@ -107,6 +122,8 @@ pub(super) fn check_conflicts(builds: &Builds, model: &Model, report: &mut Repor
             Commit::Build(other) => other.names.iter().any(|name| observed.names.contains(name)),
         });
         let problem = match (build.state, winner) {
+            // Like any append, an import may commit after a restore.
+            (BuildState::Committed, _) if observed.imported_rows.is_some() => continue,
             (BuildState::Committed, Some((&version, _)))
                 if Some(version) != build.committed_version =>
             {

@@ -7,12 +7,53 @@ use super::model::Model;
 use super::{Promise, Report};
 use crate::history::{Exchange, Files, History, Reply, Request, Time};
 
-/// Returns the data, index, intermediate and log files among `paths` that `files` lacks. The other
-/// objects are metadata, which includes an archive that no version refers to.
-pub(crate) fn list_unreferenced_files<'a>(files: &Files, paths: &'a [String]) -> Vec<&'a String> {
-    let referenced: BTreeSet<_> = files.files.iter().map(|file| &file.path).collect();
-    let paths = paths.iter().filter(|path| !path.contains("/metadata/"));
-    paths.filter(|path| !referenced.contains(path)).collect()
+/// The archive's record, and its last chunk of each of three kinds.
+const MIN_ARCHIVE_OBJECT_COUNT: usize = 4;
+/// The capacity of the archive's smallest kind of chunk.
+const TRANSACTIONS_PER_ARCHIVE_CHUNK: usize = 64;
+
+/// The objects that may remain of an idle table.
+pub(crate) struct ExpectedObjects {
+    paths: BTreeSet<String>,
+    /// No version refers to the archive, whose keys are like those of other metadata.
+    max_archive_object_count: usize,
+}
+
+impl ExpectedObjects {
+    pub fn new(latest_files: &Files) -> Self {
+        let paths: BTreeSet<_> = latest_files
+            .files
+            .iter()
+            .map(|file| file.path.clone())
+            .collect();
+        let transaction_numbers = paths
+            .iter()
+            .filter_map(|path| parse_transaction_number(path));
+        let chunk_count = transaction_numbers.max().unwrap_or(0) / TRANSACTIONS_PER_ARCHIVE_CHUNK;
+        Self {
+            paths,
+            max_archive_object_count: MIN_ARCHIVE_OBJECT_COUNT + chunk_count,
+        }
+    }
+
+    pub fn apply_drop(&mut self) {
+        self.paths.clear();
+    }
+
+    /// Returns the unexpected `paths`. Metadata counts only if the archive cannot explain it.
+    pub fn list_garbage<'a>(&self, paths: &'a [String]) -> Vec<&'a String> {
+        let unreferenced = paths.iter().filter(|path| !self.paths.contains(*path));
+        let (metadata, mut garbage): (Vec<_>, Vec<_>) =
+            unreferenced.partition(|path| path.contains("/metadata/"));
+        garbage.extend(metadata.into_iter().skip(self.max_archive_object_count));
+        garbage
+    }
+}
+
+/// Parses `.../files/HASH/NUMBER-NONCE/NAME`.
+fn parse_transaction_number(path: &str) -> Option<usize> {
+    let transaction_id = path.split_once("/files/")?.1.split('/').nth(1)?;
+    transaction_id.split_once('-')?.0.parse().ok()
 }
 
 pub(super) fn check_cleanup(
@@ -24,9 +65,9 @@ pub(super) fn check_cleanup(
     let idle_start = find_idle_start(history, model);
     let expiry_deadline = idle_start + history.timers.get_expiry_limit_ms();
     let orphan_limit_ms = history.timers.get_orphan_limit_ms();
-    let mut latest_files = None;
+    let mut expected_objects = None;
     for exchange in &history.exchanges {
-        match (&exchange.reply, latest_files) {
+        match (&exchange.reply, &mut expected_objects) {
             (Reply::Verified(verification), _) => {
                 report.increment_statistic("verifications");
                 if !verification.ok || !verification.errors.is_empty() {
@@ -40,12 +81,13 @@ pub(super) fn check_cleanup(
                 let problem = format!("{} versions remain after {expiry_deadline}", entries.len());
                 report.add_violation(Promise::Cleanup, exchange, problem);
             }
-            (Reply::Files(files), _) => latest_files = Some(files),
-            (Reply::Objects(paths), Some(files)) => {
+            (Reply::Files(files), _) => expected_objects = Some(ExpectedObjects::new(files)),
+            (Reply::Dropped, Some(expected)) => expected.apply_drop(),
+            (Reply::Objects(paths), Some(expected)) => {
                 let idle_ms = exchange.start.saturating_sub(idle_start);
                 report.raise_statistic("idle time at the last listing, ms", idle_ms);
-                check_files_exist(exchange, files, paths, report);
-                let mut overdue = list_unreferenced_files(files, paths);
+                check_files_exist(exchange, expected, paths, report);
+                let mut overdue = expected.list_garbage(paths);
                 if exchange.start <= idle_start + orphan_limit_ms {
                     continue;
                 }
@@ -69,6 +111,7 @@ fn find_idle_start(history: &History, model: &Model) -> Time {
     let activity = exchanges.take_while(|exchange| exchange.request != Request::ListFiles);
     (activity.map(|exchange| exchange.end))
         .chain(history.faults.iter().map(|fault| fault.end))
+        .chain(history.find_drop().map(|exchange| exchange.end))
         .chain(model.get_visible_time(model.get_last_version()))
         .max()
         .unwrap_or(0)
@@ -79,10 +122,15 @@ fn is_from_uncommitted_build(path: &str, builds: &Builds) -> bool {
     path_builds.any(|observed| observed.build.committed_version.is_none())
 }
 
-fn check_files_exist(exchange: &Exchange, files: &Files, paths: &[String], report: &mut Report) {
+fn check_files_exist(
+    exchange: &Exchange,
+    expected: &ExpectedObjects,
+    paths: &[String],
+    report: &mut Report,
+) {
     let listed: BTreeSet<_> = paths.iter().collect();
-    if let Some(file) = files.files.iter().find(|file| !listed.contains(&file.path)) {
-        let problem = format!("{} of version {} is missing", file.path, files.version);
+    if let Some(path) = expected.paths.iter().find(|path| !listed.contains(path)) {
+        let problem = format!("{path} of the latest version is missing");
         report.add_violation(Promise::IntactFiles, exchange, problem);
     }
 }

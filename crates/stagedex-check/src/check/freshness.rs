@@ -6,9 +6,9 @@ use super::model::Model;
 use super::{Promise, Report};
 use crate::history::{Consistency, Exchange, History, QueryResult, Reply, Request, Time, Write};
 
-const MAX_BOUNDED_STALENESS_MS: u64 = 1000;
+pub(crate) const MAX_BOUNDED_STALENESS_MS: u64 = 1000;
 /// Two recorded times and `staleness_ms` are each rounded to a millisecond.
-const ROUNDING_MS: u64 = 3;
+pub(super) const ROUNDING_MS: u64 = 3;
 
 pub(super) fn check_freshness(history: &History, model: &Model, report: &mut Report) {
     for exchange in &history.exchanges {
@@ -50,7 +50,10 @@ fn check_staleness(
         true => (history.timers.pin_ttl_ms / 2).max(MAX_BOUNDED_STALENESS_MS),
         false => MAX_BOUNDED_STALENESS_MS,
     };
-    if actual_ms > limit_ms.min(reported_ms) + ROUNDING_MS {
+    let max_reported_ms = (history.timers.pin_ttl_ms / 2).max(MAX_BOUNDED_STALENESS_MS);
+    if actual_ms > limit_ms.min(reported_ms) + ROUNDING_MS
+        || reported_ms > max_reported_ms + ROUNDING_MS
+    {
         let problem = format!(
             "version {version} was superseded at least {actual_ms} ms earlier; \
              staleness_ms is {reported_ms} and the limit is {limit_ms}"

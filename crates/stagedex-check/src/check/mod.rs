@@ -3,15 +3,20 @@
 mod availability;
 mod builds;
 mod cleanup;
+mod drops;
 mod freshness;
+mod fusion;
 mod model;
 mod operations;
 mod results;
+mod text_scores;
+mod vector_distances;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub(crate) use self::cleanup::list_unreferenced_files;
+pub(crate) use self::cleanup::ExpectedObjects;
+pub(crate) use self::freshness::MAX_BOUNDED_STALENESS_MS;
 use self::model::Model;
 use crate::history::{Exchange, History};
 
@@ -37,6 +42,10 @@ pub enum Promise {
     ExactRows,
     /// Results are in the documented order, with the documented distances.
     Ranking,
+    /// A text result has the best rows by BM25, with the statistics of the whole version.
+    TextScores,
+    /// A hybrid result is scored by reciprocal rank.
+    FusedScores,
     /// Mean recall@10 is at least 0.95, with and without a filter.
     Recall,
     /// Each consistency level serves a version that it allows, and `staleness_ms` is truthful.
@@ -45,12 +54,18 @@ pub enum Promise {
     PinnedVersion,
     /// A node that is up and reaches the store serves every query.
     Availability,
+    /// A node that loses the store serves bounded queries from its cache for half of `pin_ttl`.
+    OutageAvailability,
     /// After the last fault, every write and build reaches its outcome.
     Progress,
     /// `verify` finds no error, and every file of the latest version exists.
     IntactFiles,
     /// Unused versions and orphans are gone within the documented times.
     Cleanup,
+    /// After its drop is acknowledged, no node finds the table.
+    DroppedTable,
+    /// A write without the full API key is refused, with 401 or 403.
+    Authorization,
     /// A valid request gets a documented reply: no `internal`, `damaged_file` or `invalid_input`.
     DocumentedReply,
 }
@@ -65,20 +80,34 @@ pub struct Violation {
 pub struct Report {
     pub violations: Vec<Violation>,
     /// Counts that show how much the history has exercised.
-    pub statistics: BTreeMap<String, u64>,
+    counts: BTreeMap<String, u64>,
+    maximums: BTreeMap<String, u64>,
 }
 
 impl Report {
     pub fn get_statistic(&self, name: &str) -> u64 {
-        self.statistics.get(name).copied().unwrap_or(0)
+        let value = self.counts.get(name).or(self.maximums.get(name));
+        value.copied().unwrap_or(0)
+    }
+
+    /// Adds the report of another table.
+    pub fn merge_report(&mut self, other: Self) {
+        for (name, count) in other.counts {
+            *self.counts.entry(name).or_default() += count;
+        }
+        for (name, maximum) in other.maximums {
+            self.raise_statistic(&name, maximum);
+        }
+        self.violations.extend(other.violations);
+        self.violations.sort_by_key(|violation| violation.promise);
     }
 
     fn increment_statistic(&mut self, name: &str) {
-        *self.statistics.entry(name.to_owned()).or_default() += 1;
+        *self.counts.entry(name.to_owned()).or_default() += 1;
     }
 
     fn raise_statistic(&mut self, name: &str, value: u64) {
-        let maximum = self.statistics.entry(name.to_owned()).or_default();
+        let maximum = self.maximums.entry(name.to_owned()).or_default();
         *maximum = value.max(*maximum);
     }
 
@@ -96,7 +125,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, value) in &self.statistics {
+        for (name, value) in self.counts.iter().chain(&self.maximums) {
             writeln!(formatter, "{value:>8} {name}")?;
         }
         for group in (self.violations).chunk_by(|left, right| left.promise == right.promise) {
@@ -111,6 +140,7 @@ impl fmt::Display for Report {
 
 pub fn check_history(history: &History) -> Report {
     let mut report = Report::default();
+    let history = &*drops::exclude_results_of_predecessor(history, &mut report);
     let writes = operations::resolve_writes(history, &mut report);
     let builds = builds::resolve_builds(history, &mut report);
     let model = Model::replay(history, &writes, &builds, &mut report);
@@ -119,6 +149,8 @@ pub fn check_history(history: &History) -> Report {
     freshness::check_freshness(history, &model, &mut report);
     freshness::check_pins(history, &model, &mut report);
     availability::check_availability(history, &mut report);
+    availability::check_outage_availability(history, &model, &mut report);
+    drops::check_drop(history, &mut report);
     cleanup::check_cleanup(history, &builds, &model, &mut report);
     report.violations.sort_by_key(|violation| violation.promise);
     report

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use super::builds::{Builds, ObservedBuild};
 use super::operations::AcknowledgedWrite;
 use super::{Promise, Report};
-use crate::history::{Exchange, History, Indexes, Reply, Time, VersionEntry, Write};
+use crate::history::{Exchange, History, IndexName, Indexes, Reply, Time, VersionEntry, Write};
 use crate::rows::Row;
 
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ impl<'a> Commit<'a> {
 
     fn get_operation(self) -> &'static str {
         match self {
-            Self::Build(_) => "build",
+            Self::Build(build) => build.imported_rows.map_or("build", |_| "append"),
             Self::Write(write) => match write.write {
                 Write::Append(_) | Write::Commit { .. } => "append",
                 Write::Upsert(_) => "upsert",
@@ -49,6 +49,40 @@ pub(super) struct Snapshot {
     /// Sorted.
     pub rows: Rc<Vec<Row>>,
     pub indexes: Indexes,
+    /// The rows that may remain in the BM25 statistics, each with the version that deleted it.
+    pub deleted_rows: Rc<Vec<(u64, Row)>>,
+}
+
+impl Snapshot {
+    /// Returns the number of deleted rows.
+    fn delete_rows(&mut self, version: u64, is_deleted: impl Fn(Row) -> bool) -> usize {
+        let deleted_rows = Rc::make_mut(&mut self.deleted_rows);
+        let old_row_count = deleted_rows.len();
+        let rows = Rc::make_mut(&mut self.rows).extract_if(.., |row| is_deleted(*row));
+        deleted_rows.extend(rows.map(|row| (version, row)));
+        deleted_rows.len() - old_row_count
+    }
+
+    /// Returns the number of `new_rows`.
+    fn append_rows(&mut self, new_rows: &[Row]) -> usize {
+        let mut rows = [&self.rows, new_rows].concat();
+        rows.sort();
+        self.rows = Rc::new(rows);
+        new_rows.len()
+    }
+
+    fn apply_build(&mut self, observed: &ObservedBuild) {
+        if let Some(rows) = observed.imported_rows {
+            self.append_rows(rows);
+        }
+        let build = observed.build;
+        let names = observed.names.iter();
+        (self.indexes).extend(names.map(|&name| (name, build.build_id.clone())));
+        if observed.names.contains(&IndexName::Text) {
+            Rc::make_mut(&mut self.deleted_rows)
+                .retain(|&(version, _)| version > build.base_version);
+        }
+    }
 }
 
 pub(super) struct Model<'a> {
@@ -93,8 +127,7 @@ impl<'a> Model<'a> {
             let mut snapshot = model.snapshots.last().cloned().unwrap_or_default();
             match model.commits.get(&version) {
                 Some(Commit::Write(write)) => model.apply_write(&mut snapshot, write, report),
-                Some(Commit::Build(build)) => (snapshot.indexes)
-                    .extend((build.names.iter()).map(|&name| (name, build.build.build_id.clone()))),
+                Some(Commit::Build(build)) => snapshot.apply_build(build),
                 None => {}
             }
             model.snapshots.push(snapshot);
@@ -104,7 +137,7 @@ impl<'a> Model<'a> {
             model.apply_write(&mut snapshot, write, report);
         }
         model.check_version_lists(history, &empty_writes, report);
-        report.raise_statistic("versions", model.get_last_version());
+        report.raise_statistic("max version", model.get_last_version());
         model
     }
 
@@ -143,27 +176,16 @@ impl<'a> Model<'a> {
     }
 
     fn apply_write(&self, snapshot: &mut Snapshot, write: &AcknowledgedWrite, report: &mut Report) {
-        let rows = Rc::make_mut(&mut snapshot.rows);
-        let old_row_count = rows.len();
+        let version = write.written.version;
         let row_count = match write.write {
-            Write::Append(new_rows) => {
-                rows.extend(new_rows);
-                new_rows.len()
+            Write::Append(rows) => snapshot.append_rows(rows),
+            Write::Commit { parts, .. } => snapshot.append_rows(&parts.concat()),
+            Write::Upsert(rows) => {
+                let keys: BTreeSet<_> = rows.iter().map(|row| row.id).collect();
+                snapshot.delete_rows(version, |row| keys.contains(&row.id));
+                snapshot.append_rows(rows)
             }
-            Write::Commit { parts, .. } => {
-                rows.extend(parts.iter().flatten());
-                rows.len() - old_row_count
-            }
-            Write::Upsert(new_rows) => {
-                let keys: BTreeSet<_> = new_rows.iter().map(|row| row.id).collect();
-                rows.retain(|row| !keys.contains(&row.id));
-                rows.extend(new_rows);
-                new_rows.len()
-            }
-            Write::Delete(filter) => {
-                rows.retain(|&row| !filter.matches_row(row));
-                old_row_count - rows.len()
-            }
+            Write::Delete(filter) => snapshot.delete_rows(version, |row| filter.matches_row(row)),
             Write::Restore(version) => {
                 // `add_commit` reports a restore that is numbered before its source.
                 if let Some(source) = self.snapshots.get(*version as usize) {
@@ -172,7 +194,6 @@ impl<'a> Model<'a> {
                 return;
             }
         };
-        rows.sort();
         if write.written.row_count != Some(row_count) {
             let problem = format!("got {:?}, expected {row_count} rows", write.written);
             report.add_violation(Promise::ExactRows, write.exchange, problem);
@@ -187,7 +208,8 @@ impl<'a> Model<'a> {
     ) {
         let is_expected = |entry: &VersionEntry| match self.commits.get(&entry.version) {
             Some(Commit::Build(build))
-                if entry.build_id.as_ref() != Some(&build.build.build_id) =>
+                if build.imported_rows.is_none()
+                    && entry.build_id.as_ref() != Some(&build.build.build_id) =>
             {
                 false
             }

@@ -1,26 +1,28 @@
 //! Compares query results and table descriptions with the model.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
 use super::model::{Model, Snapshot};
-use super::{Promise, Report, Violation};
-use crate::history::{History, Hit, IndexName, Indexes, Query, QueryResult, Reply, Request, Table};
-use crate::rows::{Row, RowContent};
+use super::vector_distances::VectorSearch;
+use super::{Promise, Report, Violation, fusion, text_scores};
+use crate::history::{History, Hit, Indexes, Query, QueryResult, Reply, Request, Table};
+use crate::rows::{Metric, Row, RowContent};
 
 const MIN_RECALL: f64 = 0.95;
 /// With fewer queries, chance alone could put the mean under `MIN_RECALL`.
 const MIN_RECALL_QUERY_COUNT: usize = 30;
-const EXACT_DISTANCE_TOLERANCE: f32 = 1e-4;
-const ESTIMATED_DISTANCE_TOLERANCE: f32 = 0.05;
 
-type Check<T = ()> = Result<T, (Promise, String)>;
+pub(super) type Check<T = ()> = Result<T, (Promise, String)>;
+/// The values that the documentation permits for a distance or a score.
+pub(super) type Interval = RangeInclusive<f32>;
 
 /// The content of each row that was ever needed, by `row_id`.
 #[derive(Default)]
-struct Contents(HashMap<u64, RowContent>);
+pub(super) struct Contents(HashMap<u64, RowContent>);
 
 impl Contents {
-    fn get_content(&mut self, row: Row) -> &RowContent {
+    pub fn get_content(&mut self, row: Row) -> &RowContent {
         let entry = self.0.entry(row.row_id);
         entry.or_insert_with(|| row.generate_content())
     }
@@ -35,7 +37,10 @@ pub(super) fn check_results(history: &History, model: &Model, report: &mut Repor
                 report.increment_statistic("queries checked");
                 let snapshot = model.get_snapshot(result.version);
                 let recalls = &mut recalls[usize::from(query.filter.is_some())].1;
-                check_result(query, result, snapshot, &mut contents)
+                if query.words.is_some() && snapshot.deleted_rows.is_empty() {
+                    report.increment_statistic("queries checked with exact BM25 statistics");
+                }
+                check_result(query, history.metric, result, snapshot, &mut contents)
                     .map(|recall| recalls.extend(recall))
             }
             (_, Reply::Table(table)) => check_table(table, model.get_snapshot(table.version)),
@@ -49,8 +54,12 @@ pub(super) fn check_results(history: &History, model: &Model, report: &mut Repor
         if recalls.len() < MIN_RECALL_QUERY_COUNT {
             continue;
         }
+        report.increment_statistic(&format!("tables with a measured recall, {name}"));
         let mean = recalls.iter().sum::<f64>() / recalls.len() as f64;
-        report.raise_statistic(&format!("recall per 1000, {name}"), (mean * 1e3) as u64);
+        report.raise_statistic(
+            &format!("missed neighbors per 1000, {name}"),
+            ((1.0 - mean) * 1e3).ceil() as u64,
+        );
         if mean < MIN_RECALL {
             report.violations.push(Violation {
                 promise: Promise::Recall,
@@ -84,6 +93,7 @@ fn check_table(table: &Table, snapshot: &Snapshot) -> Check {
 /// Returns the recall of a top-10 search through a vector index.
 fn check_result(
     query: &Query,
+    index_metric: Metric,
     result: &QueryResult,
     snapshot: &Snapshot,
     contents: &mut Contents,
@@ -92,18 +102,27 @@ fn check_result(
     let mut matches = snapshot.rows.to_vec();
     matches.retain(|&row| is_match(query, row, contents));
     check_membership(query, &result.rows, &matches)?;
-    match (&query.vector, &query.words) {
-        (Some(vector), None) => {
-            check_order(&result.rows, |hit| hit.distance)?;
-            let is_exact = query.exhaustive || !snapshot.indexes.contains_key(&IndexName::Vector);
-            let recall = measure_recall(vector, is_exact, &result.rows, &matches, contents)?;
-            if is_exact && recall < 1.0 {
-                let problem = format!("an exact search has recall {recall}");
-                return Err((Promise::Ranking, problem));
-            }
-            return Ok((!is_exact && query.limit == 10).then_some(recall));
+    let hits = &result.rows;
+    match (
+        VectorSearch::new(query, index_metric, snapshot),
+        &query.words,
+    ) {
+        (Some(search), None) => {
+            check_order(hits, |hit| hit.distance)?;
+            let recall = search.check_hits(hits, &matches, contents)?;
+            return Ok((!search.is_exact && query.limit == 10).then_some(recall));
         }
-        (_, Some(_)) => check_order(&result.rows, |hit| hit.score.map(|score| -score))?,
+        (search, Some(words)) => {
+            check_order(hits, |hit| hit.score.map(|score| -score))?;
+            let scores =
+                text_scores::compute_scores(words, query.is_phrase, snapshot, &matches, contents);
+            match search {
+                Some(search) => {
+                    fusion::check_hits(hits, query.limit, &search, &scores, &matches, contents)?
+                }
+                None => text_scores::check_hits(hits, scores)?,
+            }
+        }
         (None, None) => {
             if (result.rows.iter().zip(&matches)).any(|(hit, row)| hit.id != row.id) {
                 let problem = "the rows are not the first ones in key order".to_owned();
@@ -162,35 +181,4 @@ fn check_order(hits: &[Hit], get_rank_value: impl Fn(&Hit) -> Option<f32>) -> Ch
         return Ok(());
     };
     Err((Promise::Ranking, problem))
-}
-
-/// Checks each distance, and returns the share of `hits` that are among the true nearest rows.
-fn measure_recall(
-    vector: &[f32],
-    is_exact: bool,
-    hits: &[Hit],
-    matches: &[Row],
-    contents: &mut Contents,
-) -> Check<f64> {
-    if hits.is_empty() {
-        return Ok(1.0);
-    }
-    let mut compute_distance = |row| contents.get_content(row).compute_distance(vector);
-    let mut distances: Vec<_> = matches.iter().map(|&row| compute_distance(row)).collect();
-    let (_, &mut max_distance, _) =
-        distances.select_nth_unstable_by(hits.len() - 1, f32::total_cmp);
-    let tolerance = match is_exact {
-        true => EXACT_DISTANCE_TOLERANCE,
-        false => ESTIMATED_DISTANCE_TOLERANCE,
-    };
-    let mut nearest_count = 0;
-    for hit in hits {
-        let expected = compute_distance(hit.get_row());
-        if (hit.distance).is_none_or(|actual| (actual - expected).abs() > tolerance * expected) {
-            let problem = format!("got {hit:?}, expected distance {expected}");
-            return Err((Promise::Ranking, problem));
-        }
-        nearest_count += u32::from(expected <= max_distance * (1.0 + EXACT_DISTANCE_TOLERANCE));
-    }
-    Ok(f64::from(nearest_count) / hits.len() as f64)
 }

@@ -13,9 +13,13 @@ const MAX_MAIN_DELAY_MS: u64 = 600;
 const MAX_RACING_DELAY_MS: u64 = 3000;
 const MAX_ABORT_DELAY_MS: u64 = 300;
 
+pub(super) fn create_full_build_request() -> Request {
+    Request::StartBuild(ALL_INDEXES.to_vec())
+}
+
 impl Workload {
     pub(super) async fn run_main_builder(self: Arc<Self>) {
-        let start = Request::StartBuild(ALL_INDEXES.to_vec());
+        let start = create_full_build_request();
         let mut request = start.clone();
         while self.is_running() {
             request = match self.run_build(&request, false).await {
@@ -40,7 +44,7 @@ impl Workload {
     }
 
     /// Returns the build in its final state, or `None` if it has none before the deadline.
-    async fn run_build(&self, request: &Request, should_abort: bool) -> Option<Build> {
+    pub(super) async fn run_build(&self, request: &Request, should_abort: bool) -> Option<Build> {
         let Reply::Build(Build { build_id, .. }) = self.send_with_new_key(request).await else {
             return None;
         };

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::WorkloadOptions;
-use crate::history::{Consistency, IndexName, Query, Reply, Request, Write};
-use crate::rows::{Filter, Row, format_words};
+use crate::history::{Consistency, Credential, IndexName, Query, Reply, Request, Write};
+use crate::rows::{Filter, KeyType, Metric, Row, format_words};
 
 /// Small enough that each stage of a build has several tasks.
 const TASK_ROW_COUNT: usize = 1000;
@@ -19,7 +19,10 @@ pub(super) struct HttpClient {
     client: Client,
     table: String,
     auto_index: bool,
+    metric: Metric,
+    key_type: KeyType,
     api_key: Option<String>,
+    read_api_key: Option<String>,
     query_timeout: Duration,
 }
 
@@ -29,7 +32,10 @@ impl HttpClient {
             client: Client::builder().no_proxy().tls_certs_only([]).build()?,
             table: options.table.clone(),
             auto_index: options.auto_index,
+            metric: options.metric,
+            key_type: options.key_type,
             api_key: options.api_key.clone(),
+            read_api_key: options.read_api_key.clone(),
             query_timeout: options.query_timeout,
         })
     }
@@ -42,7 +48,7 @@ impl HttpClient {
         timeout: Duration,
     ) -> Reply {
         let mut builder = self.encode_request(node, request).timeout(timeout);
-        if let Some(api_key) = &self.api_key {
+        if let Some(api_key) = self.select_api_key(request) {
             builder = builder.bearer_auth(api_key);
         }
         if let Some(idempotency_key) = idempotency_key {
@@ -60,13 +66,34 @@ impl HttpClient {
         }
     }
 
+    fn select_api_key(&self, request: &Request) -> Option<&str> {
+        match request {
+            Request::DeleteWithoutPermission(Credential::Missing) => None,
+            Request::DeleteWithoutPermission(Credential::Unknown) => Some("unknown-key"),
+            Request::DeleteWithoutPermission(Credential::ReadOnly) => self.read_api_key.as_deref(),
+            Request::Query(_) | Request::GetTable | Request::ListVersions => {
+                self.read_api_key.as_deref().or(self.api_key.as_deref())
+            }
+            _ => self.api_key.as_deref(),
+        }
+    }
+
     fn encode_request(&self, node: &str, request: &Request) -> RequestBuilder {
         let format_url = |path: &str| format!("{node}/v1/tables/{}{path}", self.table);
         let get = |path: &str| self.client.get(format_url(path));
         let post = |path: &str| self.client.post(format_url(path));
         let post_json = |path: &str, body: Value| attach_json(post(path), &body);
+        let post_delete = |filter: Filter| {
+            post_json(
+                "/delete",
+                json!({"filter": filter.format_sql(self.key_type)}),
+            )
+        };
         let post_rows = |path: &str, rows: &[Row]| {
-            let body: String = rows.iter().map(|row| row.format_json_line()).collect();
+            let body: String = rows
+                .iter()
+                .map(|row| row.format_json_line(self.key_type))
+                .collect();
             let builder = post(path).header("Content-Type", "application/x-ndjson");
             builder.body(body)
         };
@@ -78,8 +105,10 @@ impl HttpClient {
             Request::Write(Write::Append(rows)) => post_rows("/append", rows),
             Request::Write(Write::Upsert(rows)) => post_rows("/upsert", rows),
             Request::Write(Write::Delete(filter)) | Request::ReuseKey(filter) => {
-                post_json("/delete", json!({"filter": filter.format_sql()}))
+                post_delete(*filter)
             }
+            Request::DeleteWithoutPermission(_) => post_delete(Filter::All),
+            Request::DropTable => self.client.delete(format_url("")),
             Request::Write(Write::Restore(version)) => {
                 post_json("/restore", json!({"version": version}))
             }
@@ -100,10 +129,14 @@ impl HttpClient {
                 rows,
             ),
             Request::StartBuild(names) => {
-                let indexes: Vec<_> = names.iter().copied().map(encode_index).collect();
+                let indexes: Vec<_> = names
+                    .iter()
+                    .map(|&name| encode_index(name, self.metric))
+                    .collect();
                 let body = json!({"indexes": indexes, "task_row_count": TASK_ROW_COUNT});
                 post_json("/builds", body)
             }
+            Request::StartImport { source, .. } => post_json("/imports", json!({"source": source})),
             Request::RetryBuild(id) => post(&format!("/builds/{id}/retry")),
             Request::GetBuild(id) => get(&format!("/builds/{id}?wait_ms={BUILD_WAIT_MS}")),
             Request::AbortBuild(id) => post(&format!("/builds/{id}/abort")),
@@ -127,8 +160,8 @@ impl HttpClient {
         if let Some(words) = &query.words {
             body[if query.is_phrase { "phrase" } else { "text" }] = json!(format_words(words));
         }
-        if let Some(filter) = query.filter.map(Filter::format_sql) {
-            body["filter"] = json!(filter);
+        if let Some(filter) = query.filter {
+            body["filter"] = json!(filter.format_sql(self.key_type));
         }
         match query.consistency {
             Consistency::Bounded => {}
@@ -145,10 +178,10 @@ fn attach_json(builder: RequestBuilder, body: &Value) -> RequestBuilder {
     builder.body(body.to_string())
 }
 
-fn encode_index(name: IndexName) -> Value {
+fn encode_index(name: IndexName, metric: Metric) -> Value {
     match name {
         IndexName::Vector => {
-            json!({"name": name, "type": "vector", "column": "embedding", "metric": "l2"})
+            json!({"name": name, "type": "vector", "column": "embedding", "metric": metric})
         }
         IndexName::Text => json!({"name": name, "type": "text", "columns": ["title"]}),
         IndexName::Scalar => json!({"name": name, "type": "scalar", "column": "category"}),
@@ -163,10 +196,14 @@ fn decode_reply(request: &Request, status: u16, body: &str) -> serde_json::Resul
     }
     Ok(match request {
         Request::CreateTable | Request::GetTable => Reply::Table(from_str(body)?),
-        Request::Write(_) | Request::ReuseKey(_) => Reply::Written(from_str(body)?),
+        Request::DropTable => Reply::Dropped,
+        Request::Write(_) | Request::ReuseKey(_) | Request::DeleteWithoutPermission(_) => {
+            Reply::Written(from_str(body)?)
+        }
         Request::OpenTransaction => Reply::Transaction(decode_field(body, "transaction_id")?),
         Request::UploadPart { .. } => Reply::PartUploaded,
         Request::StartBuild(_)
+        | Request::StartImport { .. }
         | Request::RetryBuild(_)
         | Request::GetBuild(_)
         | Request::AbortBuild(_) => Reply::Build(from_str(body)?),

@@ -1,8 +1,10 @@
 //! Concurrent clients that record all their requests and replies.
 
+mod bucket;
 mod builds;
 mod cleanup;
 mod http;
+mod imports;
 mod queries;
 mod writes;
 
@@ -13,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -20,10 +23,14 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-pub use self::cleanup::BucketOptions;
+use self::bucket::Bucket;
+pub use self::bucket::BucketOptions;
+use self::builds::create_full_build_request;
 use self::http::HttpClient;
 use crate::Recorder;
+use crate::check::MAX_BOUNDED_STALENESS_MS;
 use crate::history::{Event, Exchange, History, Reply, Request, Time, Timers, Write};
+use crate::rows::{KeyType, Metric};
 
 const WRITER_COUNT: usize = 3;
 /// Short, so that a client often abandons a write that is still in progress, and repeats it.
@@ -33,21 +40,42 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time after the last fault in which every write and build must reach its outcome.
 const COMPLETION_TIMEOUT_MS: u64 = 90_000;
 
+#[derive(Clone, Copy, Default, PartialEq, ValueEnum)]
+pub enum WriteMix {
+    /// Appends, upserts, deletes, restores and builds.
+    #[default]
+    All,
+    /// No upsert or delete, so that the BM25 statistics of each version are known exactly.
+    AppendOnly,
+    /// One build and no write, so that the caches hold all that queries read.
+    None,
+}
+
+#[derive(Clone, Default)]
 pub struct WorkloadOptions {
     /// The URLs of coordinators and query nodes, without a trailing slash.
     pub nodes: Vec<String>,
     pub api_key: Option<String>,
+    /// The key of reads. It adds writes that the cluster must refuse.
+    pub read_api_key: Option<String>,
     /// A new table, named with `[a-z0-9_-]`.
     pub table: String,
     pub auto_index: bool,
-    /// Selects the clients' random choices. Their interleaving is not reproducible.
-    pub seed: u64,
+    pub metric: Metric,
+    pub key_type: KeyType,
+    pub write_mix: WriteMix,
+    /// Whether the run ends by dropping the table under a running build.
+    pub drops_table: bool,
+    /// Selects the rows and the clients' random choices. Their interleaving is not reproducible.
+    pub seed: u32,
     pub initial_row_count: u64,
     pub queries_per_second: u32,
     pub query_timeout: Duration,
     pub timers: Timers,
     /// `None` skips the checks that list the bucket.
     pub bucket: Option<BucketOptions>,
+    /// A location within the cluster's `--import-prefixes`. `None` skips imports.
+    pub import_bucket: Option<BucketOptions>,
     pub history_path: PathBuf,
 }
 
@@ -56,7 +84,7 @@ pub struct Workload {
     http: HttpClient,
     recorder: Recorder,
     random: Mutex<SmallRng>,
-    next_row_id: AtomicU64,
+    next_row_index: AtomicU64,
     next_key_number: AtomicU64,
     latest_version: AtomicU64,
     /// The start and version of each served query, in approximate order of time.
@@ -66,6 +94,10 @@ pub struct Workload {
     stop_time: AtomicU64,
 }
 
+fn is_stale_result(reply: &Reply) -> bool {
+    matches!(reply, Reply::Rows(result) if result.staleness_ms > MAX_BOUNDED_STALENESS_MS)
+}
+
 impl Workload {
     /// Creates the table and appends its initial rows.
     pub async fn prepare(options: WorkloadOptions) -> Result<Arc<Self>> {
@@ -73,8 +105,8 @@ impl Workload {
         let workload = Arc::new(Self {
             http: HttpClient::new(&options)?,
             recorder: Recorder::create(&options.history_path)?,
-            random: Mutex::new(SmallRng::seed_from_u64(options.seed)),
-            next_row_id: AtomicU64::new(0),
+            random: Mutex::new(SmallRng::seed_from_u64(options.seed.into())),
+            next_row_index: AtomicU64::new(0),
             next_key_number: AtomicU64::new(0),
             latest_version: AtomicU64::new(0),
             used_versions: Mutex::default(),
@@ -82,8 +114,10 @@ impl Workload {
             stop_time: AtomicU64::new(0),
             options,
         });
-        let timers = workload.options.timers;
-        workload.recorder.record_event(&Event::Start { timers });
+        let WorkloadOptions { timers, metric, .. } = workload.options;
+        workload
+            .recorder
+            .record_event(&Event::Start { timers, metric });
         workload.set_stop_time();
         let rows = workload.allocate_rows(workload.options.initial_row_count);
         for request in [Request::CreateTable, Request::Write(Write::Append(rows))] {
@@ -102,6 +136,10 @@ impl Workload {
     /// Runs the clients until `faults` completes, which it must do with the cluster healed. Then
     /// reads the final state from every node and observes cleanup.
     pub async fn run(self: &Arc<Self>, faults: impl Future<Output = ()>) -> Result<History> {
+        if self.options.write_mix == WriteMix::None {
+            self.run_build(&create_full_build_request(), false).await;
+            return self.run_script(faults).await;
+        }
         self.stop_time.store(Time::MAX, Relaxed);
         let mut clients = JoinSet::new();
         for _ in 0..WRITER_COUNT {
@@ -110,6 +148,9 @@ impl Workload {
         clients.spawn(self.clone().run_restorer());
         clients.spawn(self.clone().run_main_builder());
         clients.spawn(self.clone().run_racing_builder());
+        if let Some(options) = &self.options.import_bucket {
+            clients.spawn(self.clone().run_importer(Bucket::open(options)?));
+        }
         self.complete_run(clients, faults).await
     }
 
@@ -131,9 +172,14 @@ impl Workload {
 
         self.set_stop_time();
         self.read_final_state().await;
-        self.observe_cleanup().await?;
-        self.set_stop_time();
-        self.read_ended_builds().await;
+        if self.options.drops_table {
+            self.read_ended_builds().await;
+            self.drop_table().await?;
+        } else {
+            self.observe_cleanup().await?;
+            self.set_stop_time();
+            self.read_ended_builds().await;
+        }
         History::read_files(&[&self.options.history_path])
     }
 
@@ -161,7 +207,7 @@ impl Workload {
 
     fn allocate_key(&self) -> String {
         let number = self.next_key_number.fetch_add(1, Relaxed);
-        format!("{}-{number}", self.options.table)
+        format!("{}-{number}", self.options.seed)
     }
 
     async fn sleep_up_to(&self, max_duration_ms: u64) {
@@ -180,7 +226,10 @@ impl Workload {
         let start = self.recorder.get_time();
         let reply = self.http.send_request(node, request, key, timeout).await;
         self.record_exchange(node, start, request, key, &reply);
-        if let Some(version) = reply.get_version() {
+        // A stale result may be of a dropped table that had the same name.
+        if let Some(version) = reply.get_version()
+            && !is_stale_result(&reply)
+        {
             self.latest_version.fetch_max(version, Relaxed);
         }
         reply

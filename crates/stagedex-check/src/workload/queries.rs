@@ -5,15 +5,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
-use super::Workload;
-use crate::history::{Consistency, Query, Reply, Request};
+use super::{Workload, is_stale_result};
+use crate::history::{Consistency, Credential, Query, Reply, Request};
 use crate::rows::{CATEGORY_COUNT, Filter, generate_vector, generate_word};
 
 const MAX_LIMIT: usize = 100_000;
 /// Lets the server's own timeout arrive before the client's.
 const REPLY_MARGIN: Duration = Duration::from_secs(2);
+const REFUSED_CREDENTIALS: [Credential; 3] = [
+    Credential::Missing,
+    Credential::Unknown,
+    Credential::ReadOnly,
+];
 
 impl Workload {
     pub(super) async fn run_queries(self: Arc<Self>) {
@@ -27,6 +33,10 @@ impl Workload {
                 0 => Request::Verify,
                 1..4 => Request::GetTable,
                 4..8 => Request::ListVersions,
+                8 if self.options.read_api_key.is_some() => {
+                    let credential = REFUSED_CREDENTIALS.choose(&mut random);
+                    Request::DeleteWithoutPermission(*credential.expect("the array is not empty"))
+                }
                 _ => Request::Query(self.generate_query(&mut random)),
             };
             let workload = self.clone();
@@ -54,10 +64,13 @@ impl Workload {
         self.send_until_definite(&Request::Verify, None).await;
     }
 
-    async fn send_read(&self, node: &str, request: Request) {
+    pub(super) async fn send_read(&self, node: &str, request: Request) {
         let start = self.recorder.get_time();
         let timeout = self.options.query_timeout + REPLY_MARGIN;
-        if let Reply::Rows(result) = self.send_once(node, &request, None, timeout).await {
+        let reply = self.send_once(node, &request, None, timeout).await;
+        if let Reply::Rows(result) = &reply
+            && !is_stale_result(&reply)
+        {
             self.used_versions.lock().push((start, result.version));
         }
     }

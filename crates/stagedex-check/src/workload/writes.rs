@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::Workload;
+use super::{Workload, WriteMix};
 use crate::history::{Reply, Request, Write};
 use crate::rows::{Filter, Row};
 
@@ -14,6 +14,8 @@ use crate::rows::{Filter, Row};
 const HOT_KEY_COUNT: u64 = 40;
 const MAX_WRITE_ROW_COUNT: u64 = 30;
 const MAX_WRITE_DELAY_MS: u64 = 400;
+/// The low bits of a `row_id` count the rows of a run, and the others hold its seed.
+const ROW_INDEX_BITS: u32 = 32;
 const RESTORE_TICK_MS: u64 = 500;
 /// About one restore in 8 s: each one refuses the builds that are running.
 const RESTORE_PROBABILITY: f64 = 0.03;
@@ -21,15 +23,20 @@ const RESTORE_PROBABILITY: f64 = 0.03;
 impl Workload {
     /// Returns rows whose keys are new.
     pub fn allocate_rows(&self, row_count: u64) -> Vec<Row> {
-        let first = self.next_row_id.fetch_add(row_count, Relaxed);
+        let first = self.next_row_index.fetch_add(row_count, Relaxed);
         let ids = first..first + row_count;
-        ids.map(|id| Row { id, row_id: id }).collect()
+        let first_row_id = u64::from(self.options.seed) << ROW_INDEX_BITS;
+        ids.map(|id| Row {
+            id,
+            row_id: first_row_id + id,
+        })
+        .collect()
     }
 
     pub(super) fn choose_key(&self, random: &mut impl Rng) -> u64 {
         match random.random() {
             true => random.random_range(0..HOT_KEY_COUNT),
-            false => random.random_range(0..=self.next_row_id.load(Relaxed)),
+            false => random.random_range(0..=self.next_row_index.load(Relaxed)),
         }
     }
 
@@ -86,6 +93,7 @@ impl Workload {
         Some(match random.random_range(0..10) {
             0..3 => Write::Append(self.allocate_rows(row_count)),
             3 => Write::Append(allocate_rows_with_old_keys()),
+            4..9 if self.options.write_mix == WriteMix::AppendOnly => return None,
             4..7 => Write::Upsert(allocate_rows_with_old_keys()),
             7..9 => Write::Delete(Filter::KeyRange(first_key, first_key + row_count)),
             // An abandoned transaction leaves orphans, and its rows must never appear.

@@ -90,6 +90,7 @@ impl Scenario {
             timers,
             bucket: None,
             history_path: cluster.directory.path().join("history.jsonl"),
+            ..WorkloadOptions::default()
         });
         let workload = workload.await.unwrap();
         let scenario = Self { workload, cluster };
@@ -120,7 +121,7 @@ impl Scenario {
             start,
             end: recorder.get_time(),
             impaired_nodes: Vec::new(),
-            changes_store_clock: false,
+            ..Fault::default()
         }));
     }
 

@@ -1,0 +1,156 @@
+//! BM25 with the statistics of a whole version.
+//!
+//! Any subset of the rows deleted since the last build may remain in the statistics, so a score is
+//! an interval. Without such rows, it is exact up to rounding.
+
+use std::collections::BTreeMap;
+
+use super::Promise;
+use super::model::Snapshot;
+use super::results::{Check, Contents, Interval};
+use crate::history::Hit;
+use crate::rows::Row;
+
+const K1: f32 = 1.2;
+const B: f32 = 0.75;
+const SCORE_TOLERANCE: f32 = 1e-4;
+
+/// The permitted `_score` of each row that contains the query's words.
+pub(super) type TextScores = BTreeMap<Row, Interval>;
+
+struct Statistics {
+    row_count: usize,
+    token_count: usize,
+    /// For each word of the query, the number of rows that contain it.
+    document_frequencies: Vec<usize>,
+}
+
+impl Statistics {
+    fn compute(words: &[u32], rows: impl Iterator<Item = Row>, contents: &mut Contents) -> Self {
+        let mut statistics = Self {
+            row_count: 0,
+            token_count: 0,
+            document_frequencies: vec![0; words.len()],
+        };
+        for row in rows {
+            let title = &contents.get_content(row).words;
+            statistics.row_count += 1;
+            statistics.token_count += title.len();
+            for (frequency, word) in statistics.document_frequencies.iter_mut().zip(words) {
+                *frequency += usize::from(title.contains(word));
+            }
+        }
+        statistics
+    }
+}
+
+/// The parameters of one bound of the scores.
+struct Scorer {
+    /// For each word of the query.
+    inverse_frequencies: Vec<f32>,
+    average_length: f32,
+}
+
+impl Scorer {
+    /// Returns the scorers of the lower and the upper bound. A score falls with the number of rows
+    /// that contain the word, and rises with the number of others and with the average length.
+    fn create_bounds(live: &Statistics, deleted: &Statistics) -> [Self; 2] {
+        let compute_inverse_frequency = |containing_count: usize, other_count: usize| {
+            (1.0 + (other_count as f32 + 0.5) / (containing_count as f32 + 0.5)).ln()
+        };
+        let frequencies = live
+            .document_frequencies
+            .iter()
+            .zip(&deleted.document_frequencies);
+        let (lower, upper) = frequencies
+            .map(|(&live_count, &deleted_count)| {
+                let other_count = live.row_count - live_count;
+                (
+                    compute_inverse_frequency(live_count + deleted_count, other_count),
+                    compute_inverse_frequency(
+                        live_count,
+                        other_count + deleted.row_count - deleted_count,
+                    ),
+                )
+            })
+            .unzip();
+        [
+            Self {
+                inverse_frequencies: lower,
+                average_length: live.token_count as f32
+                    / (live.row_count + deleted.row_count) as f32,
+            },
+            Self {
+                inverse_frequencies: upper,
+                average_length: (live.token_count + deleted.token_count) as f32
+                    / live.row_count as f32,
+            },
+        ]
+    }
+
+    fn compute_score(&self, words: &[u32], is_phrase: bool, title: &[u32]) -> f32 {
+        let length_norm = K1 * (1.0 - B + B * title.len() as f32 / self.average_length);
+        let compute_weight = |term: &[u32]| {
+            let frequency = title
+                .windows(term.len())
+                .filter(|&window| window == term)
+                .count() as f32;
+            frequency * (K1 + 1.0) / (frequency + length_norm)
+        };
+        let terms = words
+            .chunks(1)
+            .map(|word| if is_phrase { words } else { word });
+        let pairs = terms.zip(&self.inverse_frequencies);
+        pairs
+            .map(|(term, inverse_frequency)| inverse_frequency * compute_weight(term))
+            .sum()
+    }
+}
+
+pub(super) fn compute_scores(
+    words: &[u32],
+    is_phrase: bool,
+    snapshot: &Snapshot,
+    rows: &[Row],
+    contents: &mut Contents,
+) -> TextScores {
+    let mut words = words.to_vec();
+    if !is_phrase {
+        words.sort_unstable();
+        words.dedup();
+    }
+    let live = Statistics::compute(&words, snapshot.rows.iter().copied(), contents);
+    let deleted_rows = snapshot.deleted_rows.iter().map(|&(_, row)| row);
+    let deleted = Statistics::compute(&words, deleted_rows, contents);
+    let scorers = Scorer::create_bounds(&live, &deleted);
+    let compute_interval = |&row: &Row| {
+        let title = &contents.get_content(row).words;
+        let [min, max] = scorers
+            .each_ref()
+            .map(|scorer| scorer.compute_score(&words, is_phrase, title));
+        (max > 0.0).then_some((
+            row,
+            min * (1.0 - SCORE_TOLERANCE)..=max * (1.0 + SCORE_TOLERANCE),
+        ))
+    };
+    rows.iter().filter_map(compute_interval).collect()
+}
+
+/// Checks the score of each hit, and that no omitted row scores higher than the last one.
+pub(super) fn check_hits(hits: &[Hit], mut scores: TextScores) -> Check {
+    for hit in hits {
+        let expected = scores.remove(&hit.get_row());
+        if !(expected.as_ref().zip(hit.score))
+            .is_some_and(|(expected, actual)| expected.contains(&actual))
+        {
+            let problem = format!("got {hit:?}, expected a score in {expected:?}");
+            return Err((Promise::TextScores, problem));
+        }
+    }
+    let last_score = hits.last().and_then(|hit| hit.score).unwrap_or(0.0);
+    if let Some((row, score)) = scores.iter().find(|(_, score)| *score.start() > last_score) {
+        let problem = format!("{row:?} scores {score:?}, but the last hit only {last_score}");
+        return Err((Promise::TextScores, problem));
+    }
+    Ok(())
+}
