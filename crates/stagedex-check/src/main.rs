@@ -40,6 +40,9 @@ struct RunArguments {
     /// The JSON Lines file that receives the record.
     #[arg(long)]
     history: PathBuf,
+    /// Leaves the record to `check`, which can take the faults into account.
+    #[arg(long)]
+    record_only: bool,
     /// The length of the load. All faults must be healed before it ends.
     #[arg(long, default_value = "60s")]
     duration: Duration,
@@ -57,7 +60,7 @@ struct RunArguments {
     #[arg(long, default_value_t = 1)]
     seed: u32,
     /// The initial number of rows.
-    #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=50_000))]
+    #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=100_000))]
     rows: u64,
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     queries_per_second: u32,
@@ -135,34 +138,37 @@ fn create_options(arguments: RunArguments) -> Result<WorkloadOptions> {
     })
 }
 
-async fn run_table(options: WorkloadOptions, duration: Duration) -> Result<Report> {
+async fn run_table(options: WorkloadOptions, duration: std::time::Duration) -> Result<PathBuf> {
+    let history_path = options.history_path.clone();
     let workload = Workload::prepare(options).await?;
-    let history = workload.run(tokio::time::sleep(duration.into())).await?;
-    Ok(check_history(&history))
+    workload.run(tokio::time::sleep(duration)).await?;
+    Ok(history_path)
 }
 
-async fn run_workload(arguments: RunArguments) -> Result<Report> {
-    let (duration, table_lifetime) = (arguments.duration, arguments.table_lifetime);
+/// Returns the path of each table's record.
+async fn run_workload(arguments: RunArguments) -> Result<Vec<PathBuf>> {
+    let (duration, table_lifetime) = (*arguments.duration, arguments.table_lifetime);
     let options = create_options(arguments)?;
     let Some(table_lifetime) = table_lifetime else {
-        return run_table(options, duration).await;
+        return Ok(vec![run_table(options, duration).await?]);
     };
-    let (start, mut report) = (Instant::now(), Report::default());
+    let (start, mut history_paths) = (Instant::now(), Vec::new());
     for index in 0.. {
+        let remaining_time = duration.saturating_sub(start.elapsed());
         // Only the last table is free of faults, and no successor's files hide its cleanup.
-        let is_last = start.elapsed() >= *duration;
+        let is_last = remaining_time.is_zero();
         let table_options = WorkloadOptions {
             seed: options.seed.wrapping_add(index),
             bucket: options.bucket.clone().filter(|_| is_last),
             history_path: options.history_path.with_extension(index.to_string()),
             ..options.clone()
         };
-        report.merge_report(run_table(table_options, table_lifetime).await?);
+        history_paths.push(run_table(table_options, remaining_time.min(*table_lifetime)).await?);
         if is_last {
             break;
         }
     }
-    Ok(report)
+    Ok(history_paths)
 }
 
 fn check_files(history_files: &[PathBuf], faults: Option<&PathBuf>) -> Result<Report> {
@@ -177,7 +183,11 @@ fn check_files(history_files: &[PathBuf], faults: Option<&PathBuf>) -> Result<Re
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run(arguments) => run_workload(*arguments).await?,
+        Command::Run(arguments) if arguments.record_only => {
+            run_workload(*arguments).await?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::Run(arguments) => check_files(&run_workload(*arguments).await?, None)?,
         Command::Check {
             faults,
             history_files,

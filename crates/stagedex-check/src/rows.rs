@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 
 pub const DIMENSION: usize = 16;
 pub const CATEGORY_COUNT: u64 = 10;
+/// The low bits of a `row_id` count the rows of a run, and the others hold its seed.
+const ROW_INDEX_BITS: u32 = 32;
 const CLUSTER_COUNT: u64 = 32;
 const VOCABULARY_SIZE: f64 = 200.0;
 const TITLE_WORD_COUNTS: RangeInclusive<usize> = 2..=8;
@@ -64,6 +66,16 @@ pub struct RowContent {
 }
 
 impl Row {
+    /// Returns the row number `index` of the run with `seed`, whose key is `index`.
+    pub(crate) fn new(seed: u32, index: u64) -> Self {
+        let row_id = (u64::from(seed) << ROW_INDEX_BITS) + index;
+        Self { id: index, row_id }
+    }
+
+    pub(crate) fn get_index(self) -> usize {
+        (self.row_id % (1 << ROW_INDEX_BITS)) as usize
+    }
+
     pub fn get_category(self) -> u64 {
         self.row_id % CATEGORY_COUNT
     }

@@ -1,6 +1,6 @@
 //! Compares query results and table descriptions with the model.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::model::{Model, Snapshot};
@@ -17,14 +17,17 @@ pub(super) type Check<T = ()> = Result<T, (Promise, String)>;
 /// The values that the documentation permits for a distance or a score.
 pub(super) type Interval = RangeInclusive<f32>;
 
-/// The content of each row that was ever needed, by `row_id`.
+/// The content of each row of the model that was ever needed, by its index.
 #[derive(Default)]
-pub(super) struct Contents(HashMap<u64, RowContent>);
+pub(super) struct Contents(Vec<Option<RowContent>>);
 
 impl Contents {
     pub fn get_content(&mut self, row: Row) -> &RowContent {
-        let entry = self.0.entry(row.row_id);
-        entry.or_insert_with(|| row.generate_content())
+        let index = row.get_index();
+        if index >= self.0.len() {
+            self.0.resize_with(index + 1, || None);
+        }
+        self.0[index].get_or_insert_with(|| row.generate_content())
     }
 }
 

@@ -14,8 +14,6 @@ use crate::rows::{Filter, Row};
 const HOT_KEY_COUNT: u64 = 40;
 const MAX_WRITE_ROW_COUNT: u64 = 30;
 const MAX_WRITE_DELAY_MS: u64 = 400;
-/// The low bits of a `row_id` count the rows of a run, and the others hold its seed.
-const ROW_INDEX_BITS: u32 = 32;
 const RESTORE_TICK_MS: u64 = 500;
 /// About one restore in 8 s: each one refuses the builds that are running.
 const RESTORE_PROBABILITY: f64 = 0.03;
@@ -25,12 +23,7 @@ impl Workload {
     pub fn allocate_rows(&self, row_count: u64) -> Vec<Row> {
         let first = self.next_row_index.fetch_add(row_count, Relaxed);
         let ids = first..first + row_count;
-        let first_row_id = u64::from(self.options.seed) << ROW_INDEX_BITS;
-        ids.map(|id| Row {
-            id,
-            row_id: first_row_id + id,
-        })
-        .collect()
+        ids.map(|id| Row::new(self.options.seed, id)).collect()
     }
 
     pub(super) fn choose_key(&self, random: &mut impl Rng) -> u64 {
