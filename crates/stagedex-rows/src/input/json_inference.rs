@@ -10,22 +10,24 @@ use arrow_schema::{DataType, Field};
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 
-use super::json_lines::JsonRowReader;
+use super::json_lines::{BATCH_VALUE_COUNT, parse_rows};
 use super::json_values::report_unexpected;
+use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
 use super::schema_inference::{
     check_column_count, create_column_type, create_schema, create_vector_type,
 };
 use super::source::Source;
 
 /// What the values seen so far have in common.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 enum JsonType {
     #[default]
     Null,
     Boolean,
     Number {
         has_float: bool,
-        max_magnitude: u64,
+        /// Whether `f32` cannot hold every integer up to the largest magnitude.
+        exceeds_f32: bool,
         needs_unsigned: bool,
     },
     Text,
@@ -45,7 +47,7 @@ impl JsonType {
                 Value::Bool(_) => Self::Boolean,
                 Value::Number(_) => Self::Number {
                     has_float: false,
-                    max_magnitude: 0,
+                    exceeds_f32: false,
                     needs_unsigned: false,
                 },
                 Value::String(_) => Self::Text,
@@ -62,14 +64,14 @@ impl JsonType {
             (
                 Self::Number {
                     has_float,
-                    max_magnitude,
+                    exceeds_f32,
                     needs_unsigned,
                 },
                 Value::Number(number),
             ) => {
                 let magnitude = number.as_i128().map_or(0, i128::unsigned_abs);
                 *has_float |= number.is_f64();
-                *max_magnitude = (*max_magnitude).max(magnitude as u64);
+                *exceeds_f32 |= magnitude > 1 << f32::MANTISSA_DIGITS;
                 *needs_unsigned |= number.is_u64() && !number.is_i64();
             }
             (Self::List { item, first_length }, Value::Array(items)) => {
@@ -144,8 +146,7 @@ impl JsonType {
     }
 
     fn is_vector_element(&self) -> bool {
-        matches!(self, Self::Number { has_float, max_magnitude, .. }
-            if *has_float || *max_magnitude <= 1 << f32::MANTISSA_DIGITS)
+        matches!(self, Self::Number { has_float, exceeds_f32, .. } if *has_float || !*exceeds_f32)
     }
 }
 
@@ -166,19 +167,55 @@ fn add_entry(
         .add_value(value, field_count)
 }
 
-pub(super) fn infer_schema(source: &Source, key: &str) -> Result<Option<Schema>> {
-    let mut reader = JsonRowReader::new(source);
-    let (mut fields, mut field_count) = (BTreeMap::new(), 0);
-    while let Some(row) = reader.read_row()? {
-        if row.entries.get(key).is_none_or(Value::is_null) {
-            let error = Error::invalid_input("the key is null or missing");
-            return Err(row.locate_error(Some(key), error));
+/// The columns of the rows so far.
+#[derive(Clone, Default, PartialEq)]
+struct Columns {
+    fields: BTreeMap<String, JsonType>,
+    field_count: usize,
+}
+
+impl Columns {
+    fn add_chunk(&mut self, chunk: &LineChunk, key: &str) -> Result<()> {
+        for row in parse_rows(chunk) {
+            let row = row?;
+            if row.entries.get(key).is_none_or(Value::is_null) {
+                let error = Error::invalid_input("the key is null or missing");
+                return Err(row.locate_error(Some(key), error));
+            }
+            for (name, value) in &row.entries {
+                let added = add_entry(&mut self.fields, name, value, &mut self.field_count);
+                added.map_err(|error| row.locate_error(Some(name), error))?;
+            }
         }
-        for (name, value) in &row.entries {
-            let added = add_entry(&mut fields, name, value, &mut field_count);
-            added.map_err(|error| row.locate_error(Some(name), error))?;
+        Ok(())
+    }
+
+    /// Returns whether adding `chunk` would neither fail nor change a type, now or after any others.
+    fn covers_chunk(&self, chunk: &LineChunk, key: &str) -> bool {
+        let mut columns = self.clone();
+        !self.fields.is_empty() && columns.add_chunk(chunk, key).is_ok() && columns == *self
+    }
+}
+
+pub(super) fn infer_schema(source: &Source, key: &str) -> Result<Option<Schema>> {
+    let mut reader = LineChunkReader::new(source, BATCH_VALUE_COUNT);
+    let mut columns = Columns::default();
+    loop {
+        let chunks = reader.read_group()?;
+        if chunks.is_empty() {
+            break;
+        }
+        // Few chunks change a type. Those are parsed again, in order.
+        let are_covered = map_chunks(&chunks, |chunk| columns.covers_chunk(chunk, key));
+        for (chunk, _) in chunks
+            .iter()
+            .zip(are_covered)
+            .filter(|(_, is_covered)| !is_covered)
+        {
+            columns.add_chunk(chunk, key)?;
         }
     }
+    let mut fields = columns.fields;
     let Some(key_field) = fields.remove_entry(key) else {
         return Ok(None);
     };

@@ -194,3 +194,27 @@ fn values_that_their_column_would_change_are_refused() {
         );
     }
 }
+
+#[test]
+fn lines_that_are_parsed_in_parallel_keep_their_order_types_and_numbers() {
+    let padding = "x".repeat(10_000);
+    let create_line = |id| format!("{{\"id\": {id}, \"price\": 1, \"text\": \"{padding}\"}}\n\n");
+    let mut lines: Vec<_> = (0..2500).map(create_line).collect();
+    lines[700] = "{\"id\": 700, \"late\": true}\n\n".into();
+    lines[2400] = "{\"id\": 2400, \"price\": 0.5}\n\n".into();
+    let (schema, rows) = load_first(&create_json(lines.concat())).unwrap();
+    let ids = rows.as_array().unwrap().iter().map(|row| row["id"].clone());
+    assert!(ids.eq((0..2500).map(Value::from)));
+    assert_eq!(
+        (&rows[700]["late"], &rows[2400]["price"]),
+        (&json!(true), &json!(0.5))
+    );
+
+    // These two chunks are in the group of line 700, and the earlier one's error wins.
+    lines[1000] = "{\"id\": 1000, \"late\": 1}\n\n".into();
+    lines[1300] = "{\n\n".into();
+    let input = create_json(lines.concat());
+    let expected = "row 1000 (line 2001), column \"late\"";
+    assert_refused(input.infer_schema("id"), expected);
+    assert_refused(load_rows(&input, &schema), expected);
+}

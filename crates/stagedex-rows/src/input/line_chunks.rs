@@ -1,0 +1,109 @@
+//! Splits text into chunks of whole lines, which are parsed in parallel.
+
+use std::io::{BufRead, BufReader, Read};
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use stagedex_core::{Error, Result};
+
+use super::source::Source;
+
+pub(super) const MAX_LINE_BYTES: u64 = 16 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
+const MAX_THREAD_COUNT: usize = 8;
+/// A group has two chunks for each thread, so that one slow thread does not delay it much.
+const MAX_GROUP_CHUNK_COUNT: usize = 2 * MAX_THREAD_COUNT;
+
+/// All inputs share it, so that loading leaves half of the cores to queries.
+static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (core_count / 2).min(MAX_THREAD_COUNT);
+    let builder = ThreadPoolBuilder::new().thread_name(|_| "line-parser".into());
+    (thread_count > 1).then(|| builder.num_threads(thread_count).build().ok())?
+});
+
+/// Consecutive lines that are not blank.
+pub(super) struct LineChunk {
+    pub text: Vec<u8>,
+    /// The number of each line, and its range in `text`. One longer than [`MAX_LINE_BYTES`] is cut.
+    pub lines: Vec<(u64, Range<usize>)>,
+    /// The number of lines in earlier chunks.
+    pub first_row: u64,
+}
+
+pub(super) struct LineChunkReader {
+    text: BufReader<Box<dyn Read>>,
+    max_chunk_row_count: usize,
+    line_count: u64,
+    row_count: u64,
+}
+
+impl LineChunkReader {
+    pub fn new(source: &Source, max_chunk_row_count: usize) -> Self {
+        // Honours and removes a byte order mark. The JSON parser validates UTF-8.
+        let text = DecodeReaderBytesBuilder::new()
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(source.create_reader(0));
+        Self {
+            text: BufReader::with_capacity(256 << 10, Box::new(text)),
+            max_chunk_row_count,
+            line_count: 0,
+            row_count: 0,
+        }
+    }
+
+    /// Returns the next chunks to parse at once, or none at the end. The first group has one.
+    pub fn read_group(&mut self) -> Result<Vec<LineChunk>> {
+        let max_chunk_count = match self.row_count {
+            0 => 1,
+            _ => MAX_GROUP_CHUNK_COUNT,
+        };
+        let (mut chunks, mut group_bytes) = (Vec::new(), 0);
+        while chunks.len() < max_chunk_count && group_bytes < max_chunk_count * CHUNK_BYTES {
+            let chunk = self.read_chunk()?;
+            if chunk.lines.is_empty() {
+                break;
+            }
+            group_bytes += chunk.text.len();
+            chunks.push(chunk);
+        }
+        Ok(chunks)
+    }
+
+    fn read_chunk(&mut self) -> Result<LineChunk> {
+        let (mut text, mut lines, first_row) = (Vec::new(), Vec::new(), self.row_count);
+        while text.len() < CHUNK_BYTES && lines.len() < self.max_chunk_row_count {
+            let start = text.len();
+            let mut line = (&mut self.text).take(MAX_LINE_BYTES + 1);
+            if line.read_until(b'\n', &mut text).map_err(Error::internal)? == 0 {
+                break;
+            }
+            self.line_count += 1;
+            match text[start..].trim_ascii().is_empty() {
+                true => text.truncate(start),
+                false => lines.push((self.line_count, start..text.len())),
+            }
+        }
+        self.row_count += lines.len() as u64;
+        Ok(LineChunk {
+            text,
+            lines,
+            first_row,
+        })
+    }
+}
+
+/// Returns the result of `parse` for each of `chunks`, in order.
+pub(super) fn map_chunks<T: Send>(
+    chunks: &[LineChunk],
+    parse: impl Fn(&LineChunk) -> T + Sync,
+) -> Vec<T> {
+    match (chunks.len() > 1).then(|| THREAD_POOL.as_ref()).flatten() {
+        Some(pool) => pool.install(|| chunks.par_iter().map(&parse).collect()),
+        None => chunks.iter().map(parse).collect(),
+    }
+}
