@@ -30,7 +30,7 @@ impl JsonColumn {
         let field = Arc::new(Field::new("", array.data_type().clone(), true));
         let options = EncoderOptions::default()
             .with_explicit_nulls(true)
-            .with_encoder_factory(Arc::new(NumberEncoders));
+            .with_encoder_factory(Arc::new(ScalarEncoders));
         let mut encoder = make_encoder(&field, array, &options).map_err(Error::internal)?;
         let (mut text, mut offsets) = (Vec::new(), vec![0]);
         for row in 0..array.len() {
@@ -60,11 +60,21 @@ pub fn convert_to_json(array: &dyn Array) -> Result<Vec<Value>> {
     (0..array.len()).map(parse).collect()
 }
 
-/// Replaces the encoders of floats and wide decimals, at any depth.
-#[derive(Debug)]
-struct NumberEncoders;
+/// `arrow_json` also writes times as strings, but without escaping the text of one out of range.
+fn is_string(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Decimal64(digits, _)
+        | DataType::Decimal128(digits, _)
+        | DataType::Decimal256(digits, _) => *digits > EXACT_DIGIT_COUNT,
+        _ => data_type.is_temporal(),
+    }
+}
 
-impl EncoderFactory for NumberEncoders {
+/// Replaces the encoders of floats, wide decimals and times, at any depth.
+#[derive(Debug)]
+struct ScalarEncoders;
+
+impl EncoderFactory for ScalarEncoders {
     fn make_default_encoder<'a>(
         &self,
         _field: &'a FieldRef,
@@ -80,11 +90,7 @@ impl EncoderFactory for NumberEncoders {
                 let values = array.as_primitive::<Float64Type>();
                 Box::new(SerdeEncoder(|row| values.value(row)))
             }
-            DataType::Decimal64(digits, _)
-            | DataType::Decimal128(digits, _)
-            | DataType::Decimal256(digits, _)
-                if *digits > EXACT_DIGIT_COUNT =>
-            {
+            data_type if is_string(data_type) => {
                 let formatter = ArrayFormatter::try_new(array, &Default::default())?;
                 Box::new(SerdeEncoder(move |row| formatter.value(row).to_string()))
             }

@@ -97,6 +97,9 @@ impl Command {
     fn get_runtime_thread_count(&self) -> usize {
         match self {
             Self::Up(_) | Self::Generate(_) => 1,
+            // These send one request at a time, which takes less than starting many threads.
+            Self::Table(_) | Self::Upsert(_) | Self::Delete(_) | Self::Build(_) => 1,
+            Self::Query(_) | Self::Verify(_) | Self::Cleanup(_) | Self::Cluster(_) => 1,
             Self::BenchQueries(args) => args.get_thread_count(),
             Self::Worker(args) => args.get_thread_count().div_ceil(2).max(2),
             Self::QueryNode(args) => args.get_thread_count().div_ceil(2).max(2),

@@ -1,5 +1,6 @@
 """The query builder."""
 
+import gc
 import json
 import time
 from collections.abc import Mapping, Sequence
@@ -143,7 +144,15 @@ class Query:
         return self.execute().rows
 
     def to_list(self) -> list[dict[str, Any]]:
-        rows: list[dict[str, Any]] = self.to_arrow().to_pylist()
+        table = self.to_arrow()
+        # The new objects have no cycles, and collections would take over half of the time.
+        was_enabled = gc.isenabled()
+        gc.disable()
+        try:
+            rows: list[dict[str, Any]] = table.to_pylist()
+        finally:
+            if was_enabled:
+                gc.enable()
         return rows
 
     def to_pandas(self) -> "pandas.DataFrame":

@@ -11,7 +11,6 @@ use stagedex_core::{Error, Key, Result};
 use stagedex_index::{Hit, get_arrow_type};
 
 use super::Summary;
-use super::output::split_hits;
 use crate::context::Context;
 use crate::plan::Plan;
 
@@ -23,22 +22,18 @@ impl Context<'_> {
     pub(super) fn read_batches(&self, plan: &Plan<'_>, hits: &[Hit]) -> Result<Vec<RecordBatch>> {
         let schema = &self.snapshot.manifest().schema;
         let key_type = get_arrow_type(&schema.find_column(&schema.key)?.1.column_type)?;
-        let (chunks, admission) = split_hits(hits);
-        let read_batch = |hits: &[Hit]| {
+        self.convert_hits(plan, hits, |hits, arrays| {
             let mut columns = vec![(schema.key.as_str(), create_key_array(hits, &key_type)?)];
             if let Some(name) = plan.get_value_name() {
                 let values = Float32Array::from_iter_values(hits.iter().map(|hit| hit.value));
                 columns.push((name, Arc::new(values)));
             }
-            let arrays = self.take_columns(&plan.columns, hits, admission)?;
             for (name, array) in plan.columns.iter().zip(arrays) {
                 columns.push((name, replace_string_view(array)?));
             }
             let columns = columns.into_iter().map(|(name, array)| (name, array, true));
             RecordBatch::try_from_iter_with_nullable(columns).map_err(Error::internal)
-        };
-        let empty_chunk = hits.is_empty().then_some(hits);
-        chunks.chain(empty_chunk).map(read_batch).collect()
+        })
     }
 }
 

@@ -46,13 +46,13 @@ struct Summary {
 impl Context<'_> {
     pub fn run_query(&self, request: &QueryRequest, staleness: Duration) -> Result<QueryResponse> {
         let (summary, rows) = self.search_rows(request, staleness, Self::encode_rows)?;
-        let rows = rows.unwrap_or_else(|| "[]".into());
+        let create_empty = || RawValue::from_string("[]".into()).map_err(Error::internal);
         Ok(QueryResponse {
             version: summary.version,
             indexes: summary.indexes,
             staleness_ms: summary.staleness_ms,
             flat_scan_row_count: summary.flat_scan_row_count,
-            rows: RawValue::from_string(rows).map_err(Error::internal)?,
+            rows: rows.map_or_else(create_empty, Ok)?,
         })
     }
 

@@ -1,13 +1,11 @@
 //! Encodes hits and their requested columns as JSON.
 
-use std::slice::Chunks;
-
-use serde::ser::{SerializeMap, SerializeSeq};
-use serde::{Serialize, Serializer};
-use serde_json::Value;
+use arrow_array::ArrayRef;
+use serde::Serialize;
+use serde_json::value::RawValue;
 use stagedex_core::{Error, ErrorKind, Key, Result};
 use stagedex_index::Hit;
-use stagedex_rows::convert_to_json;
+use stagedex_rows::JsonColumn;
 
 use crate::cache::Admission;
 use crate::context::Context;
@@ -16,67 +14,93 @@ use crate::uncovered::ColumnSizes;
 
 /// The largest decoded size of the columns of one response.
 const MAX_COLUMN_BYTES: u64 = 512 << 20;
-/// Bounds the decoded values that exist at once.
+/// The number of hits whose columns one thread reads and encodes at once.
 const CHUNK_ROW_COUNT: usize = 2048;
 
-struct Row<'a> {
-    key_name: &'a str,
-    plan: &'a Plan<'a>,
-    hit: &'a Hit,
-    columns: &'a [Vec<Value>],
-    index: usize,
+fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
+    serde_json::to_writer(output, value).expect("numbers and strings have a JSON form");
 }
 
-impl Serialize for Row<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut row = serializer.serialize_map(None)?;
-        match &self.hit.key {
-            Key::Signed(key) => row.serialize_entry(self.key_name, key)?,
-            Key::Unsigned(key) => row.serialize_entry(self.key_name, key)?,
-            Key::Text(key) => row.serialize_entry(self.key_name, key)?,
+/// Returns `"NAME":` after the character `prefix`.
+fn format_label(prefix: u8, name: &str) -> Vec<u8> {
+    let mut label = vec![prefix];
+    write_json(&mut label, name);
+    label.push(b':');
+    label
+}
+
+/// Returns one JSON object and a comma for each of `hits`. `arrays` are the plan's columns.
+fn encode_objects(
+    key_name: &str,
+    plan: &Plan<'_>,
+    hits: &[Hit],
+    arrays: &[ArrayRef],
+) -> Result<Vec<u8>> {
+    let key_label = format_label(b'{', key_name);
+    let value_label = plan.get_value_name().map(|name| format_label(b',', name));
+    let columns = (plan.columns.iter().zip(arrays))
+        .map(|(name, array)| Ok((format_label(b',', name), JsonColumn::encode(array)?)))
+        .collect::<Result<Vec<_>>>()?;
+    let column_bytes: usize = columns.iter().map(|(_, column)| column.count_bytes()).sum();
+    let mut text = Vec::with_capacity(column_bytes + 64 * hits.len());
+    for (row, hit) in hits.iter().enumerate() {
+        text.extend_from_slice(&key_label);
+        match &hit.key {
+            Key::Signed(key) => write_json(&mut text, key),
+            Key::Unsigned(key) => write_json(&mut text, key),
+            Key::Text(key) => write_json(&mut text, key),
         }
-        if let Some(name) = self.plan.get_value_name() {
-            row.serialize_entry(name, &self.hit.value)?;
+        if let Some(label) = &value_label {
+            text.extend_from_slice(label);
+            write_json(&mut text, &hit.value);
         }
-        for (name, values) in self.plan.columns.iter().zip(self.columns) {
-            row.serialize_entry(name, &values[self.index])?;
+        for (label, column) in &columns {
+            text.extend_from_slice(label);
+            text.extend_from_slice(column.get_text(row));
         }
-        row.end()
+        text.extend_from_slice(b"},");
     }
-}
-
-/// Returns the groups of hits to read at once, and whether their pages may displace cached data.
-pub(super) fn split_hits(hits: &[Hit]) -> (Chunks<'_, Hit>, Admission) {
-    let admission = match hits.len() {
-        ..=CHUNK_ROW_COUNT => Admission::Always,
-        _ => Admission::IfIdleSpace,
-    };
-    (hits.chunks(CHUNK_ROW_COUNT), admission)
+    Ok(text)
 }
 
 impl Context<'_> {
-    pub(super) fn encode_rows(&self, plan: &Plan<'_>, hits: &[Hit]) -> Result<String> {
-        let mut serializer = serde_json::Serializer::new(Vec::with_capacity(64 * hits.len()));
-        let mut rows = serializer.serialize_seq(None).map_err(Error::internal)?;
+    pub(super) fn encode_rows(&self, plan: &Plan<'_>, hits: &[Hit]) -> Result<Box<RawValue>> {
         let key_name = &self.snapshot.manifest().schema.key;
-        let (chunks, admission) = split_hits(hits);
-        for hits in chunks {
-            let arrays = self.take_columns(&plan.columns, hits, admission)?;
-            let columns = arrays.iter().map(|array| convert_to_json(array));
-            let columns = &columns.collect::<Result<Vec<_>>>()?;
-            for (index, hit) in hits.iter().enumerate() {
-                let row = Row {
-                    key_name,
-                    plan,
-                    hit,
-                    columns,
-                    index,
-                };
-                rows.serialize_element(&row).map_err(Error::internal)?;
-            }
+        let encode = |hits: &[Hit], arrays: Vec<_>| encode_objects(key_name, plan, hits, &arrays);
+        let chunks = self.convert_hits(plan, hits, encode)?;
+        let mut text = Vec::with_capacity(chunks.iter().map(Vec::len).sum::<usize>() + 2);
+        text.push(b'[');
+        for chunk in chunks {
+            text.extend(chunk);
         }
-        SerializeSeq::end(rows).map_err(Error::internal)?;
-        String::from_utf8(serializer.into_inner()).map_err(Error::internal)
+        text.pop_if(|byte| *byte == b',');
+        text.push(b']');
+        let text = String::from_utf8(text).map_err(Error::internal)?;
+        // SAFETY: `text` is one array of objects, whose names and values are valid JSON. Parsing it
+        // again would take longer than the parallel encoding.
+        Ok(unsafe { RawValue::from_string_unchecked(text) })
+    }
+
+    /// Applies `convert` to each chunk of `hits` and its requested columns, and returns the results
+    /// in order. There is at least one chunk, and several are converted in parallel.
+    pub(super) fn convert_hits<T: Send>(
+        &self,
+        plan: &Plan<'_>,
+        hits: &[Hit],
+        convert: impl Fn(&[Hit], Vec<ArrayRef>) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let convert_chunk =
+            |hits, admission| convert(hits, self.take_columns(&plan.columns, hits, admission)?);
+        if hits.len() <= CHUNK_ROW_COUNT {
+            return Ok(vec![convert_chunk(hits, Admission::Always)?]);
+        }
+        let chunks: Vec<_> = hits.chunks(CHUNK_ROW_COUNT).enumerate().collect();
+        // The pages of a large result must not displace cached data.
+        let mut results = self.node.bulk.map(&chunks, |&(index, hits)| {
+            Ok((index, convert_chunk(hits, Admission::IfIdleSpace)?))
+        })?;
+        results.sort_unstable_by_key(|(index, _)| *index);
+        Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
     /// Estimates the size from each fragment's average row, before anything is read.

@@ -299,3 +299,11 @@ fn wide_decimals_are_json_strings_at_any_depth() {
         ]
     );
 }
+
+#[test]
+fn a_timestamp_beyond_the_calendar_is_valid_json() {
+    let times = TimestampSecondArray::from(vec![0, i64::MAX]).with_timezone("UTC");
+    let values = convert_to_json(&times).unwrap();
+    assert_eq!(values[0], "1970-01-01T00:00:00Z");
+    assert!(values[1].as_str().unwrap().contains(&i64::MAX.to_string()));
+}

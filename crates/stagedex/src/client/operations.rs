@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 
@@ -226,11 +227,12 @@ impl Client {
     }
 
     pub async fn query(&self, table: &str, query: &QueryRequest) -> Result<QueryResponse> {
-        let mut request = Request::post(&["v1", "tables", table, "query"]).with_json(query);
-        request.is_write = false;
-        request.timeout = Some(query.get_timeout().saturating_add(QUERY_TIMEOUT_MARGIN));
-        request.max_retry_timeout = query.get_timeout();
-        self.send(request).await
+        self.send(create_query_request(table, query)).await
+    }
+
+    /// Like [`Self::query`], but returns the JSON text of the response.
+    pub async fn query_raw(&self, table: &str, query: &QueryRequest) -> Result<Bytes> {
+        self.send_raw(create_query_request(table, query)).await
     }
 
     pub async fn verify(&self, table: &str, version: Option<u64>) -> Result<VerifyResponse> {
@@ -239,4 +241,12 @@ impl Client {
         request.is_write = false;
         self.send(request.without_timeout()).await
     }
+}
+
+fn create_query_request(table: &str, query: &QueryRequest) -> Request {
+    let mut request = Request::post(&["v1", "tables", table, "query"]).with_json(query);
+    request.is_write = false;
+    request.timeout = Some(query.get_timeout().saturating_add(QUERY_TIMEOUT_MARGIN));
+    request.max_retry_timeout = query.get_timeout();
+    request
 }

@@ -34,6 +34,9 @@ pub(super) fn format_table<Row: IntoIterator<Item = String>>(
 
 /// Keeps stored text from acting as terminal commands.
 fn escape_controls(text: &str) -> String {
+    if !text.contains(char::is_control) {
+        return text.into();
+    }
     let escape = |character: char| match character.is_control() {
         true => character.escape_default().to_string(),
         false => character.to_string(),

@@ -1,13 +1,16 @@
 //! `stagedex query` and `verify`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value};
+use serde_json::Value;
+use serde_json::value::RawValue;
 use stagedex_core::Metric;
 
 use super::ClientArgs;
-use super::output::{format_count, format_table};
-use crate::api::{Consistency, QueryRequest, QueryResponse};
+use super::output::{format_count, format_table, print_line};
+use crate::api::{Consistency, QueryRequest};
 
 /// The longest value that the table of results shows in full.
 const MAX_CELL_CHARACTERS: usize = 80;
@@ -101,11 +104,15 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         consistency: Some(args.consistency),
     };
     let client = args.client.create_client()?;
-    let response = client.query(&args.table, &request).await?;
-    let rows = response.decode_rows()?;
-    let columns = request.columns.unwrap_or_default();
-    let format_text = |response: &_| format_rows(response, &rows, &columns);
-    args.client.print_response(&response, format_text)
+    let body = client.query_raw(&args.table, &request).await?;
+    let text = std::str::from_utf8(&body)?;
+    match args.client.json {
+        true => print_line(text),
+        false => {
+            let columns = request.columns.unwrap_or_default();
+            print_line(&format_rows(&serde_json::from_str(text)?, &columns))
+        }
+    }
 }
 
 pub(crate) async fn run_verify(args: VerifyArgs) -> Result<()> {
@@ -136,11 +143,17 @@ fn parse_vector(text: &str) -> Result<Box<[f32]>, String> {
     components.map(parse).collect()
 }
 
-fn format_rows(
-    response: &QueryResponse,
-    rows: &[Map<String, Value>],
-    requested_columns: &[String],
-) -> String {
+/// The fields of a query's response that are printed. Values stay text, since most are cut short.
+#[derive(serde::Deserialize)]
+struct PrintedResponse<'a> {
+    version: u64,
+    flat_scan_row_count: u64,
+    #[serde(borrow)]
+    rows: Vec<BTreeMap<String, &'a RawValue>>,
+}
+
+fn format_rows(response: &PrintedResponse<'_>, requested_columns: &[String]) -> String {
+    let rows = &response.rows;
     let mut summary = format!("{} rows from version {}", rows.len(), response.version);
     if response.flat_scan_row_count > 0 {
         let row_count = format_count(response.flat_scan_row_count);
@@ -157,17 +170,20 @@ fn format_rows(
     });
     let cells = rows.iter().map(|row| {
         let values = header.iter().map(|name| row.get(*name));
-        values.map(|value| value.map(format_value).unwrap_or_default())
+        values.map(|value| value.map_or_else(String::new, |value| format_value(value)))
     });
     format!("{}\n\n{summary}", format_table(&header, cells))
 }
 
-fn format_value(value: &Value) -> String {
-    let text = value
-        .as_str()
-        .map_or_else(|| value.to_string(), String::from);
+fn format_value(value: &RawValue) -> String {
+    let json = value.get();
+    let string = json
+        .starts_with('"')
+        .then(|| serde_json::from_str::<String>(json).ok());
+    let string = string.flatten();
+    let text = string.as_deref().unwrap_or(json);
     match text.char_indices().nth(MAX_CELL_CHARACTERS) {
         Some((end, _)) => format!("{}...", &text[..end]),
-        None => text,
+        None => text.into(),
     }
 }

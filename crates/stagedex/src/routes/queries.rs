@@ -14,6 +14,8 @@ use crate::api::{QueryRequest, QueryResponse, VerifyRequest, VerifyResponse};
 use crate::http::{ApiResult, JsonBody, Path};
 
 const ARROW_MEDIA_TYPE: &str = "application/vnd.apache.arrow.stream";
+/// The room for the fields of a response other than its rows. More makes the body grow.
+const SUMMARY_BYTES: usize = 1024;
 
 /// Whether the `Accept` header is the media type of Arrow streams.
 struct AcceptsArrow(bool);
@@ -59,10 +61,17 @@ async fn query_table(
             QueryService::Local(engine) => engine.query(&table, request).await?,
             QueryService::Remote(forwarder) => forwarder.query(table, request).await?,
         };
-        (result.staleness_ms, Json(result).into_response())
+        (result.staleness_ms, encode_response(&result))
     };
     node.query_staleness.observe(staleness_ms as f64 / 1000.0);
     Ok(response)
+}
+
+/// Unlike [`Json`], it allocates the body once, whatever the size of the rows.
+fn encode_response(response: &QueryResponse) -> Response {
+    let mut body = Vec::with_capacity(response.rows.get().len() + SUMMARY_BYTES);
+    serde_json::to_writer(&mut body, response).expect("the response has a JSON form");
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 /// Reads every file of a version, and checks its checksums and the coverage of its indexes.
