@@ -34,6 +34,14 @@ pub fn raise_descriptor_limit() {
     }
 }
 
+/// Makes this process use small pages, so that a thread's heap costs only what it touches.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 /// Returns a token that SIGTERM or SIGINT cancels.
 pub fn listen_for_shutdown() -> std::io::Result<CancellationToken> {
     let mut terminate = signal(SignalKind::terminate())?;

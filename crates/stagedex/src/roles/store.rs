@@ -33,6 +33,8 @@ pub(crate) struct FileStoreArgs {
 pub(crate) async fn run(args: FileStoreArgs) -> Result<()> {
     let shutdown = system::listen_for_shutdown()?;
     args.monitoring.check_listener()?;
+    // On a slow disk, hundreds of blocking threads would each hold several huge pages.
+    system::disable_huge_pages();
     let access_key = read_credential("AWS_ACCESS_KEY_ID")?;
     let secret_key = read_credential("AWS_SECRET_ACCESS_KEY")?;
     let options = FileStoreOptions {
