@@ -1,6 +1,6 @@
 //! The entry points of a query node.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use stagedex_storage::Store;
 use stagedex_table::ReadTarget;
 
 use crate::context::Context;
+use crate::idle_state::free_idle_state;
 use crate::node::Node;
 use crate::verify::verify_version;
 use crate::versions::ResolvedVersion;
@@ -19,8 +20,6 @@ use crate::{
 
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(30);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Snapshots and filter results that were not used for this long are freed.
-const VERSION_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Answers queries. Clones share caches and threads.
 #[derive(Clone)]
@@ -185,18 +184,5 @@ impl QueryEngine {
         self.node
             .resolve_version(table, target, RESOLVE_TIMEOUT)
             .await
-    }
-}
-
-async fn free_idle_state(node: Weak<Node>) {
-    while let Some(node) = Node::upgrade_after(&node, VERSION_IDLE_TIMEOUT / 2).await {
-        node.versions
-            .remove_inactive_tables(node.environment().now());
-        let lane = node.background_lane.clone();
-        let work = lane.run(move |_| {
-            node.version_cache.evict_idle(VERSION_IDLE_TIMEOUT);
-            Ok(())
-        });
-        drop(work.await);
     }
 }

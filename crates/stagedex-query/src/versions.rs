@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join;
 use parking_lot::Mutex;
 use stagedex_core::Result;
-use stagedex_table::{MAX_STALENESS, ReadTarget, VersionId, VersionLease};
+use stagedex_table::{MAX_STALENESS, Manifest, ReadTarget, VersionId, VersionLease};
 
 use crate::context::Context;
 use crate::node::Node;
@@ -80,6 +80,12 @@ impl ServedVersions {
 
     pub fn remove_table(&self, table: &str) {
         self.tables.lock().remove(table);
+    }
+
+    pub fn list_manifests(&self) -> Vec<(Arc<str>, Arc<Manifest>)> {
+        let tables = self.tables.lock();
+        let versions = tables.values().map(|state| &state.served.version);
+        (versions.map(|version| (version.table.clone(), version.manifest.clone()))).collect()
     }
 
     pub fn remove_inactive_tables(&self, now: Duration) {

@@ -3,6 +3,7 @@
 //! General-purpose caches fix an entry's weight at insertion and forget an evicted entry that is
 //! still in use. Here, an entry stays accounted for as long as anyone refers to it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
@@ -147,6 +148,10 @@ impl<V: Evictable> LruMap<V> {
         self.total_bytes.load(Relaxed)
     }
 
+    pub fn contains_key(&self, key: CacheKey) -> bool {
+        self.entries.contains_key(&key)
+    }
+
     pub fn get(&self, key: CacheKey) -> Option<Arc<Entry<V>>> {
         let entry = self.entries.get(&key)?.clone();
         let tick = self.get_tick();
@@ -208,9 +213,18 @@ impl<V: Evictable> LruMap<V> {
         self.shrink_to(self.capacity_bytes, EvictionPolicy::ANY);
     }
 
-    /// Evicts every entry that is not in use and was not used for `min_idle_time`.
-    pub fn evict_idle(&self, min_idle_time: Duration) {
-        self.evict_entries(0, 0, EvictionPolicy::after(min_idle_time));
+    /// Evicts every entry that is not in use and was not used for `min_idle_time`, except those
+    /// of `kept_keys` and their dependents.
+    pub fn evict_idle(&self, min_idle_time: Duration, kept_keys: &HashSet<CacheKey>) {
+        let now = self.get_tick();
+        let idle_entries = self.entries.iter().filter(|entry| {
+            TICK * now.saturating_sub(entry.last_used_tick.load(Relaxed)) >= min_idle_time
+                && !kept_keys.contains(&entry.dependency.unwrap_or(*entry.key()))
+        });
+        let idle_keys: Vec<_> = idle_entries.map(|entry| *entry.key()).collect();
+        for key in idle_keys {
+            self.evict_entry(key);
+        }
     }
 
     fn shrink_to(&self, max_bytes: u64, policy: EvictionPolicy) -> bool {

@@ -12,6 +12,7 @@ mod sparse_file;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
 use std::hash::Hash;
 use std::path::Path;
 use std::sync::Arc;
@@ -91,9 +92,20 @@ impl Cache {
         self.memory.capacity_bytes()
     }
 
-    /// Returns the memory of entries that were not used for `min_idle_time` to the system.
-    pub fn evict_idle(&self, min_idle_time: Duration) {
-        self.memory.evict_idle(min_idle_time);
+    /// Whether any part of `file` is in memory. It does not count as a use.
+    pub fn has_file(&self, file: &FileRef) -> bool {
+        self.memory.contains_key(get_file_key(file))
+    }
+
+    /// Returns the memory of entries that were not used for `min_idle_time` to the system, except
+    /// that of `kept_files` and of their opened objects.
+    pub fn evict_idle<'a>(
+        &self,
+        min_idle_time: Duration,
+        kept_files: impl IntoIterator<Item = &'a FileRef>,
+    ) {
+        let kept_keys: HashSet<_> = kept_files.into_iter().map(get_file_key).collect();
+        self.memory.evict_idle(min_idle_time, &kept_keys);
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {

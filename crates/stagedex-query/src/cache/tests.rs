@@ -56,6 +56,25 @@ fn index_files_displace_rows_and_rows_do_not_displace_them() {
 }
 
 #[test]
+fn idle_entries_are_freed_unless_their_file_is_kept() {
+    const IDLE_TIME: Duration = Duration::from_millis(100);
+    let store = Arc::new(CountingStore::default());
+    let [served, superseded] = ["a", "b"].map(|path| store.add_file(path, BLOCK_BYTES));
+    let cache = Cache::new(store.clone(), 1 << 30, None).unwrap();
+    let open_file = |file| drop(cache.open_file(file, || cache.read_file(file)).unwrap());
+    open_file(&served);
+    let served_bytes = cache.get_statistics().memory_bytes;
+    open_file(&superseded);
+    cache.evict_idle(Duration::from_hours(1), []);
+    assert!(cache.has_file(&superseded));
+
+    std::thread::sleep(IDLE_TIME * 2);
+    cache.evict_idle(IDLE_TIME, [&served]);
+    assert!(cache.has_file(&served) && !cache.has_file(&superseded));
+    assert_eq!(cache.get_statistics().memory_bytes, served_bytes);
+}
+
+#[test]
 fn concurrent_misses_share_one_request() {
     let store = Arc::new(CountingStore::default());
     let file = store.add_file("a", 2 * BLOCK_BYTES);

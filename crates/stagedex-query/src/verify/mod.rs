@@ -68,9 +68,8 @@ pub(crate) fn verify_version(
             segment_files.extend(file_indexes.map(|index| (marks, &*entry.segment, index)));
         }
     }
-    let index_files = manifest.indexes.iter().flat_map(Index::iterate_files);
-    let files = index_files.chain(manifest.fragments.iter().map(|fragment| &fragment.file));
-    let file_bytes = files.map(|file| file.size_bytes).max().unwrap_or(0);
+    let file_sizes = manifest.iterate_files().map(|file| file.size_bytes);
+    let file_bytes = file_sizes.max().unwrap_or(0);
     let memory_bytes = node.get_working_memory_bytes().max(MIN_MEMORY_BYTES);
     let thread_count = (memory_bytes / (MEMORY_PER_FILE_BYTE * file_bytes + 1)) as usize;
     node.bulk.run(|| {

@@ -66,6 +66,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Iterates over the data, deletion and index files. A shared file may occur more than once.
+    pub fn iterate_files(&self) -> impl Iterator<Item = &FileRef> {
+        let fragment_files = self.fragments.iter().flat_map(|fragment| {
+            let deletion_file = fragment.deletions.iter().map(|deletions| &deletions.file);
+            deletion_file.chain([&fragment.file])
+        });
+        fragment_files.chain(self.indexes.iter().flat_map(Index::iterate_files))
+    }
+
     pub fn count_live_rows(&self) -> u64 {
         let fragments = self.fragments.iter();
         fragments.map(|fragment| fragment.count_live_rows()).sum()
