@@ -78,6 +78,22 @@ pub fn copy_aligned(chunks: &[Bytes]) -> Bytes {
     Bytes::from(buffer).slice(padding..)
 }
 
+/// Splits `items` into consecutive non-empty chunks of at most `max_bytes`, or of one item.
+pub fn split_by_bytes<T>(
+    mut items: &[T],
+    max_bytes: u64,
+    get_bytes: impl Fn(&T) -> u64,
+) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let mut total_bytes = get_bytes(items.first()?);
+        let later_items = items[1..].iter().take_while(|item| {
+            total_bytes += get_bytes(item);
+            total_bytes <= max_bytes
+        });
+        items.split_off(..1 + later_items.count())
+    })
+}
+
 /// Files that exist only in this process's memory.
 #[derive(Default)]
 pub struct MemoryFiles(RwLock<BTreeMap<Arc<str>, Bytes>>);

@@ -14,6 +14,7 @@ pub use environment::{Environment, SharedEnvironment, SystemEnvironment};
 pub use error::{Error, ErrorKind, Result};
 pub use file::{
     BUFFER_ALIGNMENT, FORMAT_VERSION, FileRef, FileSource, MemoryFiles, RangeRequest, copy_aligned,
+    split_by_bytes,
 };
 pub use fragment::{DeletionFile, Fragment, FragmentId, FragmentSlice, RowSpace};
 pub use index::{IndexKind, IndexSpec, Metric, QuantizerKind, Segment};

@@ -4,14 +4,16 @@
 //! for text keys, the concatenated strings. A row's word is its integer key or the end offset of
 //! its string.
 
+use std::ops::Range;
+
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
     Int8Type, Int16Type, Int32Type, Int64Type, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
 use arrow_array::{Array, ArrowPrimitiveType};
 use arrow_schema::DataType;
-use bytes::Bytes;
-use stagedex_core::{Error, Key, Result};
+use bytes::{Buf, Bytes};
+use stagedex_core::{Error, FileRef, FileSource, Key, RangeRequest, Result};
 
 const WORD_BYTES: usize = 8;
 const SIGNED_TAG: u8 = 0;
@@ -132,11 +134,7 @@ impl KeyColumn {
     }
 
     pub fn get_key(&self, row: usize) -> Key {
-        match self.tag {
-            SIGNED_TAG => Key::Signed(self.get_word(row) as i64),
-            UNSIGNED_TAG => Key::Unsigned(self.get_word(row)),
-            _ => Key::Text(String::from_utf8_lossy(self.get_text(row)).into_owned()),
-        }
+        decode_key(self.tag, self.get_word(row), || self.get_text(row))
     }
 
     #[inline]
@@ -149,6 +147,68 @@ impl KeyColumn {
         let text = &self.bytes[(self.row_count + 1) * WORD_BYTES..];
         &text[start as usize..self.get_word(row) as usize]
     }
+}
+
+fn decode_key<'a>(tag: u8, word: u64, get_text: impl FnOnce() -> &'a [u8]) -> Key {
+    match tag {
+        SIGNED_TAG => Key::Signed(word as i64),
+        UNSIGNED_TAG => Key::Unsigned(word),
+        _ => Key::Text(String::from_utf8_lossy(get_text()).into_owned()),
+    }
+}
+
+/// The position of a [`KeyColumn`] in a file that is not in memory.
+#[derive(Clone, Debug)]
+pub struct StoredKeyColumn {
+    pub file: FileRef,
+    pub offset: u64,
+    pub row_count: usize,
+}
+
+impl StoredKeyColumn {
+    /// Returns what [`read_stored_keys`] reads first for `rows`: the header, and the rows' words
+    /// with the word before them.
+    pub fn create_requests(&self, rows: Range<usize>) -> [RangeRequest<'_>; 2] {
+        let get_request = |words: Range<usize>| {
+            let range = self.get_word_offset(words.start)..self.get_word_offset(words.end);
+            (&self.file, range)
+        };
+        [0..1, rows.start..rows.end + 1].map(get_request)
+    }
+
+    fn get_word_offset(&self, index: usize) -> u64 {
+        self.offset.saturating_add((index * WORD_BYTES) as u64)
+    }
+}
+
+/// Returns the keys of `rows`, with one read, or two if they are text.
+pub fn read_stored_keys(
+    rows: &[(&StoredKeyColumn, usize)],
+    files: &dyn FileSource,
+) -> Result<Vec<Key>> {
+    let requests = (rows.iter()).flat_map(|&(column, row)| column.create_requests(row..row + 1));
+    let contents = files.read_ranges(&requests.collect::<Vec<_>>())?;
+    let (mut words, mut text_requests) = (Vec::new(), Vec::new());
+    for (&(column, row), [header, pair]) in rows.iter().zip(contents.as_chunks().0) {
+        let [header, previous, word] =
+            [&header[..], pair, &pair[WORD_BYTES..]].map(|mut bytes| bytes.get_u64_le());
+        let tag = header as u8;
+        if tag > TEXT_TAG || header >> 8 != column.row_count as u64 {
+            let cause = "its key column has an invalid header";
+            return Err(Error::damaged_file(&column.file.path, cause));
+        }
+        if tag == TEXT_TAG {
+            let text_offset = column.get_word_offset(column.row_count + 1);
+            let [start, end] = [if row == 0 { 0 } else { previous }, word];
+            let range = text_offset.saturating_add(start)..text_offset.saturating_add(end);
+            text_requests.push((&column.file, range));
+        }
+        words.push((tag, word));
+    }
+    let texts = files.read_ranges(&text_requests)?;
+    let mut texts = texts.iter().map(|text| &text[..]);
+    let decode = |(tag, word)| decode_key(tag, word, || texts.next().unwrap_or_default());
+    Ok(words.into_iter().map(decode).collect())
 }
 
 #[cfg(test)]
@@ -165,7 +225,16 @@ mod tests {
             reversed.push_from_column(&source, row);
         }
         let column = KeyColumn::open(reversed.build().as_bytes().clone()).unwrap();
-        (0..keys.len()).map(|row| column.get_key(row)).collect()
+        let files = stagedex_core::MemoryFiles::default();
+        let stored = StoredKeyColumn {
+            file: files.insert("keys", &["abc".into(), column.as_bytes().clone()]),
+            offset: 3,
+            row_count: keys.len(),
+        };
+        let rows: Vec<_> = (0..keys.len()).map(|row| (&stored, row)).collect();
+        let keys: Vec<_> = (0..keys.len()).map(|row| column.get_key(row)).collect();
+        assert_eq!(read_stored_keys(&rows, &files).unwrap(), keys);
+        keys
     }
 
     #[test]

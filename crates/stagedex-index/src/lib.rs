@@ -8,12 +8,14 @@ mod index_type;
 mod key_column;
 mod local_build;
 mod memory_table;
+mod ranged_read;
 mod row_source;
 mod search;
 
 pub use index_type::{IndexType, TaskContext};
-pub use key_column::{KeyColumn, KeyColumnBuilder, read_key};
+pub use key_column::{KeyColumn, KeyColumnBuilder, StoredKeyColumn, read_key, read_stored_keys};
 pub use local_build::{LayeredFiles, build_segment_locally};
 pub use memory_table::MemoryTable;
+pub use ranged_read::read_until_complete;
 pub use row_source::{RowBatch, RowSource, get_arrow_type};
 pub use search::{AllRows, Hit, RowFilter};

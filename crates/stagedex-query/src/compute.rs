@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -100,6 +100,19 @@ pub(crate) fn release_slot_during<T>(operation: impl FnOnce() -> T) -> T {
         Reacquire(lane)
     });
     operation()
+}
+
+/// Runs two operations that mostly wait for I/O, the second on a thread of its own.
+pub(crate) fn run_concurrently<A, B: Send>(
+    first: impl FnOnce() -> A,
+    second: impl FnOnce() -> B + Send,
+) -> Result<(A, B)> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, second);
+        let thread = thread.map_err(|error| Error::new(ErrorKind::Overloaded, error))?;
+        let (first, second) = (first(), release_slot_during(|| thread.join()));
+        Ok((first, second.unwrap_or_else(|panic| resume_unwind(panic))))
+    })
 }
 
 /// Makes the kernel prefer other threads to the calling one.

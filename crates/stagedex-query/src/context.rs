@@ -1,5 +1,6 @@
 //! One job's access to one snapshot: cancellable reads and opened index files.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +18,8 @@ use crate::node::{MISS_PERMIT_COUNT, Node};
 use crate::snapshot::{Snapshot, TableVersion};
 
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the temporary memory of fetching several index files at once.
-const MAX_BATCH_BYTES: u64 = 256 << 20;
+/// Reading this much takes about as long as the further round trips of reading only some ranges.
+const MAX_WHOLE_READ_BYTES: u64 = 8 << 20;
 /// Reading over a gap saves a lookup in the cache, and never a request to the store.
 const COALESCING_GAP_BYTES: u64 = 4 << 10;
 
@@ -123,39 +124,39 @@ impl<'a> Context<'a> {
             .open_file(file, || TextPart::open(file, &self.files))
     }
 
-    /// Fetches those of `files` that are not open concurrently, as far as they fit in the cache,
-    /// so that opening them one by one does not wait for the store each time.
-    ///
-    /// Hold the result while the files are in use. A file that finds no room in the cache is held
-    /// outside it, and hundreds of queries may miss at once.
-    pub fn fetch_unopened_files<'f>(
+    /// Opens those of `files` that are in memory, after loading the others if they are small.
+    /// A query reads only ranges of the rest; loading them is left to the warm-up.
+    pub fn open_loaded_files<T: Any + Send + Sync>(
         &self,
-        files: impl Iterator<Item = &'f FileRef>,
-    ) -> Result<Option<SemaphorePermit<'a>>> {
+        files: &[&FileRef],
+        open_file: fn(&Self, &FileRef) -> Result<Arc<T>>,
+    ) -> Result<Vec<Option<Arc<T>>>> {
         let cache = &self.node.cache;
-        let mut missing: Vec<_> = files
-            .filter(|file| !cache.is_file_in_memory(file))
-            .collect();
-        if missing.is_empty() {
-            return Ok(None);
+        let mut opened: Vec<_> = files.iter().map(|f| cache.find_open_file(f)).collect();
+        let unopened = files.iter().zip(&opened).filter(|(_, file)| file.is_none());
+        let missing = (unopened.map(|(&file, _)| file)).filter(|f| !cache.is_file_in_memory(f));
+        let requests: Vec<_> = missing.map(|file| (file, 0..file.content_length)).collect();
+        let missing_bytes = requests.iter().map(|(_, range)| range.end).sum();
+        if (1..=MAX_WHOLE_READ_BYTES.min(self.node.get_working_memory_bytes()))
+            .contains(&missing_bytes)
+        {
+            let _permit = self.reserve_miss_memory(missing_bytes)?;
+            self.files.read_ranges(&requests)?;
         }
-        missing.sort_unstable();
-        missing.dedup();
-        let max_bytes = self.node.get_working_memory_bytes();
-        let missing_bytes: u64 = missing.iter().map(|file| file.content_length).sum();
-        let permit_count =
-            missing_bytes.saturating_mul(MISS_PERMIT_COUNT.into()) / max_bytes.max(1);
-        let permit_count = permit_count.min(MISS_PERMIT_COUNT.into()) as u32;
-        let permit = self.wait_for(self.node.miss_permits.acquire_many(permit_count))?;
-        let mut total_bytes = 0;
-        missing.retain(|file| {
-            total_bytes += file.content_length;
-            total_bytes <= max_bytes && !cache.is_file_open(file)
-        });
-        for batch in split_by_bytes(&missing, MAX_BATCH_BYTES, |file| file.content_length) {
-            let requests = batch.iter().map(|&file| (file, 0..file.content_length));
-            self.files.read_ranges(&requests.collect::<Vec<_>>())?;
+        for (file, opened) in files.iter().zip(&mut opened) {
+            if opened.is_none() && cache.is_file_in_memory(file) {
+                *opened = Some(open_file(self, file)?);
+            }
         }
+        Ok(opened)
+    }
+
+    /// Waits until this job may hold `bytes` of index files that may not be cached. Content that
+    /// finds no room in the cache is held outside it, and hundreds of queries may miss at once.
+    pub fn reserve_miss_memory(&self, bytes: u64) -> Result<Option<SemaphorePermit<'a>>> {
+        let max_bytes = self.node.get_working_memory_bytes().max(1);
+        let permit_count = bytes.min(max_bytes) * u64::from(MISS_PERMIT_COUNT) / max_bytes;
+        let permit = self.wait_for(self.node.miss_permits.acquire_many(permit_count as u32))?;
         Ok(permit.ok())
     }
 
@@ -176,20 +177,4 @@ impl<'a> Context<'a> {
         };
         release_slot_during(|| self.node.runtime.block_on(wait))
     }
-}
-
-/// Splits `items` into consecutive non-empty chunks of at most `max_bytes`, or of one item.
-pub(crate) fn split_by_bytes<T>(
-    mut items: &[T],
-    max_bytes: u64,
-    get_bytes: impl Fn(&T) -> u64,
-) -> impl Iterator<Item = &[T]> {
-    std::iter::from_fn(move || {
-        let mut total_bytes = get_bytes(items.first()?);
-        let later_items = items[1..].iter().take_while(|item| {
-            total_bytes += get_bytes(item);
-            total_bytes <= max_bytes
-        });
-        items.split_off(..1 + later_items.count())
-    })
 }

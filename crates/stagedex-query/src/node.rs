@@ -66,7 +66,7 @@ impl Node {
         let thread_count = options.thread_count;
         let runtime = Handle::current();
         let files = store.with_retry_timeout(STORE_RETRY_TIMEOUT);
-        let files = Arc::new(files.create_file_source(runtime.clone()));
+        let files = Arc::new(files.create_file_source(runtime.clone()).with_low_latency());
         let memory_bytes = options.cache_size_bytes.min(options.memory_limit_bytes);
         let metadata_bytes = memory_bytes / METADATA_MEMORY_DIVISOR;
         let directory = options.cache_directory.as_deref();

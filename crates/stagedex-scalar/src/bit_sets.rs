@@ -78,8 +78,8 @@ fn evaluate<'a>(
             let words = vec![Vec::new(); fragments.len()];
             let mut sets = BitSets { fragments, words };
             for segment in &indexes[*column].segments {
-                for part in Part::open_all(&segment.files, files)? {
-                    part.set_bits(test, &mut sets)?;
+                for (part, positions) in Part::open_matches(&segment.files, test, files)? {
+                    part.set_bits(&positions, &mut sets)?;
                 }
             }
             return Ok(sets);

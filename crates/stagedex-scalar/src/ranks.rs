@@ -59,7 +59,7 @@ impl ColumnTest<'_> {
     /// Returns the ranks of the rows that pass, as ascending and disjoint ranges.
     pub fn find_ranks(&self, segment: &Segment, files: &dyn FileSource) -> Result<Vec<Range<u32>>> {
         let (mut ranges, mut first_rank) = (Vec::new(), 0);
-        for part in Part::open_all(&segment.files, files)? {
+        for part in Part::open_without_rows(&segment.files, files)? {
             let shift = |range: Range<u32>| first_rank + range.start..first_rank + range.end;
             ranges.extend(part.find_positions(self.test)?.into_iter().map(shift));
             first_rank += part.row_count();

@@ -159,8 +159,8 @@ impl Lookup<'_> {
                         continue;
                     }
                     covered |= &segment.fragment_ids;
-                    for part in Part::open_all(&segment.files, self.files)? {
-                        part.find_rows(test, &mut rows)?;
+                    for (part, positions) in Part::open_matches(&segment.files, test, self.files)? {
+                        part.find_rows(&positions, &mut rows)?;
                     }
                 }
                 Ok(decide(covered, rows))

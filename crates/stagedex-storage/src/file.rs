@@ -12,11 +12,37 @@ use tokio::runtime::Handle;
 use crate::checksum::check_object_size;
 use crate::request::AlignedBuffer;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT};
+use crate::store::MAX_LOW_LATENCY_READS;
 use crate::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, Store};
 
 /// Reading this many unneeded bytes costs about as much as one more request to a local store.
 const MAX_GAP_BYTES: u64 = 256 << 10;
-const MAX_CONCURRENT_READS: usize = 32;
+
+/// What the requests of one [`Store::read_ranges`] are planned for.
+#[derive(Clone, Copy)]
+pub(crate) enum ReadGoal {
+    /// Few requests, and a fair share of the connections for each task.
+    Throughput,
+    /// All requests at once, and none so long that one connection's bandwidth delays the read.
+    Latency,
+}
+
+impl ReadGoal {
+    fn get_max_concurrent_count(self) -> usize {
+        match self {
+            Self::Throughput => 32,
+            Self::Latency => MAX_LOW_LATENCY_READS,
+        }
+    }
+
+    /// Neighboring ranges are not coalesced beyond this length.
+    fn get_max_span_bytes(self) -> u64 {
+        match self {
+            Self::Throughput => u64::MAX,
+            Self::Latency => 4 << 20,
+        }
+    }
+}
 
 /// Whole blocks of one file that one GET fetches, and the requests that they serve.
 struct Span<'a> {
@@ -26,7 +52,7 @@ struct Span<'a> {
 }
 
 /// Rounds `requests` to blocks and coalesces those that are close to each other.
-fn plan_spans<'a>(requests: &[RangeRequest<'a>]) -> Result<Vec<Span<'a>>> {
+fn plan_spans<'a>(requests: &[RangeRequest<'a>], max_span_bytes: u64) -> Result<Vec<Span<'a>>> {
     let mut order: Vec<usize> = (0..requests.len()).collect();
     order.sort_by_key(|&index| (requests[index].0, requests[index].1.start));
     let mut spans: Vec<Span<'a>> = Vec::new();
@@ -40,12 +66,17 @@ fn plan_spans<'a>(requests: &[RangeRequest<'a>]) -> Result<Vec<Span<'a>>> {
         let start = range.start - range.start % CHECKSUM_BLOCK_SIZE;
         let end = range.end.next_multiple_of(CHECKSUM_BLOCK_SIZE);
         let end = end.min(file.content_length);
-        match spans.last_mut() {
-            Some(span) if span.file == file && start <= span.range.end + MAX_GAP_BYTES => {
+        let can_extend = |span: &&mut Span<'_>| {
+            span.file == file
+                && start <= span.range.end + MAX_GAP_BYTES
+                && (start < span.range.end || end - span.range.start <= max_span_bytes)
+        };
+        match spans.last_mut().filter(can_extend) {
+            Some(span) => {
                 span.range.end = span.range.end.max(end);
                 span.request_indexes.push(index);
             }
-            _ => spans.push(Span {
+            None => spans.push(Span {
                 file,
                 range: start..end,
                 request_indexes: vec![index],
@@ -84,11 +115,12 @@ impl Store {
     ///
     /// Each result keeps all the blocks that were fetched with it in memory.
     pub async fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        let spans = plan_spans(requests)?;
+        let spans = plan_spans(requests, self.read_goal.get_max_span_bytes())?;
         let reads: Vec<BoxFuture<'_, _>> = (spans.iter())
             .map(|span| async move { Ok((span, self.read_span(span).await?)) }.boxed())
             .collect();
-        let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS);
+        let mut reads =
+            stream::iter(reads).buffer_unordered(self.read_goal.get_max_concurrent_count());
         let mut buffers = vec![Bytes::new(); requests.len()];
         while let Some((span, blocks)) = reads.try_next().await? {
             for &index in &span.request_indexes {
@@ -163,7 +195,11 @@ impl Store {
         let location = self.locate(&file.path)?;
         let is_partial = range != (0..file.size_bytes);
         let options = GetOptions::new().with_range(is_partial.then_some(range));
-        let _permit = self.shared.transfer_permits.acquire().await;
+        let permits = match self.read_goal {
+            ReadGoal::Throughput => &self.shared.transfer_permits,
+            ReadGoal::Latency => &self.shared.low_latency_permits,
+        };
+        let _permit = permits.acquire().await;
         let response = self.download(&location, &options, LARGE_REQUEST_TIMEOUT);
         match response.await {
             Ok((metadata, body)) => check_object_size(file, metadata.size).map(|()| body),
@@ -180,6 +216,15 @@ impl Store {
 pub struct StoreFileSource {
     store: Store,
     runtime: Handle,
+}
+
+impl StoreFileSource {
+    /// Makes each read finish sooner, with more requests and connections.
+    #[must_use]
+    pub fn with_low_latency(mut self) -> Self {
+        self.store.read_goal = ReadGoal::Latency;
+        self
+    }
 }
 
 impl FileSource for StoreFileSource {

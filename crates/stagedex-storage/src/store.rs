@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
 
 use crate::counters::{AtomicCounters, StoreCounters};
+use crate::file::ReadGoal;
 use crate::options::StoreOptions;
 use crate::table_cache::TableCache;
 
@@ -27,6 +28,8 @@ pub(crate) const RESERVED_DIRECTORY: &str = "_store";
 /// Bounds the sockets of a process, however many of its threads use files. Records are exempt, so
 /// that a lease renewal never waits behind row data.
 pub(crate) const MAX_CONCURRENT_TRANSFERS: usize = 128;
+/// The same for the reads of queries. A cold one needs hundreds of small ranges in one round trip.
+pub(crate) const MAX_LOW_LATENCY_READS: usize = 512;
 
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -46,6 +49,7 @@ pub(crate) struct Shared {
     counters_by_label: Mutex<BTreeMap<String, Arc<AtomicCounters>>>,
     pub tables: TableCache,
     pub transfer_permits: Semaphore,
+    pub low_latency_permits: Semaphore,
 }
 
 /// A path, resolved to the endpoint that holds it and its key there.
@@ -65,6 +69,7 @@ pub struct Store {
     pub(crate) retry_timeout: Duration,
     /// The counters of this handle's label.
     pub(crate) counters: Arc<AtomicCounters>,
+    pub(crate) read_goal: ReadGoal,
 }
 
 impl Store {
@@ -103,11 +108,13 @@ impl Store {
             counters_by_label: Mutex::new([(String::new(), counters.clone())].into()),
             tables: TableCache::default(),
             transfer_permits: Semaphore::new(MAX_CONCURRENT_TRANSFERS),
+            low_latency_permits: Semaphore::new(MAX_LOW_LATENCY_READS),
         };
         Self {
             shared: Arc::new(shared),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             counters,
+            read_goal: ReadGoal::Throughput,
         }
     }
 

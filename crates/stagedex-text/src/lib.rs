@@ -5,6 +5,8 @@
 //!
 //! 1. [`TextStatistics::collect`] over all parts of the table version, summed.
 //! 2. [`TextSearch::search_parts`] with that sum. The best hits of all calls are the result.
+//!
+//! For parts that are not in memory, both steps take a [`TextExcerpt`] of each.
 
 mod build;
 mod definition;
@@ -15,6 +17,7 @@ mod search;
 mod tokenizer;
 
 pub use build::TextIndex;
+pub use format::excerpt::TextExcerpt;
 pub use format::part::TextPart;
 pub use search::{MatchMode, ScoreThreshold, TextQuery, TextSearch, TextStatistics};
 pub use tokenizer::create_analyzer;

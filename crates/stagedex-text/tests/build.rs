@@ -139,12 +139,17 @@ fn damaged_part_never_panics() {
             assert!(error.message.contains("file damaged"), "{error}");
             error_count += 1;
         }
-        let Ok(part) = TextPart::open(&segment.files[0], &build.files) else {
-            continue;
-        };
+        let part = TextPart::open(&segment.files[0], &build.files);
         for mode in [MatchMode::Words, MatchMode::Phrase] {
             let query = TextQuery::new(&build.spec.kind, mode, "daba faba gaba", None).unwrap();
-            let hits = search_shards(&[std::slice::from_ref(&part)], &query, 5, &AllRows);
+            let hits = search_shards(
+                &[part.as_ref().map_or(&[], std::slice::from_ref)],
+                &query,
+                5,
+                &AllRows,
+            );
+            assert!(hits.unwrap_or_default().len() <= 5);
+            let hits = search_excerpts((&segment.files, &build.files), &query, 5, &AllRows);
             assert!(hits.unwrap_or_default().len() <= 5);
         }
     }

@@ -96,6 +96,8 @@ fn results_equal_those_of_tantivy_for_every_split() {
     let by_fragment: Vec<_> = by_fragment.collect();
     assert_eq!([whole.len(), merged.len(), by_fragment.len()], [1, 1, 4]);
     assert!(small.len() > 10);
+    let builds = [&Build::new(&table), &build];
+    let stored = builds.map(|build| (build.build_segment().unwrap().files, &build.files));
 
     let mut phrase_hit_count = 0;
     for _ in 0..300 {
@@ -122,9 +124,29 @@ fn results_equal_those_of_tantivy_for_every_split() {
             let actual = search_shards(&shards, &query, limit, &filter).unwrap();
             assert!(actual == hits, "{text} in {} parts", parts.len());
         }
+        for (parts, files) in &stored {
+            let actual = search_excerpts((parts, *files), &query, limit, &filter).unwrap();
+            assert!(actual == hits, "{text} in {} excerpts", parts.len());
+        }
         phrase_hit_count += usize::from(mode == MatchMode::Phrase && word_count > 1) * hits.len();
     }
     assert!(phrase_hit_count > 500);
+}
+
+#[test]
+fn excerpts_hold_long_skip_tables_long_footers_and_many_ties() {
+    let rows = vec![[None, Some("same text".into())]; 200_000];
+    let table = MemoryTable::new("id", vec![create_batch((0..200_000).rev(), &rows)]);
+    let fragmented_table = create_table(&rows[..5000], 1);
+    for table in [&table, &fragmented_table] {
+        let build = Build::new(table);
+        let parts = build.build_segment().unwrap().files;
+        for mode in [MatchMode::Words, MatchMode::Phrase] {
+            let query = create_query(mode, "same text");
+            let hits = search_excerpts((&parts, &build.files), &query, 3, &AllRows).unwrap();
+            assert_eq!(Vec::from_iter(hits.iter().map(get_integer_key)), [0, 1, 2]);
+        }
+    }
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl<'a> Workload<'a> {
             let result = index.search(query, self.filter);
             scanned_row_count += result.scanned_row_count;
             reranked_count += usize::from(result.find_rerank_limit(LIMIT).is_some());
-            let hits = index.search_and_rerank(query, self.filter);
+            let hits = index.search_and_rerank(TestIndex::search, query, self.filter);
             let exact_hits = index.rank_exactly(&query.vector, LIMIT, list_row_numbers(&hits));
             found_count += exact_hits.partition_point(|hit| hit.value <= max_distance);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stagedex_core::{BUFFER_ALIGNMENT, Error, FileRef, FileSource, Result};
 use stagedex_index::KeyColumn;
 
-use crate::kernels::{BLOCK_ROW_COUNT, get_block_bytes, write_block_row};
+use crate::kernels::{BLOCK_ROW_COUNT, get_block_bytes, get_block_range, write_block_row};
 use crate::quantizer::get_code_bytes;
 use crate::transform::MAX_DIMENSION;
 
@@ -23,11 +23,11 @@ pub(crate) struct RowDetails {
 }
 
 /// The file's header, from which the positions of all sections follow.
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C)]
-struct Layout {
-    row_count: u32,
-    padded_dimension: u32,
+pub(crate) struct Layout {
+    pub row_count: u32,
+    pub padded_dimension: u32,
 }
 
 impl Layout {
@@ -45,11 +45,34 @@ impl Layout {
             end - length..end
         })
     }
+
+    /// Returns the byte range of the blocks that hold `rows`.
+    pub fn find_blocks(self, rows: &Range<usize>) -> Range<u64> {
+        let block_bytes = get_block_bytes(get_code_bytes(self.padded_dimension as usize));
+        self.find_items(0, &get_block_range(rows), block_bytes)
+    }
+
+    pub fn find_residuals(self, rows: &Range<usize>) -> Range<u64> {
+        self.find_items(1, rows, self.padded_dimension as usize)
+    }
+
+    pub fn find_details(self, rows: &Range<usize>) -> Range<u64> {
+        self.find_items(2, rows, size_of::<RowDetails>())
+    }
+
+    pub fn get_keys_offset(self) -> u64 {
+        self.get_sections()[2].end as u64
+    }
+
+    fn find_items(self, section: usize, items: &Range<usize>, item_bytes: usize) -> Range<u64> {
+        let start = self.get_sections()[section].start;
+        (start + items.start * item_bytes) as u64..(start + items.end * item_bytes) as u64
+    }
 }
 
 /// The encoded rows of a group of partitions. It holds only its file's content.
 pub struct PartitionFile {
-    layout: Layout,
+    pub(crate) layout: Layout,
     sections: [Range<usize>; 3],
     /// The content without the keys.
     body: Bytes,

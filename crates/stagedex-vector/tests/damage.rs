@@ -37,6 +37,7 @@ fn search_segment(segment: &Segment, files: &MemoryFiles, vector: &[f32]) -> Res
     for limit in [10, 1000] {
         let query = create_query(vector, limit);
         opened.estimate_search_nanoseconds(&query, 1.0);
+        drop(common::search_ranges(&opened, &query, &AllRows, files));
         opened
             .search(&query, &AllRows, &open_file)?
             .find_rerank_limit(limit);

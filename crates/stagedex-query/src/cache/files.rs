@@ -14,9 +14,9 @@ use super::{Cache, CacheValue, ENTRY_OVERHEAD_BYTES, get_file_key};
 use crate::compute::release_slot_during;
 
 /// Longer ranges are split, so that their parts load concurrently.
-const MAX_REQUEST_BLOCK_COUNT: usize = 16;
+const MAX_REQUEST_BLOCK_COUNT: usize = (4 << 20) / BLOCK_BYTES as usize;
 /// Bounds the temporary memory of loading a whole file.
-const PREFETCH_STEP_BYTES: u64 = 64 * BLOCK_BYTES;
+const PREFETCH_STEP_BYTES: u64 = 16 << 20;
 
 /// What a read may evict to make room for its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +108,7 @@ impl Cache {
             }
         }
         (whole_file.get_file()).wait_for_blocks(get_block_range(&whole_file.range));
+        whole_file.get_file().collapse_pages();
         Ok(true)
     }
 

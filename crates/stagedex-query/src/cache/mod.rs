@@ -29,7 +29,7 @@ pub(crate) use lru::{CacheKey, Redundancy};
 use disk::DiskCache;
 use lru::{Evictable, LruMap};
 use objects::ObjectSlot;
-use sparse_file::SparseFile;
+use sparse_file::{BLOCK_BYTES, SparseFile};
 
 /// What an entry costs before it has content: a partly used page, and bookkeeping.
 const ENTRY_OVERHEAD_BYTES: u64 = 4096;
@@ -120,8 +120,9 @@ impl Cache {
     }
 }
 
+/// The key depends on the block size, so a disk cache with other blocks is evicted, not misread.
 fn get_file_key(file: &FileRef) -> CacheKey {
-    xxh3_128_with_seed(file.path.as_bytes(), file.checksum)
+    xxh3_128_with_seed(file.path.as_bytes(), file.checksum ^ BLOCK_BYTES)
 }
 
 /// Returns the key of the object that `name` identifies for good.

@@ -59,9 +59,9 @@ impl Cache {
         })
     }
 
-    /// Whether [`Self::open_file`] would find `file` open, or being opened.
-    pub fn is_file_open(&self, file: &FileRef) -> bool {
-        self.memory.get(get_opened_file_key(file)).is_some()
+    /// Returns the object of [`Self::open_file`], if `file` is open.
+    pub fn find_open_file<T: Any + Send + Sync>(&self, file: &FileRef) -> Option<Arc<T>> {
+        self.find_object(get_opened_file_key(file))
     }
 
     /// Whether [`Self::open_file`] would need no read.

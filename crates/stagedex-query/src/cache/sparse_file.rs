@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::{Condvar, Mutex};
 use stagedex_core::{Error, Result};
+use stagedex_storage::CHECKSUM_BLOCK_SIZE;
 
-/// The unit of loading. On a cloud store, a smaller read is hardly faster.
-pub(crate) const BLOCK_BYTES: u64 = 256 * 1024;
+/// The unit of loading: the least that can be verified. A cold query reads hundreds of ranges.
+pub(crate) const BLOCK_BYTES: u64 = CHECKSUM_BLOCK_SIZE;
 
 const MISSING: u8 = 0;
 const LOADING: u8 = 1;
@@ -68,6 +69,17 @@ impl SparseFile {
             use memmap2::Advice::{HugePage, NoHugePage};
             // A kernel without huge pages refuses the advice, which costs only speed.
             let _ = (self.memory).advise(if is_enabled { HugePage } else { NoHugePage });
+        }
+    }
+
+    /// Moves blocks that were loaded before [`Self::set_huge_pages`] to huge pages.
+    pub fn collapse_pages(&self) {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        // SAFETY: The range is the mapping, and the advice changes no content. A refusal, as by a
+        // kernel before 6.1, costs only speed.
+        unsafe {
+            let (start, length) = (self.memory.as_mut_ptr().cast(), self.memory.len());
+            libc::madvise(start, length, libc::MADV_COLLAPSE);
         }
     }
 

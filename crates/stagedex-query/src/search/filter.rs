@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use stagedex_core::{FileSource, Fragment, IndexKind, RangeRequest, Result};
+use stagedex_core::{FileSource, Fragment, IndexKind, RangeRequest, Result, split_by_bytes};
 use stagedex_scalar::{ColumnIndex, Filter, RowSet, select_bit_sets, select_rows};
 
 use super::flat_scan::{FRAGMENT_OVERHEAD_BYTES, MAX_INLINE_SCAN_BYTES};
 use crate::cache::{Admission, compute_object_key};
-use crate::context::{Context, split_by_bytes};
+use crate::context::Context;
 use crate::local_segment::LocalSegment;
 use crate::mask::{OffsetSet, RowMask};
 use crate::plan::FilterPlan;

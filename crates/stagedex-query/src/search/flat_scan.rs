@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow_array::Array;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Fragment, FragmentSlice, Metric, Result, RowAddress};
+use stagedex_core::{Error, Fragment, FragmentSlice, Metric, Result, RowAddress, split_by_bytes};
 use stagedex_index::{Hit, RowBatch, RowSource};
 use stagedex_vector::ExactSearch;
 
@@ -13,7 +13,7 @@ use super::filter::SelectedRows;
 use super::ranking::{Order, keep_best_hits};
 use crate::cache::{Admission, compute_object_key};
 use crate::cluster::{ShardItem, ShardOperation};
-use crate::context::{Context, split_by_bytes};
+use crate::context::Context;
 use crate::mask::RowMask;
 use crate::plan::VectorPlan;
 use crate::uncovered::{FragmentGroup, UncoveredFragments, copy_without_deletions};

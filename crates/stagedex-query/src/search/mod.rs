@@ -25,6 +25,7 @@ pub(crate) use filter::SelectedRows;
 pub(crate) use flat_scan::ExactQuery;
 pub(crate) use text::TextOperation;
 
+use crate::compute::run_concurrently;
 use crate::context::Context;
 use crate::plan::{Plan, VectorPlan};
 use crate::uncovered::UncoveredFragments;
@@ -113,9 +114,20 @@ impl Context<'_> {
         if rows.mask.row_count() == 0 {
             return Ok(Vec::new());
         }
-        let vector_hits = (plan.vector.as_ref()).map(|vector| self.search_vectors(vector, &rows));
+        let find_vector_hits =
+            || (plan.vector.as_ref()).map(|vector| self.search_vectors(vector, &rows));
+        let find_text_hits =
+            || (plan.text.as_ref()).map(|text| self.search_text(text, plan.limit, &rows));
+        let is_cold_hybrid = plan.vector.is_some()
+            && plan
+                .text
+                .as_ref()
+                .is_some_and(|text| self.is_text_cold(text));
+        let (vector_hits, text_hits) = match is_cold_hybrid {
+            true => run_concurrently(find_vector_hits, find_text_hits)?,
+            false => (find_vector_hits(), find_text_hits()),
+        };
         let vector_hits = vector_hits.transpose()?;
-        let text_hits = (plan.text.as_ref()).map(|text| self.search_text(text, plan.limit, &rows));
         match (vector_hits, text_hits.transpose()?) {
             (Some(vector), Some(text)) => Ok(ranking::fuse_rankings([vector, text], plan.limit)),
             (Some(hits), None) | (None, Some(hits)) => Ok(hits),

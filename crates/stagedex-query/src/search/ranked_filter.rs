@@ -12,13 +12,15 @@ use stagedex_scalar::{Filter, SegmentRanks, compute_ranks};
 use crate::cache::{Admission, CacheKey, compute_object_key};
 use crate::context::Context;
 use crate::mask::{OffsetSet, RankedOffsets, RowMask};
-use crate::snapshot::{IndexView, compute_segment_key, count_file_bytes};
+use crate::snapshot::{IndexView, SegmentView, compute_segment_key, count_file_bytes};
 
 /// With fewer matches than one in this many rows, listing them is cheaper than the cache misses of
 /// testing ranks.
 const MAX_SPARSITY: u64 = 64;
 /// The same for a sharded search, which would list them on each node in each round.
 const MAX_SHARDED_SPARSITY: u64 = 2048;
+/// Ranks need all of a segment's files. Only the warm-up computes those of a larger segment.
+const MAX_INLINE_SEGMENT_BYTES: u64 = 4 << 20;
 
 impl Context<'_> {
     /// Returns a mask whose counts are estimates, if that suits `filter`.
@@ -32,7 +34,15 @@ impl Context<'_> {
             return Ok(None);
         };
         let cover = self.find_cover(&view.uncovered);
-        if !cover.missing.is_empty() {
+        let is_ready = |segment: &SegmentView| {
+            segment.size_bytes <= MAX_INLINE_SEGMENT_BYTES
+                || (self
+                    .node
+                    .cache
+                    .find_object::<SegmentRanks>(get_ranks_key(segment.key)))
+                .is_some()
+        };
+        if !cover.missing.is_empty() || !view.segments.iter().all(is_ready) {
             return Ok(None);
         }
         let files: &dyn FileSource = self.get_files(Admission::Always);
@@ -107,11 +117,14 @@ impl Context<'_> {
         segment: &Segment,
         files: &dyn FileSource,
     ) -> Result<Arc<SegmentRanks>> {
-        let key = compute_object_key(("ranks", segment_key));
-        self.node.cache.get_object(key, || {
+        self.node.cache.get_object(get_ranks_key(segment_key), || {
             let ranks = compute_ranks(segment, files)?;
             let size_bytes = ranks.values().map(|r| size_of_val(&**r) as u64).sum();
             Ok((ranks, size_bytes))
         })
     }
+}
+
+fn get_ranks_key(segment_key: CacheKey) -> CacheKey {
+    compute_object_key(("ranks", segment_key))
 }

@@ -3,21 +3,26 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{FileRef, Result};
+use stagedex_core::{FileRef, Result, split_by_bytes};
 use stagedex_index::Hit;
-use stagedex_text::{ScoreThreshold, TextPart, TextQuery, TextSearch, TextStatistics};
+use stagedex_text::{ScoreThreshold, TextExcerpt, TextPart, TextQuery, TextSearch, TextStatistics};
 
 use super::filter::SelectedRows;
 use super::ranking::{Order, keep_best_hits};
+use crate::cache::Admission;
 use crate::cluster::{FilePosition, ShardItem, ShardOperation, ShardResult};
-use crate::context::{Context, split_by_bytes};
+use crate::context::Context;
 use crate::local_segment::LocalSegment;
 use crate::mask::RowMask;
 use crate::plan::TextPlan;
+use crate::snapshot::IndexView;
 use crate::uncovered::{FragmentGroup, UncoveredFragments};
 
 /// Indexing more text than this, about 0.2 s of work, runs in parallel and at low priority.
 const MAX_INLINE_BUILD_BYTES: u64 = 8 << 20;
+
+/// A lookup in a part that is not in memory holds about two blocks of the cache.
+const LOOKUP_BYTES: u64 = 128 << 10;
 
 /// One step of a text search.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,23 +38,35 @@ impl TextOperation {
     fn apply<'p>(
         &self,
         parts: impl IntoIterator<Item = &'p TextPart>,
-        (mask, threshold): (&RowMask, &ScoreThreshold),
+        bounds: (&RowMask, &ScoreThreshold),
         result: &mut ShardResult,
     ) -> Result<()> {
         let Some(statistics) = &self.statistics else {
             result.statistics += &TextStatistics::collect(&self.query, parts)?;
             return Ok(());
         };
-        let search = TextSearch {
+        let hits = self.create_search(statistics, bounds).search_parts(parts)?;
+        self.add_hits(hits, result);
+        Ok(())
+    }
+
+    fn create_search<'a>(
+        &'a self,
+        statistics: &'a TextStatistics,
+        (mask, threshold): (&'a RowMask, &'a ScoreThreshold),
+    ) -> TextSearch<'a> {
+        TextSearch {
             query: &self.query,
             statistics,
             limit: self.limit,
             filter: mask,
             threshold,
-        };
-        result.hits.extend(search.search_parts(parts)?);
+        }
+    }
+
+    fn add_hits(&self, hits: Vec<Hit>, result: &mut ShardResult) {
+        result.hits.extend(hits);
         keep_best_hits(&mut result.hits, Order::DescendingValue, self.limit);
-        Ok(())
     }
 }
 
@@ -83,6 +100,18 @@ impl Context<'_> {
         Ok(self.run_text_step(plan, &sources, &operation, rows)?.hits)
     }
 
+    /// Whether this node would wait for the store. It tests the file that the warm-up loads last.
+    pub(super) fn is_text_cold(&self, plan: &TextPlan) -> bool {
+        let view = (plan.coverage.index_position).map(|index| &self.snapshot.indexes[index]);
+        let is_cold = |view: &IndexView| {
+            let files = view.index.iterate_files();
+            !self.node.is_sharded(self.snapshot.index_bytes, u64::MAX)
+                && (files.max_by_key(|file| &file.path))
+                    .is_some_and(|file| !self.node.cache.is_file_in_memory(file))
+        };
+        view.is_some_and(is_cold)
+    }
+
     /// Applies `operation` to committed `files` on this node.
     pub fn read_text_files(
         &self,
@@ -91,20 +120,49 @@ impl Context<'_> {
         bounds: (&RowMask, &ScoreThreshold),
     ) -> Result<ShardResult> {
         let mut result = ShardResult::default();
-        for files in split_by_bytes(files, self.node.get_working_memory_bytes(), |f| {
-            f.content_length
-        }) {
-            let _permit = self.fetch_unopened_files(files.iter().copied())?;
-            let parts = files.iter().map(|file| self.open_text_part(file));
-            let parts = parts.collect::<Result<Vec<_>>>()?;
-            let parts = parts
-                .iter()
-                .take_while(|_| self.cancellation.check().is_ok());
-            operation.apply(parts.map(|part| &**part), bounds, &mut result)?;
-            // This discards the partial result of a cancelled step.
-            self.cancellation.check()?;
+        let parts = self.open_loaded_files(files, Self::open_text_part)?;
+        let loaded = parts.iter().flatten().map(|part| &**part);
+        let loaded = loaded.take_while(|_| self.cancellation.check().is_ok());
+        operation.apply(loaded, bounds, &mut result)?;
+        // This discards the partial result of a cancelled step.
+        self.cancellation.check()?;
+        let cold = files.iter().zip(&parts).filter(|(_, part)| part.is_none());
+        let cold: Vec<_> = cold.map(|(&file, _)| file).collect();
+        let part_bytes = (operation.query.count_lookups() as u64 + 1) * LOOKUP_BYTES;
+        for files in split_by_bytes(&cold, self.node.get_working_memory_bytes(), |_| part_bytes) {
+            let permit = self.reserve_miss_memory(files.len() as u64 * part_bytes)?;
+            let source = self.get_files(Admission::Always);
+            let excerpts = TextExcerpt::open_all(files, &operation.query, source)?;
+            drop(permit);
+            self.read_text_excerpts(excerpts, operation, bounds, &mut result)?;
         }
         Ok(result)
+    }
+
+    /// Like [`TextOperation::apply`], for parts that are not in memory.
+    fn read_text_excerpts(
+        &self,
+        mut excerpts: Vec<TextExcerpt<'_>>,
+        operation: &TextOperation,
+        bounds: (&RowMask, &ScoreThreshold),
+        result: &mut ShardResult,
+    ) -> Result<()> {
+        let Some(statistics) = &operation.statistics else {
+            result.statistics += &TextStatistics::collect_excerpts(&operation.query, &excerpts)?;
+            return Ok(());
+        };
+        let search = operation.create_search(statistics, bounds);
+        let sizes: Vec<_> = excerpts
+            .iter()
+            .map(TextExcerpt::count_missing_bytes)
+            .collect();
+        for sizes in split_by_bytes(&sizes, self.node.get_working_memory_bytes(), |&size| size) {
+            let _permit = self.reserve_miss_memory(sizes.iter().sum())?;
+            let batch = excerpts.drain(..sizes.len()).collect();
+            let hits = search.search_excerpts(batch, self.get_files(Admission::Always))?;
+            operation.add_hits(hits, result);
+        }
+        Ok(())
     }
 
     fn find_text_sources<'p>(&'p self, plan: &'p TextPlan) -> Result<TextSources<'p>> {

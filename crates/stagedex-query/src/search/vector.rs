@@ -11,6 +11,7 @@ use stagedex_vector::{
 use super::filter::SelectedRows;
 use super::flat_scan::POINT_READ_NANOSECONDS;
 use super::ranking::{Order, keep_best_hits};
+use crate::cache::Admission;
 use crate::cluster::{FilePosition, ShardItem, ShardOperation};
 use crate::context::Context;
 use crate::local_segment::{GroupCover, LocalVectorSegment};
@@ -202,15 +203,23 @@ impl Context<'_> {
         probes: &[FileProbes],
         mask: &RowMask,
     ) -> Result<SearchResult> {
-        let _permit = self.fetch_unopened_files(
-            probes
-                .iter()
-                .map(|probes| &segment.files[probes.file_index as usize]),
-        )?;
-        opened.scan(query, probes, mask, &|file| {
-            self.cancellation.check()?;
-            self.open_partition_file(file)
-        })
+        let files = (probes.iter()).map(|probes| &segment.files[probes.file_index as usize]);
+        let files =
+            self.open_loaded_files(&files.collect::<Vec<_>>(), Self::open_partition_file)?;
+        let (mut loaded, mut cold) = (Vec::with_capacity(files.len()), Vec::new());
+        for (probes, file) in probes.iter().zip(files) {
+            match file {
+                Some(file) => loaded.push((probes, file)),
+                None => cold.push(probes),
+            }
+        }
+        let mut result = opened.scan_files(query, &loaded, mask, &|| self.cancellation.check())?;
+        if !cold.is_empty() {
+            let _permit = self.reserve_miss_memory(opened.estimate_range_bytes(&cold))?;
+            let files = self.get_files(Admission::Always);
+            result.merge(opened.scan_ranges(query, &cold, mask, files)?, query.limit);
+        }
+        Ok(result)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the query engine through its public API, on an in-memory store.
 
 mod brute_force;
+mod cold_reads;
 mod damage;
 mod fixture;
 mod reported_failures;

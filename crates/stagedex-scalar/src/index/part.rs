@@ -18,6 +18,8 @@ use crate::value::Value;
 /// With more matches than one in this many rows, a bit set orders them faster than a sort.
 const SORT_DENSITY_LIMIT: usize = 256;
 const PATTERN_BATCH_SIZE: usize = 8192;
+/// The first and the last bytes of this length hold all but the rows of a part with few values.
+const READ_AHEAD_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -26,6 +28,30 @@ pub(super) struct Header {
     pub span_count: u32,
     pub value_count: u32,
     pub row_count: u32,
+}
+
+impl Header {
+    /// Returns the lengths of the header, the spans, the value starts and the group starts.
+    fn get_head_lengths(self) -> [usize; 4] {
+        let value_count = self.value_count as usize;
+        [
+            size_of::<Self>(),
+            self.span_count as usize * size_of::<Span>(),
+            (value_count + 1) * 4,
+            (value_count + 2) * 4,
+        ]
+    }
+
+    /// Returns the byte range of the rows at `positions`.
+    fn get_row_range(self, positions: Range<u32>) -> Range<u64> {
+        let start = self.get_head_lengths().iter().sum::<usize>() as u64;
+        start + 4 * u64::from(positions.start)..start + 4 * u64::from(positions.end)
+    }
+
+    fn decode(head: &[u8]) -> Option<Self> {
+        head.get(..size_of::<Self>())
+            .map(bytemuck::pod_read_unaligned)
+    }
 }
 
 /// Consecutive rows of one fragment, numbered from `first_row` inside the part.
@@ -74,7 +100,9 @@ pub(crate) struct Part<'a> {
     spans: Bytes,
     value_starts: Bytes,
     group_starts: Bytes,
+    /// The rows that were read, and the position of the first in storage order.
     rows: Bytes,
+    first_position: u32,
     values: Bytes,
 }
 
@@ -87,21 +115,85 @@ impl<'a> Part<'a> {
             .collect()
     }
 
-    /// Reads only the header and the spans, so that every query can open the part again.
-    pub fn open(file: &'a FileRef, mut content: Bytes) -> Result<Self> {
-        let mut take_section = |length: usize| match length <= content.len() {
-            true => Ok(content.split_to(length)),
-            false => Err(Error::damaged_file(&file.path, "a section is truncated")),
-        };
-        let header: Header = bytemuck::pod_read_unaligned(&take_section(size_of::<Header>())?);
+    /// Reads all but the rows of `files`, which is enough for [`Self::find_positions`].
+    pub fn open_without_rows(files: &'a [FileRef], source: &dyn FileSource) -> Result<Vec<Self>> {
+        let ends = files.iter().flat_map(|file| {
+            let (length, end) = (
+                READ_AHEAD_BYTES.min(file.content_length),
+                file.content_length,
+            );
+            [(file, 0..length), (file, end - length..end)]
+        });
+        let mut requests: Vec<_> = ends.collect();
+        let contents = source.read_ranges(&requests)?;
+        let mut row_ranges = Vec::new();
+        for (file, [head, _]) in files.iter().zip(contents.as_chunks().0) {
+            row_ranges.push(Self::find_row_range(file, head)?);
+        }
+        for ([head, tail], rows) in requests.as_chunks_mut().0.iter_mut().zip(row_ranges) {
+            (head.1.end, tail.1.start) = (rows.start, rows.end);
+        }
+        let contents = source.read_ranges(&requests)?;
+        let parts = files.iter().zip(contents.as_chunks().0);
+        (parts.map(|(file, [head, values])| Self::parse(file, head.clone(), values.clone())))
+            .collect()
+    }
+
+    /// Like [`Self::open_all`], but reads only the rows from the first to the last match of `test`.
+    pub fn open_matches(
+        files: &'a [FileRef],
+        test: &Test,
+        source: &dyn FileSource,
+    ) -> Result<Vec<(Self, Vec<Range<u32>>)>> {
+        let (mut parts, mut requests) = (Vec::new(), Vec::new());
+        for mut part in Self::open_without_rows(files, source)? {
+            let positions = part.find_positions(test)?;
+            let starts = positions.iter().map(|range| range.start);
+            part.first_position = starts.min().unwrap_or(0);
+            let end = positions.iter().map(|range| range.end).max().unwrap_or(0);
+            requests.push((
+                part.file,
+                part.header.get_row_range(part.first_position..end),
+            ));
+            parts.push((part, positions));
+        }
+        for ((part, _), rows) in parts.iter_mut().zip(source.read_ranges(&requests)?) {
+            part.rows = rows;
+        }
+        Ok(parts)
+    }
+
+    pub fn open(file: &'a FileRef, content: Bytes) -> Result<Self> {
+        let Range { start, end } = Self::find_row_range(file, &content)?;
+        let (start, end) = (start as usize, end as usize);
+        Ok(Self {
+            rows: content.slice(start..end),
+            ..Self::parse(file, content.slice(..start), content.slice(end..))?
+        })
+    }
+
+    /// Returns the byte range of all rows. `head` is the start of `file`.
+    fn find_row_range(file: &FileRef, head: &[u8]) -> Result<Range<u64>> {
+        let range = Header::decode(head).map(|header| header.get_row_range(0..header.row_count));
+        let range = range.filter(|range| range.end <= file.content_length);
+        range.ok_or_else(|| Error::damaged_file(&file.path, "a section is truncated"))
+    }
+
+    /// `head` is the content before [`Self::find_row_range`]. Only the spans are checked, so that
+    /// every query can open the part again.
+    fn parse(file: &'a FileRef, mut head: Bytes, values: Bytes) -> Result<Self> {
+        let header: Header = bytemuck::pod_read_unaligned(&head[..size_of::<Header>()]);
+        let [_, spans, value_starts, group_starts] =
+            (header.get_head_lengths()).map(|length| head.split_to(length));
         let part = Self {
             file,
             header,
-            spans: take_section(header.span_count as usize * size_of::<Span>())?,
-            value_starts: take_section((header.value_count as usize + 1) * 4)?,
-            group_starts: take_section((header.value_count as usize + 2) * 4)?,
-            rows: take_section(header.row_count as usize * 4)?,
-            values: content,
+            spans,
+            value_starts,
+            group_starts,
+            rows: Bytes::new(),
+            first_position: 0,
+            values,
         };
         let mut end_row = 0;
         for span in part.spans() {
@@ -122,11 +214,9 @@ impl<'a> Part<'a> {
         self.header.row_count
     }
 
-    /// Returns the rows that pass `test`.
-    fn find_groups(&self, test: &Test) -> Result<Vec<&[u32]>> {
-        let rows: &[u32] = bytemuck::cast_slice(&self.rows);
-        let ranges = self.find_positions(test)?.into_iter();
-        Ok((ranges.map(|range| &rows[range.start as usize..range.end as usize])).collect())
+    /// Returns the rows at each range of `positions`.
+    fn find_groups(&self, positions: &[Range<u32>]) -> Result<Vec<&[u32]>> {
+        (positions.iter().map(|range| self.get_rows_at(range))).collect()
     }
 
     /// Passes the fragment id, the first offset and the rank of each row of each span to `visit`.
@@ -171,12 +261,7 @@ impl<'a> Part<'a> {
                 groups
             }
         };
-        let starts: &[u32] = bytemuck::cast_slice(&self.group_starts);
-        let get_positions = |groups: Range<usize>| {
-            let row_count = self.get_rows(groups.clone())?.len() as u32;
-            Ok(starts[groups.start]..starts[groups.start] + row_count)
-        };
-        groups.into_iter().map(get_positions).collect()
+        (groups.into_iter().map(|groups| self.get_positions(groups))).collect()
     }
 
     fn is_sparse(&self, groups: &[&[u32]]) -> bool {
@@ -188,9 +273,9 @@ impl<'a> Part<'a> {
         self.spans().last().map_or(0, Span::end_row) as usize
     }
 
-    /// Adds the rows that pass `test` to `result`.
-    pub fn find_rows(&self, test: &Test, result: &mut RowSet) -> Result<()> {
-        let groups = self.find_groups(test)?;
+    /// Adds the rows at `positions` to `result`.
+    pub fn find_rows(&self, positions: &[Range<u32>], result: &mut RowSet) -> Result<()> {
+        let groups = self.find_groups(positions)?;
         if self.is_sparse(&groups) {
             return self.insert_by_sorting(groups.concat(), result);
         }
@@ -201,8 +286,8 @@ impl<'a> Part<'a> {
     }
 
     /// Like [`Self::find_rows`], for the fragments of `sets`.
-    pub fn set_bits(&self, test: &Test, sets: &mut BitSets<'_>) -> Result<()> {
-        let groups = self.find_groups(test)?;
+    pub fn set_bits(&self, positions: &[Range<u32>], sets: &mut BitSets<'_>) -> Result<()> {
+        let groups = self.find_groups(positions)?;
         if self.is_sparse(&groups) {
             for &row in groups.into_iter().flatten() {
                 let address = self.get_address(row)?;
@@ -251,9 +336,21 @@ impl<'a> Part<'a> {
     }
 
     pub(super) fn get_rows(&self, groups: Range<usize>) -> Result<&[u32]> {
+        self.get_rows_at(&self.get_positions(groups)?)
+    }
+
+    fn get_positions(&self, groups: Range<usize>) -> Result<Range<u32>> {
         let starts: &[u32] = bytemuck::cast_slice(&self.group_starts);
-        let rows: &[u32] = bytemuck::cast_slice(&self.rows);
-        let rows = rows.get(starts[groups.start] as usize..starts[groups.end] as usize);
+        let (start, end) = (starts[groups.start], starts[groups.end]);
+        let is_valid = start <= end && end <= self.header.row_count;
+        (is_valid.then_some(start..end)).ok_or_else(|| self.create_error())
+    }
+
+    fn get_rows_at(&self, positions: &Range<u32>) -> Result<&[u32]> {
+        // An empty buffer may be unaligned.
+        let rows: &[u32] = bytemuck::try_cast_slice(&self.rows).unwrap_or_default();
+        let get_index = |position: u32| position.wrapping_sub(self.first_position) as usize;
+        let rows = rows.get(get_index(positions.start)..get_index(positions.end));
         rows.ok_or_else(|| self.create_error())
     }
 

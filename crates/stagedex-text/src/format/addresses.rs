@@ -39,13 +39,14 @@ impl AddressMap {
         (0..self.document_count()).map(|document| self.get_address(document))
     }
 
+    pub fn is_valid(&self) -> bool {
+        self.document_count() <= MAX_DOCUMENT_COUNT && self.ranges.is_sorted_by_key(|&(end, _)| end)
+    }
+
     /// Validates this map, as read from `container`, and opens the keys of its documents.
     pub fn open_keys(&self, container: &Container<'_>, section: &Section) -> Result<KeyColumn> {
-        let document_count = self.document_count();
         let is_valid = |keys: &KeyColumn| {
-            keys.row_count() == document_count as usize
-                && document_count <= MAX_DOCUMENT_COUNT
-                && self.ranges.is_sorted_by_key(|&(end, _)| end)
+            keys.row_count() == self.document_count() as usize && self.is_valid()
         };
         let keys = KeyColumn::open(container.get_section(section)?).ok();
         let keys = keys.filter(is_valid);

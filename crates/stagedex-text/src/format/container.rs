@@ -5,13 +5,17 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stagedex_core::{Error, FileRef, Result, codec};
+use stagedex_core::{Error, FileRef, FileSource, Result, codec};
+use stagedex_index::read_until_complete;
 
 /// A byte range of a container.
 pub type Section = Range<u64>;
 
 /// The last bytes of a container, which identify the type of its footer.
 pub type Magic = [u8; 4];
+
+/// Holds the footer, unless the file has thousands of ranges of addresses.
+const TAIL_BYTES: u64 = 16 << 10;
 
 #[derive(Default)]
 pub struct ContainerWriter {
@@ -41,11 +45,7 @@ pub struct Container<'a> {
 
 impl Container<'_> {
     pub fn read_footer<T: DeserializeOwned>(&self, magic: Magic) -> Result<T> {
-        let decode_footer = || {
-            let (content, offset) = self.content.strip_suffix(&magic)?.split_last_chunk()?;
-            codec::decode(content.get(u64::from_le_bytes(*offset) as usize..)?).ok()
-        };
-        decode_footer().ok_or_else(|| self.create_error("its footer is invalid"))
+        decode_footer(self.file, &self.content, magic)
     }
 
     pub fn get_section(&self, section: &Section) -> Result<Bytes> {
@@ -59,4 +59,35 @@ impl Container<'_> {
     pub fn create_error(&self, cause: &str) -> Error {
         Error::damaged_file(&self.file.path, cause)
     }
+}
+
+/// Reads only the footers of `containers`.
+pub fn read_footers<T: DeserializeOwned>(
+    containers: &[&FileRef],
+    magic: Magic,
+    files: &dyn FileSource,
+) -> Result<Vec<T>> {
+    let get_tail =
+        |file: &FileRef| file.content_length.saturating_sub(TAIL_BYTES)..file.content_length;
+    let mut requests: Vec<_> = containers.iter().map(|&f| (f, get_tail(f))).collect();
+    let tails = read_until_complete(files, &mut requests, |_, range, tail| {
+        Some(split_tail(tail, magic)?.1..range.end)
+    })?;
+    let tails = containers.iter().zip(tails);
+    (tails.map(|(file, tail)| decode_footer(file, &tail, magic))).collect()
+}
+
+/// Returns `tail` up to the end of the footer, and the footer's offset in the file.
+fn split_tail(tail: &[u8], magic: Magic) -> Option<(&[u8], u64)> {
+    let (content, offset) = tail.strip_suffix(&magic)?.split_last_chunk()?;
+    Some((content, u64::from_le_bytes(*offset)))
+}
+
+/// `tail` is any suffix of `file` that holds its footer.
+fn decode_footer<T: DeserializeOwned>(file: &FileRef, tail: &[u8], magic: Magic) -> Result<T> {
+    let footer = split_tail(tail, magic).and_then(|(content, offset)| {
+        let start = offset.checked_sub(file.content_length.checked_sub(tail.len() as u64)?)?;
+        codec::decode(content.get(start as usize..)?).ok()
+    });
+    footer.ok_or_else(|| Error::damaged_file(&file.path, "its footer is invalid"))
 }

@@ -7,7 +7,12 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::container::Section;
 use crate::memory::prefetch_value;
+
+const SLOT_BYTES: u64 = 4;
+/// Half of the slots are empty, so a probe of more slots than this almost never occurs.
+const WINDOW_SLOT_COUNT: u64 = 128;
 
 pub fn hash_term(term: &[u8], seed: u64) -> u64 {
     xxh3_64_with_seed(term, seed)
@@ -35,6 +40,46 @@ pub fn encode_dictionary(entries: &[(u64, u32)], lists_length: u32) -> Vec<u8> {
     slots.into_flattened()
 }
 
+/// Returns the offsets of those leading `slots` whose term may have `hash`.
+fn match_slots(
+    slots: impl Iterator<Item = [u8; 4]>,
+    hash: u64,
+    offset_mask: u32,
+) -> impl Iterator<Item = usize> {
+    (slots.map(u32::from_le_bytes))
+        .take_while(|&slot| slot != 0)
+        .filter(move |&slot| (slot ^ hash as u32) & !offset_mask == 0)
+        .map(move |slot| get_offset(slot, offset_mask))
+}
+
+fn get_offset(slot: u32, offset_mask: u32) -> usize {
+    (slot & offset_mask).wrapping_sub(1) as usize
+}
+
+/// Returns the range of the first slots that `hash` probes in the section `dictionary`.
+pub fn find_slot_window(hash: u64, dictionary: &Section) -> Section {
+    let slot_count = dictionary.end.saturating_sub(dictionary.start) / SLOT_BYTES;
+    let first = probe_slots(hash, slot_count as usize).next().unwrap_or(0) as u64;
+    let start = dictionary.start + first * SLOT_BYTES;
+    start..dictionary.end.min(start + WINDOW_SLOT_COUNT * SLOT_BYTES)
+}
+
+/// Like [`Dictionary::find_offsets`], for the content of [`find_slot_window`] or, if `is_whole`, of
+/// the dictionary. Returns `None` if the probe leaves the window.
+pub fn match_slot_window(
+    window: &[u8],
+    is_whole: bool,
+    hash: u64,
+    lists_length: u32,
+) -> Option<Vec<usize>> {
+    let slots = window.as_chunks().0;
+    let first = probe_slots(hash, slots.len()).next().filter(|_| is_whole);
+    let (earlier, later) = slots.split_at(first.unwrap_or(0));
+    let probed = later.iter().chain(earlier).copied();
+    let offsets = match_slots(probed, hash, compute_offset_mask(lists_length));
+    (is_whole || slots.contains(&[0; 4])).then(|| offsets.collect())
+}
+
 pub struct Dictionary {
     slots: Bytes,
     offset_mask: u32,
@@ -50,10 +95,6 @@ impl Dictionary {
         self.slots.as_chunks().0
     }
 
-    fn get_offset(&self, slot: u32) -> usize {
-        (slot & self.offset_mask).wrapping_sub(1) as usize
-    }
-
     pub fn prefetch_slot(&self, hash: u64) {
         if let Some(index) = probe_slots(hash, self.get_slots().len()).next() {
             prefetch_value(&self.get_slots()[index]);
@@ -63,15 +104,12 @@ impl Dictionary {
     /// Returns the offsets of the lists whose term may have `hash`.
     pub fn find_offsets(&self, hash: u64) -> impl Iterator<Item = usize> {
         let slots = self.get_slots();
-        probe_slots(hash, slots.len())
-            .map(|index| u32::from_le_bytes(slots[index]))
-            .take_while(|&slot| slot != 0)
-            .filter(move |&slot| (slot ^ hash as u32) & !self.offset_mask == 0)
-            .map(|slot| self.get_offset(slot))
+        let probed = probe_slots(hash, slots.len()).map(|index| slots[index]);
+        match_slots(probed, hash, self.offset_mask)
     }
 
     pub fn list_offsets(&self) -> impl Iterator<Item = usize> {
         let slots = self.get_slots().iter().filter(|&&slot| slot != [0; 4]);
-        slots.map(|&slot| self.get_offset(u32::from_le_bytes(slot)))
+        slots.map(|&slot| get_offset(u32::from_le_bytes(slot), self.offset_mask))
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, FileRef, FileSource, Result};
-use stagedex_index::KeyColumn;
+use stagedex_core::{Error, FileRef, FileSource, Key, Result};
+use stagedex_index::{KeyColumn, StoredKeyColumn, read_stored_keys};
 
 use super::addresses::AddressMap;
 use super::container::{Container, Magic, Section};
@@ -37,56 +37,66 @@ pub struct ColumnFooter {
     pub lists: Section,
 }
 
-pub struct PartColumn {
-    name: String,
-    hash_seed: u64,
-    pub token_count: u64,
+pub enum PostingLists {
+    All {
+        dictionary: Dictionary,
+        lists: Bytes,
+    },
+    /// Those of one query's terms that the column has.
+    Selected(Vec<Bytes>),
+}
 
-    dictionary: Dictionary,
-    lists: Bytes,
+pub enum PartKeys {
+    Loaded(KeyColumn),
+    Stored(StoredKeyColumn),
+}
+
+pub struct PartColumn {
+    pub(super) name: String,
+    pub(super) hash_seed: u64,
+    pub token_count: u64,
+    pub(super) lists: PostingLists,
 }
 
 impl PartColumn {
     fn open(container: &Container<'_>, footer: ColumnFooter, hash_seed: u64) -> Result<Self> {
         let lists = container.get_section(&footer.lists)?;
         let slots = container.get_section(&footer.dictionary)?;
+        let dictionary = Dictionary::new(slots, lists.len() as u32);
         Ok(Self {
             name: footer.name,
             hash_seed,
             token_count: footer.token_count,
-
-            dictionary: Dictionary::new(slots, lists.len() as u32),
-            lists,
+            lists: PostingLists::All { dictionary, lists },
         })
     }
 
     /// Starts the first cache miss of a lookup of `term`.
     pub fn prefetch_slot(&self, term: &str) {
-        let hash = hash_term(term.as_bytes(), self.hash_seed);
-        self.dictionary.prefetch_slot(hash);
+        if let PostingLists::All { dictionary, .. } = &self.lists {
+            dictionary.prefetch_slot(hash_term(term.as_bytes(), self.hash_seed));
+        }
     }
 
     /// Starts the second cache miss of a lookup of `term`.
     pub fn prefetch_list(&self, term: &str) {
         let hash = hash_term(term.as_bytes(), self.hash_seed);
-        if let Some(offset) = self.dictionary.find_offsets(hash).next() {
-            prefetch_bytes(&self.lists, offset, LIST_PREFETCH_BYTES);
+        if let PostingLists::All { dictionary, lists } = &self.lists
+            && let Some(offset) = dictionary.find_offsets(hash).next()
+        {
+            prefetch_bytes(lists, offset, LIST_PREFETCH_BYTES);
         }
-    }
-
-    fn decode_list(&self, offset: usize) -> Option<PostingList<'_>> {
-        PostingList::decode(self.lists.get(offset..)?)
     }
 }
 
 /// One opened file of a text segment. It shares the buffer that its [`FileSource`] returned.
 pub struct TextPart {
-    path: Arc<str>,
-    size_bytes: u64,
-    columns: Vec<PartColumn>,
+    pub(super) path: Arc<str>,
+    pub(super) size_bytes: u64,
+    pub(super) columns: Vec<PartColumn>,
     pub(crate) has_positions: bool,
     pub(crate) addresses: AddressMap,
-    pub(crate) keys: KeyColumn,
+    pub(super) keys: PartKeys,
 }
 
 impl TextPart {
@@ -105,7 +115,7 @@ impl TextPart {
             columns: columns.collect::<Result<_>>()?,
             has_positions: footer.has_positions,
             addresses: footer.addresses,
-            keys,
+            keys: PartKeys::Loaded(keys),
         })
     }
 
@@ -128,15 +138,45 @@ impl TextPart {
         column: &'a PartColumn,
         term: &str,
     ) -> Result<Option<PostingList<'a>>> {
-        let hash = hash_term(term.as_bytes(), column.hash_seed);
-        for offset in column.dictionary.find_offsets(hash) {
-            let list = column.decode_list(offset);
-            let list = list.ok_or_else(|| self.create_list_error())?;
-            if list.term == term.as_bytes() {
-                return Ok(Some(list));
+        let term = term.as_bytes();
+        match &column.lists {
+            PostingLists::All { dictionary, lists } => {
+                for offset in dictionary.find_offsets(hash_term(term, column.hash_seed)) {
+                    let list = self.decode_list(lists, offset)?;
+                    if list.term == term {
+                        return Ok(Some(list));
+                    }
+                }
+                Ok(None)
+            }
+            PostingLists::Selected(lists) => {
+                let list = lists.iter().find(|list| PostingList::has_term(list, term));
+                list.map(|list| self.decode_list(list, 0)).transpose()
             }
         }
-        Ok(None)
+    }
+
+    fn decode_list<'a>(&self, lists: &'a [u8], offset: usize) -> Result<PostingList<'a>> {
+        let list = lists.get(offset..).and_then(PostingList::decode);
+        list.ok_or_else(|| self.create_list_error())
+    }
+
+    /// Returns the key of each of `documents`. `files` is used only for the parts of excerpts.
+    pub(crate) fn read_keys<'a>(
+        documents: impl Iterator<Item = (&'a Self, u32)> + Clone,
+        files: &dyn FileSource,
+    ) -> Result<impl Iterator<Item = Key>> {
+        let stored = documents
+            .clone()
+            .filter_map(|(part, row)| match &part.keys {
+                PartKeys::Loaded(_) => None,
+                PartKeys::Stored(column) => Some((column, row as usize)),
+            });
+        let mut stored = read_stored_keys(&stored.collect::<Vec<_>>(), files)?.into_iter();
+        Ok(documents.filter_map(move |(part, row)| match &part.keys {
+            PartKeys::Loaded(column) => Some(column.get_key(row as usize)),
+            PartKeys::Stored(_) => stored.next(),
+        }))
     }
 
     /// Fails if `cursor` met invalid data.
@@ -152,9 +192,11 @@ impl TextPart {
         let mut positions = Vec::new();
         for column in &self.columns {
             let mut token_count = 0;
-            for offset in column.dictionary.list_offsets() {
-                let list = column.decode_list(offset);
-                let list = list.ok_or_else(|| self.create_list_error())?;
+            let PostingLists::All { dictionary, lists } = &column.lists else {
+                unreachable!("an excerpt is never verified");
+            };
+            for offset in dictionary.list_offsets() {
+                let list = self.decode_list(lists, offset)?;
                 let (mut cursor, mut target) = (PostingCursor::new(list, self.row_count()), 0);
                 while let Some(block_end) = cursor.seek_block(target) {
                     let Some(first) = cursor.seek_document(target) else {
@@ -182,7 +224,7 @@ impl TextPart {
         Ok(())
     }
 
-    fn create_list_error(&self) -> Error {
+    pub(super) fn create_list_error(&self) -> Error {
         Error::damaged_file(&self.path, "a posting list is invalid")
     }
 }

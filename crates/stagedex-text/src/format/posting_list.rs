@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::bit_packing::BLOCK_LENGTH;
+use super::bit_packing::{BLOCK_LENGTH, PADDING_BYTES};
 
 /// Bounds the BM25 score of some postings for every average length, because it holds the inputs
 /// of the score and not a score.
@@ -92,6 +92,36 @@ impl<'a> PostingList<'a> {
             output.extend_from_slice(bytemuck::cast_slice(self.skip_entries));
         }
         output.extend_from_slice(self.blocks);
+    }
+
+    /// Whether the list at the start of `input` is that of `term`.
+    pub fn has_term(input: &[u8], term: &[u8]) -> bool {
+        (input.split_first()).is_some_and(|(&length, rest)| rest.get(..length.into()) == Some(term))
+    }
+
+    /// Returns the length of the header and the skip table of the list at the start of `input`, if
+    /// it is that of `term` and has several blocks.
+    pub fn measure_header(input: &[u8], term: &[u8]) -> Option<u64> {
+        let marker_offset = 1 + term.len() + size_of::<ScoreBound>();
+        let &[marker, ref count @ ..] = input.get(marker_offset..)?.first_chunk::<5>()?;
+        let skip_count = (u32::from_le_bytes(*count) as usize).div_ceil(BLOCK_LENGTH);
+        let length = marker_offset + 5 + skip_count * size_of::<SkipEntry>();
+        (Self::has_term(input, term) && marker == LONG_LIST_MARKER).then_some(length as u64)
+    }
+
+    /// Returns an upper limit on the bytes of `blocks` that a cursor reads. The format stores no
+    /// length, so there is none if positions are read and their number is unknown.
+    pub fn find_max_blocks_length(&self, reads_positions: bool) -> Option<u64> {
+        let last_entry = self.skip_entries.last();
+        let position_count = match last_entry.map_or(self.bound, |e| e.bound).max_frequency {
+            _ if !reads_positions => 0,
+            u8::MAX => return None,
+            max_frequency => usize::from(max_frequency),
+        };
+        // Each of the block's four arrays has a byte with its width, and values of up to 4 bytes.
+        let document_count = BLOCK_LENGTH.min(self.document_frequency as usize);
+        let block_length = 4 + 4 * document_count * (3 + position_count);
+        Some((last_entry.map_or(0, SkipEntry::offset) + block_length + PADDING_BYTES) as u64)
     }
 
     /// Returns `None` if `input` does not start with a valid header.

@@ -1,17 +1,22 @@
 //! Keeps the best hits and the score that a row needs to join them.
 
-use std::cmp::Ordering;
+use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
+use stagedex_core::{FileSource, Result};
 use stagedex_index::{Hit, RowFilter};
 
+use super::TextSearch;
 use super::candidates::Candidate;
 use crate::TextPart;
 
 /// Covers the rounding of `f32` scores, so that pruning never drops a row that ties.
 const PRUNING_FACTOR: f64 = 1.0 - 1e-6;
+
+/// Bounds the memory of rows that tie.
+const MAX_UNKEYED_COUNT: usize = 1 << 16;
 
 /// A score that `limit` rows are known to reach. The searches of one query share it, so that each
 /// skips rows that cannot be in the merged result.
@@ -32,44 +37,36 @@ impl ScoreThreshold {
     }
 }
 
-/// A hit that is less than the hits ranked after it.
-struct RankedHit(Hit);
-
-impl Ord for RankedHit {
-    fn cmp(&self, Self(other): &Self) -> Ordering {
-        let by_score = other.value.total_cmp(&self.0.value);
-        by_score.then_with(|| (&self.0.key, self.0.address).cmp(&(&other.key, other.address)))
-    }
+/// A row that reached the threshold when it was found.
+struct UnkeyedHit<'a> {
+    part: &'a TextPart,
+    document: u32,
+    score: f32,
 }
 
-impl PartialOrd for RankedHit {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for RankedHit {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for RankedHit {}
-
+/// Keys break ties. They are read late and together, since each is a cache miss or a request, and
+/// later rows displace most hits.
 pub struct HitCollector<'a> {
     limit: usize,
     filter: &'a dyn RowFilter,
     threshold: &'a ScoreThreshold,
-    hits: BinaryHeap<RankedHit>,
+    files: &'a dyn FileSource,
+    /// The bits of the best `limit` scores.
+    scores: BinaryHeap<Reverse<u32>>,
+    unkeyed: Vec<UnkeyedHit<'a>>,
+    hits: Vec<Hit>,
 }
 
 impl<'a> HitCollector<'a> {
-    pub fn new(limit: usize, filter: &'a dyn RowFilter, threshold: &'a ScoreThreshold) -> Self {
+    pub fn new(search: &TextSearch<'a>, files: &'a dyn FileSource) -> Self {
         Self {
-            limit,
-            filter,
-            threshold,
-            hits: BinaryHeap::new(),
+            limit: search.limit,
+            filter: search.filter,
+            threshold: search.threshold,
+            files,
+            scores: BinaryHeap::new(),
+            unkeyed: Vec::new(),
+            hits: Vec::new(),
         }
     }
 
@@ -79,37 +76,64 @@ impl<'a> HitCollector<'a> {
         f64::from(self.threshold.get_score()) * PRUNING_FACTOR
     }
 
-    #[inline]
-    pub fn offer_candidate(&mut self, part: &TextPart, Candidate { document, score }: Candidate) {
-        if score as f32 >= self.threshold.get_score() {
-            self.insert_document(part, document, score as f32);
+    pub fn offer_candidates(&mut self, part: &'a TextPart, candidates: &[Candidate]) -> Result<()> {
+        for &Candidate { document, score } in candidates {
+            if score as f32 >= self.threshold.get_score() {
+                self.insert_document(part, document, score as f32)?;
+            }
         }
+        Ok(())
     }
 
-    fn insert_document(&mut self, part: &TextPart, document: u32, value: f32) {
-        let address = part.addresses.get_address(document);
-        if !self.filter.contains(address) {
-            return;
+    fn insert_document(&mut self, part: &'a TextPart, document: u32, score: f32) -> Result<()> {
+        if !self.filter.contains(part.addresses.get_address(document)) {
+            return Ok(());
         }
-        let key = part.keys.get_key(document as usize);
-        let hit = RankedHit(Hit {
-            address,
-            key,
-            value,
+        self.scores.push(Reverse(score.to_bits()));
+        if self.scores.len() > self.limit {
+            self.scores.pop();
+        }
+        if let Some(worst) = (self.scores.peek()).filter(|_| self.scores.len() == self.limit) {
+            self.threshold.raise_score(f32::from_bits(worst.0));
+        }
+        self.unkeyed.push(UnkeyedHit {
+            part,
+            document,
+            score,
         });
-        if self.hits.len() < self.limit {
-            self.hits.push(hit);
-        } else if let Some(mut worst) = self.hits.peek_mut().filter(|worst| hit < **worst) {
-            *worst = hit;
-        }
-        if let Some(worst) = self.hits.peek().filter(|_| self.hits.len() == self.limit) {
-            self.threshold.raise_score(worst.0.value);
+        match self.unkeyed.len() < MAX_UNKEYED_COUNT.max(self.limit) {
+            true => Ok(()),
+            false => self.read_keys(),
         }
     }
 
-    pub fn into_hits(self) -> Vec<Hit> {
-        let mut hits = self.hits.into_vec();
-        hits.sort_unstable();
-        hits.into_iter().map(|hit| hit.0).collect()
+    fn read_keys(&mut self) -> Result<()> {
+        let min_score = self.threshold.get_score();
+        self.unkeyed.retain(|hit| hit.score >= min_score);
+        let documents = self.unkeyed.iter().map(|hit| (hit.part, hit.document));
+        let keys = TextPart::read_keys(documents, self.files)?;
+        let hits = self.unkeyed.iter().zip(keys).map(|(hit, key)| Hit {
+            address: hit.part.addresses.get_address(hit.document),
+            key,
+            value: hit.score,
+        });
+        self.hits.extend(hits);
+        self.unkeyed.clear();
+        if self.hits.len() > self.limit {
+            self.hits.select_nth_unstable_by(self.limit, compare_hits);
+            self.hits.truncate(self.limit);
+        }
+        Ok(())
     }
+
+    pub fn into_hits(mut self) -> Result<Vec<Hit>> {
+        self.read_keys()?;
+        self.hits.sort_unstable_by(compare_hits);
+        Ok(self.hits)
+    }
+}
+
+fn compare_hits(left: &Hit, right: &Hit) -> std::cmp::Ordering {
+    let by_score = right.value.total_cmp(&left.value);
+    by_score.then_with(|| (&left.key, left.address).cmp(&(&right.key, right.address)))
 }

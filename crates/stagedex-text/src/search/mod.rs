@@ -8,7 +8,7 @@ mod query;
 mod statistics;
 mod words;
 
-use stagedex_core::Result;
+use stagedex_core::{FileSource, MemoryFiles, Result};
 use stagedex_index::{Hit, RowFilter};
 
 use self::bm25::ColumnWeights;
@@ -17,7 +17,7 @@ use self::collector::HitCollector;
 pub use self::collector::ScoreThreshold;
 pub use self::query::{MatchMode, TextQuery};
 pub use self::statistics::TextStatistics;
-use crate::TextPart;
+use crate::{TextExcerpt, TextPart};
 
 /// The second step of a search.
 #[derive(Clone, Copy)]
@@ -38,8 +38,25 @@ impl TextSearch<'_> {
         &self,
         parts: impl IntoIterator<Item = &'p TextPart>,
     ) -> Result<Vec<Hit>> {
+        self.collect_hits(parts, &MemoryFiles::default())
+    }
+
+    /// Like [`Self::search_parts`], for excerpts that were opened with this search's query.
+    pub fn search_excerpts(
+        &self,
+        excerpts: Vec<TextExcerpt<'_>>,
+        files: &dyn FileSource,
+    ) -> Result<Vec<Hit>> {
+        self.collect_hits(&TextExcerpt::read_lists(excerpts, files)?, files)
+    }
+
+    fn collect_hits<'p>(
+        &self,
+        parts: impl IntoIterator<Item = &'p TextPart>,
+        files: &dyn FileSource,
+    ) -> Result<Vec<Hit>> {
         let mut parts = parts.into_iter().peekable();
-        let mut collector = HitCollector::new(self.limit, self.filter, self.threshold);
+        let mut collector = HitCollector::new(self, files);
         if self.limit == 0 || parts.peek().is_none() {
             return Ok(Vec::new());
         }
@@ -53,6 +70,6 @@ impl TextSearch<'_> {
                 None => words::search_part(part, query, &weights, union, &mut collector)?,
             }
         }
-        Ok(collector.into_hits())
+        collector.into_hits()
     }
 }

@@ -28,13 +28,13 @@ struct ColumnPhrase<'a> {
     positions: Vec<u32>,
 }
 
-pub fn search_part(
-    part: &TextPart,
+pub fn search_part<'a>(
+    part: &'a TextPart,
     query: &TextQuery,
     offsets: &[u32],
     weights: &[ColumnWeights],
     union: &mut CandidateUnion,
-    collector: &mut HitCollector<'_>,
+    collector: &mut HitCollector<'a>,
 ) -> Result<()> {
     if !part.has_positions {
         return Err(Error::internal("a part of the index has no positions"));
@@ -56,10 +56,7 @@ pub fn search_part(
         union.extend_list(matches.into_iter());
         union.end_list();
     }
-    for &candidate in &*union.merge_all() {
-        collector.offer_candidate(part, candidate);
-    }
-    Ok(())
+    collector.offer_candidates(part, union.merge_all())
 }
 
 impl<'a> ColumnPhrase<'a> {

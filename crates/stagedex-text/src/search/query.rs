@@ -24,6 +24,11 @@ pub struct TextQuery {
 }
 
 impl TextQuery {
+    /// Returns the number of posting lists that the query looks up in each part.
+    pub fn count_lookups(&self) -> usize {
+        self.columns.len() * self.terms.len()
+    }
+
     /// Tokenizes `text` for the text index `index`. `text_columns` selects some of its columns.
     pub fn new(
         index: &IndexKind,

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::Result;
 
 use super::TextQuery;
-use crate::TextPart;
 use crate::format::part::PartColumn;
+use crate::{TextExcerpt, TextPart};
 
 /// The number of lookups whose cache misses overlap.
 const PREFETCH_LOOKUP_COUNT: usize = 256;
@@ -24,6 +24,11 @@ pub struct TextStatistics {
 }
 
 impl TextStatistics {
+    /// `excerpts` must have been opened with `query`.
+    pub fn collect_excerpts(query: &TextQuery, excerpts: &[TextExcerpt<'_>]) -> Result<Self> {
+        Self::collect(query, excerpts.iter().map(|excerpt| &excerpt.part))
+    }
+
     pub fn collect<'a>(
         query: &TextQuery,
         parts: impl IntoIterator<Item = &'a TextPart>,

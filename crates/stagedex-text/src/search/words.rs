@@ -32,12 +32,12 @@ struct Clause<'a> {
 }
 
 /// `union` is a reused buffer.
-pub fn search_part(
-    part: &TextPart,
+pub fn search_part<'a>(
+    part: &'a TextPart,
     query: &TextQuery,
     weights: &[ColumnWeights],
     union: &mut CandidateUnion,
-    collector: &mut HitCollector<'_>,
+    collector: &mut HitCollector<'a>,
 ) -> Result<()> {
     let mut clauses = create_clauses(part, query, weights)?;
     let max_score = clauses.last().map_or(0.0, |c| c.cumulative_max_score);
@@ -60,9 +60,7 @@ pub fn search_part(
             retain_candidates(candidates, min_score - clause.cumulative_max_score);
             clause.add_scores(candidates);
         }
-        for &candidate in &*candidates {
-            collector.offer_candidate(part, candidate);
-        }
+        collector.offer_candidates(part, candidates)?;
         start = end;
     }
     (clauses.iter()).try_for_each(|clause| part.check_cursor(&clause.cursor))

@@ -7,9 +7,13 @@ pub mod oracle;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
-use stagedex_core::{IndexKind, IndexSpec, MemoryFiles, PlanRequest, Result, RowSpace, Segment};
+use stagedex_core::{
+    FileRef, FileSource, IndexKind, IndexSpec, MemoryFiles, PlanRequest, Result, RowSpace, Segment,
+};
 use stagedex_index::{AllRows, Hit, LayeredFiles, MemoryTable, RowFilter, build_segment_locally};
-use stagedex_text::{ScoreThreshold, TextIndex, TextPart, TextQuery, TextSearch, TextStatistics};
+use stagedex_text::{
+    ScoreThreshold, TextExcerpt, TextIndex, TextPart, TextQuery, TextSearch, TextStatistics,
+};
 
 pub const COLUMNS: [&str; 2] = ["title", "body"];
 
@@ -126,6 +130,24 @@ pub fn search_shards(
     hits.sort_by(|a, b| b.value.total_cmp(&a.value).then_with(|| a.key.cmp(&b.key)));
     hits.truncate(limit);
     Ok(hits)
+}
+
+/// Searches `parts` without opening them.
+pub fn search_excerpts(
+    (parts, files): (&[FileRef], &dyn FileSource),
+    query: &TextQuery,
+    limit: usize,
+    filter: &dyn RowFilter,
+) -> Result<Vec<Hit>> {
+    let excerpts = TextExcerpt::open_all(&Vec::from_iter(parts), query, files)?;
+    let search = TextSearch {
+        query,
+        statistics: &TextStatistics::collect_excerpts(query, &excerpts)?,
+        limit,
+        filter,
+        threshold: &ScoreThreshold::default(),
+    };
+    search.search_excerpts(excerpts, files)
 }
 
 pub fn search_all(parts: &[TextPart], query: &TextQuery, limit: usize) -> Vec<Hit> {

@@ -164,7 +164,7 @@ pub fn find_neighbors(
         for probe in split_list(file, list) {
             step.context.report_progress()?;
             for &index in &near_queries {
-                scanners[index].scan_list(file, 0, &probe, &mut candidates);
+                scanners[index].scan_single_list(file, &probe, &mut candidates);
             }
         }
     }

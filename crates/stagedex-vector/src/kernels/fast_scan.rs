@@ -12,7 +12,7 @@ use super::LookupTable;
 use crate::simd::{LANE_COUNT, Lanes, define_kernel, prefetch};
 
 pub const BLOCK_ROW_COUNT: usize = 64;
-/// A list is too short for the hardware prefetcher, and the scan is bound by memory.
+/// How far the loads are ahead of the scan. Longer distances are no faster.
 const PREFETCH_BYTES: usize = 3072;
 const FACTOR_BYTES: usize = size_of::<u32>();
 const UPPER_HALF: u32 = 0xFFFF_0000;
@@ -21,16 +21,50 @@ pub fn get_block_bytes(code_bytes: usize) -> usize {
     BLOCK_ROW_COUNT * (code_bytes + FACTOR_BYTES)
 }
 
-fn count_prefetched_blocks(code_bytes: usize) -> usize {
-    PREFETCH_BYTES.div_ceil(get_block_bytes(code_bytes))
+/// Returns the blocks that hold `rows`.
+pub fn get_block_range(rows: &Range<usize>) -> Range<usize> {
+    rows.start / BLOCK_ROW_COUNT..rows.end.div_ceil(BLOCK_ROW_COUNT)
 }
 
-/// Prefetches the first blocks of `rows`, which the scan itself does not.
-pub fn prefetch_blocks(blocks: &[u8], code_bytes: usize, rows: Range<usize>) {
-    let first = rows.start / BLOCK_ROW_COUNT;
-    let end = (rows.end.div_ceil(BLOCK_ROW_COUNT)).min(first + count_prefetched_blocks(code_bytes));
-    let block_bytes = get_block_bytes(code_bytes);
-    prefetch(&blocks[first * block_bytes..end.max(first) * block_bytes]);
+type Line = [u8; BLOCK_ROW_COUNT];
+
+/// The blocks that a scan will visit, in order. The scan prefetches one for each that it visits, so
+/// the loads stay a fixed distance ahead, also from one list to the next. A list is too short for
+/// the hardware prefetcher.
+#[derive(Default)]
+pub struct BlockPrefetcher<'a> {
+    lines: &'a [Line],
+    later_lists: std::vec::IntoIter<&'a [Line]>,
+}
+
+impl<'a> BlockPrefetcher<'a> {
+    /// `lists` gives the blocks of a file, and the rows of a list in it.
+    pub fn new(code_bytes: usize, lists: impl Iterator<Item = (&'a [u8], Range<usize>)>) -> Self {
+        let block_bytes = get_block_bytes(code_bytes);
+        let lists = lists.map(|(blocks, rows)| {
+            let range = get_block_range(&rows);
+            blocks[range.start * block_bytes..range.end * block_bytes]
+                .as_chunks()
+                .0
+        });
+        let mut prefetcher = Self {
+            lines: &[],
+            later_lists: Vec::from_iter(lists).into_iter(),
+        };
+        for _ in 0..PREFETCH_BYTES.div_ceil(block_bytes) {
+            let block = prefetcher.take_block(block_bytes / BLOCK_ROW_COUNT);
+            prefetch(block.unwrap_or_default());
+        }
+        prefetcher
+    }
+
+    #[inline(always)]
+    fn take_block(&mut self, line_count: usize) -> Option<&'a [Line]> {
+        if self.lines.is_empty() {
+            self.lines = self.later_lists.next()?;
+        }
+        self.lines.split_off(..line_count)
+    }
 }
 
 /// Returns `scale` as a block stores it. A bias must be computed from this value.
@@ -68,32 +102,55 @@ pub struct ScanTerms {
     pub scale_factor: f32,
     /// Rows whose lower bound exceeds this are not candidates.
     pub max_lower_bound: f32,
+    /// Copied to each candidate.
+    pub list: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
+    pub list: u32,
     pub row: u32,
     pub lower_bound: f32,
     pub scale: f32,
 }
 
+impl Candidate {
+    /// Returns a candidate that is reranked whatever the bound is.
+    pub fn without_estimate(list: u32, row: u32) -> Self {
+        Self {
+            list,
+            row,
+            lower_bound: f32::NEG_INFINITY,
+            scale: 0.0,
+        }
+    }
+
+    pub fn compare_lower_bounds(&self, other: &Self) -> std::cmp::Ordering {
+        self.lower_bound.total_cmp(&other.lower_bound)
+    }
+
+    /// An overflowing lower bound is NaN, which does not exclude its row.
+    pub fn can_enter(&self, max_distance: f32) -> bool {
+        self.lower_bound <= max_distance || self.lower_bound.is_nan()
+    }
+}
+
 define_kernel! {
-    /// Appends the candidates among `rows` of `blocks`, and prefetches later rows up to `list_end`.
-    fn scan_blocks(simd, table: &LookupTable, blocks: &[u8], rows: Range<usize>, list_end: usize, terms: ScanTerms, candidates: &mut Vec<Candidate>) {
+    /// Appends the candidates among `rows` of `blocks`.
+    fn scan_blocks(simd, table: &LookupTable, blocks: &[u8], rows: Range<usize>, prefetcher: &mut BlockPrefetcher<'_>, terms: ScanTerms, candidates: &mut Vec<Candidate>) {
         let code_bytes = table.entries.len();
         let line_count = get_block_bytes(code_bytes) / BLOCK_ROW_COUNT;
         let all_lines = blocks.as_chunks::<BLOCK_ROW_COUNT>().0;
-        let lookahead = count_prefetched_blocks(code_bytes);
         let nibbles = simd.splat_integer(0x0F0F_0F0F);
         let (even_bytes, low_words) = (simd.splat_integer(0x00FF_00FF), simd.splat_integer(0xFFFF));
-        for block in rows.start / BLOCK_ROW_COUNT..rows.end.div_ceil(BLOCK_ROW_COUNT) {
-            let (lines, factors) = all_lines[block * line_count..][..line_count].split_at(code_bytes);
-            let upcoming = (block + lookahead) * line_count;
-            if (block + lookahead) * BLOCK_ROW_COUNT < list_end {
-                prefetch(all_lines[upcoming..][..line_count].as_flattened());
-            }
+        for block in get_block_range(&rows) {
+            let block_lines = &all_lines[block * line_count..][..line_count];
+            let (lines, factors) = block_lines.split_at(code_bytes);
+            let upcoming = prefetcher.take_block(line_count).unwrap_or(block_lines);
+            let (upcoming_lines, upcoming_factors) = upcoming.split_at(code_bytes);
             let (mut all_sums, mut odd_sums) = (simd.splat_integer(0), simd.splat_integer(0));
-            for (line, entries) in lines.iter().zip(&table.entries) {
+            for ((line, entries), upcoming) in lines.iter().zip(&table.entries).zip(upcoming_lines) {
+                prefetch(upcoming);
                 let codes: S::Integers = pod_read_unaligned(line);
                 let low = simd.look_up_bytes(entries[0], simd.and_integers(codes, nibbles));
                 let high_codes = simd.and_integers(simd.shift_right(codes, 4), nibbles);
@@ -111,6 +168,7 @@ define_kernel! {
             let mut lower_bounds: [Lanes; 4] = [[0.0; LANE_COUNT]; 4];
             let mut rejected = 0;
             for quarter in 0..4 {
+                prefetch(&upcoming_factors[quarter]);
                 let products = simd.convert_to_floats(sums[quarter]);
                 let products = simd.multiply_add(products, simd.splat(terms.sum_factor), simd.splat(terms.scale_factor));
                 let halves: S::Integers = pod_read_unaligned(&factors[quarter]);
@@ -128,6 +186,7 @@ define_kernel! {
                 let row = block * BLOCK_ROW_COUNT + index;
                 if rows.contains(&row) {
                     candidates.push(Candidate {
+                        list: terms.list,
                         row: row as u32,
                         lower_bound: lower_bounds.as_flattened()[index],
                         scale: truncate_scale(f32::from_le_bytes(factors.as_flattened().as_chunks().0[index])),

@@ -208,9 +208,17 @@ fn scan_reproduces_inner_products_of_nearest_codewords() {
                 sum_factor: table.step,
                 scale_factor: -table.step * table.zero_sum,
                 max_lower_bound,
+                list: 0,
             };
             let mut candidates = Vec::new();
-            kernels.scan_blocks(&table, &blocks, 5..170, 170, terms, &mut candidates);
+            kernels.scan_blocks(
+                &table,
+                &blocks,
+                5..170,
+                &mut Default::default(),
+                terms,
+                &mut candidates,
+            );
             candidates
         };
         let candidates = scan_rows(f32::INFINITY);

@@ -6,6 +6,7 @@
 mod exact;
 mod prepared_query;
 mod probe_rule;
+mod range_scan;
 mod router;
 mod scanner;
 mod segment;
@@ -14,9 +15,11 @@ mod top_k;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stagedex_core::{Key, RowAddress};
 use stagedex_index::Hit;
 
 use crate::directory::List;
+use crate::model::VectorModel;
 
 pub use exact::{ExactSearch, estimate_exact_nanoseconds};
 pub(crate) use prepared_query::PreparedQuery;
@@ -29,6 +32,8 @@ pub use segment::{OpenPartitionFile, Search, VectorSegment};
 /// The error of a hit's rank, as a fraction of the limit, that costs about 0.02 of recall.
 const MAX_RELATIVE_RANK_DEVIATION: f32 = 0.04;
 const MAX_EXTRA_RERANK_COUNT: f32 = 1000.0;
+/// The standard deviation of a distance, relative to it, up to which it counts as precise.
+const MAX_RELATIVE_DEVIATION: f32 = 0.01;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VectorQuery {
@@ -48,6 +53,12 @@ pub struct Probe {
     pub rows: Range<u32>,
     /// Whether the rows are copies of one vector.
     pub is_uniform: bool,
+}
+
+impl Probe {
+    fn get_rows(&self) -> Range<usize> {
+        self.rows.start as usize..self.rows.end as usize
+    }
 }
 
 impl From<&List> for Probe {
@@ -83,6 +94,33 @@ pub struct SearchResult {
 }
 
 impl SearchResult {
+    fn new(
+        model: &VectorModel,
+        query: &PreparedQuery,
+        neighbors: impl Iterator<Item = (Neighbor, RowAddress, Key)>,
+        scanned_row_count: u64,
+    ) -> Self {
+        let mut result = Self {
+            scanned_row_count,
+            ..Self::default()
+        };
+        result
+            .hits
+            .extend(neighbors.map(|(neighbor, address, key)| {
+                let deviation = query.estimate_deviation(model, &neighbor);
+                result.distance_deviation = result.distance_deviation.max(deviation);
+                let value = query.convert_to_metric(neighbor.distance);
+                result.has_imprecise_distance |= deviation > MAX_RELATIVE_DEVIATION * value.abs();
+                Hit {
+                    address,
+                    key,
+                    value,
+                }
+            }));
+        sort_hits(&mut result.hits);
+        result
+    }
+
     /// Returns the number of hits to rank with an [`ExactSearch`] of the table's vectors, if the
     /// index's codes are too coarse for these. It is `limit` if a hit is so near the query that its
     /// distance is imprecise. It is larger, and needs another search, if the hits are very closely
@@ -100,8 +138,14 @@ impl SearchResult {
         Some(limit + extra_count)
     }
 
+    /// Returns the largest distance that improves the result. A tie does not.
+    fn get_max_distance(&self, limit: usize) -> f32 {
+        let last = self.hits.last().filter(|_| self.hits.len() == limit);
+        last.map_or(f32::INFINITY, |last| last.value.next_down())
+    }
+
     /// Adds the hits and statistics of another scan of the same search.
-    fn merge(&mut self, other: Self, limit: usize) {
+    pub fn merge(&mut self, other: Self, limit: usize) {
         self.scanned_row_count += other.scanned_row_count;
         self.distance_deviation = self.distance_deviation.max(other.distance_deviation);
         self.has_imprecise_distance |= other.has_imprecise_distance;

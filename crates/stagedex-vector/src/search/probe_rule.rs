@@ -152,6 +152,17 @@ impl ProbeRule {
         }
     }
 
+    /// Returns an internal distance beyond which `factor` excludes a partition of any radius.
+    pub fn get_max_distance(&self, factor: f32) -> f32 {
+        match self.bound {
+            Bound::Euclidean {
+                base_distance,
+                hit_distance,
+            } => (base_distance + factor * hit_distance).powi(2),
+            Bound::Dot { .. } => f32::INFINITY,
+        }
+    }
+
     /// A NaN excludes nothing.
     #[inline]
     pub fn excludes(&self, partition: &PartitionDistance, factor: f32) -> bool {

@@ -18,14 +18,30 @@ const FIRST_ROUND_PARTITION_COUNT: u64 = 3;
 const ROUND_GROWTH: u64 = 8;
 const MIN_GROUP_COUNT: usize = 12;
 const MIN_PARTITION_COUNT: usize = 512;
-/// Partitions beyond this rank are pruned before they are sorted.
-const PRESELECTED_COUNT: usize = 48;
+/// Pruning sorts this many partitions first, and then doubles their number.
+const MIN_SORTED_COUNT: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct RoutingOptions {
     pub limit: usize,
     pub selectivity: f64,
     pub nprobes: Option<u32>,
+}
+
+/// An `f32` as an integer with the same order, which sorts faster.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Priority(i32);
+
+impl Priority {
+    fn new(centroid: &PartitionDistance, query: &PreparedQuery, metric: Metric) -> Self {
+        // A wide partition can hold a large inner product although its centroid's is small.
+        let value = match metric {
+            Metric::Dot => centroid.distance - 0.3 * query.norm * centroid.max_radius,
+            _ => centroid.distance,
+        };
+        let bits = value.to_bits() as i32;
+        Self(bits ^ (bits >> 31 & i32::MAX))
+    }
 }
 
 /// A partition that has rows and has not been probed.
@@ -35,20 +51,20 @@ struct PendingPartition {
     /// The position of the partition's group in `Router::groups`.
     group_rank: u32,
     /// Partitions are probed in ascending order of this value.
-    priority: f32,
+    priority: Priority,
     centroid: PartitionDistance,
 }
 
 impl PendingPartition {
     fn compare_priority(&self, other: &Self) -> std::cmp::Ordering {
-        self.priority.total_cmp(&other.priority)
+        self.priority.cmp(&other.priority)
     }
 
     fn refine_distance(&mut self, model: &VectorModel, query: &PreparedQuery) {
         let centroid = model.centroids().get_row(self.partition as usize);
         let distance = query.compute_distance(model, centroid);
-        self.priority += distance - self.centroid.distance;
         (self.centroid.distance, self.centroid.error) = (distance, 0.0);
+        self.priority = Priority::new(&self.centroid, query, model.metric());
     }
 }
 
@@ -98,10 +114,10 @@ impl<'a> Router<'a> {
             groups,
             expanded_group_count: 0,
             probed_group_count: 0,
-            probed: Vec::new(),
+            probed: Vec::with_capacity(MIN_PARTITION_COUNT / 2),
             first_round_count: 0,
             ranked_count: 0,
-            pending: Vec::with_capacity(2 * MIN_PARTITION_COUNT),
+            pending: Vec::with_capacity(4 * MIN_PARTITION_COUNT),
             round_row_count: (FIRST_ROUND_PARTITION_COUNT * partition_rows)
                 .max(matching_rows as u64),
             scratch: DistanceScratch::default(),
@@ -129,7 +145,7 @@ impl<'a> Router<'a> {
     ) -> Vec<&'a List> {
         let (is_first, is_bounded) = (self.probed.is_empty(), max_distance < f32::INFINITY);
         let count = match self.options.nprobes {
-            Some(nprobes) if is_first => self.sort_best(nprobes as usize),
+            Some(nprobes) if is_first => sort_best(&mut self.pending, nprobes as usize),
             Some(_) if is_bounded => 0,
             _ if is_bounded && !is_first => {
                 let mut rule = ProbeRule::new(
@@ -142,13 +158,12 @@ impl<'a> Router<'a> {
                 );
                 self.ranked_count = rule.count_ranked(self.probed.iter());
                 rule.scale_ranks(self.probed.len() - self.ranked_count);
-                self.prune_and_expand(query, &rule);
-                self.count_round_partitions(self.pending.len())
+                self.prune_and_expand(query, &rule)
             }
             _ => {
                 let count = 4 * self.estimate_partition_count();
                 self.expand_while(query, None, |router| router.pending.len() < count);
-                let sorted_count = self.sort_best(count);
+                let sorted_count = sort_best(&mut self.pending, count);
                 self.count_round_partitions(sorted_count)
             }
         };
@@ -180,6 +195,7 @@ impl<'a> Router<'a> {
             self.pending.truncate(count);
         }
         self.pending.shrink_to_fit();
+        self.probed.shrink_to_fit();
         self.scratch = DistanceScratch::default();
     }
 
@@ -221,7 +237,7 @@ impl<'a> Router<'a> {
     fn expand_while(
         &mut self,
         query: &PreparedQuery,
-        rule: Option<&ProbeRule>,
+        rule: Option<(&ProbeRule, f32)>,
         condition: impl Fn(&Self) -> bool,
     ) {
         while self.expanded_group_count < self.groups.len() && condition(self) {
@@ -229,20 +245,24 @@ impl<'a> Router<'a> {
         }
     }
 
-    fn expand_next_group(&mut self, query: &PreparedQuery, rule: Option<&ProbeRule>) {
+    fn expand_next_group(&mut self, query: &PreparedQuery, rule: Option<(&ProbeRule, f32)>) {
         let group = self.groups[self.expanded_group_count].1 as usize;
         let partitions = self.model.get_group_partitions(group);
         let matrix = self.model.get_group_matrix(group);
-        let is_dot = self.model.metric() == Metric::Dot;
-        let (distances, error) = match is_dot {
-            true => matrix.compute_negated_dots(&query.vector, &mut self.scratch),
-            false => matrix.compute_distances(&query.vector, &mut self.scratch),
+        let metric = self.model.metric();
+        let (distances, error) = match metric {
+            Metric::Dot => matrix.compute_negated_dots(&query.vector, &mut self.scratch),
+            _ => matrix.compute_distances(&query.vector, &mut self.scratch),
         };
-        // A wide partition can hold a large inner product although its centroid's is small.
-        let radius_weight = if is_dot { 0.3 * query.norm } else { 0.0 };
-        let rule = rule.map(|rule| (rule, rule.compute_factor(self.ranked_count)));
-        let summaries = self.directory.partitions[partitions.clone()].iter();
-        for ((summary, &distance), partition) in summaries.zip(distances).zip(partitions) {
+        let max_distance = rule.map_or(f32::INFINITY, |(rule, factor)| {
+            rule.get_max_distance(factor) + error
+        });
+        for (&distance, partition) in distances.iter().zip(partitions) {
+            // This rejects most partitions without loading their summaries.
+            if distance > max_distance {
+                continue;
+            }
+            let summary = self.directory.partitions[partition];
             let centroid = PartitionDistance {
                 distance,
                 error,
@@ -253,7 +273,7 @@ impl<'a> Router<'a> {
                 self.pending.push(PendingPartition {
                     partition: partition as u32,
                     group_rank: self.expanded_group_count as u32,
-                    priority: distance - radius_weight * summary.max_radius,
+                    priority: Priority::new(&centroid, query, metric),
                     centroid,
                 });
             }
@@ -262,30 +282,43 @@ impl<'a> Router<'a> {
     }
 
     /// Prunes the pending partitions, and expands groups until the farther half of the expanded ones
-    /// contributes no partition.
-    fn prune_and_expand(&mut self, query: &PreparedQuery, rule: &ProbeRule) {
+    /// contributes no partition. Returns the number of partitions for the next round.
+    fn prune_and_expand(&mut self, query: &PreparedQuery, rule: &ProbeRule) -> usize {
         // The first round's bound is loose, and would expand groups that a later one does not need.
         let is_second_round = self.probed.len() == self.first_round_count;
         loop {
-            self.prune_and_sort(query, rule);
-            let pending_count = self.pending.len();
-            if is_second_round && self.count_round_partitions(pending_count) < pending_count {
-                return;
+            let mut kept_count = 0;
+            while kept_count < self.pending.len() {
+                kept_count = self.prune_and_sort(query, rule, kept_count);
+                let count = self.count_round_partitions(kept_count);
+                if is_second_round && count < kept_count {
+                    return count;
+                }
             }
-            let group_count = 2 * self.count_useful_groups(pending_count);
-            self.expand_while(query, Some(rule), |router| {
+            let group_count = 2 * self.count_useful_groups(kept_count);
+            let factor = rule.compute_factor(self.ranked_count);
+            self.expand_while(query, Some((rule, factor)), |router| {
                 router.expanded_group_count < group_count
             });
-            if self.pending.len() == pending_count {
-                return;
+            if self.pending.len() == kept_count {
+                return self.count_round_partitions(kept_count);
             }
         }
     }
 
-    fn prune_and_sort(&mut self, query: &PreparedQuery, rule: &ProbeRule) {
-        let (model, probed_count) = (self.model, self.ranked_count);
-        let factor = rule.compute_factor(probed_count);
-        self.pending.retain_mut(|pending| {
+    /// Extends the `kept_count` leading partitions, which are sorted and pass `rule`, and returns
+    /// their new count. The rule tightens with the rank, so each call drops most of the later
+    /// partitions before they are sorted.
+    fn prune_and_sort(
+        &mut self,
+        query: &PreparedQuery,
+        rule: &ProbeRule,
+        kept_count: usize,
+    ) -> usize {
+        let kept = self.pending[..kept_count].iter();
+        let mut rank = self.ranked_count + rule.count_ranked(kept.map(|pending| &pending.centroid));
+        let (model, factor) = (self.model, rule.compute_factor(rank));
+        retain_suffix(&mut self.pending, kept_count, |pending| {
             if rule.needs_exact_distance(&pending.centroid)
                 && !rule.excludes(&pending.centroid, factor)
             {
@@ -293,35 +326,57 @@ impl<'a> Router<'a> {
             }
             !rule.excludes(&pending.centroid, factor)
         });
-        if self.pending.len() > PRESELECTED_COUNT {
-            self.pending
-                .select_nth_unstable_by(PRESELECTED_COUNT, PendingPartition::compare_priority);
-            let preselected = self.pending[..PRESELECTED_COUNT].iter();
-            let count = rule.count_ranked(preselected.map(|pending| &pending.centroid));
-            let factor = rule.compute_factor(probed_count + count);
-            let is_excluded =
-                |pending: &mut PendingPartition| rule.excludes(&pending.centroid, factor);
-            self.pending
-                .extract_if(PRESELECTED_COUNT.., is_excluded)
-                .for_each(drop);
+        let sorted_count = sort_best(
+            &mut self.pending[kept_count..],
+            kept_count.max(MIN_SORTED_COUNT),
+        );
+        let (mut new_count, end) = (kept_count, kept_count + sorted_count);
+        for index in kept_count..end {
+            let pending = self.pending[index];
+            if !rule.excludes(&pending.centroid, rule.compute_factor(rank)) {
+                rank += usize::from(rule.is_ranked(&pending.centroid));
+                self.pending[new_count] = pending;
+                new_count += 1;
+            }
         }
-        self.sort_best(usize::MAX);
-        let mut preceding_count = probed_count;
-        self.pending.retain(|pending| {
-            let is_kept = !rule.excludes(&pending.centroid, rule.compute_factor(preceding_count));
-            preceding_count += usize::from(is_kept && rule.is_ranked(&pending.centroid));
-            is_kept
-        });
+        self.pending.drain(new_count..end);
+        new_count
     }
+}
 
-    /// Moves the best `count` partitions to the front, in order, and returns how many there are.
-    fn sort_best(&mut self, count: usize) -> usize {
-        let count = count.min(self.pending.len());
-        if count < self.pending.len() {
-            self.pending
-                .select_nth_unstable_by(count, PendingPartition::compare_priority);
-        }
-        self.pending[..count].sort_unstable_by(PendingPartition::compare_priority);
-        count
+/// Like `Vec::retain_mut` for the partitions from `start` on, without a branch that depends on them.
+fn retain_suffix(
+    partitions: &mut Vec<PendingPartition>,
+    start: usize,
+    mut is_kept: impl FnMut(&mut PendingPartition) -> bool,
+) {
+    let mut count = start;
+    for index in start..partitions.len() {
+        let mut partition = partitions[index];
+        let is_kept = is_kept(&mut partition);
+        partitions[count] = partition;
+        count += usize::from(is_kept);
     }
+    partitions.truncate(count);
+}
+
+/// Moves the best `count` partitions to the front, in order, and returns how many there are.
+fn sort_best(partitions: &mut [PendingPartition], count: usize) -> usize {
+    let count = count.min(partitions.len());
+    // Only partitions that beat the best `count` so far are moved, to the slots after those.
+    let (mut end, mut threshold) = (0, Priority(i32::MAX));
+    for index in 0..partitions.len() {
+        if partitions[index].priority <= threshold {
+            partitions.swap(end, index);
+            end += 1;
+        }
+        if end > 3 * count || (end > count && index + 1 == partitions.len()) {
+            let best = &mut partitions[..end];
+            let (_, next, _) =
+                best.select_nth_unstable_by(count, PendingPartition::compare_priority);
+            (end, threshold) = (count, next.priority);
+        }
+    }
+    partitions[..count].sort_unstable_by(PendingPartition::compare_priority);
+    count
 }

@@ -3,27 +3,32 @@
 //! A row is reranked if its estimate, less a multiple of the estimate's own standard deviation,
 //! can enter the result. The work therefore adapts to the limit, the filter and the data.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Metric, RowAddress};
+use stagedex_core::{Metric, Result, RowAddress};
 use stagedex_index::RowFilter;
 
 use super::top_k::{TopK, clamp_overflow};
 use super::{PreparedQuery, Probe};
-use crate::kernels::{BLOCK_ROW_COUNT, Candidate, LookupTable, ScanTerms, prefetch_blocks};
+use crate::kernels::{BLOCK_ROW_COUNT, BlockPrefetcher, Candidate, LookupTable, ScanTerms};
 use crate::model::VectorModel;
-use crate::partition_file::PartitionFile;
+use crate::partition_file::{PartitionFile, RowDetails};
 use crate::simd::prefetch;
 
 /// The number of rows that are scanned with one bound, before their candidates are reranked.
 const CHUNK_ROW_COUNT: usize = 16 * BLOCK_ROW_COUNT;
 const UNBOUNDED_CHUNK_ROW_COUNT: usize = 3 * BLOCK_ROW_COUNT;
+/// Candidates of several lists are reranked together once there are this many, so that their cache
+/// misses overlap.
+const MIN_RERANK_COUNT: usize = 24;
 /// The size of the residuals whose loads are in flight during reranking.
-const PREFETCH_BYTES: usize = 1536;
+const PREFETCH_BYTES: usize = 2048;
 
 /// A row of a result. Distances are internal ones.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Neighbor {
-    /// The number that the caller gave the row's file.
+    /// The index of the row's list in a scan, or the number that the caller gave the row's file.
     pub file: u32,
     pub row: u32,
     pub distance: f32,
@@ -36,24 +41,43 @@ pub struct Neighbor {
 }
 
 pub struct Scanner<'a> {
-    model: &'a VectorModel,
-    query: &'a PreparedQuery,
-    filter: &'a dyn RowFilter,
+    pub(super) model: &'a VectorModel,
+    pub(super) query: &'a PreparedQuery,
+    pub(super) filter: &'a dyn RowFilter,
     /// Whether most rows pass `filter`.
     is_filter_loose: bool,
     rerank_deviations: f32,
     table: LookupTable,
-    neighbors: TopK<Neighbor>,
+    prefetcher: BlockPrefetcher<'a>,
+    pub(super) neighbors: TopK<Neighbor>,
 }
 
 /// The values that all rows of a list share.
-struct ListScan<'a> {
-    file: &'a PartitionFile,
-    file_number: u32,
+#[derive(Clone, Copy)]
+pub(super) struct ListScan<'a> {
+    index: u32,
     centroid: &'a [f32],
     centroid_distance: f32,
     /// The standard deviation of an estimate, divided by the row's scale.
     unit_deviation: f32,
+}
+
+/// A list of a file that is in memory.
+struct OpenList<'a> {
+    file: &'a PartitionFile,
+    details: &'a [RowDetails],
+    scan: ListScan<'a>,
+}
+
+impl<'a> OpenList<'a> {
+    fn new(file: &'a PartitionFile, scan: ListScan<'a>) -> Self {
+        let details = file.details();
+        Self {
+            file,
+            details,
+            scan,
+        }
+    }
 }
 
 impl<'a> Scanner<'a> {
@@ -74,106 +98,146 @@ impl<'a> Scanner<'a> {
             table: model
                 .quantizer()
                 .create_lookup_table(model.kernels, &query.vector),
+            prefetcher: BlockPrefetcher::default(),
             neighbors: TopK::new(limit, max_distance),
         }
     }
 
-    /// Starts loading what a later [`Self::scan_list`] reads first.
-    pub fn prefetch_list(&self, file: &PartitionFile, probe: &Probe) {
-        let Probe {
-            partition, rows, ..
-        } = probe;
-        prefetch(self.model.centroids().get_row(*partition as usize));
-        prefetch_blocks(
-            file.blocks(),
-            self.table.entries.len(),
-            rows.start as usize..rows.end as usize,
-        );
+    /// Scans `lists` in order, and returns the number of rows that it examined.
+    pub fn scan_lists(
+        &mut self,
+        lists: &[(&'a PartitionFile, &Probe)],
+        check_cancellation: &dyn Fn() -> Result<()>,
+    ) -> Result<u64> {
+        let centroids = self.model.centroids();
+        for (_, probe) in lists {
+            prefetch(centroids.get_row(probe.partition as usize));
+        }
+        let scanned = lists.iter().filter(|(_, probe)| !probe.is_uniform);
+        let scanned = scanned.map(|(file, probe)| (file.blocks(), probe.get_rows()));
+        self.prefetcher = BlockPrefetcher::new(self.table.entries.len(), scanned);
+        let open_lists: Vec<_> = (lists.iter().zip(0..))
+            .map(|(&(file, probe), index)| {
+                OpenList::new(file, self.start_list(index, probe.partition))
+            })
+            .collect();
+        let (mut row_count, mut candidates) = (0, Vec::with_capacity(CHUNK_ROW_COUNT / 4));
+        for (index, (_, probe)) in lists.iter().enumerate() {
+            check_cancellation()?;
+            row_count += self.scan_list(&open_lists, index, probe, &mut candidates) as u64;
+        }
+        self.rerank_candidates(&open_lists, &mut candidates);
+        Ok(row_count)
     }
 
-    /// Scans one list of `file`, and returns the number of rows that it examined. `candidates` is a
-    /// reusable buffer.
-    pub fn scan_list(
+    /// Scans one list that is in the processor's cache. `candidates` is a reusable buffer.
+    pub fn scan_single_list(
         &mut self,
         file: &PartitionFile,
-        file_number: u32,
+        probe: &Probe,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let lists = [OpenList::new(file, self.start_list(0, probe.partition))];
+        self.scan_list(&lists, 0, probe, candidates);
+        self.rerank_candidates(&lists, candidates);
+    }
+
+    /// Returns the number of rows that it examined, and may leave some in `candidates`.
+    fn scan_list(
+        &mut self,
+        lists: &[OpenList<'_>],
+        index: usize,
         probe: &Probe,
         candidates: &mut Vec<Candidate>,
     ) -> usize {
-        let (partition, rows) = (probe.partition, &probe.rows);
+        let (file, list) = (lists[index].file, &lists[index].scan);
+        if probe.is_uniform {
+            return self.scan_copies(file, list, probe);
+        }
+        let mut rows = probe.get_rows();
+        // No Euclidean distance is negative, so `limit` exact matches end the scan.
+        let is_dot = self.model.metric() == Metric::Dot;
+        while !rows.is_empty() && (is_dot || self.neighbors.max_distance >= 0.0) {
+            self.scan_chunk(list, file.blocks(), &mut rows, candidates);
+            if candidates.len() >= MIN_RERANK_COUNT {
+                self.rerank_candidates(lists, candidates);
+            }
+        }
+        probe.rows.len() - rows.len()
+    }
+
+    pub(super) fn start_list(&self, index: u32, partition: u32) -> ListScan<'a> {
         let centroid = self.model.centroids().get_row(partition as usize);
         let centroid_distance = self.query.compute_distance(self.model, centroid);
-        let is_dot = self.model.metric() == Metric::Dot;
-        let (weight, squared_norm) = if is_dot {
-            (1.0, self.query.norm.powi(2))
-        } else {
-            (2.0, centroid_distance)
+        let squared_norm = match self.model.metric() {
+            Metric::Dot => self.query.norm.powi(2),
+            _ => centroid_distance,
         };
         let variance = squared_norm * self.model.quantizer().deviation.powi(2)
             + self.table.get_rounding_deviation().powi(2);
-        let unit_deviation = weight * variance.sqrt();
-        let list = ListScan {
-            file,
-            file_number,
+        ListScan {
+            index,
             centroid,
             centroid_distance,
-            unit_deviation,
+            unit_deviation: self.get_product_weight() * variance.sqrt(),
+        }
+    }
+
+    /// Returns the factor of the inner product of query and residual in a distance.
+    fn get_product_weight(&self) -> f32 {
+        match self.model.metric() {
+            Metric::Dot => 1.0,
+            _ => 2.0,
+        }
+    }
+
+    /// Removes a chunk from the start of `rows`, and appends its candidates.
+    pub(super) fn scan_chunk(
+        &mut self,
+        list: &ListScan<'_>,
+        blocks: &[u8],
+        rows: &mut Range<usize>,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let max_distance = self.neighbors.max_distance;
+        // Without a bound, every row of the chunk is a candidate.
+        let row_count = match max_distance < f32::INFINITY {
+            true => CHUNK_ROW_COUNT,
+            false => UNBOUNDED_CHUNK_ROW_COUNT,
         };
-        if probe.is_uniform {
-            return self.scan_copies(&list, probe);
-        }
-        let sum_factor = -weight * self.table.step;
-        let (mut start, end) = (rows.start as usize, rows.end as usize);
-        // No Euclidean distance is negative, so `limit` exact matches end the scan.
-        while start < end && (is_dot || self.neighbors.max_distance >= 0.0) {
-            // Without a bound, every row of the chunk is a candidate.
-            let row_count = match self.neighbors.max_distance < f32::INFINITY {
-                true => CHUNK_ROW_COUNT,
-                false => UNBOUNDED_CHUNK_ROW_COUNT,
-            };
-            let chunk = start..end.min(start - start % BLOCK_ROW_COUNT + row_count);
-            start = chunk.end;
-            let terms = ScanTerms {
-                offset: centroid_distance,
-                sum_factor,
-                scale_factor: -sum_factor * self.table.zero_sum
-                    - self.rerank_deviations * unit_deviation,
-                max_lower_bound: self.neighbors.max_distance,
-            };
-            candidates.clear();
-            self.model.kernels.scan_blocks(
-                &self.table,
-                file.blocks(),
-                chunk,
-                end,
-                terms,
-                candidates,
-            );
-            if !candidates.is_empty() {
-                self.rerank_candidates(&list, candidates);
-            }
-        }
-        start - rows.start as usize
+        let end = (rows.end).min(rows.start - rows.start % BLOCK_ROW_COUNT + row_count);
+        let chunk = std::mem::replace(&mut rows.start, end)..end;
+        let sum_factor = -self.get_product_weight() * self.table.step;
+        let terms = ScanTerms {
+            offset: list.centroid_distance,
+            sum_factor,
+            scale_factor: -sum_factor * self.table.zero_sum
+                - self.rerank_deviations * list.unit_deviation,
+            max_lower_bound: max_distance,
+            list: list.index,
+        };
+        let (table, prefetcher) = (&self.table, &mut self.prefetcher);
+        (self.model.kernels).scan_blocks(table, blocks, chunk, prefetcher, terms, candidates);
     }
 
     /// Adds copies of one vector until they no longer improve the result.
-    fn scan_copies(&mut self, list: &ListScan<'_>, probe: &Probe) -> usize {
-        let distance = clamp_overflow(self.compute_distance(list, probe.rows.start as usize));
+    fn scan_copies(&mut self, file: &PartitionFile, list: &ListScan<'_>, probe: &Probe) -> usize {
+        let first_row = probe.rows.start as usize;
+        let (residual, details) = (file.get_residual(first_row), file.details());
+        let distance = self.compute_distance(list, residual, &details[first_row]);
         for (index, row) in probe.rows.clone().enumerate() {
             if distance > self.neighbors.max_distance {
                 return index.max(1);
             }
-            if self
-                .filter
-                .contains(RowAddress(list.file.details()[row as usize].address))
-            {
+            let details = &details[row as usize];
+            if self.filter.contains(RowAddress(details.address)) {
                 let neighbor = Neighbor {
-                    file: list.file_number,
+                    file: list.index,
                     row,
                     distance,
                     estimate: distance,
                     deviation: 0.0,
-                    squared_error: list.file.details()[row as usize].squared_error,
+                    squared_error: details.squared_error,
                 };
                 self.neighbors.push(distance, neighbor);
             }
@@ -186,85 +250,106 @@ impl<'a> Scanner<'a> {
         self.neighbors.into_items()
     }
 
-    fn rerank_candidates(&mut self, list: &ListScan<'_>, candidates: &mut Vec<Candidate>) {
-        let details = list.file.details();
+    /// Empties `candidates`.
+    fn rerank_candidates(&mut self, lists: &[OpenList<'_>], candidates: &mut Vec<Candidate>) {
         for candidate in candidates.iter() {
-            prefetch(&details[candidate.row as usize..][..1]);
+            prefetch(std::slice::from_ref(get_details(lists, candidate)));
         }
         if self.is_filter_loose {
             // These loads would otherwise wait for the filter's.
-            for candidate in candidates.iter().take(PREFETCH_BYTES / list.centroid.len()) {
-                prefetch(list.file.get_residual(candidate.row as usize));
+            for candidate in candidates.iter().take(self.count_prefetched_residuals()) {
+                prefetch(get_residual(lists, candidate));
             }
         }
         candidates.retain(|candidate| {
-            self.filter
-                .contains(RowAddress(details[candidate.row as usize].address))
+            (self.filter).contains(RowAddress(get_details(lists, candidate).address))
         });
         let limit = self.neighbors.limit;
         if candidates.len() / 2 > limit {
             // The best candidates tighten the bound, which then excludes most others.
-            candidates
-                .select_nth_unstable_by(limit, |a, b| a.lower_bound.total_cmp(&b.lower_bound));
-            self.rerank_rows(list, &candidates[..limit]);
+            candidates.select_nth_unstable_by(limit, Candidate::compare_lower_bounds);
+            self.rerank_rows(lists, &candidates[..limit]);
             candidates.drain(..limit);
-            candidates.retain(|candidate| self.can_enter(candidate));
+            candidates.retain(|candidate| candidate.can_enter(self.neighbors.max_distance));
         }
-        self.rerank_rows(list, candidates);
+        self.rerank_rows(lists, candidates);
+        candidates.clear();
     }
 
-    /// An overflowing lower bound is NaN, which does not exclude its row.
-    fn can_enter(&self, candidate: &Candidate) -> bool {
-        candidate.lower_bound <= self.neighbors.max_distance || candidate.lower_bound.is_nan()
+    fn count_prefetched_residuals(&self) -> usize {
+        PREFETCH_BYTES / self.query.vector.len()
     }
 
-    fn rerank_rows(&mut self, list: &ListScan<'_>, candidates: &[Candidate]) {
-        let mut upcoming = candidates
-            .iter()
-            .map(|candidate| list.file.get_residual(candidate.row as usize));
-        upcoming
-            .by_ref()
-            .take(PREFETCH_BYTES / list.centroid.len())
-            .for_each(prefetch);
+    fn rerank_rows(&mut self, lists: &[OpenList<'_>], candidates: &[Candidate]) {
+        let mut upcoming = candidates.iter().map(|next| get_residual(lists, next));
+        (upcoming.by_ref().take(self.count_prefetched_residuals())).for_each(prefetch);
         for candidate in candidates {
             prefetch(upcoming.next().unwrap_or_default());
-            if !self.can_enter(candidate) {
-                continue;
-            }
-            let distance = clamp_overflow(self.compute_distance(list, candidate.row as usize));
-            if distance <= self.neighbors.max_distance {
-                let deviation = candidate.scale * list.unit_deviation;
-                let estimate = candidate.lower_bound + self.rerank_deviations * deviation;
-                let (file, row) = (list.file_number, candidate.row);
-                self.neighbors.push(
-                    distance,
-                    Neighbor {
-                        file,
-                        row,
-                        distance,
-                        estimate,
-                        deviation,
-                        squared_error: list.file.details()[row as usize].squared_error,
-                    },
-                );
-            }
+            let (residual, details) = (
+                get_residual(lists, candidate),
+                get_details(lists, candidate),
+            );
+            self.rerank_row(
+                &lists[candidate.list as usize].scan,
+                candidate,
+                residual,
+                details,
+            );
         }
     }
 
     #[inline]
-    fn compute_distance(&self, list: &ListScan<'_>, row: usize) -> f32 {
+    pub(super) fn rerank_row(
+        &mut self,
+        list: &ListScan<'_>,
+        candidate: &Candidate,
+        residual: &[i8],
+        details: &RowDetails,
+    ) {
+        if !candidate.can_enter(self.neighbors.max_distance) {
+            return;
+        }
+        let distance = self.compute_distance(list, residual, details);
+        if distance <= self.neighbors.max_distance {
+            let deviation = candidate.scale * list.unit_deviation;
+            let neighbor = Neighbor {
+                file: list.index,
+                row: candidate.row,
+                distance,
+                estimate: candidate.lower_bound + self.rerank_deviations * deviation,
+                deviation,
+                squared_error: details.squared_error,
+            };
+            self.neighbors.push(distance, neighbor);
+        }
+    }
+
+    #[inline]
+    fn compute_distance(&self, list: &ListScan<'_>, residual: &[i8], details: &RowDetails) -> f32 {
         let (kernels, query) = (self.model.kernels, &self.query.vector);
-        let (code, details) = (list.file.get_residual(row), list.file.details()[row]);
         if self.model.metric() == Metric::Dot {
-            return list.centroid_distance - details.step * kernels.compute_code_dot(query, code);
+            let product = details.step * kernels.compute_code_dot(query, residual);
+            return clamp_overflow(list.centroid_distance - product);
         }
         // Without the row's own rounding error, the remaining error shrinks with the distance.
-        let distance = kernels.compute_code_distance(query, list.centroid, code, details.step)
+        let distance = kernels.compute_code_distance(query, list.centroid, residual, details.step)
             - details.squared_error;
         if distance < 0.01 * details.squared_error {
             0.0
         } else {
-            distance
+            clamp_overflow(distance)
         }
     }
+}
+
+#[inline]
+fn get_details<'a>(lists: &[OpenList<'a>], candidate: &Candidate) -> &'a RowDetails {
+    &lists[candidate.list as usize].details[candidate.row as usize]
+}
+
+#[inline]
+fn get_residual<'a>(lists: &[OpenList<'a>], candidate: &Candidate) -> &'a [i8] {
+    lists[candidate.list as usize]
+        .file
+        .get_residual(candidate.row as usize)
 }

@@ -2,25 +2,28 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{Error, FileRef, FileSource, Result, RowAddress, Segment};
-use stagedex_index::{Hit, RowFilter};
+use stagedex_core::{Error, FileRef, FileSource, Result, RowAddress, Segment, split_by_bytes};
+use stagedex_index::RowFilter;
 
+use super::range_scan::{StoredList, scan_stored_lists};
 use super::{
-    FileProbes, PreparedQuery, Probe, Router, RoutingOptions, Scanner, SearchResult, VectorQuery,
-    sort_hits,
+    FileProbes, PreparedQuery, Router, RoutingOptions, Scanner, SearchResult, VectorQuery,
 };
 use crate::directory::{
     Calibration, DIRECTORY_FILE_INDEX, Directory, FIRST_PARTITION_FILE_INDEX, List,
     MODEL_FILE_INDEX, SegmentMetadata,
 };
 use crate::model::VectorModel;
-use crate::partition_file::PartitionFile;
+use crate::partition_file::{Layout, PartitionFile};
 use crate::quantizer::get_code_bytes;
 use crate::transform::get_padded_dimension;
 use crate::vectors::{check_query_dimension, check_query_values};
 
-/// The standard deviation of a distance, relative to it, up to which it counts as precise.
-const MAX_RELATIVE_DEVIATION: f32 = 0.01;
+/// Bounds the codes, addresses and keys that a scan of ranges holds at once.
+const MAX_RANGE_SCAN_BYTES: u64 = 128 << 20;
+
+/// Each of the four ranges of a list is rounded to checksum blocks.
+const LIST_OVERHEAD_BYTES: u64 = 256 << 10;
 
 /// Returns an opened partition file, usually from a cache.
 pub type OpenPartitionFile<'a> = &'a dyn Fn(&FileRef) -> Result<Arc<PartitionFile>>;
@@ -29,6 +32,8 @@ pub type OpenPartitionFile<'a> = &'a dyn Fn(&FileRef) -> Result<Arc<PartitionFil
 pub struct VectorSegment {
     metadata: SegmentMetadata,
     partition_files: Vec<FileRef>,
+    /// The number of rows in each of `partition_files`.
+    file_row_counts: Vec<u32>,
     /// `None` if the segment has no rows.
     model: Option<Arc<VectorModel>>,
     directory: Directory,
@@ -87,16 +92,19 @@ impl VectorSegment {
             }
         }
         let partition_count = model.as_deref().map_or(0, VectorModel::partition_count);
+        let partition_files = segment.files.iter().skip(FIRST_PARTITION_FILE_INDEX);
+        let (lists, mut file_row_counts) =
+            (read_lists(segment, files)?, vec![0; partition_files.len()]);
+        for list in &lists {
+            let row_count = &mut file_row_counts[list.file as usize];
+            *row_count = list.rows().end.max(*row_count);
+        }
         Ok(Self {
             metadata,
-            partition_files: segment
-                .files
-                .iter()
-                .skip(FIRST_PARTITION_FILE_INDEX)
-                .cloned()
-                .collect(),
+            partition_files: partition_files.cloned().collect(),
+            file_row_counts,
             model,
-            directory: Directory::new(read_lists(segment, files)?, partition_count),
+            directory: Directory::new(lists, partition_count),
         })
     }
 
@@ -165,51 +173,92 @@ impl VectorSegment {
         filter: &dyn RowFilter,
         open_file: OpenPartitionFile<'_>,
     ) -> Result<SearchResult> {
-        let mut result = SearchResult::default();
+        let open_file = |probes| Ok((probes, open_file(self.find_probed_file(probes)?.0)?));
+        let files: Vec<_> = probes.iter().map(open_file).collect::<Result<_>>()?;
+        self.scan_files(query, &files, filter, &|| Ok(()))
+    }
+
+    /// Like [`Self::scan`], for files that are already open. An error of `check_cancellation`,
+    /// which is called before each list, ends the scan.
+    pub fn scan_files(
+        &self,
+        query: &VectorQuery,
+        files: &[(&FileProbes, Arc<PartitionFile>)],
+        filter: &dyn RowFilter,
+        check_cancellation: &dyn Fn() -> Result<()>,
+    ) -> Result<SearchResult> {
+        let Some((model, prepared)) = self.prepare_query(query)? else {
+            return Ok(SearchResult::default());
+        };
+        let mut lists = Vec::with_capacity(files.iter().map(|file| file.0.probes.len()).sum());
+        for (probes, file) in files {
+            let (FileRef { path, .. }, layout) = self.find_probed_file(probes)?;
+            if file.layout != layout {
+                return Err(Error::damaged_file(path, "it is not this segment's file"));
+            }
+            lists.extend(probes.probes.iter().map(|probe| (&**file, probe)));
+        }
+        let max_distance = find_max_distance(files.iter().map(|file| file.0));
+        let mut scanner = self.create_scanner(model, &prepared, filter, query.limit, max_distance);
+        let scanned_row_count = scanner.scan_lists(&lists, check_cancellation)?;
+        let neighbors = scanner.finish().map(|neighbor| {
+            let (file, row) = (lists[neighbor.file as usize].0, neighbor.row as usize);
+            let address = RowAddress(file.details()[row].address);
+            (neighbor, address, file.keys.get_key(row))
+        });
+        Ok(SearchResult::new(
+            model,
+            &prepared,
+            neighbors,
+            scanned_row_count,
+        ))
+    }
+
+    /// Like [`Self::scan`], but reads only the needed ranges of the files, which `files` caches.
+    pub fn scan_ranges(
+        &self,
+        query: &VectorQuery,
+        probes: &[&FileProbes],
+        filter: &dyn RowFilter,
+        files: &dyn FileSource,
+    ) -> Result<SearchResult> {
+        let (mut result, limit) = (SearchResult::default(), query.limit);
         let Some((model, prepared)) = self.prepare_query(query)? else {
             return Ok(result);
         };
-        let max_distance = probes
-            .iter()
-            .map(|file| file.max_distance)
-            .fold(f32::INFINITY, f32::min);
-        let max_distance = prepared.convert_to_internal(max_distance);
-        let deviations = self.calibration().rerank_deviations;
-        let mut scanner = Scanner::new(
-            model,
-            &prepared,
-            filter,
-            query.limit,
-            max_distance,
-            deviations,
-        );
-        let (mut files, mut candidates) =
-            (Vec::with_capacity(probes.len()), Vec::with_capacity(1024));
-        for (file_probes, file_number) in probes.iter().zip(0..) {
-            let file = self.open_probed_file(model, file_probes, open_file)?;
-            for (index, probe) in file_probes.probes.iter().enumerate() {
-                if let Some(next) = file_probes.probes.get(index + 1) {
-                    scanner.prefetch_list(&file, next);
-                }
-                result.scanned_row_count +=
-                    scanner.scan_list(&file, file_number, probe, &mut candidates) as u64;
-            }
-            files.push(file);
+        let mut lists = Vec::new();
+        for probes in probes {
+            let (file, layout) = self.find_probed_file(probes)?;
+            lists.extend((probes.probes.iter()).map(|probe| StoredList::new(file, layout, probe)));
         }
-        result.hits.extend(scanner.finish().map(|neighbor| {
-            let (file, row) = (&files[neighbor.file as usize], neighbor.row as usize);
-            let deviation = prepared.estimate_deviation(model, &neighbor);
-            result.distance_deviation = result.distance_deviation.max(deviation);
-            let value = prepared.convert_to_metric(neighbor.distance);
-            result.has_imprecise_distance |= deviation > MAX_RELATIVE_DEVIATION * value.abs();
-            Hit {
-                address: RowAddress(file.details()[row].address),
-                key: file.keys.get_key(row),
-                value,
-            }
-        }));
-        sort_hits(&mut result.hits);
+        let mut max_distance = find_max_distance(probes.iter().copied());
+        for lists in split_by_bytes(&lists, MAX_RANGE_SCAN_BYTES, StoredList::count_bytes) {
+            let scanner = self.create_scanner(model, &prepared, filter, limit, max_distance);
+            result.merge(scan_stored_lists(scanner, lists, files)?, limit);
+            max_distance = max_distance.min(result.get_max_distance(limit));
+        }
         Ok(result)
+    }
+
+    /// Estimates the most content that [`Self::scan_ranges`] of `probes` holds at once.
+    pub fn estimate_range_bytes(&self, probes: &[&FileProbes]) -> u64 {
+        let lists = probes.iter().flat_map(|file| &file.probes);
+        let row_bytes = get_padded_dimension(self.metadata.dimension) as u64 * 2;
+        let list_bytes = lists.map(|list| list.rows.len() as u64 * row_bytes + LIST_OVERHEAD_BYTES);
+        list_bytes.sum::<u64>().min(2 * MAX_RANGE_SCAN_BYTES)
+    }
+
+    fn create_scanner<'a>(
+        &self,
+        model: &'a VectorModel,
+        query: &'a PreparedQuery,
+        filter: &'a dyn RowFilter,
+        limit: usize,
+        max_distance: f32,
+    ) -> Scanner<'a> {
+        let max_distance = query.convert_to_internal(max_distance);
+        let deviations = self.calibration().rerank_deviations;
+        Scanner::new(model, query, filter, limit, max_distance, deviations)
     }
 
     /// Estimates the CPU time of a search, to compare with [`crate::estimate_exact_nanoseconds`].
@@ -244,29 +293,33 @@ impl VectorSegment {
         Ok(model.map(|model| (model, PreparedQuery::new(model, &query.vector))))
     }
 
-    fn open_probed_file(
-        &self,
-        model: &VectorModel,
-        probes: &FileProbes,
-        open_file: OpenPartitionFile<'_>,
-    ) -> Result<Arc<PartitionFile>> {
-        let invalid = || {
-            Error::internal(format!(
+    /// Validates `probes`, which may come from another node.
+    fn find_probed_file(&self, probes: &FileProbes) -> Result<(&FileRef, Layout)> {
+        let index = (probes.file_index as usize).wrapping_sub(FIRST_PARTITION_FILE_INDEX);
+        let row_count = self.file_row_counts.get(index).filter(|&&row_count| {
+            probes.probes.iter().all(|probe| {
+                (probe.partition as usize) < self.metadata.partition_count
+                    && probe.rows.start < probe.rows.end
+                    && probe.rows.end <= row_count
+            })
+        });
+        let Some(&row_count) = row_count else {
+            return Err(Error::internal(format!(
                 "the probes of file_index {} do not fit the segment",
                 probes.file_index
-            ))
+            )));
         };
-        let index = (probes.file_index as usize).wrapping_sub(FIRST_PARTITION_FILE_INDEX);
-        let file = open_file(self.partition_files.get(index).ok_or_else(invalid)?)?;
-        let is_valid = |probe: &Probe| {
-            (probe.partition as usize) < model.partition_count()
-                && probe.rows.start < probe.rows.end
-                && probe.rows.end as usize <= file.row_count()
+        let layout = Layout {
+            row_count,
+            padded_dimension: get_padded_dimension(self.metadata.dimension) as u32,
         };
-        let fits = file.padded_dimension() == model.padded_dimension()
-            && probes.probes.iter().all(is_valid);
-        fits.then_some(file).ok_or_else(invalid)
+        Ok((&self.partition_files[index], layout))
     }
+}
+
+fn find_max_distance<'a>(probes: impl Iterator<Item = &'a FileProbes>) -> f32 {
+    let distances = probes.map(|file| file.max_distance);
+    distances.fold(f32::INFINITY, f32::min)
 }
 
 /// The routing state of one search.
@@ -306,11 +359,7 @@ impl Search<'_> {
 
     pub fn add_result(&mut self, result: SearchResult) {
         self.result.merge(result, self.limit);
-        let hits = &self.result.hits;
-        if let Some(last) = hits.last().filter(|_| hits.len() == self.limit) {
-            // A tie cannot improve the result.
-            self.max_distance = self.max_distance.min(last.value.next_down());
-        }
+        self.max_distance = (self.max_distance).min(self.result.get_max_distance(self.limit));
     }
 
     pub fn finish(self) -> SearchResult {

@@ -207,10 +207,10 @@ pub(crate) use define_kernel;
 #[inline(always)]
 pub fn prefetch<T: Pod>(values: &[T]) {
     #[cfg(target_arch = "x86_64")]
-    for line in bytemuck::cast_slice::<T, i8>(values).chunks(64) {
+    for line in bytemuck::cast_slice::<T, i8>(values).iter().step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr()) };
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line) };
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = values;

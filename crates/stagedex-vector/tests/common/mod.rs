@@ -9,8 +9,8 @@ use arrow_schema::{DataType, Field};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stagedex_core::{
-    FileRef, IndexKind, IndexSpec, MemoryFiles, Metric, PlanRequest, QuantizerKind, Result,
-    RowAddress, Segment,
+    FileRef, FileSource, IndexKind, IndexSpec, MemoryFiles, Metric, PlanRequest, QuantizerKind,
+    Result, RowAddress, Segment,
 };
 use stagedex_index::{
     AllRows, Hit, IndexType, LayeredFiles, MemoryTable, RowBatch, RowFilter, RowSource,
@@ -140,6 +140,8 @@ impl BuildOptions<'_> {
     }
 }
 
+pub type SearchFunction = fn(&TestIndex, &VectorQuery, &dyn RowFilter) -> SearchResult;
+
 pub struct TestIndex {
     pub table: MemoryTable,
     pub metric: Metric,
@@ -207,6 +209,10 @@ impl TestIndex {
             .unwrap()
     }
 
+    fn search_ranges(&self, query: &VectorQuery, filter: &dyn RowFilter) -> SearchResult {
+        search_ranges(&self.opened, query, filter, &*self.files).unwrap()
+    }
+
     pub fn search_exactly(&self, vector: &[f32], limit: usize, filter: &dyn RowFilter) -> Vec<Hit> {
         let mut search = ExactSearch::new(vector, self.metric, limit).unwrap();
         let rows = self.table.create_row_space();
@@ -220,8 +226,13 @@ impl TestIndex {
     }
 
     /// Searches as the query engine does: with an exact reranking if the index asks for one.
-    pub fn search_and_rerank(&self, query: &VectorQuery, filter: &dyn RowFilter) -> Vec<Hit> {
-        let result = self.search(query, filter);
+    pub fn search_and_rerank(
+        &self,
+        search: SearchFunction,
+        query: &VectorQuery,
+        filter: &dyn RowFilter,
+    ) -> Vec<Hit> {
+        let result = search(self, query, filter);
         let Some(limit) = result.find_rerank_limit(query.limit) else {
             return result.hits;
         };
@@ -229,7 +240,7 @@ impl TestIndex {
             limit,
             ..query.clone()
         };
-        let candidates = self.search(&wider_query, filter).hits;
+        let candidates = search(self, &wider_query, filter).hits;
         self.rank_exactly(&query.vector, query.limit, list_row_numbers(&candidates))
     }
 
@@ -261,17 +272,29 @@ impl TestIndex {
         search.finish()
     }
 
-    /// Returns recall@10. Also checks the number of hits, their keys and their distances.
+    /// Returns the lower recall@10 of searches of whole files and of ranges.
     pub fn measure_recall(&self, queries: &[Vec<f32>], filter: &dyn RowFilter) -> f64 {
+        let expected = queries.iter().map(|v| self.search_exactly(v, 10, filter));
+        let queries: Vec<_> = queries.iter().zip(expected).collect();
+        let measure = |search| self.measure_search_recall(search, &queries, filter);
+        measure(Self::search).min(measure(Self::search_ranges))
+    }
+
+    /// Also checks the number of hits, their keys and their distances.
+    fn measure_search_recall(
+        &self,
+        search: SearchFunction,
+        queries: &[(&Vec<f32>, Vec<Hit>)],
+        filter: &dyn RowFilter,
+    ) -> f64 {
         let rounding = if self.metric == Metric::Cosine {
             1e-13
         } else {
             0.0
         };
         let (mut found_count, mut expected_count) = (0, 0);
-        for vector in queries {
-            let actual = self.search_and_rerank(&create_query(vector, 10), filter);
-            let expected = self.search_exactly(vector, 10, filter);
+        for (vector, expected) in queries {
+            let actual = self.search_and_rerank(search, &create_query(vector, 10), filter);
             assert_eq!(actual.len(), expected.len());
             let exact_hits = self.rank_exactly(vector, 10, list_row_numbers(&actual));
             let addresses: BTreeSet<_> = exact_hits.iter().map(|hit| hit.address).collect();
@@ -308,6 +331,20 @@ impl TestIndex {
             self.opened.calibration()
         );
     }
+}
+
+/// Searches as the query engine does if no partition file is in memory.
+pub fn search_ranges(
+    segment: &VectorSegment,
+    query: &VectorQuery,
+    filter: &dyn RowFilter,
+    files: &dyn FileSource,
+) -> Result<SearchResult> {
+    let mut search = segment.start_search(query, filter.selectivity())?;
+    while let round @ [_, ..] = &search.plan_round()[..] {
+        search.add_result(segment.scan_ranges(query, &Vec::from_iter(round), filter, files)?);
+    }
+    Ok(search.finish())
 }
 
 pub fn create_query(vector: &[f32], limit: usize) -> VectorQuery {
