@@ -146,8 +146,9 @@ class Query:
     def to_list(self) -> list[dict[str, Any]]:
         table = self.to_arrow()
         # The new objects have no cycles, and collections would take over half of the time.
-        was_enabled = gc.isenabled()
-        gc.disable()
+        # Only a thread that will enable the collector again may disable it.
+        if was_enabled := gc.isenabled():
+            gc.disable()
         try:
             rows: list[dict[str, Any]] = table.to_pylist()
         finally:
