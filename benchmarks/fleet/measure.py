@@ -1,4 +1,4 @@
-"""Runs one build, with an optional rival and query load, and records its time and traffic."""
+"""Runs one build, with an optional competing build and query load, and records its time and traffic."""
 
 import argparse
 import json
@@ -43,7 +43,9 @@ def add_commands(add_parser: AddParser) -> None:
     parser.add_argument("--worker-hosts", type=parse_list, required=True, help="one worker each")
     parser.add_argument("--store-hosts", type=parse_list, default=[], help="to count requests")
     parser.add_argument("--store-throughput", type=int, help="bytes a second, for the estimate")
-    parser.add_argument("--rival-delay", type=float, help="seconds until a second, equal build")
+    parser.add_argument(
+        "--competing-build-delay", type=float, help="seconds until a second, equal build"
+    )
     parser.add_argument("--timeline-output", type=Path, help="write every attempt to this file")
     add_query_arguments(parser)
     parser.set_defaults(run=measure_build)
@@ -100,24 +102,30 @@ class TrafficMonitor:
             increase = self.stores.read_increase()
             stage_traffic[stage] = sum_usages([stage_traffic[stage], increase])
             samples.append([build.get_seconds(), round(count_bytes(increase) / 1e6)])
-            if self.find_stage(status) != stage or not is_running:
+            if self.separates_stages and (self.find_stage(status) != stage or not is_running):
                 stage_cpu_seconds[stage] += self.workers.read_increase()["cpu_seconds"]
         return {
             "stage_traffic": stage_traffic,
             "stage_cpu_seconds": stage_cpu_seconds,
             "traffic_samples": samples,
             "store_megabytes": [round(count_bytes(u) / 1e6) for u in self.stores.totals.values()],
-            "worker_peak_memory_bytes": self.workers.peak_memory_bytes,
         }
 
+    def add_worker_usage(self, traffic: dict[str, Any]) -> dict[str, Any]:
+        """Call it after the query load, which a request to every worker would disturb."""
+        traffic["stage_cpu_seconds"][ALL_STAGES] += self.workers.read_increase()["cpu_seconds"]
+        return traffic | {"worker_peak_memory_bytes": self.workers.peak_memory_bytes}
 
-def race_build(builds_url: str, request: dict[str, Any], delay: float | None) -> dict[str, Any]:
+
+def run_competing_build(
+    builds_url: str, request: dict[str, Any], delay: float | None
+) -> dict[str, Any]:
     if delay is None:
         return {}
     time.sleep(delay)
-    rival = Build(builds_url, request)
-    state = rival.wait_for_end()["state"]
-    return {"delay": delay, "state": state, **summarize_timeline(rival.get_timeline())}
+    competing_build = Build(builds_url, request)
+    state = competing_build.wait_for_end()["state"]
+    return {"delay": delay, "state": state, **summarize_timeline(competing_build.get_timeline())}
 
 
 def measure_build(arguments: argparse.Namespace) -> None:
@@ -142,7 +150,9 @@ def measure_build(arguments: argparse.Namespace) -> None:
         monitor.stores.reset_counters()
         build = Build(builds_url, request)
         traffic = pool.submit(monitor.monitor_build, build)
-        rival = pool.submit(race_build, builds_url, request, arguments.rival_delay)
+        competing_build = pool.submit(
+            run_competing_build, builds_url, request, arguments.competing_build_delay
+        )
         status = build.wait_for_end()
         seconds = build.get_seconds()
     timeline = build.get_timeline()
@@ -158,9 +168,9 @@ def measure_build(arguments: argparse.Namespace) -> None:
         "seconds": seconds,
         "estimate": estimate,
         "build": status,
-        "rival": rival.result(),
+        "competing_build": competing_build.result(),
         "queries": queries,
-        **traffic.result(),
+        **monitor.add_worker_usage(traffic.result()),
         **summarize_timeline(timeline),
     }
     record_result(arguments, result)

@@ -67,9 +67,9 @@ def print_result(result: dict[str, Any]) -> None:
     if megabytes := sorted(result["store_megabytes"]):
         median = megabytes[len(megabytes) // 2]
         print(f"MB through a store: {megabytes[0]} to {megabytes[-1]}, median {median}")
-    if rival := result["rival"]:
+    if competing_build := result["competing_build"]:
         print(
-            f"The second build ended in {rival['state']}; attempts {dict(rival['attempt_outcomes'])}"
+            f"The second build ended in {competing_build['state']}; attempts {dict(competing_build['attempt_outcomes'])}"
         )
     if queries := result["queries"]:
         print(f"Recall@10 after the commit: {queries.get('recall')}")

@@ -32,7 +32,7 @@ def run_command(*arguments: str) -> int:
     return start_command(*arguments).wait()
 
 
-def test_rebuild_with_faults_appends_a_rival_and_queries(tmp_path):
+def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path):
     network = f"127.{secrets.randbelow(200) + 10}"
     hosts = {
         role: [f"{network}.{role_index}.{index + 1}" for index in range(count)]
@@ -60,7 +60,7 @@ def test_rebuild_with_faults_appends_a_rival_and_queries(tmp_path):
             flags = [f"--directory={tmp_path / host}", "--pause-duration=1"]
             commands.append(["fault", action, "worker", *table, *flags])
         load = [f"--query-hosts={','.join(hosts['query-node'])}", "--rate=50"]
-        times = ["--before-submission=1", "--after-commit=4", "--rival-delay=0.5"]
+        times = ["--before-submission=1", "--after-commit=4", "--competing-build-delay=0.5"]
         commands.append([*build, "--name=rebuild", "--task-row-count=50", *load, *times])
         processes = [start_command(*command) for command in commands]
         for process in processes:
@@ -73,7 +73,7 @@ def test_rebuild_with_faults_appends_a_rival_and_queries(tmp_path):
     results = {record.get("action") or record.get("name"): record for record in records}
     rebuild = results["rebuild"]
     assert (rebuild["row_count"], rebuild["appended_row_count"]) == (9000, 2000)
-    assert rebuild["rival"]["state"] == "conflict"
+    assert rebuild["competing_build"]["state"] == "conflict"
     assert results["pause"]["stages"] and results["kill"]["stages"]
     assert rebuild["attempt_outcomes"]["lost"] >= 1
     queries = rebuild["queries"]["measurements"][-1]

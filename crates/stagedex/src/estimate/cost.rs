@@ -4,6 +4,7 @@
 
 use stagedex_build::JobPlan;
 use stagedex_core::{IndexKind, Result};
+use stagedex_storage::CHECKSUM_BLOCK_SIZE;
 use stagedex_vector::PlanSizes;
 
 use super::level::Level;
@@ -15,8 +16,10 @@ const SCAN_REQUEST_BYTES: u64 = 4 << 20;
 const SAMPLE_REQUEST_BYTES: u64 = 64 << 10;
 const SAMPLE_RUN_ROW_COUNT: u64 = 32;
 const TRAINING_RUN_BYTES: u64 = 256 << 10;
-/// The bytes that are read for each byte of the training sample.
-const TRAINING_READ_RATIO: u64 = 5;
+/// The bytes that are read beyond a range of a file: its footer or offsets, and whole blocks.
+const RANGE_OVERHEAD_BYTES: u64 = 2 * CHECKSUM_BLOCK_SIZE;
+/// The most buckets that a merge task writes.
+const MAX_MERGED_BUCKET_COUNT: u64 = 3;
 /// A task writes a file, and the leader logs its result.
 const WRITES_PER_TASK: u64 = 2;
 
@@ -143,12 +146,12 @@ impl CostModel {
             }
             "train" if level.row_count > 0 => {
                 let run_count = sample_bytes.div_ceil(TRAINING_RUN_BYTES);
-                let read_bytes = TRAINING_READ_RATIO * sample_bytes;
+                let read_bytes = sample_bytes + run_count * CHECKSUM_BLOCK_SIZE;
                 self.add_sparse_reads(&mut cost, run_count, read_bytes);
-                cost.traffic.written_bytes = sample_bytes;
+                cost.traffic.written_bytes = sample_bytes / 2;
             }
             "train" if level.task_count > 1 => {
-                cost.add_exchange(level, sample_bytes, model_bytes);
+                cost.add_exchange(level, sample_bytes / 2, model_bytes);
                 cost.add_computation(sample_bytes, TRAINING_NANOSECONDS);
             }
             // One task trains the top level, and another assembles the model.
@@ -166,9 +169,10 @@ impl CostModel {
                 cost.traffic.read_bytes += model_bytes * self.worker_count.min(level.task_count);
             }
             "merge" => {
-                // A merge task writes about one bucket, and a round may omit some buckets.
-                let task_count = level.task_count.min(sizes.bucket_count);
-                let bytes = sizes.encoded_bytes / sizes.bucket_count * task_count;
+                // A round may omit some buckets.
+                let bucket_count =
+                    (MAX_MERGED_BUCKET_COUNT * level.task_count).min(sizes.bucket_count);
+                let bytes = sizes.encoded_bytes / sizes.bucket_count * bucket_count;
                 cost.add_exchange(level, bytes, bytes);
             }
             "partition" => {
@@ -184,14 +188,16 @@ impl CostModel {
     /// Adds a scan of the indexed columns and the key. Each task opens the fragments of its rows.
     fn add_scan(&self, cost: &mut Cost, level: &Level) {
         let bytes = self.column_bytes + self.key_bytes;
-        cost.traffic.read_bytes += bytes;
-        cost.traffic.read_request_count +=
-            bytes / SCAN_REQUEST_BYTES + 4 * (self.fragment_count + level.task_count);
+        let slice_count = self.fragment_count + level.task_count;
+        cost.traffic.read_bytes += bytes + slice_count * RANGE_OVERHEAD_BYTES;
+        cost.traffic.read_request_count += bytes / SCAN_REQUEST_BYTES + 4 * slice_count;
     }
 
     fn add_sparse_reads(&self, cost: &mut Cost, run_count: u64, bytes: u64) {
+        let fragment_count = self.fragment_count.min(run_count);
+        let bytes = bytes + fragment_count * RANGE_OVERHEAD_BYTES;
         cost.traffic.read_bytes += bytes.min(self.column_bytes);
-        cost.traffic.read_request_count += run_count + 2 * self.fragment_count.min(run_count);
+        cost.traffic.read_request_count += run_count + 2 * fragment_count;
     }
 }
 
@@ -202,7 +208,10 @@ impl Cost {
 
     /// Adds reads of the outputs of earlier tasks: of each one's offsets, and then of its rows.
     fn add_exchange(&mut self, level: &Level, read_bytes: u64, written_bytes: u64) {
-        self.traffic.read_bytes += read_bytes;
+        // No task reads more than all of the inputs.
+        let max_bytes = read_bytes * level.task_count;
+        self.traffic.read_bytes +=
+            max_bytes.min(read_bytes + level.input_count * RANGE_OVERHEAD_BYTES);
         self.traffic.written_bytes += written_bytes;
         self.traffic.read_request_count += 2 * level.input_count;
     }

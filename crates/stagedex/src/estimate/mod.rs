@@ -21,8 +21,8 @@ use crate::api::{BuildPlan, Fleet, StagePlan, StoreTraffic};
 const THREAD_BYTES_PER_SECOND: f64 = 130e6;
 /// The time that one request adds to a task, which has several in flight.
 const REQUEST_SECONDS: f64 = 0.0005;
-/// Granting a task, its first request, and logging its result.
-const TASK_SECONDS: f64 = 0.02;
+/// Granting a task, its first request, and logging its result, as far as other tasks do not hide them.
+const TASK_SECONDS: f64 = 0.008;
 /// Planning, checking coverage and committing.
 const COMMIT_SECONDS: f64 = 0.2;
 /// The standard deviation of the durations of a stage's tasks, relative to their mean.
