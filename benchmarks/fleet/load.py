@@ -7,6 +7,7 @@ import tempfile
 import time
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .api import (
@@ -94,10 +95,14 @@ def append_rows(arguments: argparse.Namespace) -> None:
     first_id = send_request(table_url)["row_count"]
     parts = list(generate_parts(arguments, range(arguments.part_count), first_id))
     build_id = wait_for_running_build(arguments)
-    start_time, unix_times = time.monotonic(), []
-    for index, part in enumerate(parts):
-        time.sleep(max(0, start_time + index * arguments.interval - time.monotonic()))
+
+    def append_part(index: int) -> float:
+        time.sleep(index * arguments.interval)
         headers = {**PARQUET_HEADERS, "Idempotency-Key": str(uuid.uuid4())}
-        send_request(f"{table_url}/append", part, headers)
-        unix_times.append(round(time.time(), 2))
+        send_request(f"{table_url}/append", parts[index], headers)
+        return round(time.time(), 2)
+
+    # A slow append does not delay the later ones.
+    with ThreadPoolExecutor(len(parts)) as pool:
+        unix_times = list(pool.map(append_part, range(len(parts))))
     report_result(arguments, {"build_id": build_id, "action": "append", "unix_times": unix_times})

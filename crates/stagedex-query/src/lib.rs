@@ -38,7 +38,7 @@ pub use api::*;
 pub use cache::CacheStatistics;
 pub use cluster::{
     BuildAnnouncement, Peer, PrefetchRequest, QueryNodeDescription, announce_build_files,
-    list_query_nodes, prefetch_segments, remove_dead_query_nodes,
+    list_query_nodes, prefetch_fragments, prefetch_segments, remove_dead_query_nodes,
 };
 pub use describe::describe_manifest;
 pub use engine::QueryEngine;

@@ -1,9 +1,14 @@
 //! Builds in-memory segments before queries need them.
 
-use stagedex_core::{IndexKind, Result};
+use std::sync::Arc;
 
+use stagedex_core::{FileRef, IndexKind, Result};
+
+use crate::cache::Admission;
 use crate::context::Context;
 use crate::local_segment::LocalSegment;
+use crate::node::Node;
+use crate::snapshot::count_file_bytes;
 use crate::uncovered::{FragmentGroup, UncoveredFragments};
 
 /// A flat scan of fewer bytes of vectors is about as fast as routing through the model.
@@ -53,5 +58,31 @@ impl Context<'_> {
         (self.node.bulk).for_each(&groups, usize::MAX, |group| {
             self.get_local_segment(uncovered, group).map(drop)
         })
+    }
+}
+
+impl Node {
+    /// Loads the `files` of new fragments, if `table` has an index and is being queried. After
+    /// their commit, the node has under a second to index them, and the store may be busy.
+    pub async fn prefetch_fragments(
+        self: &Arc<Self>,
+        table: &str,
+        files: Vec<FileRef>,
+    ) -> Result<()> {
+        let served = self.versions.find_version(table);
+        if served.is_none_or(|served| served.manifest.indexes.is_empty())
+            || count_file_bytes(&files) > self.get_working_memory_bytes()
+        {
+            return Ok(());
+        }
+        let node = self.clone();
+        let load = self.background_lane.run(move |_| {
+            let requests = Vec::from_iter(files.iter().map(|file| (file, 0..file.content_length)));
+            (node
+                .cache
+                .read_with_admission(&requests, Admission::IfIdleSpace))
+            .map(drop)
+        });
+        load.await
     }
 }

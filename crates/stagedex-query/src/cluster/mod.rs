@@ -21,7 +21,9 @@ pub(crate) use manifests::ManifestLoads;
 pub use membership::{QueryNodeDescription, list_query_nodes, remove_dead_query_nodes};
 pub use peer::Peer;
 pub(crate) use placement::FileRole;
-pub use prefetch::{BuildAnnouncement, PrefetchRequest, announce_build_files, prefetch_segments};
+pub use prefetch::{
+    BuildAnnouncement, PrefetchRequest, announce_build_files, prefetch_fragments, prefetch_segments,
+};
 pub(crate) use protocol::{FilePosition, ShardItem, ShardOperation, ShardResult};
 
 use crate::ClusterOptions;

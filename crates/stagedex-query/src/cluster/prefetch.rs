@@ -52,6 +52,19 @@ pub async fn announce_build_files(
     drop(send_to_all_nodes(store, transport, &request, PING_TIMEOUT).await);
 }
 
+/// Asks every query node to load the `files` of new fragments of `table`, and returns when those
+/// that are alive have done so, or after `timeout`.
+pub async fn prefetch_fragments(
+    store: &Store,
+    transport: &dyn PeerTransport,
+    table: &str,
+    files: Vec<FileRef>,
+    timeout: Duration,
+) {
+    let request = PeerRequest::PrefetchFragments(table.into(), files);
+    drop(send_to_all_nodes(store, transport, &request, timeout).await);
+}
+
 async fn send_to_all_nodes(
     store: &Store,
     transport: &dyn PeerTransport,

@@ -24,6 +24,8 @@ pub(super) enum PeerRequest {
     Prefetch(PrefetchRequest),
     Shard(Shard),
     Announce(BuildAnnouncement),
+    /// The table and the files of fragments that are about to be committed.
+    PrefetchFragments(String, Vec<FileRef>),
 }
 
 /// What all shards of one fan-out have in common. The sender holds the right to use the version.
@@ -152,6 +154,9 @@ impl Node {
         match codec::decode(request)? {
             PeerRequest::Ping => {}
             PeerRequest::Prefetch(request) => self.prefetch_build(request).await?,
+            PeerRequest::PrefetchFragments(table, files) => {
+                self.prefetch_fragments(&table, files).await?;
+            }
             PeerRequest::Announce(announcement) => self.start_prefetch(announcement),
             PeerRequest::Shard(shard) => return self.answer_shard_request(shard).await,
         }

@@ -15,7 +15,7 @@ use serde_json::json;
 use stagedex_core::{Error, Metric, Result};
 use stagedex_query::{
     ClusterOptions, PeerTransport, PrefetchRequest, QueryEngine, QueryEngineOptions,
-    list_query_nodes, prefetch_segments, remove_dead_query_nodes,
+    list_query_nodes, prefetch_fragments, prefetch_segments, remove_dead_query_nodes,
 };
 use stagedex_table::Change;
 
@@ -134,6 +134,32 @@ async fn prefetch_reports_a_corrupt_file() {
     let prefetch = prefetch_segments(&fixture.store, &*network, request, Duration::from_secs(30));
     let error = prefetch.await.unwrap_err();
     assert_eq!(error.kind, Error::damaged_file(&file.path, "").kind);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prefetched_fragment_is_searched_without_the_store() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..1000), 1000).await;
+    fixture.build(vec![create_text_spec("text")]).await;
+    let (network, engine) = start_nodes(&fixture, 1 << 30).await;
+    let request = json!({"text": "w1", "consistency": "strong"});
+    let first = run_query(&engine, request.clone()).await.unwrap();
+    fixture.append(&generate_rows(1000..2000), 1000).await;
+    let files = vec![fixture.load_manifest().await.fragments[1].file.clone()];
+    prefetch_fragments(
+        &fixture.store,
+        &*network,
+        TABLE,
+        files,
+        Duration::from_secs(30),
+    )
+    .await;
+
+    let read_bytes = engine.get_cache_statistics().store_read_bytes;
+    assert!(run_query(&engine, request).await.unwrap().version > first.version);
+    assert_eq!(engine.get_cache_statistics().store_read_bytes, read_bytes);
+    let idle_engine = network.engines.lock()["b"].clone();
+    assert_eq!(idle_engine.get_cache_statistics().store_read_bytes, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

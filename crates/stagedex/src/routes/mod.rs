@@ -21,7 +21,7 @@ use stagedex_table::{TableReader, TransactionClient};
 use stagedex_writer::{Writer, WriterOptions};
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::transport::{LeaderClient, NodeClient, QueryForwarder};
+use crate::transport::{LeaderClient, NodeClient, PrefetchingTableClient, QueryForwarder};
 
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 const STALENESS_BUCKET_SECONDS: [f64; 8] = [0.25, 0.5, 1.0, 2.5, 10.0, 30.0, 100.0, 300.0];
@@ -51,11 +51,16 @@ impl Node {
         queries: QueryService,
         max_body_bytes: u64,
     ) -> Self {
-        let leader = Arc::new(LeaderClient::new(&store, client));
+        let leader = Arc::new(LeaderClient::new(&store, client.clone()));
+        let writer_client = Arc::new(PrefetchingTableClient {
+            leader: leader.clone(),
+            store: store.clone(),
+            client,
+        });
         Self {
             tables: TableReader::new(store.clone()),
             transactions: TransactionClient::new(leader.clone(), store.environment().clone()),
-            writer: Writer::new(store.clone(), leader.clone(), WriterOptions::default()),
+            writer: Writer::new(store.clone(), writer_client, WriterOptions::default()),
             store,
             leader,
             queries,
