@@ -21,6 +21,9 @@ const MAX_SPARSITY: u64 = 64;
 const MAX_SHARDED_SPARSITY: u64 = 2048;
 /// Ranks need all of a segment's files. Only the warm-up computes those of a larger segment.
 const MAX_INLINE_SEGMENT_BYTES: u64 = 4 << 20;
+/// Indexing this much of new fragments once costs less than listing a table's matches in every
+/// query until the warm-up has done it.
+const MAX_INLINE_BUILD_BYTES: u64 = 2 << 20;
 
 impl Context<'_> {
     /// Returns a mask whose counts are estimates, if that suits `filter`.
@@ -33,7 +36,7 @@ impl Context<'_> {
         let Some(view) = self.find_scalar_index(test.column).filter(has_ranks) else {
             return Ok(None);
         };
-        let cover = self.find_cover(&view.uncovered);
+        let mut cover = self.find_cover(&view.uncovered);
         let is_ready = |segment: &SegmentView| {
             segment.size_bytes <= MAX_INLINE_SEGMENT_BYTES
                 || (self
@@ -42,8 +45,14 @@ impl Context<'_> {
                     .find_object::<SegmentRanks>(get_ranks_key(segment.key)))
                 .is_some()
         };
-        if !cover.missing.is_empty() || !view.segments.iter().all(is_ready) {
+        let missing_bytes: u64 = cover.missing.iter().map(|group| group.column_bytes).sum();
+        if missing_bytes > MAX_INLINE_BUILD_BYTES || !view.segments.iter().all(is_ready) {
             return Ok(None);
+        }
+        for group in cover.missing {
+            cover
+                .built
+                .push((group, self.get_local_segment(&view.uncovered, group)?));
         }
         let files: &dyn FileSource = self.get_files(Admission::Always);
         let committed = (view.segments.iter()).map(|segment| {
