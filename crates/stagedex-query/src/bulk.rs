@@ -66,6 +66,18 @@ impl BulkExecutor {
         }
     }
 
+    /// Like [`Self::run_if`], for work that may wait for peers.
+    pub async fn await_if<T: Send>(
+        &self,
+        is_long: bool,
+        work: impl Future<Output = Result<T>> + Send,
+    ) -> Result<T> {
+        match is_long {
+            true => self.run(|| pollster::block_on(work)),
+            false => work.await,
+        }
+    }
+
     /// Applies `operation` to `items` in parallel, and returns the results in no particular order.
     pub fn map<I: Sync, T: Send>(
         &self,

@@ -1,4 +1,8 @@
 //! Threads for blocking work, with admission control and cancellation.
+//!
+//! A job may block, as on the store, and then holds its thread. It may also await, as on a peer,
+//! and then holds none: a thread's heap takes several megabytes, and faulting them in takes longer
+//! than dozens of queries. See `journal/query-scheduling.md`.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -8,15 +12,18 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use stagedex_core::{Error, ErrorKind, Result};
-use tokio::sync::oneshot;
 
 /// A thread without work exits after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A queue that has been non-empty for less than this holds a burst, as after a brief stall, which
 /// the node can still work off.
 const BURST_DURATION: Duration = Duration::from_secs(1);
+/// No job starts while this many for each slot are suspended, so that a backlog stays in the queue.
+/// At a round trip of 3 ms between nodes, 6 left a third of the cores idle.
+const SUSPENDED_JOBS_PER_SLOT: usize = 32;
 /// Gives a thread about a third of the CPU share of a normal one.
 #[cfg(target_os = "linux")]
 const LOW_PRIORITY_NICENESS: i32 = 5;
@@ -55,11 +62,22 @@ pub(crate) struct LaneOptions {
     pub is_low_priority: bool,
 }
 
-type Job = Box<dyn FnOnce() + Send>;
+/// Counts a job as unfinished until its future is dropped.
+struct UnfinishedJob(Arc<Lane>);
+
+impl Drop for UnfinishedJob {
+    fn drop(&mut self) {
+        self.0.state.lock().unfinished_count -= 1;
+    }
+}
 
 #[derive(Default)]
 struct LaneState {
-    queue: VecDeque<(Instant, Job)>,
+    /// Jobs that have not started.
+    queue: VecDeque<(Instant, Runnable)>,
+    /// Suspended jobs that can continue. They go first.
+    resumed: VecDeque<Runnable>,
+    unfinished_count: usize,
     /// When a job was last added to the empty queue.
     backlog_start: Option<Instant>,
     used_slot_count: usize,
@@ -67,6 +85,19 @@ struct LaneState {
     /// What each thread without work waits on. The last is woken first: its memory is in the CPU's
     /// cache, and the surplus threads of a burst time out.
     idle_threads: Vec<Arc<Condvar>>,
+}
+
+impl LaneState {
+    /// Whether a thread without work could take a job.
+    fn has_ready_job(&self, options: &LaneOptions) -> bool {
+        let busy_count = self.thread_count - self.idle_threads.len();
+        let suspended_count = self
+            .unfinished_count
+            .saturating_sub(self.queue.len() + busy_count);
+        let may_start = suspended_count < SUSPENDED_JOBS_PER_SLOT * options.slot_count;
+        self.used_slot_count < options.slot_count
+            && (!self.resumed.is_empty() || may_start && !self.queue.is_empty())
+    }
 }
 
 /// A queue of jobs and the threads that run them.
@@ -141,18 +172,36 @@ impl Lane {
         self: &Arc<Self>,
         job: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let guard = CancelOnDrop(Cancellation::default());
-        let cancellation = guard.0.clone();
-        let (sender, receiver) = oneshot::channel();
-        self.submit(Box::new(move || {
-            let result = cancellation.check().and_then(|()| job(&cancellation));
-            drop(sender.send(result));
-        }))?;
-        let result = receiver.await;
-        result.unwrap_or_else(|_| Err(Error::internal("the query panicked; see the node's log")))
+        self.run_async(|cancellation| async move { job(&cancellation) })
+            .await
     }
 
-    fn submit(self: &Arc<Self>, job: Job) -> Result<()> {
+    /// Like [`Self::run`], for a job that awaits. It is polled outside the async runtime.
+    pub async fn run_async<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        create_job: impl FnOnce(Cancellation) -> F,
+    ) -> Result<T> {
+        let guard = CancelOnDrop(Cancellation::default());
+        let job = create_job(guard.0.clone());
+        self.state.lock().unfinished_count += 1;
+        let (unfinished, lane) = (UnfinishedJob(self.clone()), self.clone());
+        let job = async move {
+            let _unfinished = unfinished;
+            job.await
+        };
+        let (runnable, task) = async_task::spawn(job, move |runnable| lane.resume(runnable));
+        self.submit(runnable)?;
+        let result = task.fallible().await;
+        result.unwrap_or_else(|| Err(Error::internal("the query panicked; see the node's log")))
+    }
+
+    fn resume(self: &Arc<Self>, job: Runnable) {
+        let mut state = self.state.lock();
+        state.resumed.push_back(job);
+        self.wake_thread(state);
+    }
+
+    fn submit(self: &Arc<Self>, job: Runnable) -> Result<()> {
         let (now, options) = (Instant::now(), &self.options);
         let mut state = self.state.lock();
         let length = state.queue.len();
@@ -165,6 +214,8 @@ impl Lane {
             && delay > options.max_queue_delay
             && (state.backlog_start).is_some_and(|start| now - start > BURST_DURATION);
         if length >= options.max_queue_length || is_overloaded {
+            // Dropping `job` takes the lock.
+            drop(state);
             let (name, delay_ms) = (options.name, delay.as_millis());
             let message = format!("the {name} queue holds {length} jobs, waiting {delay_ms} ms");
             return Err(Error::new(ErrorKind::Overloaded, message));
@@ -175,7 +226,7 @@ impl Lane {
     }
 
     fn wake_thread(self: &Arc<Self>, mut state: MutexGuard<'_, LaneState>) {
-        if state.queue.is_empty() || state.used_slot_count >= self.options.slot_count {
+        if !state.has_ready_job(&self.options) {
             return;
         }
         if let Some(job_ready) = state.idle_threads.pop() {
@@ -204,12 +255,14 @@ impl Lane {
         let job_ready = Arc::new(Condvar::new());
         let (mut state, mut is_expired) = (self.state.lock(), false);
         loop {
-            if state.used_slot_count < self.options.slot_count
-                && let Some((_, job)) = state.queue.pop_front()
+            if state.has_ready_job(&self.options)
+                && let Some(job) =
+                    (state.resumed.pop_front()).or_else(|| Some(state.queue.pop_front()?.1))
             {
                 state.used_slot_count += 1;
-                // A panic drops the job's sender, which fails its query alone.
-                MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
+                // A panic closes the job's task, which fails its query alone.
+                let run = || drop(catch_unwind(AssertUnwindSafe(|| job.run())));
+                MutexGuard::unlocked(&mut state, run);
                 state.used_slot_count -= 1;
                 is_expired = false;
             } else if is_expired {
@@ -230,7 +283,7 @@ impl Lane {
 mod tests {
     use std::sync::mpsc;
 
-    use futures::poll;
+    use futures::{FutureExt, poll};
 
     use super::*;
 
@@ -274,9 +327,10 @@ mod tests {
             max_queue_delay: Duration::ZERO,
             ..create_lane().options
         });
-        assert!((0..100).all(|_| lane.submit(Box::new(|| ())).is_ok()));
+        let submit = || lane.submit(async_task::spawn(async {}, drop).0);
+        assert!((0..100).all(|_| submit().is_ok()));
         lane.state.lock().backlog_start = Instant::now().checked_sub(2 * BURST_DURATION);
-        let error = lane.submit(Box::new(|| ())).unwrap_err();
+        let error = submit().unwrap_err();
         assert_eq!(error.kind, ErrorKind::Overloaded);
     }
 
@@ -293,6 +347,40 @@ mod tests {
         let send = move |_: &Cancellation| sender.send(7).map_err(Error::internal);
         lane.run(send).await.unwrap();
         assert_eq!(waiting_job.await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn suspended_jobs_hold_no_thread_and_bound_the_started_jobs() {
+        let lane = Lane::new(LaneOptions {
+            max_queue_length: usize::MAX,
+            max_thread_count: 1,
+            ..create_lane().options
+        });
+        let (started, has_started) = mpsc::channel();
+        let (release, is_released) = futures::channel::oneshot::channel::<()>();
+        let is_released = is_released.shared();
+        let jobs = (0..2 * SUSPENDED_JOBS_PER_SLOT).map(|index| {
+            let (started, is_released) = (started.clone(), is_released.clone());
+            lane.run_async(move |_| async move {
+                started.send(()).unwrap();
+                is_released.await.map(|()| index).map_err(Error::internal)
+            })
+        });
+        let mut jobs = Box::pin(futures::future::try_join_all(jobs));
+        assert!(poll!(&mut jobs).is_pending());
+        has_started
+            .iter()
+            .take(SUSPENDED_JOBS_PER_SLOT)
+            .for_each(drop);
+        while lane.state.lock().idle_threads.is_empty() {
+            std::thread::yield_now();
+        }
+        assert!(lane.state.lock().queue.len() >= SUSPENDED_JOBS_PER_SLOT - 1);
+        release.send(()).unwrap();
+        assert_eq!(
+            jobs.await,
+            Ok(Vec::from_iter(0..2 * SUSPENDED_JOBS_PER_SLOT))
+        );
     }
 
     #[tokio::test]

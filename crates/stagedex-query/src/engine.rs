@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use stagedex_core::{Error, ErrorKind, Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::ReadTarget;
@@ -41,7 +42,7 @@ impl QueryEngine {
     /// Runs `request` on one version of `table`. Dropping the future stops the work.
     pub async fn query(&self, table: &str, request: QueryRequest) -> Result<QueryResponse> {
         self.run_on_version(table, request, |context, request, staleness| {
-            context.run_query(request, staleness)
+            Box::pin(context.run_query(request, staleness))
         })
         .await
     }
@@ -53,7 +54,7 @@ impl QueryEngine {
         request: QueryRequest,
     ) -> Result<ArrowQueryResponse> {
         self.run_on_version(table, request, |context, request, staleness| {
-            context.run_arrow_query(request, staleness)
+            Box::pin(context.run_arrow_query(request, staleness))
         })
         .await
     }
@@ -62,7 +63,11 @@ impl QueryEngine {
         &self,
         table: &str,
         request: QueryRequest,
-        run_query: fn(&Context<'_>, &QueryRequest, Duration) -> Result<T>,
+        run_query: for<'a> fn(
+            &'a Context<'a>,
+            &'a QueryRequest,
+            Duration,
+        ) -> BoxFuture<'a, Result<T>>,
     ) -> Result<T> {
         request.validate()?;
         let environment = self.node.environment();
@@ -77,13 +82,13 @@ impl QueryEngine {
             .await?;
         let (node, staleness) = (self.node.clone(), arrival_time.saturating_sub(latest_time));
         let is_exact = request.version.is_some();
-        let work = self.node.query_lane.run(move |cancellation| {
-            run_query(
-                &Context::new(&node, &version, cancellation)?,
-                &request,
-                staleness,
-            )
-        });
+        let work = self
+            .node
+            .query_lane
+            .run_async(move |cancellation| async move {
+                let context = Context::new(&node, &version, &cancellation)?;
+                run_query(&context, &request, staleness).await
+            });
         let remaining_time = (arrival_time + timeout).saturating_sub(environment.now());
         let result = environment
             .timeout(remaining_time, lease.protect(work))

@@ -20,7 +20,7 @@ use crate::versions::ServedVersions;
 
 /// A read that the store does not answer holds its thread for about this long.
 const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-/// The threads that may wait for the store or for peers, beyond those that compute.
+/// The threads that may wait for the store, beyond those that compute.
 const WAITING_THREAD_COUNT: usize = 256;
 /// Refusing a shard wastes the work of its other shards, so overload is refused where queries enter.
 const MAX_SHARD_QUEUE_DELAY: Duration = Duration::from_secs(1);
@@ -113,7 +113,7 @@ impl Node {
             build_pool: LazyLock::new(Box::new(build_pool)),
             versions: ServedVersions::default(),
             manifest_loads: ManifestLoads::default(),
-            cluster: (options.cluster.clone()).map(|options| Cluster::new(options, thread_count)),
+            cluster: options.cluster.clone().map(Cluster::new),
             options,
             store,
             runtime,

@@ -15,11 +15,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use stagedex_core::{Error, ErrorKind, Result, codec};
 
-use super::Cluster;
 use super::placement::{Owner, Owners, Placement};
 use super::protocol::{PeerRequest, Shard, ShardItem, ShardOperation, ShardQuery, ShardResult};
 use crate::PeerTransport;
 use crate::cache::compute_object_key;
+use crate::compute::is_low_priority_thread;
 use crate::context::Context;
 use crate::node::Node;
 use crate::search::SelectedRows;
@@ -31,8 +31,6 @@ const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW_ROW_TIMEOUT: Duration = Duration::from_micros(20);
 /// How often items that wait for a silent peer are dispatched again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// Longer than it takes to notice a silent peer. A peer that is only slow then blocks no other query.
-const SLOT_HOLD_TIMEOUT: Duration = Duration::from_millis(60);
 
 type PlacedItem = (ShardItem, Owners);
 
@@ -54,7 +52,7 @@ struct History {
 
 impl Context<'_> {
     /// Applies `operation` to `items`, and returns results that cover each item once.
-    pub fn fan_out(
+    pub async fn fan_out(
         &self,
         rows: &SelectedRows<'_>,
         operation: ShardOperation,
@@ -92,7 +90,7 @@ impl Context<'_> {
                 false => other_items.push((item, owners)),
             }
         }
-        // A task gathers the answers, so that this thread wakes up once and not for each.
+        // A task gathers the answers, so that the query resumes once and not for each.
         let query = fan_out.query.clone();
         let other_results = (!other_items.is_empty()).then(|| {
             let dispatch = async move {
@@ -108,32 +106,13 @@ impl Context<'_> {
             .then(|| self.read_shard(&query.operation, local_items, &rows.mask));
         let local_result = local_result.transpose()?;
         let mut results = match other_results {
-            Some(results) => self.wait_for_peers(cluster, results)??,
+            // A long computation has a thread of its own, which only cancellation can interrupt.
+            Some(results) if is_low_priority_thread() => self.wait_for(results)??,
+            Some(results) => results.await?,
             None => Vec::new(),
         };
         results.extend(local_result);
         Ok(results)
-    }
-
-    /// Waits like [`Self::wait_for`], but keeps the CPU slot for a while if many queries wait.
-    ///
-    /// A released slot starts another query on another thread, and a new thread costs several
-    /// milliseconds of page faults. The backlog of a stall therefore stays in the queue.
-    fn wait_for_peers<T>(&self, cluster: &Cluster, results: impl Future<Output = T>) -> Result<T> {
-        let (mut results, permit) = (pin!(results), cluster.waiting_permits.try_acquire());
-        if permit.is_err() {
-            let wait = async {
-                (self
-                    .node
-                    .environment()
-                    .timeout(SLOT_HOLD_TIMEOUT, &mut results))
-                .await
-            };
-            if let Some(results) = self.node.runtime.block_on(wait) {
-                return Ok(results);
-            }
-        }
-        self.wait_for(results)
     }
 
     fn find_owners(&self, placement: &Placement, item: &ShardItem) -> Result<Owners> {

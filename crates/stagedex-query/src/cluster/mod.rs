@@ -15,7 +15,6 @@ mod shard;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tokio::sync::Semaphore;
 
 pub(crate) use manifests::ManifestLoads;
 pub use membership::{QueryNodeDescription, list_query_nodes, remove_dead_query_nodes};
@@ -35,20 +34,16 @@ use placement::Placement;
 const SMALL_SEGMENT_DIVISOR: u64 = 64;
 /// The same for the columns of a table, of which each node caches only the pages that it reads.
 const SMALL_COLUMN_DIVISOR: u64 = 16;
-/// Enough to keep every core busy at a round trip of 3 ms, for which 6 was too few.
-const WAITING_QUERIES_PER_THREAD: usize = 24;
 
 pub(crate) struct Cluster {
     options: ClusterOptions,
     placement: RwLock<Arc<Placement>>,
     /// Held during a heartbeat, so that none follows the removal of the node's record.
     has_left: tokio::sync::Mutex<bool>,
-    /// One for each query that waits for peers without holding a CPU slot.
-    waiting_permits: Semaphore,
 }
 
 impl Cluster {
-    pub fn new(options: ClusterOptions, thread_count: usize) -> Self {
+    pub fn new(options: ClusterOptions) -> Self {
         Self {
             placement: RwLock::new(Arc::new(Placement::new(
                 &options.advertised_url,
@@ -56,7 +51,6 @@ impl Cluster {
             ))),
             options,
             has_left: false.into(),
-            waiting_permits: Semaphore::new(WAITING_QUERIES_PER_THREAD * thread_count),
         }
     }
 

@@ -19,7 +19,11 @@ const METADATA_KEY: &str = "stagedex";
 
 impl Context<'_> {
     /// Returns at least one batch.
-    pub(super) fn read_batches(&self, plan: &Plan<'_>, hits: &[Hit]) -> Result<Vec<RecordBatch>> {
+    pub(super) async fn read_batches(
+        &self,
+        plan: &Plan<'_>,
+        hits: &[Hit],
+    ) -> Result<Vec<RecordBatch>> {
         let schema = &self.snapshot.manifest().schema;
         let key_type = get_arrow_type(&schema.find_column(&schema.key)?.1.column_type)?;
         self.convert_hits(plan, hits, |hits, arrays| {
@@ -34,6 +38,7 @@ impl Context<'_> {
             let columns = columns.into_iter().map(|(name, array)| (name, array, true));
             RecordBatch::try_from_iter_with_nullable(columns).map_err(Error::internal)
         })
+        .await
     }
 }
 

@@ -24,7 +24,7 @@ pub(crate) struct EncodedRows {
 }
 
 impl Context<'_> {
-    pub(super) fn take_columns(
+    pub(super) async fn take_columns(
         &self,
         columns: &[&str],
         hits: &[Hit],
@@ -44,7 +44,8 @@ impl Context<'_> {
             admission,
         };
         let items = ShardItem::group_rows(runs);
-        let results = self.fan_out(&self.select_rows(None)?, operation, items)?;
+        let rows = self.select_rows(None)?;
+        let results = self.fan_out(&rows, operation, items).await?;
         let parts = results.into_iter().filter_map(|result| result.rows);
         merge_rows(parts, hits, columns.len()).map_err(Error::internal)
     }

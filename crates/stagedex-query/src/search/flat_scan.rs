@@ -44,7 +44,7 @@ enum ScanItem<'a> {
 
 impl Context<'_> {
     /// Returns the nearest selected rows of `groups`, which are in ascending order of id.
-    pub(super) fn scan_groups(
+    pub(super) async fn scan_groups(
         &self,
         plan: &VectorPlan,
         groups: &[&FragmentGroup],
@@ -63,11 +63,11 @@ impl Context<'_> {
                 append_slices(plan, fragments, &rows.mask, &mut items);
             }
         }
-        self.distribute_scan(plan, items, rows)
+        self.distribute_scan(plan, items, rows).await
     }
 
     /// Returns the nearest selected rows of the whole version.
-    pub(super) fn scan_selected_rows(
+    pub(super) async fn scan_selected_rows(
         &self,
         plan: &VectorPlan,
         rows: &SelectedRows<'_>,
@@ -79,11 +79,15 @@ impl Context<'_> {
             &rows.mask,
             &mut items,
         );
-        self.distribute_scan(plan, items, rows)
+        self.distribute_scan(plan, items, rows).await
     }
 
     /// Returns the nearest of `candidates` by their exact distances.
-    pub(super) fn rerank_hits(&self, plan: &VectorPlan, candidates: &[Hit]) -> Result<Vec<Hit>> {
+    pub(super) async fn rerank_hits(
+        &self,
+        plan: &VectorPlan,
+        candidates: &[Hit],
+    ) -> Result<Vec<Hit>> {
         let mut addresses: Vec<_> = candidates.iter().map(|hit| hit.address).collect();
         addresses.sort_unstable();
         let create_item = |address: RowAddress| {
@@ -102,10 +106,11 @@ impl Context<'_> {
             .map(create_item)
             .collect::<Result<_>>()?;
         self.distribute_scan(plan, items, &self.select_rows(None)?)
+            .await
     }
 
     /// Scans slices on the nodes that hold their fragments, and groups on this node.
-    fn distribute_scan(
+    async fn distribute_scan(
         &self,
         plan: &VectorPlan,
         items: Vec<ScanItem<'_>>,
@@ -129,7 +134,10 @@ impl Context<'_> {
         }
         let mut hits = self.scan_items(&query, &groups, &rows.mask)?;
         let items = ShardItem::group_rows(runs.into_iter());
-        for result in self.fan_out(rows, ShardOperation::ScanRows(query), items)? {
+        for result in self
+            .fan_out(rows, ShardOperation::ScanRows(query), items)
+            .await?
+        {
             hits.extend(result.hits);
         }
         keep_best_hits(&mut hits, Order::AscendingValue, plan.query.limit);

@@ -14,6 +14,8 @@ mod vector;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, OptionFuture, join};
+use pollster::block_on;
 use roaring::RoaringBitmap;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -45,8 +47,15 @@ struct Summary {
 }
 
 impl Context<'_> {
-    pub fn run_query(&self, request: &QueryRequest, staleness: Duration) -> Result<QueryResponse> {
-        let (summary, rows) = self.search_rows(request, staleness, Self::encode_rows)?;
+    pub async fn run_query(
+        &self,
+        request: &QueryRequest,
+        staleness: Duration,
+    ) -> Result<QueryResponse> {
+        let search = self.search_rows(request, staleness, |context, plan, hits| {
+            Box::pin(context.encode_rows(plan, hits))
+        });
+        let (summary, rows) = search.await?;
         let create_empty = || RawValue::from_string("[]".into()).map_err(Error::internal);
         Ok(QueryResponse {
             version: summary.version,
@@ -57,12 +66,15 @@ impl Context<'_> {
         })
     }
 
-    pub fn run_arrow_query(
+    pub async fn run_arrow_query(
         &self,
         request: &QueryRequest,
         staleness: Duration,
     ) -> Result<ArrowQueryResponse> {
-        let (summary, batches) = self.search_rows(request, staleness, Self::read_batches)?;
+        let search = self.search_rows(request, staleness, |context, plan, hits| {
+            Box::pin(context.read_batches(plan, hits))
+        });
+        let (summary, batches) = search.await?;
         Ok(ArrowQueryResponse {
             staleness_ms: summary.staleness_ms,
             stream: arrow_output::encode_stream(&summary, batches.unwrap_or_default())?,
@@ -70,11 +82,11 @@ impl Context<'_> {
     }
 
     /// Returns the output of `read_rows` for the hits, unless the table has no schema.
-    fn search_rows<T: Send>(
+    async fn search_rows<T: Send>(
         &self,
         request: &QueryRequest,
         staleness: Duration,
-        read_rows: fn(&Self, &Plan<'_>, &[Hit]) -> Result<T>,
+        read_rows: for<'a> fn(&'a Context<'a>, &'a Plan<'a>, &'a [Hit]) -> BoxFuture<'a, Result<T>>,
     ) -> Result<(Summary, Option<T>)> {
         let manifest = self.snapshot.manifest();
         let text = request.text.as_ref().or(request.phrase.as_ref());
@@ -85,13 +97,13 @@ impl Context<'_> {
             (None, 0)
         } else {
             let plan = self.create_plan(request)?;
-            let find_rows = || {
-                let hits = self.find_hits(&plan)?;
+            let find_rows = async {
+                let hits = self.find_hits(&plan).await?;
                 self.check_response_size(&plan, &hits)?;
-                read_rows(self, &plan, &hits).map(Some)
+                read_rows(self, &plan, &hits).await.map(Some)
             };
             (
-                self.node.bulk.run_if(is_large, find_rows)?,
+                self.node.bulk.await_if(is_large, find_rows).await?,
                 self.count_uncovered_rows(&plan),
             )
         };
@@ -104,7 +116,7 @@ impl Context<'_> {
         Ok((summary, rows))
     }
 
-    fn find_hits(&self, plan: &Plan<'_>) -> Result<Vec<Hit>> {
+    async fn find_hits(&self, plan: &Plan<'_>) -> Result<Vec<Hit>> {
         // Only an index tests rows one by one; scans and listings enumerate them.
         let has_index = |vector: &VectorPlan| vector.coverage.index_position.is_some();
         let rows = match plan.vector.as_ref().map_or(plan.text.is_some(), has_index) {
@@ -114,18 +126,14 @@ impl Context<'_> {
         if rows.mask.row_count() == 0 {
             return Ok(Vec::new());
         }
-        let find_vector_hits =
-            || (plan.vector.as_ref()).map(|vector| self.search_vectors(vector, &rows));
-        let find_text_hits =
-            || (plan.text.as_ref()).map(|text| self.search_text(text, plan.limit, &rows));
-        let is_cold_hybrid = plan.vector.is_some()
-            && plan
-                .text
-                .as_ref()
-                .is_some_and(|text| self.is_text_cold(text));
+        let (vector, text) = (plan.vector.as_ref(), plan.text.as_ref());
+        let vector_hits = OptionFuture::from(vector.map(|plan| self.search_vectors(plan, &rows)));
+        let text_hits =
+            OptionFuture::from(text.map(|text| self.search_text(text, plan.limit, &rows)));
+        let is_cold_hybrid = vector.is_some() && text.is_some_and(|text| self.is_text_cold(text));
         let (vector_hits, text_hits) = match is_cold_hybrid {
-            true => run_concurrently(find_vector_hits, find_text_hits)?,
-            false => (find_vector_hits(), find_text_hits()),
+            true => run_concurrently(|| block_on(vector_hits), || block_on(text_hits))?,
+            false => join(vector_hits, text_hits).await,
         };
         let vector_hits = vector_hits.transpose()?;
         match (vector_hits, text_hits.transpose()?) {

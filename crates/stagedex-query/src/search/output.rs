@@ -64,10 +64,10 @@ fn encode_objects(
 }
 
 impl Context<'_> {
-    pub(super) fn encode_rows(&self, plan: &Plan<'_>, hits: &[Hit]) -> Result<Box<RawValue>> {
+    pub(super) async fn encode_rows(&self, plan: &Plan<'_>, hits: &[Hit]) -> Result<Box<RawValue>> {
         let key_name = &self.snapshot.manifest().schema.key;
         let encode = |hits: &[Hit], arrays: Vec<_>| encode_objects(key_name, plan, hits, &arrays);
-        let chunks = self.convert_hits(plan, hits, encode)?;
+        let chunks = self.convert_hits(plan, hits, encode).await?;
         let mut text = Vec::with_capacity(chunks.iter().map(Vec::len).sum::<usize>() + 2);
         text.push(b'[');
         for chunk in chunks {
@@ -83,21 +83,22 @@ impl Context<'_> {
 
     /// Applies `convert` to each chunk of `hits` and its requested columns, and returns the results
     /// in order. There is at least one chunk, and several are converted in parallel.
-    pub(super) fn convert_hits<T: Send>(
+    pub(super) async fn convert_hits<T: Send>(
         &self,
         plan: &Plan<'_>,
         hits: &[Hit],
-        convert: impl Fn(&[Hit], Vec<ArrayRef>) -> Result<T> + Sync,
+        convert: impl Fn(&[Hit], Vec<ArrayRef>) -> Result<T> + Send + Sync,
     ) -> Result<Vec<T>> {
-        let convert_chunk =
-            |hits, admission| convert(hits, self.take_columns(&plan.columns, hits, admission)?);
+        let take_columns = |hits, admission| self.take_columns(&plan.columns, hits, admission);
         if hits.len() <= CHUNK_ROW_COUNT {
-            return Ok(vec![convert_chunk(hits, Admission::Always)?]);
+            let arrays = take_columns(hits, Admission::Always).await?;
+            return Ok(vec![convert(hits, arrays)?]);
         }
         let chunks: Vec<_> = hits.chunks(CHUNK_ROW_COUNT).enumerate().collect();
         // The pages of a large result must not displace cached data.
         let mut results = self.node.bulk.map(&chunks, |&(index, hits)| {
-            Ok((index, convert_chunk(hits, Admission::IfIdleSpace)?))
+            let arrays = pollster::block_on(take_columns(hits, Admission::IfIdleSpace))?;
+            Ok((index, convert(hits, arrays)?))
         })?;
         results.sort_unstable_by_key(|(index, _)| *index);
         Ok(results.into_iter().map(|(_, result)| result).collect())

@@ -81,7 +81,7 @@ struct TextSources<'a> {
 }
 
 impl Context<'_> {
-    pub(super) fn search_text(
+    pub(super) async fn search_text(
         &self,
         plan: &TextPlan,
         limit: usize,
@@ -93,11 +93,10 @@ impl Context<'_> {
             limit,
             statistics: None,
         };
-        operation.statistics = Some(
-            self.run_text_step(plan, &sources, &operation, rows)?
-                .statistics,
-        );
-        Ok(self.run_text_step(plan, &sources, &operation, rows)?.hits)
+        let first_step = self.run_text_step(plan, &sources, &operation, rows).await?;
+        operation.statistics = Some(first_step.statistics);
+        let second_step = self.run_text_step(plan, &sources, &operation, rows).await?;
+        Ok(second_step.hits)
     }
 
     /// Whether this node would wait for the store. It tests the file that the warm-up loads last.
@@ -211,7 +210,7 @@ impl Context<'_> {
         Ok(sources)
     }
 
-    fn run_text_step(
+    async fn run_text_step(
         &self,
         plan: &TextPlan,
         sources: &TextSources<'_>,
@@ -251,7 +250,7 @@ impl Context<'_> {
                 ShardOperation::Text(operation.clone()),
                 sources.sharded_files.clone(),
             );
-            for shard in self.fan_out(&rows, step, items)? {
+            for shard in self.fan_out(&rows, step, items).await? {
                 result.statistics += &shard.statistics;
                 result.hits.extend(shard.hits);
             }

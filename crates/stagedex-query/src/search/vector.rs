@@ -52,7 +52,7 @@ struct VectorSegments<'a> {
 }
 
 impl Context<'_> {
-    pub(super) fn search_vectors(
+    pub(super) async fn search_vectors(
         &self,
         plan: &VectorPlan,
         rows: &SelectedRows<'_>,
@@ -68,28 +68,27 @@ impl Context<'_> {
         let exact_nanoseconds = estimate_exact_nanoseconds(query.vector.len(), mask.row_count())
             + mask.row_count() as f64 * POINT_READ_NANOSECONDS;
         if rows.filter.is_some() && exact_nanoseconds < index_nanoseconds {
-            return self.scan_selected_rows(plan, rows);
+            return self.scan_selected_rows(plan, rows).await;
         }
-        let mut hits = self
-            .node
-            .bulk
-            .run_if(index_nanoseconds > MAX_INLINE_NANOSECONDS, || {
-                let result = self.search_segments(&segments, query.clone(), rows)?;
-                let Some(limit) = result.find_rerank_limit(query.limit) else {
-                    return Ok(result.hits);
-                };
-                let wider_query = VectorQuery {
-                    limit,
-                    ..query.clone()
-                };
-                let candidates = match limit > query.limit {
-                    true => self.search_segments(&segments, wider_query, rows)?.hits,
-                    false => result.hits,
-                };
-                self.rerank_hits(plan, &candidates)
-            })?;
+        let search = async {
+            let result = self.search_segments(&segments, query.clone(), rows).await?;
+            let Some(limit) = result.find_rerank_limit(query.limit) else {
+                return Ok(result.hits);
+            };
+            let wider_query = VectorQuery {
+                limit,
+                ..query.clone()
+            };
+            let result = match limit > query.limit {
+                true => self.search_segments(&segments, wider_query, rows).await?,
+                false => result,
+            };
+            self.rerank_hits(plan, &result.hits).await
+        };
+        let is_long = index_nanoseconds > MAX_INLINE_NANOSECONDS;
+        let mut hits = self.node.bulk.await_if(is_long, search).await?;
         if !cover.missing.is_empty() {
-            hits.extend(self.scan_groups(plan, &cover.missing, rows)?);
+            hits.extend(self.scan_groups(plan, &cover.missing, rows).await?);
             keep_best_hits(&mut hits, Order::AscendingValue, query.limit);
         }
         Ok(hits)
@@ -118,7 +117,7 @@ impl Context<'_> {
         Ok(VectorSegments { committed, local })
     }
 
-    fn search_segments(
+    async fn search_segments(
         &self,
         segments: &VectorSegments<'_>,
         query: VectorQuery,
@@ -129,13 +128,9 @@ impl Context<'_> {
             result: SearchResult::default(),
         };
         for (index_position, view, opened) in &segments.committed {
-            nearest.add_result(self.search_segment(
-                *index_position,
-                view,
-                opened,
-                &nearest.query,
-                rows,
-            )?);
+            let search = self.search_segment(*index_position, view, opened, &nearest.query, rows);
+            let result = search.await?;
+            nearest.add_result(result);
         }
         for local in &segments.local {
             let open_file = |file: &FileRef| local.get_partition_file(file);
@@ -148,7 +143,7 @@ impl Context<'_> {
         Ok(nearest.result)
     }
 
-    fn search_segment(
+    async fn search_segment(
         &self,
         index_position: usize,
         view: &SegmentView,
@@ -188,7 +183,7 @@ impl Context<'_> {
                 probes: Some(probes),
             });
             let operation = ShardOperation::ScanVectors(query.clone());
-            for result in self.fan_out(rows, operation, items.collect())? {
+            for result in self.fan_out(rows, operation, items.collect()).await? {
                 search.add_result(result.vector_result);
             }
         }
