@@ -366,6 +366,15 @@ fn suspected_holder_costs_no_accepted_reader() {
 }
 
 #[test]
+fn short_silence_of_a_holder_costs_none_of_its_files() {
+    let mut harness = create_holder_harness();
+    harness.advance_time(20);
+    assert_eq!(list_invalidated_tasks(&mut harness), [].into());
+    harness.advance_time(20);
+    assert_eq!(list_invalidated_tasks(&mut harness), [0, 1, 2].into());
+}
+
+#[test]
 fn one_failed_read_recomputes_all_needed_outputs_of_the_holder() {
     let mut harness = create_holder_harness();
     harness.finish_lease(0, Ok(()));

@@ -31,8 +31,8 @@ impl Scheduler {
 
     /// Recomputes what a disconnected or silent worker held, before any reader waits for it.
     pub(super) fn suspect_holder(&mut self, worker: WorkerId) {
-        let worker = self.fleet.get_worker(worker);
-        let Some(url) = worker.and_then(|worker| worker.holder_url.clone()) else {
+        let url = (self.fleet).update_worker(worker, |worker| worker.holder_url.take());
+        let Some(url) = url.flatten() else {
             return;
         };
         let error = Error::unavailable(format!("its holder {url} disconnected or is silent"));

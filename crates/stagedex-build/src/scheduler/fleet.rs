@@ -52,7 +52,8 @@ pub(super) struct Worker {
     /// Failures since the last success, not counting those while sidelined.
     pub failure_count: u32,
     pub sidelined_until: Option<Duration>,
-    /// The URL in the paths of the files that the worker holds, once it has reported one.
+    /// The URL in the paths of the files that the worker holds, from its report of one until it is
+    /// given up.
     pub holder_url: Option<String>,
     /// The keys under which the worker is in the fleet's indexes.
     ranks: [Option<Rank>; PRIORITY_COUNT],

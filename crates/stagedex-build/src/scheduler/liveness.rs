@@ -18,6 +18,10 @@ const SUSPICION_HEARTBEAT_COUNT: u32 = 4;
 /// completions of a paused worker still arrive and are counted.
 const DISCONNECT_TIMEOUT_COUNT: u32 = 30;
 
+/// The silence after which the files that a suspected worker holds are recomputed. That costs far
+/// more than a backup, and a busy network alone often delays heartbeats by 400 ms.
+const HOLDER_TIMEOUT: Duration = Duration::from_millis(1500);
+
 impl Worker {
     /// Returns when the worker becomes suspected if it is silent from `now` on.
     pub fn compute_deadline(&self, now: Duration) -> Duration {
@@ -127,6 +131,7 @@ impl Scheduler {
 
     fn check_workers(&mut self) {
         let (mut silent, mut rehabilitated, mut abandoned) = (Vec::new(), Vec::new(), Vec::new());
+        let mut silent_holders = Vec::new();
         for (id, worker) in self.fleet.list_workers() {
             let silence = self.now.saturating_sub(worker.last_received_at);
             let is_overdue = self.now >= worker.suspect_at;
@@ -137,12 +142,19 @@ impl Scheduler {
             } else if is_overdue && worker.liveness == Liveness::Responsive {
                 silent.push((id, Liveness::Suspected));
             }
+            let is_suspected = worker.liveness != Liveness::Responsive;
+            if is_suspected && silence >= HOLDER_TIMEOUT && worker.holder_url.is_some() {
+                silent_holders.push(id);
+            }
             if worker.sidelined_until.is_some_and(|time| time <= self.now) {
                 rehabilitated.push(id);
             }
         }
         for (id, liveness) in silent {
             self.mark_silent(id, liveness);
+        }
+        for id in silent_holders {
+            self.suspect_holder(id);
         }
         for id in rehabilitated {
             self.fleet
@@ -157,7 +169,6 @@ impl Scheduler {
     fn mark_silent(&mut self, id: WorkerId, liveness: Liveness) {
         self.fleet
             .update_worker(id, |worker| worker.liveness = liveness);
-        self.suspect_holder(id);
         for lease in self.list_leases(id) {
             if liveness == Liveness::Expired {
                 self.revoke_lease(lease, AttemptOutcome::Lost);
