@@ -21,7 +21,7 @@ A held request is forwarded even after its sender has gone, which is what makes 
 applies to retries too; otherwise the store client's timeout would end it after 3 s. To know that a
 version would have expired without its pin, a test drops a control table and waits for its sweep.
 
-The query load and the model are those of `stagedex-check`. Its model has no drop, so the tests of a
+The query load and the model are those of `stagedex-check`. Its model ends at a drop, so the tests of a
 drop use another table or run without load, as do those of damaged committed files and cache entries.
 
 ## Bugs found

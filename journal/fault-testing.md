@@ -6,7 +6,7 @@ The tests of each crate were written by its author, against its own types. Nothi
 
 ## Method
 
-`stagedex-check` was written from the design, the interface and `docs/`, before reading the implementation, and depends on no Stagedex crate. It records each request and reply, replays the acknowledged commits in its own model, and compares every reply with the model. The enum `Promise` lists the 16 properties.
+`stagedex-check` was written from the design, the interface and `docs/`, before reading the implementation, and depends on no Stagedex crate. It records each request and reply, replays the acknowledged commits in its own model, and compares every reply with the model. [The list](#the-list) has what it checks.
 
 | Choice | Alternative | Reason |
 | --- | --- | --- |
@@ -17,9 +17,42 @@ The tests of each crate were written by its author, against its own types. Nothi
 | No grace period after a fault | Excuse a second or two | It would have hidden the second bug. |
 | A write's first attempt has a timeout of 1 s, and a fifth of the writes are sent twice at once | Long timeouts | Repeats then race their own originals. |
 
-`tests/corrupted_histories.rs` damages a correct history in 31 ways, at least one for each promise, and expects the matching violation.
+`tests/corrupted_histories.rs` damages a correct history, at least once for each `Promise`, and expects the matching violation.
 
-Not checked: BM25 and fused scores (only matches and order), the cosine and dot metrics, string keys, table drops, leftover metadata objects, and that bounded queries keep being served during an outage (only that their staleness is within the limit and truthful).
+## The list
+
+| Promise or documented behaviour | `Promise` |
+| --- | --- |
+| **1.** A version has exactly the indexes of the builds committed up to it | `AtomicBuild` |
+| **2.** An acknowledged commit is never lost or reordered | `DurableCommit`, `ExactRows` |
+| Each version is one requested commit, with the right `operation`, or is `auto_index` | `SingleCommitPerVersion` |
+| A build is refused exactly after a restore or a build of the same index | `ConflictRule` |
+| A build or import has one final state, also when an abort races its commit | `SingleBuildOutcome` |
+| A repeat of an idempotency key returns the first result; another body gets 409 | `Idempotency` |
+| **3.** A result has each matching row of its version once, or `limit` of them. This covers appends, transactions, imports, upserts, deletes, restores, repeated keys, integer and string keys, and a re-created name. Row counts add up. | `ExactRows` |
+| Order and ties; distances under `l2`, `cosine` and `dot`, within 5% or exact; `l2` without an index | `Ranking` |
+| Recall@10 of 0.95, with and without a filter | `Recall` |
+| BM25 of words and phrases with the whole version's statistics; deleted rows leave them at the next build; no better row is omitted | `TextScores` |
+| Reciprocal rank fusion with k = 60 | `FusedScores` |
+| `bounded`, `strong`, `min_version` and `version`; `staleness_ms` is truthful and at most half of `pin_ttl` | `Freshness` |
+| **4.** A version is readable for `pin_ttl` after its use, and for the retention time | `PinnedVersion` |
+| `verify` passes, and the latest version's files exist | `IntactFiles` |
+| Old versions, orphans, metadata and a dropped table's files go in time, on every store endpoint | `Cleanup` |
+| No node finds a dropped table | `DroppedTable` |
+| **5.** Every node that is up and reaches the store serves every query. A full store fails only queries with `version`. | `Availability` |
+| A warm node serves bounded queries during a store outage | `OutageAvailability` |
+| Every write and build ends after the last fault | `Progress` |
+| Reads work with the read-only key; writes get 403 with it, and 401 with none or an unknown one | `Authorization` |
+| Every error has the documented form, status and `retryable` | `DocumentedReply` |
+
+Four checks are weaker than they sound.
+
+- Any of the rows deleted since the last build may count in BM25's statistics, so a score is checked against an interval. Append-only and idle tables make that interval exact to 0.01%.
+- A fused score's vector rank is checked only when the search is exact or returns every row.
+- Nothing outside tells the archive from leaked metadata, so 4 objects and one more for each 64 transactions are allowed.
+- Only a table without a commit for 15 s counts as warm. On a busy table, a bounded query during an outage fails if it needs a fragment that the node has not read yet.
+
+**Not checked under faults:** TLS, Parquet and Arrow request bodies, Arrow responses, other column types, nulls, other tokenizers, several text columns, `nprobes`, `rabitq`, `flat_scan_row_count`, attempt counts, the size limits, 429, damaged files, the client commands and the Python client. The other test suites cover these, but their authors wrote the code. The timers are seconds, not the defaults, and the store is always `stagedex store`.
 
 ## Runs on one machine
 
@@ -66,14 +99,29 @@ No run lost an acknowledged commit or returned a wrong row. Mean recall@10 was a
 
 By hand, on a local cluster: empty tables, string and extreme integer keys, null and zero vectors, drops, limits, status codes and exit statuses behaved as documented. Recall@10 was 0.975 to 1.0 for all three metrics, with and without filters (three data sets of 30,000 rows, 20 queries a case). With the store paused and `pin_ttl` at 8 s, bounded queries were served up to a `staleness_ms` of 3,559, and got 503 from 4.1 s.
 
+A script made 842 further comparisons on 4ebe88a: each route on both coordinators and both query nodes, with each key, over two `--store-endpoints`; the response fields, status codes and exit statuses; `up` and `demo`. Flags and defaults were read from `--help`. One differed: `demo` failed while `STAGEDEX_API_KEY` was set, which is fixed. `gs://`, `az://`, `--instance-credentials`, a start without credentials and the 4 GiB limit were not compared.
+
 **Bug 3: a reused name answered with the dropped table.** Version numbers restart at 1, so after a drop, a create and an append, another node satisfied `version` and `min_version` from its view of the old table. The fix, in the commit named above, delays the reply to such a create by the staleness bound of 1 s, and makes these reads wait for the store when the view is older. Reading the head for each such query was rejected, since it adds a store round trip to every one. A writer that uses the new table before its create is acknowledged can still see the old one for that second.
 
 A build on a table without a schema committed whatever columns it named. If the first append lacked them, queries of that kind got a 400 and `auto_index` logged failures. The later of the two commits is now refused, by the planner's own checks. Dropping the index silently would have undone an acknowledged commit, and refusing the build would have broken setting up a table before its first load.
 
-## Run 4 on 12 machines: one violation, not fixed
+## Runs 4 and 5 on 12 machines: the store's clock
 
 The faults of run 3 with seed 41, on abc046d plus the fix of bug 3: 1,282 versions and 10,408 results checked, with no wrong row, lost commit or failed query on a healthy node. The checker reported 29 `Cleanup` violations, which are 29 listings of one fact: version 961 outlived its expiry deadline.
 
-An open transaction's keep-alive was stamped while the store's clock was 10 minutes ahead, about a second before that clock jumped back. Its age therefore counted as zero, the orphan timeout did not fire, and the transaction held its base version. The marker was found with a timestamp in the store's future; with the store's clock moved past it, the version expired within 18 s and `verify` passed. A backward step of the store's clock thus delays reclamation by the size of the step. `docs/guarantees.md` lists that assumption, but the check was not loosened and the run was not repeated. The likely fix is for `start_orphan_timers` to rewrite a keep-alive whose timestamp is ahead of the store's time. Manifest timestamps can delay retention in the same way.
+An open transaction's keep-alive was stamped while the store's clock was 10 minutes ahead, about a second before that clock jumped back. Its age therefore counted as zero, the orphan timeout did not fire, and the transaction held its base version. The marker was found with a timestamp in the store's future; with the store's clock moved past it, the version expired within 18 s and `verify` passed. A backward step of the store's clock thus delays reclamation by the size of the step. The check was not loosened; [the fix](table-pins-and-cleanup.md) is b7032ad. Run 4 and 100,000 [simulation seeds](simulation.md#seeds) together used 18.3 core-hours.
 
-This run and 100,000 [simulation seeds](simulation.md#seeds) together used 18.3 core-hours.
+Run 5 repeated the faults with seed 41 on 4ebe88a, with release binaries and the checker of run 4. The store's clock stepped back by 20 minutes five times, not once, and a transaction was abandoned just before and after each step. It had 1,671 versions, 13,145 results and **no violation**. The table was down to one version and no orphan 8.2 s after the load. It used 2.2 core-hours.
+
+## The extended check on one machine
+
+Three file stores behind `--store-endpoints`, 2 coordinators, 4 query nodes and 4 workers ran two deployments with keys: one whose caches hold everything, and one whose query nodes must shard. Four clients used the three metrics, both key types, imports, drops and an idle table. Processes were killed, terminated and paused for 4 to 6 minutes. The machine's load average was 50 to 130 on 32 cores.
+
+| Sharded table | Cache of a node | Results checked | Violations |
+| --- | --- | --: | --- |
+| 20,000 rows, growing | 1.5 MiB | 15,289 | 664 timeouts on the sharded table |
+| 100,000 rows, replaced after 100 s | 10 MiB | 10,880 | 3 timeouts of queries for 100,000 rows on the sharded table |
+| 60,000 rows, replaced after 60 s | 7 MiB | 15,144 | None |
+| The same, with `--shuffle-listen` | 7 MiB | 14,737 | None |
+
+No result was wrong. The first cache was below the documented size, and the workload adds about seven tiny fragments a second, which nothing compacts. At 765 fragments, a query for all rows made 1,800 store requests each time, and the nodes fell behind for good. We attribute the second run's timeouts to the machine: the same query took 0.6 s at half the load. The size of the sharded table was chosen from these runs, so the check says nothing about an overloaded tier. In the second run, both worker processes of one host also vanished during a pause, without a log line. They belonged to different deployments, which points to an outside signal; it did not recur once exit statuses were logged.
