@@ -38,7 +38,7 @@ The API tests were split by subject. The WebSocket clients of workers and query 
 
 | What | Why |
 | --- | --- |
-| A JSON number is parsed as `f64`, so a decimal of over 15 digits or an integer beyond 64 bits can be rounded unnoticed | Exact parsing is a feature of `serde_json` that slows every number. Strings are exact. |
+| A JSON number is parsed as `f64`, so a longer decimal that rounds to at most 15 digits, or an integer beyond 64 bits, is rounded unnoticed | Exact parsing is a feature of `serde_json` that slows every number. Strings are exact. |
 | An Arrow stream that is cut exactly between two messages is accepted | The format makes its end marker optional |
 | A commit notices only the part directly after `part_count` | Parts are numbered without gaps |
 | An unnamed pandas index is dropped | It has no column name |
