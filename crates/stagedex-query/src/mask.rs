@@ -109,6 +109,16 @@ impl OffsetSet {
         }
     }
 
+    pub fn list_offsets(&self, row_count: u32) -> Vec<u32> {
+        let mut offsets = Vec::new();
+        match self {
+            // Without the box, this compiles to a plain loop.
+            Self::Dense(words) => iterate_bits(words).for_each(|offset| offsets.push(offset)),
+            _ => offsets.extend(self.iterate_offsets(row_count)),
+        }
+        offsets
+    }
+
     fn iterate_offsets(&self, row_count: u32) -> Box<dyn Iterator<Item = u32> + '_> {
         match self {
             Self::Empty => Box::new(0..0),

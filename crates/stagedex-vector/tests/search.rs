@@ -9,9 +9,9 @@ use common::{
     BuildOptions, RowPredicate, TestIndex, create_query, create_table, generate_vectors,
     get_row_number,
 };
-use stagedex_core::{ErrorKind, Key, Metric, codec};
-use stagedex_index::AllRows;
-use stagedex_vector::{ExactSearch, FileProbes, VectorQuery, find_omitted_rows};
+use stagedex_core::{ErrorKind, Key, Metric, RowAddress, codec};
+use stagedex_index::{AllRows, RowFilter};
+use stagedex_vector::{ExactSearch, FileProbes, RowPositions, VectorQuery, find_omitted_rows};
 
 const ROW_COUNT: usize = 120_000;
 const DIMENSION: usize = 32;
@@ -59,6 +59,53 @@ fn filters_that_are_far_from_the_query_keep_recall() {
                 "recall is {recall} for threshold {threshold}"
             );
         }
+    }
+}
+
+#[test]
+fn selected_positions_find_the_hits_of_the_filter_in_fewer_rows() {
+    let open_file = |file: &_| INDEX.open_file(file).unwrap();
+    let files = Vec::from_iter(INDEX.opened.partition_files().iter().map(open_file));
+    let all_positions = RowPositions::new(&INDEX.segment, &files);
+    let predicates: [fn(usize) -> bool; 2] = [|row| row % 100 == 1, |row| VECTORS[row][0] > 3.0];
+    for predicate in predicates {
+        let filter = &RowPredicate(0.01, predicate);
+        let rows = INDEX.table.create_row_space();
+        let positions = all_positions.select_rows(rows.fragments().iter().map(|fragment| {
+            let is_match = |&offset: &u32| filter.contains(RowAddress::new(fragment.id, offset));
+            (
+                fragment.id,
+                (0..fragment.row_count).filter(is_match).collect(),
+            )
+        }));
+        let (mut missing_count, mut row_counts) = (0, [0, 0]);
+        for vector in get_queries() {
+            let query = create_query(vector, 10);
+            let mut search = INDEX.opened.start_search(&query, 0.01).unwrap();
+            while let round @ [_, ..] = &search.plan_round()[..] {
+                let files = round.iter().map(|probes| {
+                    (
+                        probes,
+                        open_file(&INDEX.segment.files[probes.file_index as usize]),
+                    )
+                });
+                let files = Vec::from_iter(files);
+                let result =
+                    (INDEX.opened).scan_files(&query, &files, filter, Some(&positions), &|| Ok(()));
+                search.add_result(result.unwrap());
+            }
+            let (actual, expected) = (search.finish(), INDEX.search(&query, filter));
+            missing_count += expected
+                .hits
+                .iter()
+                .filter(|hit| !actual.hits.contains(hit))
+                .count();
+            row_counts[0] += actual.scanned_row_count;
+            row_counts[1] += expected.scanned_row_count;
+        }
+        // Without the codes' estimates, a search can find a row that they exclude.
+        assert!(missing_count <= 3, "{missing_count} hits differ");
+        assert!(row_counts[0] < row_counts[1] / 4, "{row_counts:?}");
     }
 }
 

@@ -122,7 +122,8 @@ impl Context<'_> {
                     ShardItem::Rows { .. } => None,
                 });
                 let probes: Vec<_> = probes.collect();
-                result.vector_result = self.scan_probes(segment, &opened, query, &probes, mask)?;
+                result.vector_result =
+                    self.scan_probes(segment, &opened, query, &probes, (mask, None))?;
             }
             ShardOperation::ScanRows(query) => {
                 result.hits = self.scan_slices(query, self.resolve_slices(items)?, mask)?;

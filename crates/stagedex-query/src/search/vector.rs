@@ -5,7 +5,8 @@ use std::sync::Arc;
 use stagedex_core::{Error, FileRef, Result, Segment};
 use stagedex_index::{Hit, RowFilter};
 use stagedex_vector::{
-    FileProbes, SearchResult, VectorQuery, VectorSegment, estimate_exact_nanoseconds,
+    FileProbes, SearchResult, SelectedPositions, VectorQuery, VectorSegment,
+    estimate_exact_nanoseconds,
 };
 
 use super::filter::SelectedRows;
@@ -156,6 +157,7 @@ impl Context<'_> {
             .node
             .is_sharded(self.snapshot.index_bytes, view.size_bytes);
         let mut search = opened.start_search(query, estimate_selectivity(&rows.mask, opened))?;
+        let mut positions = None;
         loop {
             let mut probes = search.plan_round();
             if probes.is_empty() {
@@ -171,7 +173,12 @@ impl Context<'_> {
                 probes.extend(search.plan_round());
             }
             if !is_sharded {
-                search.add_result(self.scan_probes(segment, opened, query, &probes, &rows.mask)?);
+                if positions.is_none() {
+                    positions =
+                        self.select_positions(view.key, segment, opened, &probes, &rows.mask)?;
+                }
+                let rows = (&*rows.mask, positions.as_ref());
+                search.add_result(self.scan_probes(segment, opened, query, &probes, rows)?);
                 continue;
             }
             let items = probes.into_iter().map(|probes| ShardItem::IndexFile {
@@ -196,7 +203,7 @@ impl Context<'_> {
         opened: &VectorSegment,
         query: &VectorQuery,
         probes: &[FileProbes],
-        mask: &RowMask,
+        (mask, positions): (&RowMask, Option<&SelectedPositions>),
     ) -> Result<SearchResult> {
         let files = (probes.iter()).map(|probes| &segment.files[probes.file_index as usize]);
         let files =
@@ -208,7 +215,8 @@ impl Context<'_> {
                 None => cold.push(probes),
             }
         }
-        let mut result = opened.scan_files(query, &loaded, mask, &|| self.cancellation.check())?;
+        let check_cancellation = || self.cancellation.check();
+        let mut result = opened.scan_files(query, &loaded, mask, positions, &check_cancellation)?;
         if !cold.is_empty() {
             let _permit = self.reserve_miss_memory(opened.estimate_range_bytes(&cold))?;
             let files = self.get_files(Admission::Always);

@@ -1,8 +1,8 @@
-//! Queries of index files that are not in memory.
+//! Queries whose reads depend on what the node has in memory.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use serde_json::json;
+use serde_json::{Value, json};
 use stagedex_core::Metric;
 use stagedex_query::QueryEngineOptions;
 
@@ -45,4 +45,28 @@ async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
         assert!(read_bytes[0] < max_bytes, "{request}: {read_bytes:?}");
         assert_eq!(read_bytes[0], read_bytes[1], "{request}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn selective_filter_keeps_recall_once_the_row_positions_are_computed() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..200_000), 70_000).await;
+    fixture.build(create_all_specs(Metric::L2)).await;
+    fixture.delete(|row| row.id % 3 == 0).await;
+    let random = &mut StdRng::seed_from_u64(2);
+    let find_ids = async |request: Value| {
+        let rows: Vec<Value> =
+            serde_json::from_str(fixture.query(request).await.rows.get()).unwrap();
+        Vec::from_iter(rows.iter().map(|row| row["id"].as_i64().unwrap()))
+    };
+    let mut found_count = 0;
+    for _ in 0..100 {
+        let mut request = json!({"vector": generate_vector(random), "filter": "category = 7"});
+        let actual = find_ids(request.clone()).await;
+        request["exhaustive"] = true.into();
+        let expected = find_ids(request).await;
+        assert!(actual.len() == 10 && actual.iter().all(|id| id % 3 != 0));
+        found_count += expected.iter().filter(|id| actual.contains(id)).count();
+    }
+    assert!(found_count >= 950, "found {found_count} of 1,000 rows");
 }

@@ -8,6 +8,7 @@ mod prepared_query;
 mod probe_rule;
 mod range_scan;
 mod router;
+mod row_positions;
 mod scanner;
 mod segment;
 mod top_k;
@@ -25,6 +26,7 @@ pub use exact::{ExactSearch, estimate_exact_nanoseconds};
 pub(crate) use prepared_query::PreparedQuery;
 pub(crate) use probe_rule::get_rank_weight;
 pub(crate) use router::{Router, RoutingOptions};
+pub use row_positions::{RowPositions, SelectedPositions};
 pub(crate) use scanner::{Neighbor, Scanner};
 pub(crate) use segment::read_lists;
 pub use segment::{OpenPartitionFile, Search, VectorSegment};
@@ -80,6 +82,12 @@ pub struct FileProbes {
     pub max_distance: f32,
     /// Nearest first.
     pub probes: Vec<Probe>,
+}
+
+impl FileProbes {
+    pub fn count_rows(&self) -> u64 {
+        self.probes.iter().map(|list| list.rows.len() as u64).sum()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Metric, Result, RowAddress};
 use stagedex_index::RowFilter;
 
+use super::row_positions::SelectedListRows;
 use super::top_k::{TopK, clamp_overflow};
 use super::{PreparedQuery, Probe};
 use crate::kernels::{BLOCK_ROW_COUNT, BlockPrefetcher, Candidate, LookupTable, ScanTerms};
@@ -62,7 +63,15 @@ pub(super) struct ListScan<'a> {
     unit_deviation: f32,
 }
 
-/// A list of a file that is in memory.
+/// A list to scan.
+pub(super) struct ProbedList<'a> {
+    pub file: &'a PartitionFile,
+    pub probe: &'a Probe,
+    /// The rows that pass the filter, if they are so few that they are reranked without a scan.
+    pub selected_rows: Option<SelectedListRows<'a>>,
+}
+
+/// What reranking needs of a list whose file is in memory.
 struct OpenList<'a> {
     file: &'a PartitionFile,
     details: &'a [RowDetails],
@@ -104,30 +113,41 @@ impl<'a> Scanner<'a> {
     }
 
     /// Scans `lists` in order, and returns the number of rows that it examined.
-    pub fn scan_lists(
+    pub(super) fn scan_lists(
         &mut self,
-        lists: &[(&'a PartitionFile, &Probe)],
+        lists: &[ProbedList<'a>],
         check_cancellation: &dyn Fn() -> Result<()>,
     ) -> Result<u64> {
         let centroids = self.model.centroids();
-        for (_, probe) in lists {
-            prefetch(centroids.get_row(probe.partition as usize));
+        for list in lists {
+            prefetch(centroids.get_row(list.probe.partition as usize));
         }
-        let scanned = lists.iter().filter(|(_, probe)| !probe.is_uniform);
-        let scanned = scanned.map(|(file, probe)| (file.blocks(), probe.get_rows()));
+        let scanned =
+            (lists.iter()).filter(|list| !list.probe.is_uniform && list.selected_rows.is_none());
+        let scanned = scanned.map(|list| (list.file.blocks(), list.probe.get_rows()));
         self.prefetcher = BlockPrefetcher::new(self.table.entries.len(), scanned);
         let open_lists: Vec<_> = (lists.iter().zip(0..))
-            .map(|(&(file, probe), index)| {
-                OpenList::new(file, self.start_list(index, probe.partition))
+            .map(|(list, index)| {
+                OpenList::new(list.file, self.start_list(index, list.probe.partition))
             })
             .collect();
         let (mut row_count, mut candidates) = (0, Vec::with_capacity(CHUNK_ROW_COUNT / 4));
-        for (index, (_, probe)) in lists.iter().enumerate() {
+        for (index, list) in lists.iter().enumerate() {
             check_cancellation()?;
-            row_count += self.scan_list(&open_lists, index, probe, &mut candidates) as u64;
+            let Some(selected_rows) = &list.selected_rows else {
+                row_count += self.scan_list(&open_lists, index, list.probe, &mut candidates);
+                continue;
+            };
+            selected_rows.visit_rows(|row| {
+                candidates.push(Candidate::without_estimate(index as u32, row));
+                row_count += 1;
+            });
+            if candidates.len() >= MIN_RERANK_COUNT {
+                self.rerank_candidates(&open_lists, &mut candidates);
+            }
         }
         self.rerank_candidates(&open_lists, &mut candidates);
-        Ok(row_count)
+        Ok(row_count as u64)
     }
 
     /// Scans one list that is in the processor's cache. `candidates` is a reusable buffer.

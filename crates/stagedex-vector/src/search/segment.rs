@@ -6,8 +6,11 @@ use stagedex_core::{Error, FileRef, FileSource, Result, RowAddress, Segment, spl
 use stagedex_index::RowFilter;
 
 use super::range_scan::{StoredList, scan_stored_lists};
+use super::row_positions::SelectedListRows;
+use super::scanner::ProbedList;
 use super::{
-    FileProbes, PreparedQuery, Router, RoutingOptions, Scanner, SearchResult, VectorQuery,
+    FileProbes, PreparedQuery, Router, RoutingOptions, Scanner, SearchResult, SelectedPositions,
+    VectorQuery,
 };
 use crate::directory::{
     Calibration, DIRECTORY_FILE_INDEX, Directory, FIRST_PARTITION_FILE_INDEX, List,
@@ -24,6 +27,9 @@ const MAX_RANGE_SCAN_BYTES: u64 = 128 << 20;
 
 /// Each of the four ranges of a list is rounded to checksum blocks.
 const LIST_OVERHEAD_BYTES: u64 = 256 << 10;
+
+/// Reranking a row costs about as much as scanning the codes of this many.
+const RERANK_COST_IN_ROWS: usize = 16;
 
 /// Returns an opened partition file, usually from a cache.
 pub type OpenPartitionFile<'a> = &'a dyn Fn(&FileRef) -> Result<Arc<PartitionFile>>;
@@ -175,16 +181,17 @@ impl VectorSegment {
     ) -> Result<SearchResult> {
         let open_file = |probes| Ok((probes, open_file(self.find_probed_file(probes)?.0)?));
         let files: Vec<_> = probes.iter().map(open_file).collect::<Result<_>>()?;
-        self.scan_files(query, &files, filter, &|| Ok(()))
+        self.scan_files(query, &files, filter, None, &|| Ok(()))
     }
 
-    /// Like [`Self::scan`], for files that are already open. An error of `check_cancellation`,
-    /// which is called before each list, ends the scan.
+    /// Like [`Self::scan`], for files that are already open. `positions` are those of the rows
+    /// that pass `filter`. An error of `check_cancellation` ends the scan before the next list.
     pub fn scan_files(
         &self,
         query: &VectorQuery,
         files: &[(&FileProbes, Arc<PartitionFile>)],
         filter: &dyn RowFilter,
+        positions: Option<&SelectedPositions>,
         check_cancellation: &dyn Fn() -> Result<()>,
     ) -> Result<SearchResult> {
         let Some((model, prepared)) = self.prepare_query(query)? else {
@@ -196,13 +203,27 @@ impl VectorSegment {
             if file.layout != layout {
                 return Err(Error::damaged_file(path, "it is not this segment's file"));
             }
-            lists.extend(probes.probes.iter().map(|probe| (&**file, probe)));
+            let file_index = probes.file_index as usize - FIRST_PARTITION_FILE_INDEX;
+            for probe in &probes.probes {
+                let selected_rows =
+                    positions.map(|all| all.select_list(file_index, probe.get_rows()));
+                let count =
+                    (selected_rows.as_ref()).map_or(usize::MAX, SelectedListRows::count_rows);
+                let is_sparse =
+                    !probe.is_uniform && count <= probe.rows.len() / RERANK_COST_IN_ROWS;
+                let selected_rows = selected_rows.filter(|_| is_sparse);
+                lists.extend((count > 0).then_some(ProbedList {
+                    file,
+                    probe,
+                    selected_rows,
+                }));
+            }
         }
         let max_distance = find_max_distance(files.iter().map(|file| file.0));
         let mut scanner = self.create_scanner(model, &prepared, filter, query.limit, max_distance);
         let scanned_row_count = scanner.scan_lists(&lists, check_cancellation)?;
         let neighbors = scanner.finish().map(|neighbor| {
-            let (file, row) = (lists[neighbor.file as usize].0, neighbor.row as usize);
+            let (file, row) = (lists[neighbor.file as usize].file, neighbor.row as usize);
             let address = RowAddress(file.details()[row].address);
             (neighbor, address, file.keys.get_key(row))
         });

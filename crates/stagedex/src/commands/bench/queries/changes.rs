@@ -103,9 +103,17 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// A query that names its version starts no warm-up, so all that the node reads is its own.
     pub(super) async fn measure_cold_queries(&self) -> Result<()> {
-        for (kind, _) in KINDS {
-            let workload = self.select_queries(kind, 1, |_| ()).await?;
+        let latest_version = self.deployment.wait_for_table(TABLE).await?.version;
+        let variants = [("", None), ("/alone", Some(latest_version))];
+        let cases = KINDS
+            .into_iter()
+            .flat_map(|(kind, _)| variants.map(|variant| (kind, variant)));
+        for (kind, (suffix, version)) in cases {
+            let workload = self
+                .select_queries(kind, 1, |request| request.version = version)
+                .await?;
             let query = workload.get_query(0);
             self.deployment.restart_query_nodes().await?;
             let usage_before = self.deployment.collect_usage().await;
@@ -116,7 +124,7 @@ impl Session<'_> {
             recorder.add_outcome(start_time, latency, outcome);
             let load = recorder.create_report(Instant::now());
             let (name, usage) = (
-                format!("cold/{kind}"),
+                format!("cold/{kind}{suffix}"),
                 self.deployment.collect_usage().await,
             );
             self.record(Measurement::new(&name, load, &usage_before, &usage));
