@@ -14,8 +14,9 @@ use rand::rngs::StdRng;
 use serde_json::json;
 use stagedex_core::{Error, Metric, Result};
 use stagedex_query::{
-    ClusterOptions, PeerTransport, PrefetchRequest, QueryEngine, QueryEngineOptions,
-    list_query_nodes, prefetch_fragments, prefetch_segments, remove_dead_query_nodes,
+    BuildAnnouncement, ClusterOptions, PeerTransport, PrefetchRequest, QueryEngine,
+    QueryEngineOptions, announce_build_files, list_query_nodes, prefetch_fragments,
+    prefetch_segments, remove_dead_query_nodes,
 };
 use stagedex_table::Change;
 
@@ -194,6 +195,52 @@ async fn index_that_fits_is_prefetched_and_served_without_peers() {
     let request = json!({"vector": vec![1.0; DIMENSION], "text": "w1", "filter": "category >= 0"});
     assert_eq!(run_query(&engine, request).await.unwrap().indexes.len(), 3);
     assert_eq!(get_counts(), counts);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn query_stays_in_its_replica_group_if_both_replicas_fit() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..24_000), 1000).await;
+    let specs = vec![create_text_spec("words")];
+    let (transaction, indexes) = fixture.prepare_build(specs, 1).await;
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let description = fixture.engine.describe_table(TABLE, None).await.unwrap();
+    let (network, engine) = start_nodes(&fixture, description.indexes[0].size_bytes / 8 * 9).await;
+    let request = json!({"text": "w1 w7"});
+    let expected = fixture.query(request.clone()).await.rows;
+    // The two steps of a text search each ask the one other node of the group.
+    wait_until(async || {
+        network.request_count.store(0, Relaxed);
+        let actual = run_query(&engine, request.clone()).await.unwrap().rows;
+        assert_eq!(actual.get(), expected.get());
+        network.request_count.load(Relaxed) == 2
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn announced_files_are_loaded_before_the_commit_asks_for_them() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..2000), 1000).await;
+    let create_specs = || vec![create_text_spec("words")];
+    let (transaction, indexes) = fixture.prepare_build(create_specs(), 1).await;
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let (network, engine) = start_nodes(&fixture, 1 << 30).await;
+    run_query(&engine, json!({"text": "w1"})).await.unwrap();
+    let (_, indexes) = fixture.prepare_build(create_specs(), 1).await;
+    let segments = &indexes[0].segments;
+    let announcement = BuildAnnouncement {
+        finished: PrefetchRequest {
+            table: TABLE.into(),
+            segments: vec![(indexes[0].spec.clone().into(), segments[0].clone().into())],
+        },
+        files: segments[1].files.clone(),
+    };
+    let count_read_bytes = || engine.get_cache_statistics().store_read_bytes;
+    let files = segments.iter().flat_map(|segment| &segment.files);
+    let expected_bytes = count_read_bytes() + files.map(|f| f.content_length).sum::<u64>();
+    announce_build_files(&fixture.store, &*network, announcement).await;
+    wait_until(async || count_read_bytes() == expected_bytes).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

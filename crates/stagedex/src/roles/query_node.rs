@@ -90,6 +90,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
             engine: engine.clone(),
         }),
     );
+    client.register_metrics(server.registry_mut());
     let routes = Node::new(store, client, queries, args.api.max_body_size.as_u64())
         .into_router(server.registry_mut())
         .merge(create_query_tier_routes(engine.clone()));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::body::Body;
 use bytes::Bytes;
+use prometheus_client::registry::Registry;
 use reqwest::header::{
     AUTHORIZATION, CONNECTION, CONTENT_TYPE, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE,
 };
@@ -39,6 +40,11 @@ impl NodeClient {
             cluster_key,
             peers: Arc::default(),
         })
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let help = "Requests to other query nodes";
+        registry.register("peer_requests", help, self.peers.request_count.clone());
     }
 
     /// Makes one attempt, without a timeout, and returns the response's body.

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
@@ -16,6 +15,7 @@ use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use stagedex_build::Connection;
 use stagedex_core::{Error, Result};
@@ -93,7 +93,7 @@ struct PeerSocket {
 #[derive(Default)]
 pub(super) struct PeerSockets {
     sockets: Mutex<BTreeMap<String, PeerSocket>>,
-    request_count: AtomicU64,
+    pub request_count: Counter,
 }
 
 /// Cancels its request on the peer, unless the response has arrived.
@@ -117,7 +117,7 @@ impl PeerSockets {
         url: &str,
         request: Bytes,
     ) -> Result<Bytes> {
-        let id = self.request_count.fetch_add(1, Relaxed);
+        let id = self.request_count.inc();
         let mut pending = PendingRequest {
             socket: self.get_socket(client, url),
             id: Some(id),

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 
 use super::rates::KINDS;
 use super::report::Measurement;
-use super::{Session, wait_for};
+use super::{Session, sleep_for};
 use crate::api::BuildRequest;
 use crate::commands::bench::TABLE;
 use crate::commands::bench::indexes::build_indexes;
@@ -40,7 +40,7 @@ impl Session<'_> {
             let seconds = start_time.elapsed().as_secs_f64();
             let note = format!("The rebuild took {seconds:.1} s; {appended_count} rows appended");
             self.report.lock().notes.push(note);
-            wait_for(*self.args.after_commit).await
+            sleep_for(*self.args.after_commit).await
         };
         let start = || QueryLoad::start_open_loop(&self.target, &self.mix, self.args.rate);
         self.record(self.measure_load("rebuild", start, rebuild).await?);
@@ -73,7 +73,7 @@ impl Session<'_> {
         let cluster = self.deployment.get_local_cluster()?;
         let nodes = cluster.list_role(Role::QueryNode);
         ensure!(nodes.len() >= 2, "node-loss needs --query-nodes 2 or more");
-        let (victim, survivors) = (&nodes[0], &nodes[1..]);
+        let (target_node, survivors) = (&nodes[0], &nodes[1..]);
         let survivors = cluster.create_client_for(survivors.iter().flat_map(|node| &node.url));
         for (name, client, is_killed) in [
             ("paused", &survivors, false),
@@ -81,23 +81,23 @@ impl Session<'_> {
             ("killed", &survivors, true),
         ] {
             let inject_fault = async {
-                wait_for(FAULT_DELAY).await?;
+                sleep_for(FAULT_DELAY).await?;
                 match is_killed {
-                    true => cluster.kill_process(victim).await?,
-                    false => cluster.pause_process(victim).await?,
+                    true => cluster.kill_process(target_node).await?,
+                    false => cluster.pause_process(target_node).await?,
                 }
-                wait_for(*self.args.duration).await
+                sleep_for(*self.args.duration).await
             };
             let target = Arc::new(Target::new(client, TABLE)?);
             let start = || QueryLoad::start_open_loop(&target, &self.mix, self.args.rate);
             self.record(self.measure_load(name, start, inject_fault).await?);
             match is_killed {
-                true => cluster.start_process(victim).await?,
-                false => cluster.resume_process(victim).await?,
+                true => cluster.start_process(target_node).await?,
+                false => cluster.resume_process(target_node).await?,
             }
             cluster.wait_until_ready().await?;
             self.deployment.pin_processes()?;
-            wait_for(REJOIN_DELAY).await?;
+            sleep_for(REJOIN_DELAY).await?;
             self.warm_up(&self.mix).await?;
         }
         Ok(())

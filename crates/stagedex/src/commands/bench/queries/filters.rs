@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use stagedex_generator::{Generator, GeneratorOptions};
 
 use super::report::Measurement;
-use super::{Session, wait_for};
+use super::{Session, sleep_for};
 use crate::api::{BuildRequest, CreateTableRequest, IndexDefinition, QueryRequest, RowFormat};
 use crate::client::Rows;
 use crate::commands::bench::indexes::{IndexChoice, build_indexes};
@@ -61,7 +61,7 @@ impl Session<'_> {
                 let workload = Arc::new(workload.await?);
                 let name = format!("{column}/{percent}%");
                 let start = || QueryLoad::start_closed_loop(&target, &workload, CLIENT_COUNT);
-                let measure = self.measure_load(&name, start, wait_for(*self.args.duration / 4));
+                let measure = self.measure_load(&name, start, sleep_for(*self.args.duration / 4));
                 let mut measurement: Measurement = measure.await?;
                 measurement.load.recall = workload.measure_recall(reader).await?;
                 measurement.checks_recall = true;

@@ -183,7 +183,7 @@ impl<'a> Session<'a> {
         const MAX_SETTLED_READ_BYTES: u64 = 1 << 20;
         for _ in 0..MAX_INTERVAL_COUNT {
             let start = || QueryLoad::start_closed_loop(&self.target, workload, 32);
-            let measurement = self.measure_load("", start, wait_for(INTERVAL)).await?;
+            let measurement = self.measure_load("", start, sleep_for(INTERVAL)).await?;
             if measurement.store_read_bytes <= MAX_SETTLED_READ_BYTES {
                 break;
             }
@@ -213,7 +213,7 @@ impl<'a> Session<'a> {
         rate: u32,
     ) -> Result<Measurement> {
         let start = || QueryLoad::start_open_loop(&self.target, workload, rate);
-        (self.measure_load(name, start, wait_for(*self.args.duration))).await
+        (self.measure_load(name, start, sleep_for(*self.args.duration))).await
     }
 
     async fn measure_steady_load(&self, name: &str) -> Result<()> {
@@ -238,7 +238,7 @@ impl<'a> Session<'a> {
     }
 }
 
-async fn wait_for(duration: Duration) -> Result<()> {
+async fn sleep_for(duration: Duration) -> Result<()> {
     tokio::time::sleep(duration).await;
     Ok(())
 }

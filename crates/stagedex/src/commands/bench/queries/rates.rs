@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::report::Measurement;
-use super::{Case, Session, wait_for};
+use super::{Case, Session, sleep_for};
 use crate::api::QueryRequest;
 use crate::commands::bench::load::QueryLoad;
 use crate::commands::bench::workload::Workload;
@@ -58,7 +58,7 @@ impl Session<'_> {
     async fn measure_saturation(&self, name: &str, load: &Arc<Workload>) -> Result<Measurement> {
         let client_count = self.args.clients * self.deployment.reader.get_urls().len();
         let start = || QueryLoad::start_closed_loop(&self.target, load, client_count);
-        let measurement = self.measure_load(name, start, wait_for(ESTIMATION_DURATION));
+        let measurement = self.measure_load(name, start, sleep_for(ESTIMATION_DURATION));
         Ok(Measurement {
             expects_refusals: true,
             ..measurement.await?
