@@ -84,15 +84,19 @@ impl Context<'_> {
     fn list_build_segments<'r>(&self, request: &'r PrefetchRequest) -> SegmentSet<'r> {
         let segments = request.segments.iter();
         let new_files = segments.clone().flat_map(|(_, segment)| &segment.files);
-        let mut index_bytes = 0;
-        for view in &self.snapshot.indexes {
-            let of_index = (segments.clone()).filter(|(spec, _)| spec.name == view.index.spec.name);
-            let new_bytes = count_file_bytes(of_index.flat_map(|(_, segment)| &segment.files));
-            // A rebuild replaces an index, and `auto_index` or a later round adds a small segment.
-            index_bytes += count_file_bytes(view.index.iterate_files()).saturating_sub(new_bytes);
-        }
+        let kept_files = self.snapshot.indexes.iter().flat_map(|view| {
+            let is_replaced = |old: &Segment| {
+                segments.clone().any(|(spec, new)| {
+                    spec.name == view.index.spec.name
+                        && !new.fragment_ids.is_disjoint(&old.fragment_ids)
+                })
+            };
+            let old_segments = view.index.segments.iter().map(|entry| &*entry.segment);
+            let kept: Vec<_> = old_segments.filter(|old| !is_replaced(old)).collect();
+            kept.into_iter().flat_map(|segment| &segment.files)
+        });
         SegmentSet {
-            index_bytes: index_bytes + count_file_bytes(new_files),
+            index_bytes: count_file_bytes(kept_files.chain(new_files)),
             segments: (segments.map(|(spec, segment)| (&spec.kind, &**segment))).collect(),
         }
     }
@@ -112,10 +116,6 @@ impl Context<'_> {
     /// few of them once it knows the whole segment.
     fn load_announced_files(&self, files: &[FileRef]) -> Result<()> {
         let index_bytes = self.snapshot.index_bytes;
-        // A first build has no size to predict its placement from.
-        if index_bytes == 0 {
-            return Ok(());
-        }
         let cluster = self.node.cluster.as_ref();
         let cluster = cluster.filter(|_| self.node.is_sharded(index_bytes, u64::MAX));
         let placement = cluster.map(|cluster| cluster.get_placement());
@@ -215,6 +215,10 @@ impl Node {
     pub fn start_prefetch(self: &Arc<Self>, announcement: BuildAnnouncement) {
         let (node, table) = (self.clone(), announcement.finished.table.clone());
         let load = move |context: &Context<'_>| {
+            // A first build has no size to predict its placement from.
+            if context.snapshot.index_bytes == 0 {
+                return Ok(());
+            }
             context.load_announced_files(&announcement.files)?;
             context.load_segments(&context.list_build_segments(&announcement.finished))
         };

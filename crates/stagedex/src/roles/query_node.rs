@@ -20,6 +20,8 @@ use crate::transport::create_query_tier_routes;
 
 /// If the store does not answer in this time, the node's membership times out instead.
 const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// For threads, connections and responses.
+const RESERVED_MEMORY_BYTES: u64 = 2 << 30;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct QueryNodeArgs {
@@ -49,6 +51,16 @@ impl QueryNodeArgs {
         self.threads
             .map_or_else(system::get_core_count, NonZero::get)
     }
+
+    /// Returns the most that the cache holds in memory on a machine of `memory_bytes`. Misses may
+    /// hold a quarter more, and a disk cache needs the kernel's page cache.
+    fn get_memory_limit_bytes(&self, memory_bytes: u64) -> u64 {
+        let large_limit_bytes = (memory_bytes / 4 * 3).saturating_sub(RESERVED_MEMORY_BYTES);
+        match self.cache_dir {
+            Some(_) => memory_bytes / 2,
+            None => large_limit_bytes.max(memory_bytes / 2),
+        }
+    }
 }
 
 pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
@@ -58,13 +70,11 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     let start = async {
         let store = args.store.open_store().await?;
         let (listener, advertised_url) = args.api.bind_listener(args.listen)?;
-        let memory_limit_bytes = system::get_memory_bytes() / 2;
+        let memory_bytes = system::get_memory_bytes();
         let options = QueryEngineOptions {
             thread_count: args.get_thread_count(),
-            cache_size_bytes: args
-                .cache_size
-                .map_or(memory_limit_bytes, |size| size.as_u64()),
-            memory_limit_bytes,
+            cache_size_bytes: (args.cache_size).map_or(memory_bytes / 2, |size| size.as_u64()),
+            memory_limit_bytes: args.get_memory_limit_bytes(memory_bytes),
             cache_directory: args.cache_dir.clone(),
             caches_filters: !args.no_filter_cache,
             cluster: Some(ClusterOptions {
