@@ -74,6 +74,19 @@ impl Context<'_> {
         cover
     }
 
+    /// Like [`Self::find_cover`], after the missing groups that another job is building. Every query
+    /// of a version needs the same ones, and blocking on them would take a thread for each query.
+    pub async fn wait_for_cover<'u>(&self, uncovered: &'u UncoveredFragments) -> GroupCover<'u> {
+        let (cover, mut has_waited) = (self.find_cover(uncovered), false);
+        for group in &cover.missing {
+            has_waited |= self.node.cache.wait_for_creation(group.key).await;
+        }
+        match has_waited {
+            true => self.find_cover(uncovered),
+            false => cover,
+        }
+    }
+
     fn add_to_cover<'u>(
         &self,
         group: &'u FragmentGroup,

@@ -17,9 +17,10 @@ const MIN_VECTOR_SEGMENT_BYTES: u64 = 256 << 10;
 impl Context<'_> {
     /// Does the work that the first queries of the version would otherwise wait for.
     pub fn warm_up_version(&self) -> Result<()> {
-        for view in &self.snapshot.indexes {
-            self.build_groups(&view.uncovered, self.find_cover(&view.uncovered).missing)?;
-        }
+        // All indexes start at once, so that a query finds its groups in progress and waits.
+        (self.node.bulk).for_each(&self.snapshot.indexes, usize::MAX, |view| {
+            self.build_groups(&view.uncovered, self.find_cover(&view.uncovered).missing)
+        })?;
         self.load_primary_replicas()
     }
 

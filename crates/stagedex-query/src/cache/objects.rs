@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use stagedex_core::{Error, FileRef, Result};
+use tokio::sync::Notify;
 
 use super::{Cache, CacheKey, CacheValue, ENTRY_OVERHEAD_BYTES, get_file_key};
 use crate::compute::release_slot_during;
@@ -14,6 +15,16 @@ pub(super) struct ObjectSlot {
     object: OnceLock<Arc<dyn Any + Send + Sync>>,
     /// Held while the object is created, so that one thread does the work.
     creation_lock: Mutex<()>,
+    creation_ended: Notify,
+}
+
+/// Wakes the callers of [`Cache::wait_for_creation`], also if the creation panics.
+struct NotifyOnDrop<'a>(&'a Notify);
+
+impl Drop for NotifyOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
 }
 
 impl ObjectSlot {
@@ -43,6 +54,21 @@ impl Cache {
         create: impl FnOnce() -> Result<(T, u64)>,
     ) -> Result<Arc<T>> {
         self.get_dependent_object(key, None, create)
+    }
+
+    /// Waits, without holding a thread, if another job is creating the object of `key`. Returns
+    /// whether it waited.
+    pub async fn wait_for_creation(&self, key: CacheKey) -> bool {
+        let entry = self.memory.get(key);
+        let Some(CacheValue::Object(slot)) = entry.as_ref().map(|entry| &entry.value) else {
+            return false;
+        };
+        let creation_ended = slot.creation_ended.notified();
+        let is_being_created = slot.creation_lock.is_locked() && slot.object.get().is_none();
+        if is_being_created {
+            creation_ended.await;
+        }
+        is_being_created
     }
 
     /// Returns the object that `open` makes of all of `file` without copying it.
@@ -88,6 +114,8 @@ impl Cache {
         );
         if let CacheValue::Object(slot) = &entry.value {
             release_slot_during(|| {
+                // It is dropped after the lock is released.
+                let _notifier = NotifyOnDrop(&slot.creation_ended);
                 let _guard = slot.creation_lock.lock();
                 if slot.object.get().is_none() {
                     let (object, size_bytes) = create()?;

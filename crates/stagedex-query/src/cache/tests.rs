@@ -2,6 +2,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use stagedex_core::{BUFFER_ALIGNMENT, Error, ErrorKind, MemoryFiles, RangeRequest};
@@ -53,6 +54,30 @@ fn index_files_displace_rows_and_rows_do_not_displace_them() {
     std::thread::sleep(Duration::from_millis(50));
     read_rows();
     assert!(cache.is_file_in_memory(&index));
+}
+
+#[test]
+fn waiter_resumes_when_a_creation_ends_in_any_way() {
+    let cache = &Cache::new(Arc::new(CountingStore::default()), 1 << 20, None).unwrap();
+    for result in [Err(Error::internal("test")), Ok((7, 0))] {
+        assert_eq!(cache.wait_for_creation(1).now_or_never(), Some(false));
+        let barrier = &std::sync::Barrier::new(2);
+        let create = move || {
+            barrier.wait();
+            barrier.wait();
+            result
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| cache.get_object::<u32>(1, create));
+            barrier.wait();
+            let mut waiter = std::pin::pin!(cache.wait_for_creation(1));
+            let early_result = waiter.as_mut().now_or_never();
+            barrier.wait();
+            assert_eq!(early_result, None);
+            assert!(pollster::block_on(waiter));
+        });
+    }
+    assert_eq!(cache.find_object(1), Some(Arc::new(7_u32)));
 }
 
 #[test]

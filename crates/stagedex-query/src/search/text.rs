@@ -87,7 +87,7 @@ impl Context<'_> {
         limit: usize,
         rows: &SelectedRows<'_>,
     ) -> Result<Vec<Hit>> {
-        let sources = self.find_text_sources(plan)?;
+        let sources = self.find_text_sources(plan).await?;
         let mut operation = TextOperation {
             query: plan.query.clone(),
             limit,
@@ -164,7 +164,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    fn find_text_sources<'p>(&'p self, plan: &'p TextPlan) -> Result<TextSources<'p>> {
+    async fn find_text_sources<'p>(&'p self, plan: &'p TextPlan) -> Result<TextSources<'p>> {
         let mut sources = TextSources::default();
         if let Some(position) = plan.coverage.index_position {
             let view = &self.snapshot.indexes[position];
@@ -190,7 +190,7 @@ impl Context<'_> {
             }
         }
         let uncovered: &UncoveredFragments = &plan.coverage.uncovered;
-        let cover = self.find_cover(uncovered);
+        let cover = self.wait_for_cover(uncovered).await;
         sources
             .local_segments
             .extend(cover.built.into_iter().map(|(_, segment)| segment));

@@ -10,7 +10,7 @@ use stagedex_vector::{
 };
 
 use super::filter::SelectedRows;
-use super::flat_scan::POINT_READ_NANOSECONDS;
+use super::flat_scan::{MAX_INLINE_SCAN_BYTES, POINT_READ_NANOSECONDS};
 use super::ranking::{Order, keep_best_hits};
 use crate::cache::Admission;
 use crate::cluster::{FilePosition, ShardItem, ShardOperation};
@@ -59,7 +59,15 @@ impl Context<'_> {
         rows: &SelectedRows<'_>,
     ) -> Result<Vec<Hit>> {
         let (mask, query) = (&*rows.mask, &plan.query);
-        let cover = self.find_cover(&plan.coverage.uncovered);
+        let uncovered = &plan.coverage.uncovered;
+        let mut cover = self.find_cover(uncovered);
+        let missing_bytes: u64 = cover.missing.iter().map(|group| group.column_bytes).sum();
+        // Such scans by every query would take the CPU from the job that indexes their rows.
+        if (MAX_INLINE_SCAN_BYTES..=self.node.get_working_memory_bytes()).contains(&missing_bytes)
+            && cover.missing.len() <= self.node.options.thread_count
+        {
+            cover = self.wait_for_cover(uncovered).await;
+        }
         let segments = self.open_vector_segments(plan, &cover)?;
         let index_nanoseconds: f64 = (segments.committed.iter())
             .map(|(.., segment)| {
