@@ -1,15 +1,17 @@
 //! Fragments return what was written, to this crate's reader and to a standard Parquet reader.
 
+mod common;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arrow_array::builder::{ListBuilder, StringViewBuilder};
+use arrow_array::builder::StringViewBuilder;
 use arrow_array::*;
-use arrow_buffer::NullBuffer;
-use arrow_schema::{DataType, Field};
+use arrow_schema::DataType;
 use arrow_select::concat::concat;
 use arrow_select::take::take;
 use bytes::Bytes;
+use common::{collect_rows, damage, generate_rows};
 use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
 };
@@ -19,65 +21,6 @@ use roaring::RoaringBitmap;
 use stagedex_core::*;
 use stagedex_index::{MemoryTable, RowSource};
 use stagedex_rows::{FragmentCache, FragmentEncoder, TableReader, create_memory_fragment};
-
-fn generate_rows(
-    rng: &mut StdRng,
-    row_count: usize,
-    dimension: i32,
-    null_rate: f64,
-) -> RecordBatch {
-    let mut draw_values = || -> Vec<Option<u32>> {
-        (0..row_count)
-            .map(|_| (!rng.random_bool(null_rate)).then(|| rng.random()))
-            .collect()
-    };
-    let create_text = |value: u32| match value % 1000 {
-        0 => "long ".repeat(5000),
-        1..500 => "é表x".repeat(value as usize % 7),
-        _ => format!("{value} ").repeat(value as usize % 40),
-    };
-    let elements = (0..row_count * dimension as usize).map(|index| index as f32);
-    let vectors = FixedSizeListArray::new(
-        Field::new_list_field(DataType::Float32, false).into(),
-        dimension,
-        Arc::new(Float32Array::from_iter_values(elements)),
-        Some(NullBuffer::from_iter(
-            draw_values().iter().map(Option::is_some),
-        )),
-    );
-    let mut tags = ListBuilder::new(StringViewBuilder::new());
-    tags.extend(
-        draw_values()
-            .into_iter()
-            .map(|v| v.map(|v| (0..v % 3).map(|n| Some(n.to_string())))),
-    );
-    let times =
-        TimestampSecondArray::from_iter(draw_values().into_iter().map(|v| v.map(i64::from)));
-    let columns: [(&str, ArrayRef); 7] = [
-        (
-            "id",
-            Arc::new(Int64Array::from_iter_values(-5..row_count as i64 - 5)),
-        ),
-        (
-            "flag",
-            Arc::new(BooleanArray::from_iter(
-                draw_values().into_iter().map(|v| v.map(|v| v % 2 == 0)),
-            )),
-        ),
-        (
-            "text",
-            Arc::new(StringViewArray::from_iter(
-                draw_values().into_iter().map(|v| v.map(create_text)),
-            )),
-        ),
-        ("tags", Arc::new(tags.finish())),
-        ("vector", Arc::new(vectors)),
-        ("count", Arc::new(UInt32Array::from(draw_values()))),
-        ("time", Arc::new(times.with_timezone("UTC"))),
-    ];
-    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true)))
-        .unwrap()
-}
 
 /// The same rows as fragments and in a [`MemoryTable`], which is the oracle.
 struct TestTable {
@@ -169,39 +112,6 @@ impl TestTable {
             self.read_bytes.swap(0, Ordering::Relaxed),
         )
     }
-}
-
-fn collect_rows(
-    source: &dyn RowSource,
-    slices: &[FragmentSlice],
-    columns: &[&str],
-) -> Result<(Vec<RowAddress>, Vec<ArrayRef>)> {
-    let mut batches = Vec::new();
-    source.scan_rows(slices, columns, &mut |batch| {
-        batch
-            .columns
-            .iter()
-            .for_each(|array| array.to_data().validate_full().unwrap());
-        batches.extend((!batch.addresses.is_empty()).then_some(batch));
-        Ok(())
-    })?;
-    let concat_column = |index: usize| {
-        concat(
-            &batches
-                .iter()
-                .map(|batch| &*batch.columns[index])
-                .collect::<Vec<_>>(),
-        )
-        .ok()
-    };
-    let addresses = batches
-        .iter()
-        .flat_map(|batch| batch.addresses.clone())
-        .collect();
-    Ok((
-        addresses,
-        (0..columns.len()).filter_map(concat_column).collect(),
-    ))
 }
 
 #[test]
@@ -375,31 +285,13 @@ fn reads_fetch_few_bytes_in_few_requests() {
 
 #[test]
 fn a_damaged_layout_or_text_page_is_reported_without_a_panic() {
-    let rows = generate_rows(&mut StdRng::seed_from_u64(2), 40, 2, 0.2)
-        .project(&[0, 2, 4])
-        .unwrap();
-    let table = TestTable::new(vec![rows], || false);
-    let file = &table.fragments[0].file;
-    let original = table.files.get(&file.path).unwrap();
+    let original = &damage::create_samples()[0];
+    damage::read_sample(original).unwrap();
     let mut error_count = 0;
-    for (offset, mask) in (0..file.checksum_offset as usize).flat_map(|o| [(o, 0x01), (o, 0x80)]) {
-        let mut content = original.to_vec();
+    for (offset, mask) in (0..original.len()).flat_map(|o| [(o, 0x01), (o, 0x80)]) {
+        let mut content = original.clone();
         content[offset] ^= mask;
-        table.files.insert(&file.path, &[content.into()]);
-        let result = collect_rows(
-            &table.create_reader(),
-            &table.get_whole_slices(),
-            &table.get_column_names(),
-        );
-        if let Err(error) = result {
-            assert_eq!(
-                error.kind,
-                ErrorKind::DamagedFile {
-                    path: file.path.to_string()
-                }
-            );
-            error_count += 1;
-        }
+        error_count += usize::from(damage::read_sample(&content).is_err());
     }
     assert!(error_count > 100);
 }

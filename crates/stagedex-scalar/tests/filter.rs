@@ -1,42 +1,15 @@
 //! Compares filters, with and without indexes, against a direct model of SQL's null logic.
 
+mod common;
+
 use std::sync::Arc;
 
 use arrow_array::*;
+use common::{build_index, damage};
 use rand::prelude::*;
 use stagedex_core::*;
 use stagedex_index::*;
 use stagedex_scalar::*;
-
-fn build_index(
-    table: &MemoryTable,
-    column: &str,
-    rows: &RowSpace,
-    task_row_count: Option<u64>,
-    memory: &MemoryFiles,
-) -> Result<Segment> {
-    let spec = IndexSpec {
-        name: column.into(),
-        kind: IndexKind::Scalar {
-            column: column.into(),
-        },
-    };
-    let request = PlanRequest {
-        spec: &spec,
-        schema: &table.schema,
-        rows,
-        base_segment: None,
-        task_row_count,
-        parallelism: 1,
-        task_memory_bytes: 100_000,
-        min_read_bytes: 1,
-    };
-    let files = LayeredFiles {
-        memory,
-        fallback: memory,
-    };
-    build_segment_locally(&ScalarIndex, &request, table, &files, column)
-}
 
 /// Returns the offsets that match `filter` in a column `c`, after checking that an index agrees.
 fn select_offsets(column: impl Array + 'static, filter: &str) -> Result<Vec<u32>> {
@@ -153,45 +126,19 @@ fn filters_near_the_size_limits_work() {
     assert!(select_offsets(column(), &format!("c = {}", vec!["1"; 4000].join("+"))).is_err());
 }
 
-/// Checksums reject such files first; this checks that the decoder does not rely on that.
 #[test]
 fn damaged_part_never_panics() {
-    let batches = [301, 13].map(|row_count| {
-        let texts = (0..row_count).map(|row| (row % 9 != 0).then(|| format!("v{}", row % 280)));
-        let texts = Arc::new(StringViewArray::from_iter(texts)) as ArrayRef;
-        RecordBatch::try_from_iter([("c", texts)]).unwrap()
-    });
-    let (table, files) = (
-        MemoryTable::new("c", batches.into()),
-        MemoryFiles::default(),
-    );
-    let rows = table.create_row_space();
-    let mut segment = build_index(&table, "c", &rows, None, &files).unwrap();
-    let content = files.read_file(&segment.files[0]).unwrap();
-    let filter = "c = 'v100' OR c > 'v3' OR c LIKE '%7' OR c IS NULL";
-    let filter = Filter::parse(filter, &table.schema).unwrap();
-    let (random, mut error_count) = (&mut StdRng::seed_from_u64(1), 0);
-    for index in (0..content.len()).chain((0..48).cycle().take(2000)) {
-        let mut damaged = content.to_vec();
-        damaged[index] ^= random.random_range(1..=u8::MAX);
-        segment.files = vec![files.insert("damaged", &[damaged.into()])];
-        let index = ColumnIndex {
-            column: "c",
-            segments: vec![&segment],
-        };
-        let selection = select_rows(&filter, rows.fragments(), &[index], &files, &table);
-        let listing = ScalarIndex.visit_rows(&segment, &files, &mut |_| ());
-        if let Err(error) = selection.and(listing) {
-            assert_eq!(
-                error.kind,
-                ErrorKind::DamagedFile {
-                    path: "damaged".into()
-                }
-            );
-            error_count += 1;
+    let random = &mut StdRng::seed_from_u64(1);
+    for content in damage::create_samples() {
+        damage::read_sample(&content).unwrap();
+        let mut error_count = 0;
+        for index in (0..content.len()).chain((0..48).cycle().take(2000)) {
+            let mut damaged = content.clone();
+            damaged[index] ^= random.random_range(1..=u8::MAX);
+            error_count += usize::from(damage::read_sample(&damaged).is_err());
         }
+        assert!(error_count > content.len() / 2);
     }
-    assert!(error_count > content.len() / 2);
 }
 
 #[derive(Clone)]

@@ -5,19 +5,11 @@ mod common;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray};
-use common::corpus::generate_text;
 use common::*;
 use rand::prelude::*;
 use stagedex_core::{ErrorKind, Fragment, Key, Result, RowAddress, RowSpace, Segment, TaskGraph};
-use stagedex_index::{AllRows, IndexType, MemoryTable};
-use stagedex_text::{MatchMode, TextIndex, TextPart, TextQuery};
-
-fn generate_table(row_count: usize, fragment_row_count: usize) -> MemoryTable {
-    let random = &mut StdRng::seed_from_u64(3);
-    let generate_row = |_| [2, 8].map(|count| Some(generate_text(random, count, 1..30)));
-    let rows: Vec<Row> = (0..row_count).map(generate_row).collect();
-    create_table(&rows, fragment_row_count)
-}
+use stagedex_index::{IndexType, MemoryTable};
+use stagedex_text::{MatchMode, TextIndex, TextQuery};
 
 fn list_rows(build: &Build, segment: &Segment) -> Result<Vec<RowAddress>> {
     let mut addresses = Vec::new();
@@ -122,36 +114,17 @@ fn invalid_definitions_are_refused_when_planned() {
     }
 }
 
-/// Checksums reject such files first; this checks that the decoders do not rely on that.
 #[test]
 fn damaged_part_never_panics() {
-    let table = generate_table(600, 600);
-    let build = Build::new(&table);
-    let mut segment = build.build_segment().unwrap();
-    let content = build.files.get(&segment.files[0].path).unwrap();
     let random = &mut StdRng::seed_from_u64(4);
-    let mut error_count = 0;
-    for index in 0..content.len() {
-        let mut damaged = content.to_vec();
-        damaged[index] ^= random.random_range(1..=u8::MAX);
-        segment.files = vec![build.files.insert("damaged", &[damaged.into()])];
-        if let Err(error) = list_rows(&build, &segment) {
-            assert!(error.message.contains("file damaged"), "{error}");
-            error_count += 1;
+    for content in damage::create_samples() {
+        damage::read_sample(&content).unwrap();
+        let mut error_count = 0;
+        for index in 0..content.len() {
+            let mut damaged = content.clone();
+            damaged[index] ^= random.random_range(1..=u8::MAX);
+            error_count += usize::from(damage::read_sample(&damaged).is_err());
         }
-        let part = TextPart::open(&segment.files[0], &build.files);
-        for mode in [MatchMode::Words, MatchMode::Phrase] {
-            let query = TextQuery::new(&build.spec.kind, mode, "daba faba gaba", None).unwrap();
-            let hits = search_shards(
-                &[part.as_ref().map_or(&[], std::slice::from_ref)],
-                &query,
-                5,
-                &AllRows,
-            );
-            assert!(hits.unwrap_or_default().len() <= 5);
-            let hits = search_excerpts((&segment.files, &build.files), &query, 5, &AllRows);
-            assert!(hits.unwrap_or_default().len() <= 5);
-        }
+        assert!(error_count > content.len() / 10);
     }
-    assert!(error_count > content.len() / 10);
 }

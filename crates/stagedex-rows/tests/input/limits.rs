@@ -195,52 +195,22 @@ fn a_deeply_nested_parquet_schema_does_not_overflow_the_stack() {
 
 #[test]
 fn a_corrupt_or_truncated_file_is_an_input_error() {
-    let vectors = [
-        Some([Some(1.0), Some(2.0)]),
-        None,
-        Some([Some(3.0), Some(4.0)]),
-    ];
-    let batch = create_batch([
-        ("id", Arc::new(Int64Array::from(vec![1, 2, 3]))),
-        (
-            "text",
-            Arc::new(DictionaryArray::<types::Int8Type>::from_iter([
-                "a", "b", "a",
-            ])),
-        ),
-        (
-            "vector",
-            Arc::new(ListArray::from_iter_primitive::<types::Float32Type, _, _>(
-                vectors,
-            )),
-        ),
-    ]);
-    let properties = WriterProperties::builder()
-        .set_compression(Compression::SNAPPY)
-        .build();
-    let files = [
-        (
-            InputFormat::Parquet,
-            encode_parquet(&batch, Some(properties)),
-        ),
-        (InputFormat::ArrowStream, encode_stream(&batch)),
-    ];
-    for (format, original) in files {
+    for original in damage::create_samples() {
+        assert_eq!(damage::read_sample(&original), Ok(3));
         for offset in 0..original.len() {
             for mask in [0x01, 0x40, 0xFF] {
                 let mut content = original.clone();
                 content[offset] ^= mask;
-                if let Err(error) = load_first(&create_input(format, content)) {
-                    assert!(
-                        matches!(error.kind, ErrorKind::InvalidInput | ErrorKind::TooLarge),
-                        "{error}"
-                    );
-                }
+                damage::read_sample(&content).ok();
             }
-            // An Arrow stream may end after any message.
-            if let Ok((_, rows)) = load_first(&create_input(format, &original[..offset])) {
-                assert_eq!(format, InputFormat::ArrowStream);
-                assert!([0, 3].contains(&rows.as_array().unwrap().len()));
+            // A stream may end after any message or line.
+            let content = &original[..offset];
+            if let Ok(row_count) = damage::read_sample(content) {
+                match damage::detect_format(&original) {
+                    InputFormat::Parquet => assert!(content.is_empty()),
+                    InputFormat::ArrowStream => assert!([0, 3].contains(&row_count)),
+                    InputFormat::JsonLines => {}
+                }
             }
         }
     }

@@ -2,11 +2,13 @@
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 pub mod corpus;
+pub mod damage;
 pub mod oracle;
 
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
+use rand::prelude::*;
 use stagedex_core::{
     FileRef, FileSource, IndexKind, IndexSpec, MemoryFiles, PlanRequest, Result, RowSpace, Segment,
 };
@@ -36,6 +38,13 @@ pub fn create_table(rows: &[Row], fragment_row_count: usize) -> MemoryTable {
     let fragments = rows.chunks(fragment_row_count).zip(first_keys);
     let batches = fragments.map(|(rows, first_key)| create_batch(first_key.., rows));
     MemoryTable::new("id", batches.collect())
+}
+
+pub fn generate_table(row_count: usize, fragment_row_count: usize) -> MemoryTable {
+    let random = &mut StdRng::seed_from_u64(3);
+    let generate_row = |_| [2, 8].map(|count| Some(corpus::generate_text(random, count, 1..30)));
+    let rows: Vec<Row> = (0..row_count).map(generate_row).collect();
+    create_table(&rows, fragment_row_count)
 }
 
 pub fn create_spec(columns: &[&str], tokenizer: Option<&str>, positions: bool) -> IndexSpec {

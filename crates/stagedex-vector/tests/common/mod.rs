@@ -1,6 +1,8 @@
 //! Builds segments from vectors in memory, and measures their recall.
 #![allow(dead_code, reason = "each test binary uses a different part")]
 
+pub mod damage;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -1,0 +1,15 @@
+//! What the fuzz targets share.
+
+use std::path::PathBuf;
+
+/// Adds `samples` to the corpus, which is the directory among libFuzzer's arguments.
+pub fn write_corpus(samples: Vec<Vec<u8>>) {
+    let mut paths = std::env::args_os().skip(1).map(PathBuf::from);
+    let Some(directory) = paths.find(|path| path.is_dir()) else {
+        return;
+    };
+    for (index, sample) in samples.iter().enumerate() {
+        let path = directory.join(format!("sample-{index}"));
+        std::fs::write(path, sample).expect("the corpus is writable");
+    }
+}
