@@ -114,7 +114,7 @@ class CommandInterface:
             flags.append(f"--{name}" if value is True else f"--{name}={text}")
         if is_other_format:
             output = self.run_command("query", *flags)
-            return lambda: int(output.splitlines()[-1].split()[0])
+            return lambda: int(output.splitlines()[-1].split()[0].replace(b",", b""))
         output = self.run_command("query", *flags, "--json")
         return lambda: len(json.loads(output)["rows"])
 

@@ -1,8 +1,11 @@
 """Imports of Parquet objects that pyarrow wrote."""
 
 import json
+from functools import partial
 
+import duckdb
 import numpy as np
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -33,6 +36,10 @@ def create_rows(keys):
     )
 
 
+def write_with_duckdb(rows, options, path):
+    duckdb.from_arrow(rows).query("rows", f"COPY rows TO '{path}' (FORMAT parquet, {options})")
+
+
 def test_objects_of_any_codec_and_name_are_one_version(table, write_object):
     codecs = ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]
     for index, codec in enumerate(codecs):
@@ -52,6 +59,38 @@ def test_objects_of_any_codec_and_name_are_one_version(table, write_object):
     with pytest.raises(stagedex.ConflictError):
         table.import_parquet(source + "day=0", idempotency_key="nightly")
     assert table.count_rows() == 6000
+
+
+def test_files_of_each_writer_load_alike(cluster, table, tmp_path):
+    rows = create_rows(range(3000))
+    titles = rows["title"].dictionary_encode()
+    delta_options = {"use_dictionary": False, "column_encoding": {"title": "DELTA_BYTE_ARRAY"}}
+    writers = [
+        lambda path: pq.write_table(rows.set_column(1, "title", titles), path),
+        lambda path: pq.write_table(rows, path, data_page_version="2.0", data_page_size=999),
+        lambda path: pq.write_table(rows, path, data_page_size=999, **delta_options),
+        lambda path: rows.to_pandas().sample(frac=1, random_state=1).to_parquet(path),
+    ]
+    for codec in ["uncompressed", "snappy", "gzip", "brotli", "lz4", "zstd"]:
+        writers.append(partial(pl.DataFrame(rows).write_parquet, compression=codec))
+        for version in ["V1", "V2"]:
+            options = f"COMPRESSION {codec}, PARQUET_VERSION {version}"
+            writers.append(partial(write_with_duckdb, rows, options))
+    for index, write_file in enumerate(writers):
+        write_file(tmp_path / f"{index}.parquet")
+    pq.write_table(rows.slice(0, 0), tmp_path / "no-rows.parquet")
+    (tmp_path / "_SUCCESS").touch()
+    for path in tmp_path.iterdir():
+        key = f"stagedex/incoming/{table.name}/{path.name}"
+        with cluster.open_store().open_output_stream(key) as stream:
+            stream.write(path.read_bytes())
+
+    expected = [row for row in rows.to_pylist() for _ in writers]
+    for source in [str(tmp_path), f"s3://stagedex/incoming/{table.name}/"]:
+        table.restore(1)
+        cluster.run_command("append", table.name, source)
+        query = table.search().select("title", "vector").consistency("strong")
+        assert query.limit(100_000).to_list() == expected
 
 
 def test_one_object_without_an_extension_extends_a_table(table, write_object):

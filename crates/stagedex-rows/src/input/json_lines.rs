@@ -16,6 +16,8 @@ use super::{RawBatch, RawBatches, ValueError, format_location};
 use crate::create_arrow_schema;
 
 pub(super) const BATCH_VALUE_COUNT: usize = 1 << 16;
+/// An error quotes this much of the line on each side of its position.
+const EXCERPT_BYTES: usize = 12;
 
 pub(super) struct JsonRow {
     pub index: u64,
@@ -58,7 +60,10 @@ fn parse_row(index: u64, line_number: u64, line: &[u8]) -> Result<JsonRow> {
             let cause = text
                 .rsplit_once(" at line ")
                 .map_or(&*text, |(cause, _)| cause);
-            let message = format!("invalid JSON Lines at byte {}: {cause}", error.column());
+            let offset = error.column();
+            let end = line.len().min(offset + EXCERPT_BYTES);
+            let excerpt = String::from_utf8_lossy(&line[offset.saturating_sub(EXCERPT_BYTES)..end]);
+            let message = format!("invalid JSON Lines at byte {offset}, near {excerpt:?}: {cause}");
             Err(row.locate_error(column.as_deref(), Error::invalid_input(message)))
         }
     }

@@ -74,7 +74,7 @@ fn bad_lines_are_refused_with_their_row_line_and_column() {
     let cases: [(&[u8], &str); 15] = [
         (
             br#"{"id": 3, "vector": [NaN, 1]}"#,
-            ", column \"vector\": invalid JSON",
+            r#", column "vector": invalid JSON Lines at byte 22, near "\"vector\": [NaN, 1]}""#,
         ),
         (
             br#"{"id": 3, "vector": [1e999, 1]}"#,

@@ -15,7 +15,7 @@ pub enum ClientError {
     #[error("the server answered with HTTP status {0}")]
     UnexpectedStatus(StatusCode),
     /// No complete response arrived. The outcome of a write is unknown.
-    #[error("{}", describe_error(.0))]
+    #[error("{}", describe_transport_error(.0))]
     Transport(reqwest::Error),
     /// The request was not sent.
     #[error("{0}")]
@@ -69,6 +69,14 @@ impl ClientError {
 
     pub(super) fn is_connect_failure(&self) -> bool {
         matches!(self, Self::Transport(error) if error.is_connect())
+    }
+}
+
+fn describe_transport_error(error: &reqwest::Error) -> String {
+    let description = describe_error(error);
+    match error.is_connect() {
+        true => format!("{description}; check that a cluster runs at this URL"),
+        false => description,
     }
 }
 

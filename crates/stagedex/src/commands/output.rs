@@ -48,6 +48,12 @@ pub(super) fn format_count(count: u64) -> String {
     HumanCount(count).to_string()
 }
 
+/// Returns `1 row` or, for example, `2,000 rows`.
+pub(super) fn format_row_count(count: u64) -> String {
+    let suffix = if count == 1 { "" } else { "s" };
+    format!("{} row{suffix}", format_count(count))
+}
+
 pub(super) fn format_size(size_bytes: u64) -> String {
     ByteSize(size_bytes).to_string()
 }

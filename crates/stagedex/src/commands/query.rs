@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use stagedex_core::Metric;
 
 use super::ClientArgs;
-use super::output::{format_count, format_table, print_line};
+use super::output::{format_row_count, format_table, print_line};
 use crate::api::{Consistency, QueryRequest};
 
 /// The longest value that the table of results shows in full.
@@ -154,10 +154,14 @@ struct PrintedResponse<'a> {
 
 fn format_rows(response: &PrintedResponse<'_>, requested_columns: &[String]) -> String {
     let rows = &response.rows;
-    let mut summary = format!("{} rows from version {}", rows.len(), response.version);
+    let mut summary = format!(
+        "{} from version {}",
+        format_row_count(rows.len() as u64),
+        response.version
+    );
     if response.flat_scan_row_count > 0 {
-        let row_count = format_count(response.flat_scan_row_count);
-        summary += &format!("; {row_count} rows were scanned without an index");
+        let scanned_rows = format_row_count(response.flat_scan_row_count);
+        summary += &format!("; {scanned_rows} scanned without an index");
     }
     let Some(first_row) = rows.first() else {
         return summary;

@@ -10,7 +10,7 @@ use walkdir::WalkDir;
 
 use super::ClientArgs;
 use super::build::wait_with_progress;
-use super::output::{create_progress_bar, format_count};
+use super::output::{create_progress_bar, format_row_count};
 use crate::api::{ImportRequest, RowFormat, WriteResult};
 use crate::client::{FilePart, Rows};
 
@@ -67,7 +67,7 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
     let total_row_count = AtomicU64::new(0);
     let on_part = |row_count| {
         let total = total_row_count.fetch_add(row_count, Relaxed) + row_count;
-        bar.set_message(format!("({} rows)", format_count(total)));
+        bar.set_message(format!("({})", format_row_count(total)));
         bar.inc(1);
     };
     let append = client.append_parts(&args.table, files, args.parallelism.get(), on_part);
@@ -133,9 +133,9 @@ fn parse_format(extension: &str) -> Result<RowFormat> {
 
 fn print_result(args: &ClientArgs, verb: &str, response: &WriteResult) -> Result<()> {
     args.print_response(response, |response| {
-        let row_count = format_count(response.row_count);
+        let rows = format_row_count(response.row_count);
         format!(
-            "{verb} {row_count} rows; the table is at version {}",
+            "{verb} {rows}; the table is at version {}",
             response.version
         )
     })
