@@ -1,5 +1,5 @@
-.PHONY: test test-rust test-python test-operations test-large test-soak test-minio \
-	lint lint-rust lint-python executable python-client update-openapi
+.PHONY: test test-rust test-python test-install test-operations test-large test-soak test-minio \
+	fuzz bench-interfaces lint lint-rust lint-python executable python-client update-openapi
 
 VENV := target/python-venv
 PYTEST := $(VENV)/bin/pytest
@@ -19,7 +19,11 @@ test-soak:
 	cargo test --workspace --locked --release --test end_to_end -- --ignored --nocapture soak_
 
 test-python: executable python-client
-	$(PYTEST) python/tests --ignore python/tests/operations
+	$(PYTEST) python/tests --ignore python/tests/operations --ignore python/tests/install
+
+# Runs the documents' commands, which build in release mode and listen on port 7700.
+test-install: python-client
+	$(PYTEST) python/tests/install
 
 # The tests of /ui, the alerts and the deployment files. They need chromium, prometheus, kubectl
 # and docker-compose on PATH.
@@ -30,6 +34,20 @@ test-operations: executable python-client
 MINIO ?= minio
 test-minio:
 	.ci/with-minio $(MINIO) cargo test --workspace --locked --no-fail-fast -- --ignored minio
+
+# Runs each target in fuzz/ for FUZZ_SECONDS. It needs `cargo install --locked cargo-fuzz`.
+FUZZ_SECONDS ?= 300
+FUZZ_TARGETS ?= $(basename $(notdir $(wildcard fuzz/fuzz_targets/*.rs)))
+fuzz:
+	cp Cargo.lock fuzz/
+	for target in $(FUZZ_TARGETS); do \
+		cargo fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) -timeout=20 || exit; \
+	done
+
+bench-interfaces: python-client
+	cargo build --release --locked
+	PYTHONPATH=python/tests STAGEDEX_TEST_EXECUTABLE=target/release/stagedex \
+		$(VENV)/bin/python python/benchmarks/compare_interfaces.py
 
 lint: lint-rust lint-python
 
