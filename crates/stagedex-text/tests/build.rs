@@ -128,3 +128,9 @@ fn damaged_part_never_panics() {
         assert!(error_count > content.len() / 10);
     }
 }
+
+/// The fuzzer found it.
+#[test]
+fn part_with_a_huge_dictionary_section_is_damaged() {
+    assert!(damage::read_sample(include_bytes!("fixtures/huge-dictionary.part")).is_err());
+}

@@ -49,16 +49,24 @@ impl Container<'_> {
     }
 
     pub fn get_section(&self, section: &Section) -> Result<Bytes> {
-        let content = self
-            .content
-            .get(section.start as usize..section.end as usize);
-        let content = content.map(|content| self.content.slice_ref(content));
-        content.ok_or_else(|| self.create_error("a section is out of bounds"))
+        check_section(self.file, section)?;
+        Ok((self.content).slice(section.start as usize..section.end as usize))
     }
 
     pub fn create_error(&self, cause: &str) -> Error {
         Error::damaged_file(&self.file.path, cause)
     }
+}
+
+/// Fails unless `section` lies within `file`.
+pub fn check_section(file: &FileRef, section: &Section) -> Result<()> {
+    if section.start > section.end || section.end > file.content_length {
+        return Err(Error::damaged_file(
+            &file.path,
+            "a section is out of bounds",
+        ));
+    }
+    Ok(())
 }
 
 /// Reads only the footers of `containers`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
 use stagedex_index::{StoredKeyColumn, read_until_complete};
 
-use super::container::{Section, read_footers};
+use super::container::{Section, check_section, read_footers};
 use super::dictionary::{find_slot_window, hash_term, match_slot_window};
 use super::part::{PART_MAGIC, PartColumn, PartFooter, PartKeys, PostingLists, TextPart};
 use super::posting_list::PostingList;
@@ -51,6 +51,12 @@ impl<'a> TextExcerpt<'a> {
         files: &dyn FileSource,
     ) -> Result<Vec<Self>> {
         let footers: Vec<PartFooter> = read_footers(parts, PART_MAGIC, files)?;
+        for (file, footer) in parts.iter().zip(&footers) {
+            for column in &footer.columns {
+                check_section(file, &column.dictionary)?;
+                check_section(file, &column.lists)?;
+            }
+        }
         let lookups = find_lookups(&footers, query);
         let (lookups, mut requests) = find_list_heads(parts, &lookups, files)?;
         let heads = read_until_complete(files, &mut requests, |index, range, head| {
