@@ -5,6 +5,7 @@ mod chinese;
 mod names;
 mod ngram;
 mod short_term;
+mod stemmer;
 pub mod unicode;
 
 use stagedex_core::Result;
