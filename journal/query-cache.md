@@ -15,7 +15,7 @@ These were compared by reasoning, not built side by side.
 | Whole files in moka or foyer | A point read would fetch a whole fragment. An evicted entry that an opened index still holds is no longer counted, so the budget is not a bound. |
 | Fixed blocks in such a cache | A range across two blocks needs a copy, and an index file spans hundreds. |
 | Memory-mapped cache files | Damage after the check reaches queries, and truncation is a SIGBUS. |
-| **One anonymous mapping for each file, filled in 256 KiB blocks** | Every loaded range is contiguous and aligned, unloaded blocks cost nothing, and the block states double as single-flight locks. |
+| **One anonymous mapping for each file, filled in blocks** | Every loaded range is contiguous and aligned, unloaded blocks cost nothing, and the block states double as single-flight locks. |
 
 An entry grows block by block and must stay counted while a buffer of it exists. No crate that we
 know does both, hence `cache/lru.rs`. If nothing can be evicted, a read bypasses the memory tier,
@@ -23,6 +23,8 @@ which is how files larger than the cache work. Scans and prefetches evict only e
 been idle for 10 s.
 
 The disk tier is read with `pread` and checked on each read, so it needs no fsync, lock or index.
+
+Blocks had 256 KiB while index files were fetched whole. They now have 64 KiB; see `query-cold-reads.md`.
 
 ## Mistakes
 
@@ -35,5 +37,4 @@ The disk tier is read with `pread` and checked on each read, so it needs no fsyn
 ## Limits
 
 - Memory is evicted by whole file, so a hot page keeps its fragment's other loaded blocks.
-- Index files are opened whole. A cold query fetches its files concurrently, but fetches all of them.
 - One object that is larger than the cache is held beyond the budget while it is in use.

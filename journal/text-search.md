@@ -33,5 +33,5 @@ The sort was 20% of the profile, but removing it gained nothing measurable: the 
 ## Not tried
 
 - Block bounds of optional clauses for each window. Probing those clauses is the largest remaining cost.
-- Reading a key only when scores tie. Keys are 7% of a short query.
-- Reading single lists of a cold part. A list is self-contained, so the format allows it; a part is now read whole.
+
+Keys were 7% of a short query. They are now read only for the rows that remain at the end; see `query-cold-reads.md`.
