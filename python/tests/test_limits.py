@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import select
 from urllib.parse import urlsplit
 
 import pyarrow as pa
@@ -78,9 +79,14 @@ def test_rows_that_decompress_beyond_the_limit_are_refused(url):
 
 
 def test_uploads_beyond_the_limit_are_refused_while_queries_are_served(url):
-    with contextlib.ExitStack() as uploads:
-        for _ in range(MAX_UPLOAD_COUNT):
-            uploads.enter_context(start_request(url, "append", b"{", JSON_LINES, size_bytes=100))
-        wait_until(lambda: get_status(url, "append", b"{", JSON_LINES) == 429)
+    with contextlib.ExitStack() as stack:
+        uploads = [
+            stack.enter_context(start_request(url, "append", b"{", JSON_LINES, size_bytes=100))
+            for _ in range(MAX_UPLOAD_COUNT + 1)
+        ]
+        # The node may read them in any order. The admitted ones wait for the rest of their bodies.
+        answered, _, _ = select.select([upload.sock for upload in uploads], [], [], 30)
+        refused = [upload for upload in uploads if upload.sock in answered]
+        assert [upload.getresponse().status for upload in refused] == [429]
         assert get_status(url, "query", "{}") == 200
     wait_until(lambda: get_status(url, "append", b"{", JSON_LINES) == 400)
