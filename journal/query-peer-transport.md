@@ -27,7 +27,8 @@ to retransmit after a partition.
 
 ## What is left
 
-Searching is 35% of the profile. The kernel is 32%, mostly waking threads, which is slow on a virtual
-machine; the runtime and the encoding are most of the rest. A request crosses four threads. Running
+With replica groups and suspended queries, the runtime's threads, which also serve HTTP, are a third of
+the profile on four nodes, and half of that is the kernel, mostly waking threads. A query of the mix
+makes 5.4 requests there, and each crosses four threads. Running
 small scans on the connection's task would remove two crossings, but would limit a node to one core for
 each peer and delay pings behind scans.

@@ -8,8 +8,8 @@ no query.
 ## Choice
 
 - **Primary first.** With two replicas in memory, each of four nodes would need 1.5 times its cache.
-  Queries therefore always go to a file's primary, which needs 0.75 times. A node loads its secondary
-  files into the memory that is left, or onto its disk.
+  Only the primaries, which need 0.75 times, must therefore fit. A node loads its secondary files into
+  the memory that is left, or onto its disk.
 - **No fan-out when it fits.** If a version's indexes take at most 7/8 of the memory tier, or a segment
   is small, the receiving node searches alone. Scalar indexes and models are never sharded,
   because every node tests rows of the whole table.
@@ -29,7 +29,7 @@ The receiving node holds the right to use the version, so peers load its manifes
 
 | Finding | Change |
 | --- | --- |
-| A 10M-row index has 24 vector and 32 text files. By the binomial distribution, hashing alone gives the fullest of 8 nodes about 1.7 times its share, and four nodes have only 17% to spare. | Each segment's files are placed largest first, on the highest-ranked node that stays within 1/16 of an even share. |
+| A 10M-row index has 24 vector and 32 text files. By the binomial distribution, hashing alone gives the fullest of 8 nodes about 1.7 times its share, and four nodes have only 17% to spare. | Each segment's files are placed largest first, on the highest-ranked node that stays within 1/32 (at first 1/16) of an even share. |
 | With that bound, a change of members also moves files of other nodes. A restarted node is cold too, and "alive but slow" gave it 2 s of every query. | A node skips the index files that it does not have in memory, and the sender tries up to four owners before one reads the store. A warm-up state in the membership record was rejected: it is per table and version, and 2 s old. |
 | Returned columns, reranks and exact scans read rows on the receiving node, so each node needed all of them. | Rows go to the fragment's primary, if their columns are large and do not fit beside the indexes. |
 | Pages of rows took the room of the secondary replicas. When a node paused, p99 was 2.4 s, and 385 MiB were read from the store. | Rows are evicted before index files that are in use, and a prefetch may evict them. |
@@ -38,8 +38,66 @@ The receiving node holds the right to use the version, so peers load its manifes
 | A coordinator needed 362 ms to give up on a paused node, and listed the store for each 429. | It uses the peers' detector, and returns a 429 as it is. |
 | The last query node to die stayed listed. | Coordinators also remove dead nodes. |
 
+## Replica groups
+
+Eight nodes must serve 1.7 times the rate of four. A query asked every node, so its cost grew with the
+tier, while eight nodes had room for two copies and used one.
+
+| Option | Verdict |
+| --- | --- |
+| Put neighbouring partitions on one node | Not built. A query probes over 100 partitions, text needs every node anyway, and Zipf queries would make hot nodes. |
+| Cache term statistics, to save a text query's first round | Not built. It saves about a tenth of the requests, and the benchmark's 1,000 queries would flatter it. |
+| Pairs of nodes with the same files | Not built. A lost node doubles its partner's load, and a change of members changes every pair. |
+| Each node holds as long a range of the files as fits | Not built. It suits any number of copies, but one lost node moves a quarter or more of all primaries. |
+| **Two groups, with a file's replicas in different ones** | Primaries stay as they were, and a lost node's load spreads over the other group. |
+
+A query prefers the replica in its own group. If that node skips the file, the sender remembers it for
+250 ms and uses the primary, so one rule covers tiers with room for one copy, two, or part of the second.
+
+The mix on 10M x 64 rows, closed-loop, on machines of 4 cores with 1 GiB of cache and a round trip of
+about 3 ms. Each figure is a run of 2 s. The first run of a row was often slower, for the reason in
+`query-scheduling.md`.
+
+| Tier | Queries a second | CPU a query in the last run, us |
+| --- | --- | --: |
+| 8 nodes, before | 2,120; 3,239; 3,834 | 4,406 |
+| 8 nodes in groups | 8,140; 9,288, and later 4,127; 7,579; 8,524; 7,832 | 2,133 and 2,446 |
+| 4 nodes in groups | 2,106; 3,504; 3,719, and on the other four machines 2,060; 4,050; 4,726 | 2,405 and 2,309 |
+
+The later rows also have a bound on waiting threads. The groups alone, as 8 processes on a loaded
+machine at 1,500 a second: 4,193 and 4,308 us a query before, 3,344 and 3,422 after.
+
+**Four nodes were not warm at first.** They read 188 MiB in 3 s and refused queries. The primaries, the
+scalar index and its ranks left 4 MB of the fullest node's memory tier, and an eviction that needed room
+for one page went on to free 1/32 of the cache, which took an index file. Headroom now costs no index
+file, and the two metadata budgets went from 1/16 to 1/32 each. Together they made the reads stop.
+
+Secondary replicas now fill all free memory, so they must give way. Those beyond three quarters of the
+memory are evicted before pages of rows, and a rebuild's primaries evict any secondary.
+
+## A node that is cut off from the store
+
+It still answered pings, so after an append each request to it waited 2 s for the new manifest. It now
+skips a request after 25 ms without the manifest, and skips row reads once its head is 2 s old. With
+four nodes on a loaded machine and four appends during the fault, p99 in the worst second went from
+4,767 ms and 103 refusals to 57 ms and none, one run each. Concurrent requests also shared no read of a
+manifest; they do now.
+
+## Prefetch
+
+The commit waited for both replicas of every file, and loading began only when the last task had ended.
+The leader now announces accepted files twice a second. A node loads those that plain hashing gives it,
+since the bounded placement needs the whole segment, and corrects that when the segment is finished. The
+commit waits for primaries only, with their segments opened and ranks computed. Secondaries load after
+the switch, one at a time. The gain in build time was not measured alone.
+
+**Wrong guess:** that 16 MiB reads queue ahead of peers' requests. Through a rebuild on four machines,
+p99 was 55 ms with them and 68 ms with reads of 1 MiB, against 20 and 22 ms idle.
+
 ## Limits
 
-- A sharded query holds a thread while it waits, and its vector segments are searched in sequence.
+- There are two groups, so nodes beyond those that hold two copies widen the fan-out.
+- A query's vector segments are searched in sequence.
+- If both replicas need over 25 ms for a new manifest, the work waits for the primary, for up to 2 s.
 - The fan-out runs on threads, so it is not under deterministic simulation.
-- Files are balanced by size, not by popularity, and the secondary takes no load from a busy primary.
+- Files are balanced by size within each segment, not by popularity or by a node's speed.

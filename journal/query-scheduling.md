@@ -63,8 +63,35 @@ three are at least 0.95; we did not measure each change alone. The timings above
 
 The two changes were not measured alone, and the stall may also have come from three consecutive
 appends, which a node must index within 900 ms. On an oversubscribed machine (load average 65 on 32
-cores), one rebuild still stalled queries for 3 s; a repeat did not, and the cause was not found.
-Warm-ups run at low priority, which makes them a suspect.
+cores), one rebuild still stalled queries for 3 s; the next section has the cause.
 
 Beside the same load, before these changes, two clients of exhaustive scans raised p99 from 13 to 28 ms,
 and two clients of 100,000-row queries to 15 ms. Returning `title` and `body` added 190 us to a query.
+
+## A waiting query must not hold a thread
+
+We had assumed that a thread is cheap, and gave one to every query that waited. Each thread has its own
+mimalloc pages, which huge pages make resident: 7 to 9 MB. On a virtual machine, faulting them in takes
+longer than dozens of queries. A short stall therefore started hundreds of threads, which lengthened the
+stall. In one profile of a sharded node, clearing pages was 43% of all samples.
+
+| Option | Result |
+| --- | --- |
+| At most 6 waiting threads a core, woken last in, first out | Peak memory fell from 2,988 to 1,287 MiB. At a round trip of 3 ms, eight machines reached only 6,943 and 7,639 a second. |
+| 24 a core | 8,140 and 9,288 a second, but the first seconds of every load ran at half speed, with refusals. A pause gave a p99 of 127 ms in the worst second, and a partition 104 ms. |
+| No huge pages for the process | Not tried. It would also take them from the cached index files. |
+| **The search is a future that the compute threads poll** | A node under load has 39 threads. Jobs that resume go first, and none starts while 32 a core are suspended. |
+
+Reads of the store still block a thread, because the index crates are blocking code.
+
+The stall of 3 s during a rebuild had the same cause. A dump of the stacks showed 138 text queries on the
+lock of one in-memory segment, while their new threads starved the low-priority job that built it. Such
+queries now suspend, vector queries wait too rather than each scanning megabytes of new rows, and the
+three indexes' segments start together. With 4M rows, 2,500 queries a second and 60,000 appended rows,
+at a load average of 45 to 85 on 32 cores:
+
+| | Refused in each run | p99 in the worst second, ms |
+| --- | --- | --- |
+| Before any of this | 12,554; 15,036 | 6,046; 6,407 |
+| Peers are awaited, and new fragments are loaded before their commit | 0; 7,602; 4,365 | 200; 3,704; 2,872 |
+| Segments are awaited too | 0; 0; 0 | 202; 36; 598 |

@@ -246,12 +246,6 @@ impl Coordinator {
         run_in_term(&term, term.get_timeline(table, build_id.parse()?)).await
     }
 
-    /// Returns the accepted files that a running build will publish, for prefetching.
-    pub fn list_final_files(&self, table: &str, build_id: &str) -> Result<Vec<FileRef>> {
-        let files = self.get_term()?.list_final_files(table, build_id.parse()?);
-        Ok(files.unwrap_or_default())
-    }
-
     /// Runs a cleanup pass over all tables. With `dry_run`, it changes nothing.
     pub async fn run_cleanup(&self, dry_run: bool) -> Result<Vec<TableCleanup>> {
         let term = self.get_term()?;

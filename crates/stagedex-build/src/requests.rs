@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use stagedex_core::{Error, FileRef, Result, codec};
+use stagedex_core::{Error, Result, codec};
 use stagedex_table::{
     Fingerprint, Manifest, OpenRequest, Operation, Rejection, TransactionId, TransactionState,
     TransactionStatus,
@@ -183,16 +183,6 @@ impl Term {
             running.or_else(|| handle.timeline.get().cloned())
         });
         Ok(timeline.unwrap_or_default())
-    }
-
-    pub(crate) fn list_final_files(&self, table: &str, id: TransactionId) -> Option<Vec<FileRef>> {
-        let key = *self.get_build_handle(table, id)?.key.get()?;
-        let list_files = |scheduler: &Scheduler| {
-            scheduler
-                .get_logged_build(key)
-                .map(LoggedBuild::list_final_files)
-        };
-        self.dispatcher.inspect(list_files)
     }
 
     pub(crate) fn get_progress(&self, handle: &BuildHandle) -> Option<BuildProgress> {

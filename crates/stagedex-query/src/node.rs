@@ -15,7 +15,7 @@ use crate::bulk::BulkExecutor;
 use crate::cache::Cache;
 use crate::cluster::{Cluster, ManifestLoads};
 use crate::compute::{Lane, LaneOptions, lower_thread_priority};
-use crate::prefetch::PREFETCH_THREAD_COUNT;
+use crate::prefetch::MIN_PREFETCH_THREAD_COUNT;
 use crate::versions::ServedVersions;
 
 /// A read that the store does not answer holds its thread for about this long.
@@ -108,7 +108,10 @@ impl Node {
             }),
             background_lane: Lane::new(background_lane),
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
-            prefetch: BulkExecutor::new(PREFETCH_THREAD_COUNT, max_bulk_query_count),
+            prefetch: BulkExecutor::new(
+                MIN_PREFETCH_THREAD_COUNT.max(thread_count / 2),
+                max_bulk_query_count,
+            ),
             announcement_lock: tokio::sync::Mutex::default(),
             build_pool: LazyLock::new(Box::new(build_pool)),
             versions: ServedVersions::default(),

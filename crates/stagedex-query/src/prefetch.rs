@@ -12,8 +12,8 @@ use crate::node::Node;
 use crate::snapshot::{compute_segment_key, count_file_bytes};
 use crate::{BuildAnnouncement, PrefetchRequest};
 
-/// The number of files that a node loads at once.
-pub(crate) const PREFETCH_THREAD_COUNT: usize = 4;
+/// A node loads one file at once for every two cores, and at least this many.
+pub(crate) const MIN_PREFETCH_THREAD_COUNT: usize = 4;
 /// Nothing waits for a secondary replica, so it leaves the network to queries.
 const SECONDARY_THREAD_COUNT: usize = 1;
 
@@ -135,7 +135,7 @@ impl Context<'_> {
     /// Loads `files` into memory as far as they fit, and the rest onto the disk.
     fn load_primary_files(&self, files: &[AssignedFile<'_>]) -> Result<()> {
         let cache = &self.node.cache;
-        (self.node.prefetch).for_each(files, PREFETCH_THREAD_COUNT, |assigned| {
+        (self.node.prefetch).for_each(files, usize::MAX, |assigned| {
             self.cancellation.check()?;
             cache.set_redundancy(assigned.file, Redundancy::None);
             if assigned.total_bytes <= cache.memory_capacity_bytes()

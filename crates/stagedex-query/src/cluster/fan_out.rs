@@ -70,6 +70,7 @@ impl Context<'_> {
                 record: self.snapshot.version.record,
                 filter: rows.filter.map(String::from),
                 operation,
+                is_long: is_low_priority_thread(),
             }),
         };
         let (mut local_items, mut other_items) = (Vec::new(), Vec::new());

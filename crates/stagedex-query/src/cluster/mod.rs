@@ -69,6 +69,14 @@ impl Node {
             && (self.cluster.as_ref())
                 .is_some_and(|cluster| !cluster.placement.read().peers.is_empty())
     }
+
+    /// Returns the fewest nodes that share a search of a version whose indexes total `index_bytes`.
+    pub fn count_searching_nodes(&self, index_bytes: u64) -> usize {
+        let cluster = (self.cluster.as_ref()).filter(|_| self.is_sharded(index_bytes, u64::MAX));
+        cluster.map_or(1, |cluster| {
+            cluster.placement.read().peers.len().div_ceil(2).max(1)
+        })
+    }
 }
 
 impl Context<'_> {

@@ -35,6 +35,8 @@ pub(super) struct ShardQuery {
     pub record: VersionRecord,
     pub filter: Option<String>,
     pub operation: ShardOperation,
+    /// Whether the query runs at low priority.
+    pub is_long: bool,
 }
 
 /// One node's share of a fan-out.

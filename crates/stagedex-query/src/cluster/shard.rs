@@ -11,7 +11,6 @@ use crate::context::Context;
 use crate::mask::RowMask;
 use crate::node::Node;
 use crate::plan::FilterPlan;
-use crate::search::MAX_SMALL_LIMIT;
 use crate::snapshot::TableVersion;
 
 /// A node that takes longer than this to read a new manifest leaves the request to other nodes.
@@ -49,14 +48,8 @@ impl Node {
     ) -> Result<ShardResult> {
         let node = self.clone();
         let work = self.shard_lane.run(move |cancellation| {
-            let limit = match &shard.query.operation {
-                ShardOperation::ScanVectors(query) => query.limit,
-                ShardOperation::Text(operation) => operation.limit,
-                ShardOperation::ScanRows(query) => query.limit,
-                ShardOperation::ReadColumns { .. } => shard.count_rows() as usize,
-            };
             let context = Context::new(&node, &version, cancellation)?;
-            (node.bulk).run_if(limit > MAX_SMALL_LIMIT, || context.answer_shard(shard))
+            (node.bulk).run_if(shard.query.is_long, || context.answer_shard(shard))
         });
         work.await
     }

@@ -35,7 +35,7 @@ use crate::uncovered::UncoveredFragments;
 use crate::{ArrowQueryResponse, QueryRequest, QueryResponse};
 
 /// A query beyond one of these sizes runs at low priority.
-pub(crate) const MAX_SMALL_LIMIT: usize = 1000;
+const MAX_SMALL_LIMIT: usize = 1000;
 const MAX_SMALL_TEXT_BYTES: usize = 512;
 
 /// The fields of a response apart from its rows.

@@ -20,7 +20,7 @@ use crate::mask::RowMask;
 use crate::plan::VectorPlan;
 use crate::snapshot::SegmentView;
 
-/// An index scan that is estimated to take longer than this runs at low priority.
+/// An index scan that is estimated to take a node longer than this runs at low priority.
 const MAX_INLINE_NANOSECONDS: f64 = 10e6;
 
 /// The nearest hits so far, which bound the searches of further segments.
@@ -94,7 +94,8 @@ impl Context<'_> {
             };
             self.rerank_hits(plan, &result.hits).await
         };
-        let is_long = index_nanoseconds > MAX_INLINE_NANOSECONDS;
+        let node_count = self.node.count_searching_nodes(self.snapshot.index_bytes);
+        let is_long = index_nanoseconds > MAX_INLINE_NANOSECONDS * node_count as f64;
         let mut hits = self.node.bulk.await_if(is_long, search).await?;
         if !cover.missing.is_empty() {
             hits.extend(self.scan_groups(plan, &cover.missing, rows).await?);

@@ -1,9 +1,9 @@
 //! Several engines that reach each other through an in-process transport.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::json;
-use stagedex_core::{Error, Metric, Result};
+use stagedex_core::{Error, Metric, Result, SystemEnvironment};
 use stagedex_query::{
     BuildAnnouncement, ClusterOptions, PeerTransport, PrefetchRequest, QueryEngine,
     QueryEngineOptions, announce_build_files, list_query_nodes, prefetch_fragments,
     prefetch_segments, remove_dead_query_nodes,
 };
+use stagedex_storage::Store;
+use stagedex_storage::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use stagedex_table::Change;
 
 use crate::fixture::*;
@@ -39,12 +41,14 @@ struct Network {
     faults: Mutex<BTreeMap<String, Fault>>,
     request_count: AtomicU64,
     faulted_request_count: AtomicU64,
+    first_request: OnceLock<Bytes>,
 }
 
 #[async_trait]
 impl PeerTransport for Network {
     async fn send_request(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.request_count.fetch_add(1, Relaxed);
+        self.first_request.get_or_init(|| request.clone());
         let fault = self.faults.lock().get(url).copied();
         self.faulted_request_count
             .fetch_add(fault.is_some().into(), Relaxed);
@@ -216,6 +220,31 @@ async fn query_stays_in_its_replica_group_if_both_replicas_fit() {
         network.request_count.load(Relaxed) == 2
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_cannot_read_the_manifest_answers_a_peer_without_it() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..16_000), 1000).await;
+    let specs = vec![create_text_spec("words")];
+    let (transaction, indexes) = fixture.prepare_build(specs, 1).await;
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let (network, engine) = start_nodes(&fixture, 0).await;
+    run_query(&engine, json!({"text": "w1"})).await.unwrap();
+
+    let configuration = ThrottleConfig {
+        wait_get_per_call: Duration::from_hours(1),
+        ..ThrottleConfig::default()
+    };
+    let objects = ThrottledStore::new(fixture.objects.clone(), configuration);
+    let store = Store::new(Arc::new(objects), Arc::new(SystemEnvironment));
+    let cut_off_engine = QueryEngine::start(store, Fixture::create_options())
+        .await
+        .unwrap();
+    let request = network.first_request.get().unwrap();
+    let response = cut_off_engine.handle_peer_request(request.clone()).await;
+    // A node without a cache skips every item too.
+    assert_eq!(response, engine.handle_peer_request(request.clone()).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

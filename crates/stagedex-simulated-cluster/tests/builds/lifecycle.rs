@@ -1,5 +1,6 @@
 //! Submission, conflicts, abort and retry.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use stagedex_build::{
     AttemptOutcome, BuildRequest, BuildScope, BuildState, BuildStatus, CommitHook, LogEntry,
     SegmentPlanner,
 };
-use stagedex_core::{ErrorKind, IndexKind, PlanRequest, Result, TaskGraph};
+use stagedex_core::{
+    ErrorKind, FileRef, IndexKind, IndexSpec, PlanRequest, Result, Segment, TaskGraph,
+};
 use stagedex_simulated_cluster::{FakePlanner, create_build_request};
 use stagedex_simulation::Fault;
 use stagedex_table::NewIndex;
@@ -328,13 +331,27 @@ fn restore_and_drop_end_a_running_build() {
 }
 
 #[derive(Default)]
-struct StalledHook(Mutex<Vec<NewIndex>>);
+struct StalledHook {
+    indexes: Mutex<Vec<NewIndex>>,
+    announced_files: Mutex<BTreeSet<FileRef>>,
+}
 
 #[async_trait]
 impl CommitHook for StalledHook {
     async fn prepare_commit(&self, _: &BuildScope, indexes: &[NewIndex]) -> Result<()> {
-        self.0.lock().extend_from_slice(indexes);
+        self.indexes.lock().extend_from_slice(indexes);
         std::future::pending().await
+    }
+
+    async fn announce_files(
+        &self,
+        _: &BuildScope,
+        segments: Vec<(Arc<IndexSpec>, Segment)>,
+        files: Vec<FileRef>,
+    ) {
+        let mut announced_files = self.announced_files.lock();
+        assert!(files.into_iter().all(|file| announced_files.insert(file)));
+        announced_files.extend(segments.into_iter().flat_map(|(_, segment)| segment.files));
     }
 }
 
@@ -346,12 +363,11 @@ fn commit_waits_for_its_hook_until_the_timeout() {
         for entry in cluster.list_coordinators() {
             entry.node.kill();
         }
-        let leader = cluster.add_coordinator().coordinator;
+        cluster.add_coordinator();
         let build_id = cluster.submit().await;
         cluster
-            .wait_until(|| (hook.0.lock().len() == 2).then_some(()))
+            .wait_until(|| (hook.indexes.lock().len() == 2).then_some(()))
             .await;
-        let files = leader.list_final_files(TABLE, &build_id).unwrap();
         cluster.sleep(cluster.options.commit_hook_timeout / 2).await;
         assert!(cluster.verify_latest().await.indexes.is_empty());
         cluster.expect_commit(&build_id).await;
@@ -362,7 +378,7 @@ fn commit_waits_for_its_hook_until_the_timeout() {
             .flat_map(|i| i.iterate_files())
             .collect();
         expected.sort();
-        assert!(files.iter().eq(expected));
+        assert!(hook.announced_files.lock().iter().eq(expected));
     });
 }
 

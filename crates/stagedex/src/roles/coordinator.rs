@@ -25,9 +25,12 @@ use crate::routes::{Node, QueryService};
 use crate::system;
 use crate::transport::{NodeClient, QueryForwarder, create_leader_routes, create_worker_routes};
 
-/// The longest delay of a commit for the query nodes to load its files. Queries stall on
-/// the files that are missing after it, and a node loads about 1 GB a second.
-const PREFETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A commit waits this long for the query nodes to load its files, and longer for large ones. Queries
+/// read the files that are missing after it from the store.
+const MIN_PREFETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A tier that holds terabytes has dozens of nodes, each of which loads about 1 GB a second.
+const PREFETCH_BYTES_PER_SECOND: u64 = 10_000_000_000;
+const MAX_PREFETCH_TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct CoordinatorArgs {
@@ -71,7 +74,7 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
             store: store.clone(),
             client: client.clone(),
         })),
-        commit_hook_timeout: PREFETCH_TIMEOUT,
+        commit_hook_timeout: MAX_PREFETCH_TIMEOUT,
         ..CoordinatorOptions::new(url, settings, Arc::new(IndexPlanner))
     };
     let coordinator = Coordinator::start(store.clone(), options)?;
@@ -121,7 +124,14 @@ impl CommitHook for PrefetchHook {
             table: scope.table.clone(),
             segments: segments.collect(),
         };
-        prefetch_segments(&self.store, &self.client, request, PREFETCH_TIMEOUT).await
+        let files = request
+            .segments
+            .iter()
+            .flat_map(|(_, segment)| &segment.files);
+        let size_bytes: u64 = files.map(|file| file.size_bytes).sum();
+        let timeout =
+            MIN_PREFETCH_TIMEOUT + Duration::from_secs(size_bytes / PREFETCH_BYTES_PER_SECOND);
+        prefetch_segments(&self.store, &self.client, request, timeout).await
     }
 
     async fn announce_files(
