@@ -46,18 +46,47 @@ failures sideline a worker for 250 ms, doubling up to the lease timeout.
 **Threads.** Tasks run on Tokio's blocking pool, which keeps its threads between tasks and reports
 panics. A pool of our own would add only thread names.
 
+## Memory
+
+A task goes to a worker on which its estimate fits, or else alone to the largest. Most tasks then
+write smaller files, but a vector model or a training sample cannot shrink, and the worker exceeded
+its limit. Such a task now fails with `TooLarge`. Failing the build at once was rejected: after a
+takeover or a preemption, the small workers may simply be the first to connect. The task is retried
+after each lease timeout, and the fourth failure ends the build.
+
+Writing that showed a hang. A retry excluded the workers that had failed whenever any other worker
+existed, even one that was too small, and a task that waits for memory blocks all lower priorities.
+Only workers that are large enough count now.
+
 ## Measured
 
-`cargo run --release -p stagedex-simulated-cluster --example scheduler_scale`: the real coordinator
-on 4 threads, 10,000 in-process workers on 4 more, 1,000,000 tasks, and the log in a memory store.
-Messages are not serialized and cross no socket. One run each, before the backup limit was added,
-on a 32-core machine with a load average of about 50.
+The first benchmark ran in one process, without sockets, serialization or a real store: 17,500
+tasks a second, 1.09 GiB and a takeover of 10.5 s, on a loaded machine. `stagedex bench-coordinator`
+replaced it, and `docs/scaling.md` has the commands. These are all its runs with 10,000 workers.
 
-| Arguments | Build, s | Tasks/s | Peak memory of the whole process | Takeover, s |
-| --- | --: | --: | --: | --: |
-| none | 57.2 | 17,500 | 1.09 GiB | |
-| `--task-time-ms 500 --kill-leader` | 68.2 | 14,700 | 1.16 GiB | 10.5 |
+| Machine | Version | Tasks | Tasks/s | Takeover, s | All workers back after a further, s | Reads of the lease |
+| --- | --- | --- | --: | --: | --: | --: |
+| Loaded | Before the backoff | 1M of 0 s | 15,900 | 16.9 | 11.5 | 78,000 |
+| Loaded | With it | 1M of 0 s | 16,100 | 11.9 | 18.8 | 29,600 |
+| Loaded | With it | 400,000 of 2 s | 6,700 | 10.8 | 1.1 | 30,900 |
+| Loaded | With it, again | 1M of 0 s | 15,100 | 12.6 | 21.3 | 38,400 |
+| Loaded | Also listing final files for query nodes twice a second | 1M of 0 s | 15,400 | 15.2 | 17.6 | 38,700 |
+| Idle | With it | 1M of 0 s | 16,400; 18,200; 16,100 | 8.6; 11.2; 9.0 | 21.1; 15.6; 18.9 | 28,400; 35,000; 29,000 |
 
-The second run granted 20,000 extra leases, as many as the fleet holds at once under a backlog.
-System time was 40 to 46% of the CPU time in both. It has not been profiled; contention on the mutex
-and page faults are the suspects.
+**The reconnect storm.** A worker without a leader read the lease after 10 ms, doubling up to 1 s.
+For 10,000 workers that asks for 13,000 reads a second of one key, where S3 throttles at 5,500, and
+the standby needs the same key. The leader's heartbeat now carries the worker count, and the delay
+is at least 400 µs for each worker. Deriving the count from a lease's heartbeat interval would have
+needed no new field, but an idle worker has no lease. In fleets of over 3,000, a worker also stops
+polling for the successor of a silent leader, and waits for the lease timeout.
+
+**A wrong guess** was that the storm also made the last workers late. The backoff did not help them.
+They are late only while tasks of zero duration saturate the leader, when it has no use for them.
+
+**One leader is enough.** It saturates at over twice the target, at 70 to 90 µs of CPU a task. About
+40% of a profile on the loaded machine is context switches and kernel locks, most likely from 16
+threads that wait for the scheduler's mutex, and a log append takes 0.4 s at saturation. An actor
+that drains a queue should remove both; it was not built, because a production build has 40,000 tasks.
+
+**Two billion rows** needed no change. The slowest step of the leader is the checksum of all row
+addresses, about 4 s of one core, which runs beside the tasks.

@@ -108,3 +108,26 @@ There were four causes.
 4. **Checksum blocks in `sample`**: 0.11 GB for 1,024 single rows and 384 runs of 8 KiB. It is left, because it is a few MB for each task, and drawing the queries from the training runs would bias calibration on a sorted table.
 
 The sample's size and distribution are unchanged. Offsets in the task's output would save a third of the remaining exchange, about 3 MB a task; that was not built.
+
+## 65,536 centroids of 768 dimensions
+
+**Problem.** The first profile at production shape had the int8 kernel at a small fraction of its rate. A scan yields one page of vectors at a time, which is 256 rows at 768 dimensions, and each batch was assigned by itself. With 256 groups, that is six rows for each group's matrix, so every 256 rows read all 50 MB of int8 centroids from memory.
+
+A shuffle task now collects rows until they have half the size of the int8 centroids, 8,192 rows here. Old and new ran alternately on 16 idle cores with AVX2, at 10M rows (`docs/scaling.md` has the command).
+
+| | Before | After |
+| --- | --- | --- |
+| `shuffle`, s | 35.9, 34.4, 41.8 | 26.6, 24.3, 27.4 |
+| Whole build, s | 64.7, 56.1, 68.4 | 50.7, 47.2, 52.2 |
+| Core-µs a row, with the store and all training | 88.7, 79.5, 93.1 | 69.0, 64.7, 71.2 |
+| Recall@10 | 0.977 | 0.977 |
+
+With 4,242 centroids of 768 dimensions and 9,486 of 64, the vector crate's profile samples changed by +2% and +5% in one run each on a loaded machine, which does not separate a loss from noise.
+
+**What is left.** Assignment multiplies at least 1.4 million bytes a row, and training half as many in total as 10M rows do. AVX2 needs two multiplications for each 32 of them. None of these was built:
+
+| Idea | Estimate |
+| --- | --- |
+| 512 groups, not 256 | 29% fewer products a row, 4 s of a production build. The serial top level would cost four times as much, which is about the same. |
+| Make the centroids the unsigned operand, so that two words share one widening on AVX2 | A kernel 1.33 times as fast, and nothing with VNNI |
+| Keep a centroid tile in the L1 cache for all eight rows on AVX2 | Perhaps 10% of the kernel |

@@ -54,7 +54,7 @@ measured together.
 
 ## What remains
 
-- Training tasks and the vector model cannot shrink. A plan for large workers, on a table of hundreds
-  of millions of rows, can exceed a small worker that is the only kind left. Retrying replans.
+- Training tasks and the vector model cannot shrink. If they fit no worker, the build fails
+  (`scheduler.md`).
 - The estimates are worst cases, so a worker at its limit uses about half of it and runs two text
   tasks at once, whatever its thread count.

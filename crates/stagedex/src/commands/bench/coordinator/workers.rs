@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use stagedex_build::{AttemptControl, Lease, TaskExecutor, Worker, WorkerCapacity};
-use stagedex_core::{Result, RowAddress, TaskOutput};
+use stagedex_core::{Result, RowAddress, TaskOutput, codec};
 use stagedex_storage::{EncodedFile, Store};
 use tokio::task::JoinSet;
 
@@ -21,7 +21,7 @@ pub(super) struct SimulatedExecutor {
     pub store: Store,
     pub capacity: WorkerCapacity,
     pub task_duration: Duration,
-    /// Whether each output's file exists, as an empty object. If not, the indexes have no files.
+    /// Whether each task writes a file, which is empty.
     pub writes_files: bool,
 }
 
@@ -42,8 +42,7 @@ impl TaskExecutor for SimulatedExecutor {
         let mut output = TaskOutput::default();
         if LISTING_STAGES.contains(&&*lease.stage) {
             let inputs = lease.assignment.inputs.iter().flatten();
-            let files = inputs.flat_map(|input| input.files.iter().cloned());
-            output.files = files.filter(|_| self.writes_files).collect();
+            output.files = inputs.flat_map(|input| input.files.clone()).collect();
             return Ok(output);
         }
         if COVERING_STAGES.contains(&&*lease.stage) {
@@ -53,10 +52,11 @@ impl TaskExecutor for SimulatedExecutor {
             }
         }
         let encoded = EncodedFile::encode(&lease.get_file_path("part"), Vec::new(), 0);
-        output.files.push(match self.writes_files {
-            true => self.store.upload_file(encoded).await?,
-            false => encoded.file,
-        });
+        match self.writes_files {
+            true => output.files.push(self.store.upload_file(encoded).await?),
+            // Messages and log entries keep their size.
+            false => output.metadata = codec::encode(&encoded.file),
+        }
         Ok(output)
     }
 }
