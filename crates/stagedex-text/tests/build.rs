@@ -129,8 +129,9 @@ fn damaged_part_never_panics() {
     }
 }
 
-/// The fuzzer found it.
+/// The first overflowed an integer, and the second took many seconds to search.
 #[test]
-fn part_with_a_huge_dictionary_section_is_damaged() {
+fn parts_that_the_fuzzer_found_are_damaged() {
     assert!(damage::read_sample(include_bytes!("fixtures/huge-dictionary.part")).is_err());
+    assert!(damage::read_sample(include_bytes!("fixtures/huge-frequency.part")).is_err());
 }

@@ -211,8 +211,10 @@ impl TextPart {
                         return Err(self.create_list_error());
                     }
                     // Any bits are a valid position, so it is enough to read the block's last.
-                    cursor.seek_document(last);
-                    cursor.read_positions(&mut positions);
+                    if self.has_positions {
+                        cursor.seek_document(last);
+                        cursor.read_positions(&mut positions);
+                    }
                     target = block_end;
                 }
                 self.check_cursor(&cursor)?;

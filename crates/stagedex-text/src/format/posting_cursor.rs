@@ -205,6 +205,9 @@ impl<'a> PostingCursor<'a> {
         self.position_mark = (self.index, start);
         let mut decode_positions = || {
             let (&width, packed) = self.undecoded.split_first().filter(|(w, _)| **w <= 32)?;
+            // A term's positions in a document differ. Without this check, a block of no bytes
+            // could hold billions.
+            (frequency as u64 <= 1 << width).then_some(())?;
             for index in start..start + frequency {
                 positions.push(unpack_value(packed, width, index)?);
             }
