@@ -5,7 +5,6 @@ mod chinese;
 mod names;
 mod ngram;
 mod short_term;
-mod stemmer;
 pub mod unicode;
 
 use stagedex_core::Result;

@@ -2,14 +2,13 @@
 
 use stagedex_core::{Error, Result};
 use tantivy::tokenizer::{
-    AsciiFoldingFilter, Language, RemoveLongFilter, StopWordFilter, TextAnalyzer,
+    AsciiFoldingFilter, Language, RemoveLongFilter, Stemmer, StopWordFilter, TextAnalyzer,
     TextAnalyzerBuilder, WhitespaceTokenizer,
 };
 
 use super::MAX_TERM_BYTES;
 use super::chinese::ChineseTokenizer;
 use super::ngram::WordNgramTokenizer;
-use super::stemmer::CachedStemmer;
 use super::unicode::DefaultTokenizer;
 
 const LANGUAGES: [(&str, Language); 18] = [
@@ -68,7 +67,7 @@ fn parse_base(name: &str) -> Option<TextAnalyzerBuilder> {
             if let (None, Some(stop_words)) = (stem_name, StopWordFilter::new(language)) {
                 words = words.filter_dynamic(stop_words);
             }
-            words.filter_dynamic(CachedStemmer::new(language))
+            words.filter_dynamic(Stemmer::new(language))
         }
     })
 }
