@@ -36,6 +36,7 @@ The receiving node holds the right to use the version, so peers load its manifes
 | On a saturated machine, a healthy peer is sometimes silent for 40 ms. The others then read its files: 251 MiB in 2 s, which evicts their own. | If no other node has the files, a silent peer gets 1 s. A closed connection gets none. |
 | With a 40 MiB cache, hundreds of concurrent misses held 3.7 GB outside it. | Misses of index files take permits for a quarter of the cache. |
 | A coordinator needed 362 ms to give up on a paused node, and listed the store for each 429. | It uses the peers' detector, and returns a 429 as it is. |
+| One exhaustive query on cold rows saturated the network. Its silent peers' shares were hedged over all other nodes, again and again, until it was refused. | Large scans and other long work wait out the 1 s. |
 | The last query node to die stayed listed. | Coordinators also remove dead nodes. |
 
 ## Replica groups

@@ -104,7 +104,7 @@ impl Context<'_> {
     fn load_segments(&self, set: &SegmentSet<'_>) -> Result<()> {
         let mut files = self.assign_files(set)?;
         files.retain(|assigned| assigned.role == FileRole::Primary);
-        self.load_primary_files(&files)?;
+        (self.node.prefetch).for_each(&files, usize::MAX, |file| self.load_primary_file(file))?;
         let mut segments = set.segments.iter();
         segments.try_for_each(|(kind, segment)| match kind {
             IndexKind::Scalar { .. } => self.warm_up_ranks(segment),
@@ -113,7 +113,7 @@ impl Context<'_> {
     }
 
     /// Loads the files of unfinished segments that this node will probably own. Placement moves a
-    /// few of them once it knows the whole segment.
+    /// few of them once it knows the whole segment, so the rest of a finished segment is left to it.
     fn load_announced_files(&self, files: &[FileRef]) -> Result<()> {
         let index_bytes = self.snapshot.index_bytes;
         let cluster = self.node.cluster.as_ref();
@@ -123,28 +123,31 @@ impl Context<'_> {
             let owners = placement.as_ref().map(|it| it.find_owners(file));
             owners.is_none_or(|owners| owners.get_local_role() == Some(FileRole::Primary))
         };
-        let files = files.iter().filter(is_owned).map(|file| AssignedFile {
-            file,
-            searched_kind: None,
-            role: FileRole::Primary,
-            total_bytes: 0,
-        });
-        self.load_primary_files(&files.collect::<Vec<_>>())
+        let files: Vec<_> = files.iter().filter(is_owned).collect();
+        (self.node.prefetch).for_each(&files, usize::MAX, |file| {
+            if (self.node.versions).is_placed(&self.snapshot.version.table, file) {
+                return Ok(());
+            }
+            self.load_primary_file(&AssignedFile {
+                file,
+                searched_kind: None,
+                role: FileRole::Primary,
+                total_bytes: 0,
+            })
+        })
     }
 
-    /// Loads `files` into memory as far as they fit, and the rest onto the disk.
-    fn load_primary_files(&self, files: &[AssignedFile<'_>]) -> Result<()> {
+    /// Loads a file into memory if it fits, and otherwise onto the disk.
+    fn load_primary_file(&self, assigned: &AssignedFile<'_>) -> Result<()> {
+        self.cancellation.check()?;
         let cache = &self.node.cache;
-        (self.node.prefetch).for_each(files, usize::MAX, |assigned| {
-            self.cancellation.check()?;
-            cache.set_redundancy(assigned.file, Redundancy::None);
-            if assigned.total_bytes <= cache.memory_capacity_bytes()
-                && cache.prefetch_into_memory(assigned.file)?
-            {
-                return self.open_assigned_file(assigned);
-            }
-            cache.prefetch_onto_disk(assigned.file)
-        })
+        cache.set_redundancy(assigned.file, Redundancy::None);
+        if assigned.total_bytes <= cache.memory_capacity_bytes()
+            && cache.prefetch_into_memory(assigned.file)?
+        {
+            return self.open_assigned_file(assigned);
+        }
+        cache.prefetch_onto_disk(assigned.file)
     }
 
     fn open_assigned_file(&self, assigned: &AssignedFile<'_>) -> Result<()> {
@@ -204,6 +207,8 @@ impl Context<'_> {
 impl Node {
     /// Loads this node's primary replicas of a build's segments.
     pub async fn prefetch_build(self: &Arc<Self>, request: PrefetchRequest) -> Result<()> {
+        self.versions
+            .record_build(&request, self.environment().now());
         let table = request.table.clone();
         let load = move |context: &Context<'_>| {
             context.load_segments(&context.list_build_segments(&request))
@@ -213,6 +218,8 @@ impl Node {
 
     /// Starts loading this node's share of `announcement`, after the earlier ones.
     pub fn start_prefetch(self: &Arc<Self>, announcement: BuildAnnouncement) {
+        self.versions
+            .record_build(&announcement.finished, self.environment().now());
         let (node, table) = (self.clone(), announcement.finished.table.clone());
         let load = move |context: &Context<'_>| {
             // A first build has no size to predict its placement from.
@@ -222,7 +229,6 @@ impl Node {
             context.load_announced_files(&announcement.files)?;
             context.load_segments(&context.list_build_segments(&announcement.finished))
         };
-        self.versions.record_build(&table, self.environment().now());
         self.environment().spawn(Box::pin(async move {
             let _turn = node.announcement_lock.lock().await;
             // The prefetch before the commit repeats the work, and reports its failure.
@@ -241,7 +247,6 @@ impl Node {
         let Some(served) = self.versions.find_version(table) else {
             return Ok(());
         };
-        self.versions.record_build(table, self.environment().now());
         let node = self.clone();
         let work = (self.background_lane)
             .run(move |cancellation| load(&Context::new(&node, &served, cancellation)?));

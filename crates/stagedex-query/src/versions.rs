@@ -3,19 +3,19 @@
 //! A bounded query may read a version that was the latest up to a second ago. The node uses that
 //! second to open a new version's files and index its new fragments, so that no query waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
-use stagedex_core::Result;
+use stagedex_core::{FileRef, Result};
 use stagedex_table::{MAX_STALENESS, Manifest, ReadTarget, VersionId, VersionLease};
 
 use crate::context::Context;
 use crate::node::Node;
 use crate::snapshot::TableVersion;
-use crate::{Consistency, QueryRequest};
+use crate::{Consistency, PrefetchRequest, QueryRequest};
 
 /// A superseded version is served until it is this stale.
 const MAX_SWITCH_STALENESS: Duration = Duration::from_millis(900);
@@ -44,6 +44,8 @@ struct TableState {
     is_replicating: bool,
     /// When the leader last sent files of a build.
     build_time: Option<Duration>,
+    /// The checksums of the files of the running builds' finished segments.
+    placed_files: BTreeSet<u64>,
 }
 
 /// The tables that are being queried.
@@ -69,8 +71,21 @@ impl ServedVersions {
         latest_time.is_some_and(|time| now > time + 2 * MAX_STALENESS)
     }
 
-    pub fn record_build(&self, table: &str, now: Duration) {
-        self.update_table(table, |state| state.build_time = Some(now));
+    pub fn record_build(&self, finished: &PrefetchRequest, now: Duration) {
+        let is_running = self.is_build_running(&finished.table, now);
+        self.update_table(&finished.table, |state| {
+            state.build_time = Some(now);
+            if !is_running {
+                state.placed_files.clear();
+            }
+            let files = finished.segments.iter().flat_map(|(_, it)| &it.files);
+            state.placed_files.extend(files.map(|file| file.checksum));
+        });
+    }
+
+    /// Whether `file` is in a finished segment of a running build, so that its owners are known.
+    pub fn is_placed(&self, table: &str, file: &FileRef) -> bool {
+        self.update_table(table, |state| state.placed_files.contains(&file.checksum)) == Some(true)
     }
 
     pub fn is_build_running(&self, table: &str, now: Duration) -> bool {
@@ -161,6 +176,7 @@ impl Node {
                 is_merging: false,
                 is_replicating: false,
                 build_time: None,
+                placed_files: BTreeSet::new(),
             });
         let (served_id, latest_id) = (state.served.version.record.id, latest.version.record.id);
         let needs_warm_up = !state.is_warming

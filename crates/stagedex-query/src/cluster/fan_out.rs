@@ -15,8 +15,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use stagedex_core::{Error, ErrorKind, Result, codec};
 
+use super::Peer;
 use super::placement::{Owner, Owners, Placement};
-use super::protocol::{PeerRequest, Shard, ShardItem, ShardOperation, ShardQuery, ShardResult};
+use super::protocol::{
+    PeerRequest, Shard, ShardItem, ShardOperation, ShardQuery, ShardResult, count_rows,
+};
 use crate::PeerTransport;
 use crate::cache::compute_object_key;
 use crate::compute::is_low_priority_thread;
@@ -29,6 +32,8 @@ use crate::snapshot::Snapshot;
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A scan gets this much longer for each row.
 const SLOW_ROW_TIMEOUT: Duration = Duration::from_micros(20);
+/// Reading more rows than this takes about as long as noticing a silent peer.
+const MAX_CHEAP_ROW_COUNT: u64 = 20_000;
 /// How often items that wait for a silent peer are dispatched again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -40,6 +45,9 @@ struct FanOut {
     transport: Arc<dyn PeerTransport>,
     placement: Arc<Placement>,
     query: Arc<ShardQuery>,
+    /// Whether the work can itself make peers silent, by saturating their network or cores. It then
+    /// waits out their grace period, since each hedge would spread over more nodes and silence them.
+    is_expensive: bool,
 }
 
 /// The owners that have not done some items.
@@ -65,6 +73,7 @@ impl Context<'_> {
             snapshot: self.snapshot.clone(),
             transport: cluster.options.transport.clone(),
             placement: cluster.get_placement(),
+            is_expensive: is_low_priority_thread() || count_rows(&items) > MAX_CHEAP_ROW_COUNT,
             query: Arc::new(ShardQuery {
                 table: self.snapshot.version.table.clone(),
                 record: self.snapshot.version.record,
@@ -142,8 +151,8 @@ impl FanOut {
         let is_usable = |owner: &Owner| match *owner {
             Owner::Local => true,
             Owner::Peer(index) => {
-                !history.failed.contains(owner)
-                    && !self.placement.peers[index as usize].is_suspect()
+                let peer = &self.placement.peers[index as usize];
+                !history.failed.contains(owner) && (!peer.is_suspect() || self.is_waiting_for(peer))
             }
         };
         let mut shards: BTreeMap<(Owner, bool), Vec<PlacedItem>> = BTreeMap::new();
@@ -162,6 +171,7 @@ impl FanOut {
             let preferred = self.placement.prefer_local_group(item.1);
             let candidates = match is_index_file {
                 true => &preferred.0,
+                false if self.is_expensive => &item.1.0[..0],
                 false => &item.1.0[..2],
             };
             let key = match candidates.iter().copied().filter(is_usable).find(is_warm) {
@@ -192,6 +202,10 @@ impl FanOut {
             Ok(results.into_iter().flatten().chain(later_results).collect())
         }
         .boxed()
+    }
+
+    fn is_waiting_for(&self, silent_peer: &Peer) -> bool {
+        self.is_expensive && silent_peer.is_in_grace_period(self.node.environment().now())
     }
 
     /// Returns false if `owner` is known to skip `item`.
@@ -228,11 +242,16 @@ impl FanOut {
         };
         let peer = &self.placement.peers[index as usize];
         let slow_timeout =
-            SLOW_REQUEST_TIMEOUT + SLOW_ROW_TIMEOUT.mul_f64(shard.count_rows() as f64);
+            SLOW_REQUEST_TIMEOUT + SLOW_ROW_TIMEOUT.mul_f64(count_rows(&shard.items) as f64);
         let request = codec::encode(&PeerRequest::Shard(shard));
         let mut call = pin!(peer.send_request(&*self.transport, request));
         let environment = node.environment();
-        let silence = peer.wait_until_silent(environment, &*self.transport);
+        let silence = async {
+            peer.wait_until_silent(environment, &*self.transport).await;
+            while self.is_waiting_for(peer) {
+                peer.wait_until_silent(environment, &*self.transport).await;
+            }
+        };
         let (timely_response, is_silent) = tokio::select! {
             biased;
             response = &mut call => (Some(response), false),

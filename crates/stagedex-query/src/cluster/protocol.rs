@@ -96,15 +96,13 @@ pub(crate) struct ShardResult {
     pub skipped_items: Vec<usize>,
 }
 
-impl Shard {
-    /// Returns the number of table rows that the items read.
-    pub fn count_rows(&self) -> u64 {
-        let count_rows = |item: &ShardItem| match item {
-            ShardItem::IndexFile { .. } => 0,
-            ShardItem::Rows { runs, .. } => runs.iter().map(|run| run.len() as u64).sum(),
-        };
-        self.items.iter().map(count_rows).sum()
-    }
+/// Returns the number of table rows that `items` read.
+pub(super) fn count_rows(items: &[ShardItem]) -> u64 {
+    let count_item_rows = |item: &ShardItem| match item {
+        ShardItem::IndexFile { .. } => 0,
+        ShardItem::Rows { runs, .. } => runs.iter().map(|run| run.len() as u64).sum(),
+    };
+    items.iter().map(count_item_rows).sum()
 }
 
 impl ShardItem {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use stagedex_core::{FileRef, FragmentSlice, Result, RowAddress};
 use stagedex_text::ScoreThreshold;
 
-use super::protocol::{Shard, ShardItem, ShardOperation, ShardResult, create_unknown_file_error};
+use super::protocol::{
+    Shard, ShardItem, ShardOperation, ShardResult, count_rows, create_unknown_file_error,
+};
 use crate::context::Context;
 use crate::mask::RowMask;
 use crate::node::Node;
@@ -27,7 +29,9 @@ impl Node {
         let load = self.load_peer_version(&query);
         let version = match shard.skips_cold_files {
             false => Some(load.await),
-            true if shard.count_rows() > 0 && self.versions.is_stale(table, environment.now()) => {
+            true if count_rows(&shard.items) > 0
+                && self.versions.is_stale(table, environment.now()) =>
+            {
                 None
             }
             true => environment.timeout(MANIFEST_TIMEOUT, load).await,

@@ -121,6 +121,25 @@ async fn lost_peers_fail_no_query() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_scan_is_not_hedged_while_its_peers_are_briefly_silent() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..30_000), 500).await;
+    let vector_bytes = 30_000 * 4 * DIMENSION as u64;
+    let (network, engine) = start_nodes(&fixture, vector_bytes).await;
+    *network.faults.lock() = ["a", "b", "c"].map(|url| (url.into(), Fault::Slow)).into();
+    let request = json!({"vector": vec![1.0; DIMENSION], "exhaustive": true});
+    let expected = fixture.query(request.clone()).await.rows;
+    let actual = run_query(&engine, request).await.unwrap().rows;
+    assert_eq!(actual.get(), expected.get());
+    let own_bytes = engine.get_cache_statistics().store_read_bytes;
+    let total_bytes = fixture.engine.get_cache_statistics().store_read_bytes;
+    assert!(
+        own_bytes < total_bytes / 3 * 2,
+        "{own_bytes} of {total_bytes}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn prefetch_reports_a_corrupt_file() {
     let mut fixture = Fixture::new().await;
     fixture.append(&generate_rows(0..300), 300).await;
