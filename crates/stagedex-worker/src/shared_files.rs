@@ -1,6 +1,7 @@
 //! The files that most tasks of a build read whole. A worker reads each once, from its stripes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use moka::sync::Cache;
@@ -11,6 +12,8 @@ use tokio::runtime::Handle;
 
 /// The model and the calibration queries of a vector segment.
 const SHARED_FILE_SUFFIXES: [&str; 2] = ["-model", "-held-out"];
+/// The files of earlier builds are freed after this long.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 
 pub(crate) fn is_shared_file(path: &str) -> bool {
     (SHARED_FILE_SUFFIXES.iter()).any(|suffix| path.ends_with(suffix))
@@ -39,6 +42,7 @@ impl SharedFiles {
         let contents = Cache::builder()
             .max_capacity(capacity_bytes)
             .weigher(get_weight)
+            .time_to_idle(IDLE_TIMEOUT)
             .eviction_policy(moka::policy::EvictionPolicy::lru())
             .build();
         Self { store, contents }
