@@ -10,7 +10,7 @@ use rand::prelude::*;
 use stagedex_core::{FragmentSlice, MemoryFiles, Result, RowAddress};
 use stagedex_generator::{Generator, GeneratorOptions};
 use stagedex_index::RowSource;
-use stagedex_rows::{FragmentCache, Input, InputFormat, TableReader, create_memory_fragment};
+use stagedex_rows::{FragmentCache, Input, InputFormat, RowReader, create_memory_fragment};
 
 const FRAGMENT_COUNT: u32 = 8;
 
@@ -73,7 +73,7 @@ fn main() -> Result<()> {
     let fragments = (0..FRAGMENT_COUNT)
         .map(encode)
         .collect::<Result<Vec<_>>>()?;
-    let reader = TableReader::new(schema.clone(), &files, FragmentCache::new(1 << 26));
+    let reader = RowReader::new(schema.clone(), &files, FragmentCache::new(1 << 26));
     let slices: Vec<FragmentSlice> = fragments.iter().cloned().map(Into::into).collect();
     for columns in [
         &["id", "embedding"][..],

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result, Segment};
-use stagedex_rows::TableReader;
+use stagedex_rows::RowReader;
 use stagedex_text::TextPart;
 use stagedex_vector::{PartitionFile, VectorModel, VectorSegment};
 use tokio::sync::SemaphorePermit;
@@ -73,9 +73,9 @@ impl<'a> Context<'a> {
         }
     }
 
-    pub fn create_row_reader(&self, admission: Admission) -> TableReader<&QueryFiles<'a>> {
+    pub fn create_row_reader(&self, admission: Admission) -> RowReader<&QueryFiles<'a>> {
         let schema = self.snapshot.manifest().schema.clone();
-        TableReader::new(
+        RowReader::new(
             schema,
             self.get_files(admission),
             self.node.fragment_cache.clone(),

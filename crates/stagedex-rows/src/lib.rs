@@ -1,7 +1,7 @@
 //! Input decoding and validation, and Parquet fragments.
 //!
 //! Rows enter as an [`Input`], leave it as record batches of the table's canonical types, become
-//! fragments in a [`FragmentEncoder`], and are read back by a [`TableReader`]. All of it blocks.
+//! fragments in a [`FragmentEncoder`], and are read back by a [`RowReader`]. All of it blocks.
 
 mod array_size;
 mod column_type;
@@ -11,7 +11,7 @@ mod json_output;
 
 pub use column_type::{create_arrow_schema, format_column_type};
 pub use fragment::{
-    EncodedFragment, FragmentCache, FragmentEncoder, MAX_ORDINARY_WINDOW_BYTES, TableReader,
+    EncodedFragment, FragmentCache, FragmentEncoder, MAX_ORDINARY_WINDOW_BYTES, RowReader,
     create_memory_fragment,
 };
 pub use input::{Input, InputFormat, InputPart, InputReader, InputSpool, is_input_path};

@@ -20,7 +20,7 @@ use rand::prelude::*;
 use roaring::RoaringBitmap;
 use stagedex_core::*;
 use stagedex_index::{MemoryTable, RowSource};
-use stagedex_rows::{FragmentCache, FragmentEncoder, TableReader, create_memory_fragment};
+use stagedex_rows::{FragmentCache, FragmentEncoder, RowReader, create_memory_fragment};
 
 /// The same rows as fragments and in a [`MemoryTable`], which is the oracle.
 struct TestTable {
@@ -84,8 +84,8 @@ impl TestTable {
         )
     }
 
-    fn create_reader(&self) -> TableReader<&Self> {
-        TableReader::new(
+    fn create_reader(&self) -> RowReader<&Self> {
+        RowReader::new(
             self.oracle.schema.clone().into(),
             self,
             FragmentCache::new(1 << 24),

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use stagedex_build::{AttemptControl, Lease, get_holder_url};
 use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result, TaskOutput};
 use stagedex_index::{IndexType, RowSource, TaskContext};
-use stagedex_rows::TableReader;
+use stagedex_rows::RowReader;
 use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::TableLayout;
 
@@ -36,8 +36,7 @@ pub(crate) fn run_attempt(
     let context = AttemptContext {
         lease,
         files,
-        rows: TableReader::new(schema, &fragments, files.resources.fragments.clone())
-            .with_prefetch(),
+        rows: RowReader::new(schema, &fragments, files.resources.fragments.clone()).with_prefetch(),
     };
     context.report_progress()?;
     index_type.run_task(&lease.assignment, &context)
@@ -187,7 +186,7 @@ impl FileSource for FragmentFiles<'_> {
 struct AttemptContext<'a> {
     lease: &'a Lease,
     files: &'a AttemptFiles,
-    rows: TableReader<&'a FragmentFiles<'a>>,
+    rows: RowReader<&'a FragmentFiles<'a>>,
 }
 
 impl TaskContext for AttemptContext<'_> {

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use stagedex_core::{DeletionFile, Error, Fragment, FragmentId, IndexKind, Result, RowAddress};
-use stagedex_rows::TableReader;
+use stagedex_rows::RowReader;
 use stagedex_scalar::{ColumnIndex, Filter, select_rows};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Manifest, NewRows, Outcome, RowUpdate,
@@ -159,7 +159,7 @@ impl WriteTransaction<'_> {
             let cache = self.writer.cache.clone();
             run_blocking(move || {
                 let fragments = &manifest.fragments[range];
-                let rows = TableReader::new(manifest.schema.clone(), &files, cache).with_prefetch();
+                let rows = RowReader::new(manifest.schema.clone(), &files, cache).with_prefetch();
                 match selector {
                     RowSelector::Keys(keys) => {
                         keys.find_rows(&manifest.schema.key, fragments, &rows)

@@ -43,7 +43,7 @@ impl FileSource for FilesWithSegments<'_> {
 
 impl Context<'_> {
     /// Like [`Self::select_rows`], but the mask may have estimated counts and be slow to enumerate.
-    pub fn select_rows_for_tests<'p>(
+    pub fn select_rows_lazily<'p>(
         &self,
         plan: Option<&FilterPlan<'p>>,
     ) -> Result<SelectedRows<'p>> {

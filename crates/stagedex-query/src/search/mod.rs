@@ -121,7 +121,7 @@ impl Context<'_> {
         // Only an index tests rows one by one; scans and listings enumerate them.
         let has_index = |vector: &VectorPlan| vector.coverage.index_position.is_some();
         let rows = match plan.vector.as_ref().map_or(plan.text.is_some(), has_index) {
-            true => self.select_rows_for_tests(plan.filter.as_ref())?,
+            true => self.select_rows_lazily(plan.filter.as_ref())?,
             false => self.select_rows(plan.filter.as_ref())?,
         };
         if rows.mask.row_count() == 0 {

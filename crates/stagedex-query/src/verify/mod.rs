@@ -15,7 +15,7 @@ use stagedex_core::{
     Error, ErrorKind, Fragment, FragmentId, IndexKind, Result, RowAddress, RowChecksum, Segment,
 };
 use stagedex_index::{RowBatch, RowSource};
-use stagedex_rows::{FragmentCache, TableReader};
+use stagedex_rows::{FragmentCache, RowReader};
 use stagedex_table::{Index, Manifest};
 use stagedex_vector::find_omitted_rows;
 
@@ -172,7 +172,7 @@ impl Verifier<'_> {
 
     fn verify_fragment(&self, fragment: &Arc<Fragment>, marks: &[IndexMarks<'_>]) -> Result<()> {
         let files = VerifiedFiles::new(self.node, self.cancellation);
-        let rows = TableReader::new(
+        let rows = RowReader::new(
             self.manifest.schema.clone(),
             &files,
             FragmentCache::new(64 << 20),

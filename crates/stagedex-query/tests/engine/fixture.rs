@@ -391,7 +391,7 @@ impl Fixture {
         let fallback = &self
             .store
             .create_file_source(tokio::runtime::Handle::current());
-        let rows = stagedex_rows::TableReader::new(
+        let rows = stagedex_rows::RowReader::new(
             create_schema().into(),
             fallback,
             FragmentCache::new(1 << 24),

@@ -12,4 +12,4 @@ mod reader;
 
 pub use cache::FragmentCache;
 pub use encoder::{EncodedFragment, FragmentEncoder, create_memory_fragment};
-pub use reader::{MAX_ORDINARY_WINDOW_BYTES, TableReader};
+pub use reader::{MAX_ORDINARY_WINDOW_BYTES, RowReader};

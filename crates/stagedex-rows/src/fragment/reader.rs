@@ -46,7 +46,7 @@ type FetchedWindow<'a> = (Window<'a>, Vec<Bytes>);
 ///
 /// A reader is cheap to create; what is worth keeping lives in its [`FragmentCache`]. A scan holds
 /// about 16 MiB of fetched bytes, which the arrays that it yields share.
-pub struct TableReader<F> {
+pub struct RowReader<F> {
     schema: Arc<Schema>,
     files: F,
     cache: FragmentCache,
@@ -54,7 +54,7 @@ pub struct TableReader<F> {
     prefetch: bool,
 }
 
-impl<F: Deref<Target: FileSource> + Send + Sync> TableReader<F> {
+impl<F: Deref<Target: FileSource> + Send + Sync> RowReader<F> {
     pub fn new(schema: Arc<Schema>, files: F, cache: FragmentCache) -> Self {
         Self {
             schema,
@@ -220,7 +220,7 @@ impl<F: Deref<Target: FileSource> + Send + Sync> TableReader<F> {
     }
 }
 
-impl<F: Deref<Target: FileSource> + Send + Sync> RowSource for TableReader<F> {
+impl<F: Deref<Target: FileSource> + Send + Sync> RowSource for RowReader<F> {
     fn scan_rows(
         &self,
         slices: &[FragmentSlice],

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use stagedex_index::MemoryTable;
-use stagedex_rows::{FragmentCache, TableReader, create_memory_fragment};
+use stagedex_rows::{FragmentCache, RowReader, create_memory_fragment};
 
 use super::*;
 
@@ -44,7 +44,7 @@ pub fn read_sample(body: &[u8]) -> Result<()> {
     fragment.file = files.insert("damaged", &[body.to_vec().into(), ORIGINAL.footer.clone()]);
     fragment.file.checksum_offset = body.len() as u64;
     let fragments = [Arc::new(fragment)];
-    let reader = TableReader::new(ORIGINAL.schema.clone(), &files, FragmentCache::new(1 << 20));
+    let reader = RowReader::new(ORIGINAL.schema.clone(), &files, FragmentCache::new(1 << 20));
     let columns = ["id", "text", "vector"];
     let addresses = [39, 0, 7].map(|offset| RowAddress::new(0, offset));
     let results = [

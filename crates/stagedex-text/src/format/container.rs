@@ -49,24 +49,13 @@ impl Container<'_> {
     }
 
     pub fn get_section(&self, section: &Section) -> Result<Bytes> {
-        check_section(self.file, section)?;
+        self.file.check_range(section)?;
         Ok((self.content).slice(section.start as usize..section.end as usize))
     }
 
     pub fn create_error(&self, cause: &str) -> Error {
         Error::damaged_file(&self.file.path, cause)
     }
-}
-
-/// Fails unless `section` lies within `file`.
-pub fn check_section(file: &FileRef, section: &Section) -> Result<()> {
-    if section.start > section.end || section.end > file.content_length {
-        return Err(Error::damaged_file(
-            &file.path,
-            "a section is out of bounds",
-        ));
-    }
-    Ok(())
 }
 
 /// Reads only the footers of `containers`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
 use stagedex_index::{StoredKeyColumn, read_until_complete};
 
-use super::container::{Section, check_section, read_footers};
+use super::container::{Section, read_footers};
 use super::dictionary::{find_slot_window, hash_term, match_slot_window};
 use super::part::{PART_MAGIC, PartColumn, PartFooter, PartKeys, PostingLists, TextPart};
 use super::posting_list::PostingList;
@@ -53,8 +53,8 @@ impl<'a> TextExcerpt<'a> {
         let footers: Vec<PartFooter> = read_footers(parts, PART_MAGIC, files)?;
         for (file, footer) in parts.iter().zip(&footers) {
             for column in &footer.columns {
-                check_section(file, &column.dictionary)?;
-                check_section(file, &column.lists)?;
+                file.check_range(&column.dictionary)?;
+                file.check_range(&column.lists)?;
             }
         }
         let lookups = find_lookups(&footers, query);

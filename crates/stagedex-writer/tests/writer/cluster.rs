@@ -85,7 +85,7 @@ impl Cluster {
             .store
             .create_file_source(tokio::runtime::Handle::current());
         let scan = move || {
-            let reader = stagedex_rows::TableReader::new(
+            let reader = stagedex_rows::RowReader::new(
                 manifest.schema.clone(),
                 &files,
                 FragmentCache::new(0),

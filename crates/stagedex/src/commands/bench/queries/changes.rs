@@ -73,12 +73,12 @@ impl Session<'_> {
         let cluster = self.deployment.get_local_cluster()?;
         let nodes = cluster.list_role(Role::QueryNode);
         ensure!(nodes.len() >= 2, "node-loss needs --query-nodes 2 or more");
-        let (target_node, survivors) = (&nodes[0], &nodes[1..]);
-        let survivors = cluster.create_client_for(survivors.iter().flat_map(|node| &node.url));
+        let (target_node, other_nodes) = (&nodes[0], &nodes[1..]);
+        let other_nodes = cluster.create_client_for(other_nodes.iter().flat_map(|node| &node.url));
         for (name, client, is_killed) in [
-            ("paused", &survivors, false),
+            ("paused", &other_nodes, false),
             ("paused/forwarded", &self.deployment.writer, false),
-            ("killed", &survivors, true),
+            ("killed", &other_nodes, true),
         ] {
             let inject_fault = async {
                 sleep_for(FAULT_DELAY).await?;
