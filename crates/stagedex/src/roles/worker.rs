@@ -27,6 +27,10 @@ pub(crate) struct WorkerArgs {
     /// The most memory that the worker uses [default: three quarters of the memory]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
+    // The direct shuffle saves a third or more of the store's bytes, and 11 to 19% of a build of
+    // small tasks. It is off because a worker that is lost late reruns every partition task, and
+    // because it needs an open port. Turn it on if the store is the limit and workers are seldom
+    // lost. See `journal/direct-shuffle.md`.
     /// Keep intermediate files in memory instead of the store, and serve them to other workers here
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     shuffle_listen: Option<SocketAddr>,
