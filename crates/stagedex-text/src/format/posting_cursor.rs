@@ -9,6 +9,9 @@ use crate::memory::prefetch_bytes;
 /// The most bits of a frequency, such that adding 1 cannot overflow.
 const MAX_FREQUENCY_WIDTH: u8 = 31;
 
+/// Positions of width 0 take no bytes, so the file's size does not bound their number. A document
+/// has several only if its tokenizer repeats a term at position 0.
+const MAX_ZERO_WIDTH_POSITION_COUNT: usize = 4096;
 /// The documents of a block that one step of a search compares at once.
 const GROUP_LENGTH: usize = 16;
 
@@ -205,9 +208,7 @@ impl<'a> PostingCursor<'a> {
         self.position_mark = (self.index, start);
         let mut decode_positions = || {
             let (&width, packed) = self.undecoded.split_first().filter(|(w, _)| **w <= 32)?;
-            // A term's positions in a document differ. Without this check, a block of no bytes
-            // could hold billions.
-            (frequency as u64 <= 1 << width).then_some(())?;
+            (width > 0 || frequency <= MAX_ZERO_WIDTH_POSITION_COUNT).then_some(())?;
             for index in start..start + frequency {
                 positions.push(unpack_value(packed, width, index)?);
             }
