@@ -1,5 +1,6 @@
 //! Stops the protocol at a chosen step, by holding the store request of that step.
 
+use futures::future::join_all;
 use stagedex::local_cluster::{ProcessInfo, Role};
 use stagedex_build::{AttemptId, LogEntry, LogRecord};
 use stagedex_storage::decode_record;
@@ -57,12 +58,16 @@ impl FaultCluster {
         })
     }
 
-    /// Releases the requests of `hold`, and returns the store's status for the first.
+    /// Releases the requests of `hold`, and returns the store's status for the first. If its sender
+    /// timed out and repeated it, the copies race, so the lowest of their statuses is returned.
     pub async fn release_hold(&self, hold: RuleHandle) -> u16 {
-        let request = hold.wait_for_request().await;
+        let first = hold.wait_for_request().await;
+        let mut copies = hold.list_requests();
         drop(hold);
-        let status = self.get_store_rules().wait_for_status(&request).await;
-        status.as_u16()
+        copies.retain(|request| request.target == first.target);
+        let rules = self.get_store_rules();
+        let statuses = join_all(copies.iter().map(|request| rules.wait_for_status(request))).await;
+        statuses.into_iter().min().unwrap().as_u16()
     }
 
     pub fn get_sender(&self, request: &ProxiedRequest) -> ProcessInfo {
