@@ -18,7 +18,7 @@ cannot reach a state that needs several fields to agree, or a longer varint.
 ## Runs
 
 One core for each target, with debug assertions and overflow checks: 45 s, then 300 s, and for `input`,
-`text` and `vector` 300 s more on the final code. Each run continued the corpus of the last.
+`text` and `vector` 300 s more after the fixes. Each run continued the corpus of the last.
 
 | Target | Executions | Covered edges, first and last | Findings |
 | --- | --: | --- | --: |

@@ -18,7 +18,7 @@ work without set-up, and a fleet must not be open by accident.
 | The level that a route needs follows from its pattern and method, in one function | A new route that is not a `GET` needs the full key by default. | `query` is a listed exception |
 | A token is compared with all three keys, each in constant time | The time does not show which key is close. | It shows a key's length |
 | `Secret` has no `Display`, a blank `Debug` and a parser of its own | clap's error for an invalid value prints the value. | |
-| Server certificates only, with the key as the client's identity | Spot workers accept no connection from other nodes, so they need no certificate. | No mutual TLS |
+| Server certificates only, with the key as the client's identity | Spot workers need no certificate, unless they have `--shuffle-listen`. | No mutual TLS |
 | A process that has `--tls-ca`, or a node with a certificate, refuses `http://` | Nodes learn URLs from the store, so one node that advertised plain HTTP would receive the cluster key in clear. | TLS cannot be turned on one node at a time |
 | Clients follow no redirect and use no proxy | A key reaches only the host that it was meant for. | |
 

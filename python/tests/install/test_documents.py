@@ -15,7 +15,8 @@ import pytest
 from cluster import REPOSITORY, start_process
 
 TARGET_DIRECTORY = os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")
-# Cargo reuses what it has compiled only for the same path and, from git, the same commit.
+# Every install shares one release build. The one from git reuses what the first test compiled from
+# the same files. A fixed path and commit date keep the copies in `CARGO_HOME` from accumulating.
 CHECKOUT = REPOSITORY / "target/install-checkout"
 GIT_VARIABLES = {
     f"GIT_{role}_{name}": value
