@@ -4,9 +4,10 @@
 files and text runs are nearly half of them, though each is read once and never published.
 
 **Decision.** Both are built. The store stays the default, and `worker --shuffle-listen` turns on the
-direct shuffle. It is 11 to 19% faster until a worker is lost late. It then reruns every partition
-task, and on a large preemptible fleet some worker is always lost late. It also needs a reachable
-port on each worker, which no default can open.
+direct shuffle. With small tasks it is 11 to 19% faster until a worker is lost late. It then reruns
+every partition task, and on a large preemptible fleet a late loss is likely. On 200 machines it
+gained nothing even without faults. It also needs a reachable port on each worker, which no default
+can open.
 
 ## Every run
 
@@ -73,7 +74,7 @@ of log entry, and a new proof that garbage stays garbage.
 | The checksum table at the start of an exchange file, so that it arrives with the offsets | Two GETs for each section instead of three. The format is unchanged. |
 | At most 128 merge tasks, if each still writes one file | By the plan, one merge round instead of two for 50M x 64 in small tasks, or 12 GB less. Not timed by itself. |
 
-Requests grow linearly with tasks, at about six for each. Two costs remain. A small task reads its
+Requests grow linearly with tasks, at six or seven for each. Two costs remain. A small task reads its
 fragment's footer and rounds its columns to blocks, so 20,000 tasks of 600 rows moved 18 GB where
 2,700 moved 10 GB. And with ten workers for each core, merge tasks get backups, which repeat their
 reads: 14,500 to 21,000 GETs where 13,300 are needed, and 30,000 on a loaded machine. We suspect

@@ -180,9 +180,15 @@ fn estimate_respects_the_fleet_and_the_store() {
 /// These are the fleets of `docs/scaling.md`.
 #[test]
 fn hundreds_of_workers_need_at_most_one_merge_round() {
-    for thread_count in [16, 64, 200] {
+    for (thread_count, row_count, task_row_count) in [
+        (16, 10_000_000, None),
+        (64, 40_000_000, None),
+        (200, 125_000_000, None),
+        (950, 50_000_000, Some(7500)),
+    ] {
         let plan = plan_case(Case {
-            row_count: 625_000 * u64::from(thread_count),
+            row_count,
+            task_row_count,
             dimension: 64,
             thread_count,
             store_bytes_per_second: NonZero::new(50_000_000 * u64::from(thread_count)),
