@@ -39,8 +39,9 @@ fixtures of `crates/stagedex-text/tests/build.rs`.
 1. **Overflow.** The reader of excerpts used a dictionary's section without comparing it with the file's
    length, as the reader of whole parts did. Both now share the check.
 2. **Timeout.** Positions of width 0 take no bytes, so a 12 KB part could declare billions, and a phrase
-   query decoded them for over 20 s. A frequency must now fit its width. An index without positions
-   has width 0 and any frequency, so `verify` no longer reads its positions.
+   query decoded them for over 20 s. Their number is now limited. My first fix assumed that a term's
+   positions differ, and failed the test whose tokenizer repeats a term at one position. An index
+   without positions has width 0 and any frequency, so `verify` no longer reads its positions.
 
 ## JSON Lines as people save it
 
