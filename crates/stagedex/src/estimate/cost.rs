@@ -28,9 +28,11 @@ const TRANSFER_NANOSECONDS: f64 = 1.5;
 /// CPU nanoseconds for each byte of text or of a scalar column, beyond its transfer.
 const TEXT_NANOSECONDS: f64 = 5.8;
 const SCALAR_NANOSECONDS: f64 = 8.0;
-/// CPU nanoseconds to assign and encode one row, and for each byte of its vector.
-const SHUFFLE_ROW_NANOSECONDS: f64 = 400.0;
-const SHUFFLE_NANOSECONDS: f64 = 2.0;
+/// CPU nanoseconds for each byte of a vector, to encode it and to compare it with one centroid.
+const ENCODING_NANOSECONDS: f64 = 1.0;
+const COMPARISON_NANOSECONDS: f64 = 0.005;
+/// A row is compared with the top level and with six groups, each of `sqrt(partition_count)`.
+const COMPARED_GROUP_COUNT: u64 = 7;
 /// CPU nanoseconds for each byte of encoded rows.
 const PARTITION_NANOSECONDS: f64 = 3.0;
 /// CPU nanoseconds for each byte of the sample, in the two passes over it.
@@ -162,8 +164,9 @@ impl CostModel {
             // A small table's only task does the work of every stage.
             "shuffle" | "partition" if level.row_count > 0 => {
                 self.add_scan(&mut cost, level);
-                cost.add_computation(level.row_count, SHUFFLE_ROW_NANOSECONDS);
-                cost.add_computation(self.column_bytes, SHUFFLE_NANOSECONDS);
+                let centroid_count = COMPARED_GROUP_COUNT * sizes.partition_count.isqrt();
+                cost.add_computation(self.column_bytes * centroid_count, COMPARISON_NANOSECONDS);
+                cost.add_computation(self.column_bytes, ENCODING_NANOSECONDS);
                 cost.traffic.written_bytes = sizes.encoded_bytes;
                 // Each worker reads the model once.
                 cost.traffic.read_bytes += model_bytes * self.worker_count.min(level.task_count);

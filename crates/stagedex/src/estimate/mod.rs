@@ -28,7 +28,7 @@ const COMMIT_SECONDS: f64 = 0.2;
 /// The standard deviation of the durations of a stage's tasks, relative to their mean.
 const TASK_DURATION_SPREAD: f64 = 0.25;
 /// The bytes that one query node loads in a second while it answers queries.
-const QUERY_NODE_BYTES_PER_SECOND: f64 = 200e6;
+const QUERY_NODE_BYTES_PER_SECOND: f64 = 100e6;
 
 /// The machines that an estimate is for.
 #[derive(Clone, Copy)]
