@@ -1,10 +1,12 @@
-# Builds on 16 to 200 machines, and the dry run's estimate
+# Builds on 16 to 1,000 machines, and the dry run's estimate
 
 **Problem.** Every earlier build figure came from one machine, where bytes are nearly free. The
-target is 80% efficiency from 16 to 200 one-core workers at constant rows a worker, and an estimate
-within 30%. Both are missed at 200 workers (60%, and 32% low). `docs/scaling.md` has the method.
+targets are 80% efficiency from 16 to 200 one-core workers at constant rows a worker, a rebuild
+with faults and queries on 1,000 machines, and an estimate within 30%. The first series of runs
+gave 60%, and an estimate that was 32% low. The second gave 74%, and is in `docs/scaling.md` with
+the method.
 
-## Every run
+## Every run of the first series
 
 All have 625,000 x 64 rows a worker, and all committed. The machines' speeds vary, and the versions
 did not alternate, so differences under about 10% mean little.
@@ -28,7 +30,7 @@ did not alternate, so differences under about 10% mean little.
 | 200 | 50 x 2 cores | More direct inputs: one round | 28.4, 28.7 | 201 | 195,000 |
 | 200 | 50 x 2 cores | The same, 3 workers killed and 3 paused | 32.3 | 201 | 191,000 |
 
-## What the runs found
+## What the first series found
 
 **The stores were sized wrongly at first.** We expected throughput in proportion to their cores. A
 4-core store was half idle at 250 to 300 MB/s, and its network tunnel was its busiest process. The
@@ -51,17 +53,59 @@ took 14.6 s, against 7 to 8 s from the last shuffle task for a merge round and t
 at 18 s and the last at 27.5 s, against 20 s in other runs. Backups did not help, which suggests a
 slow store, but no store's counters were kept apart.
 
-## What is still lost at 200 workers
-
-| Loss | Evidence | To try |
-| --- | --- | --- |
-| The merge round | 16% more bytes than at 16 workers | A shuffle between workers, which would also remove the first write |
-| Less throughput for each worker | 35 MB/s against 50 | Counters for each store. A file lives on one store, so among 50 some are always overloaded. |
-| Stage tails | The last tenth of the shuffle ends 3 s after the rest | Smaller last tasks; hedged reads |
-| Text tasks end last | The last ends at 27 s, nine tenths by 13 s | They have the lowest priority, and take 5 s each; smaller parts would cost queries |
+**We blamed uneven stores and stage tails for the rest, and mostly wrongly.** Every worker read
+the 8.6 MB model from one store: 200 x 8.6 MB at 200 MB/s is 8.6 s, and the estimate had been 9 s
+low. The model is now striped over the stores.
 
 With 20,793 tasks the scheduler was not the limit that we saw: the bytes rose by half, because text
 is written as runs and merged, and the shuffle took two merge rounds.
+
+## The second series
+
+The stripes, smaller training reads, fragments of 25,000 rows and twice the stores came together, so
+none has a gain of its own. 200 workers went from 28.5 to 16.7 s, and 16 from 17.3 to 12.4 s. The
+earlier fleets had been bound by their stores at every size: four workers at 50 MB/s are one store.
+
+These runs are not in `docs/scaling.md`:
+
+| Workers | Rows | Stores | Options | Seconds | Queries |
+| --: | --: | --- | --- | --- | --- |
+| 4 | 2.5M | 4 x 1 core | | 13.4, 12.8 | |
+| 4 | 2.5M | 2 x 2 cores | Chosen | 12.1, 11.7 | |
+| 8 | 5M | 3 x 2 cores | | 13.1 | |
+| 8 | 5M | 3 x 2 cores | 20,448 tasks, 2 workers stopped, appends, second build | 64.0 | Sharded on 4 nodes: p99 541 ms, 512 refused |
+| 8 | 5M | 3 x 2 cores | Appends, second build | About 34 | Unsharded: p99 352 ms against 12 idle, 249 failed |
+| 200 | 50M | 100 x 2 cores | No queries | 9.4 | |
+
+At 125M rows, the exhaustive queries that measure recall were refused with 429 for 60 s. The nodes
+were cold, and each hedge of a scan started more hedges. That was fixed after these runs, and the
+fix has not run on a fleet. The recall of 0.946 at 40M rows is 227 of 240 neighbors; one query node
+could not answer more exhaustive queries in the time that was left.
+
+### Changes for the rebuild with faults
+
+| Problem | Change | Evidence |
+| --- | --- | --- |
+| A second build's early stages outranked the first build's late ones, and all of its work is lost. | It gets the lowest priority and a tenth of the threads. Holding it back entirely would let a stuck build block its replacement. | Found by reading the scheduler; not timed alone. It still finished 15,629 tasks in the run on 866 workers, in their idle time. |
+| Each append stalled queries for 130 to 1,300 ms. A node had under 0.5 s to read the fragment from a busy store. | Nodes load the fragment before its commit. | No 429 on one machine with 120 ms of store latency, but there was no run without it. The rehearsals still had 429s. |
+| Until a version was warm, each filtered query listed the matches of the whole table. | It indexes the new fragments instead. | Not timed alone |
+| 12 query nodes had 6% idle CPU during the appends: 4 cores searched, 0.7 indexed and 1.6 ran the tunnel. | 24 nodes, and queries that wait for a segment without a thread | Together: from 366 refused queries to none, and p99 from 600 to 137 ms. CPU for a query rose from 7.7 to 10.8 ms. |
+| Idle store connections closed after 90 s, and the test network is slow to resume a silent link. | They stay open for 9 minutes. | Not timed alone |
+
+### What is still lost on 866 workers
+
+866 workers took 49.6 s where 200 had taken 27 to 32 s. They can move several times what 100 stores
+can, so the extra workers only lengthen the stores' queues.
+
+| Loss | Evidence | To try |
+| --- | --- | --- |
+| Training, 15.5 s against 3 to 7 s in the other runs | It is a chain of five steps. Its reads queue behind those of 1,700 text attempts, and priority applies only to workers' threads. | Limit the attempts of low priority while a short stage of high priority runs |
+| The shuffle's tail, 11 s | About 130 attempts drain at a constant rate, which suggests one slow store. A backup reads from the same store. | Keep each store's counters over time, and find out |
+| The wait for query nodes, 7 s | It began after the catch-up round | Smaller last text parts |
+| Query p99, 50 to 88 ms even without a build | Unsharded, 5M rows gave 12 ms on this network. Old and new indexes need 34 GB, and the largest machine has 32 GiB. | Larger machines; fewer rounds for each query |
+
+`verify` reads a version on one node, at 260 MB/s here. It therefore ran after the timed builds, and
+a store's machine was lost before it ended. It should run on the workers.
 
 ## The estimate
 
@@ -71,8 +115,18 @@ inputs and the vector plan's sizes. A build takes as long as its slowest index a
 its work on a saturated fleet or store. Running the real scheduler on estimated task times was
 rejected without a trial: its tails would come from variance that the estimate does not know.
 
-The CPU rates were set from the single-index runs on 16 workers. How the shuffle's 14.2 s divide
-between a cost for each row and one for each byte is a guess, because one dimension cannot separate
-them. The 130 MB/s of a thread comes from one reading of the tunnel's CPU time, and the costs of a
-request and of a task are guesses. A term for tails would close the gap at 200 workers, but there
-was no further run on which to test it, so it was left out.
+The CPU rates were set from single-index runs on 16 workers. The 130 MB/s of a thread comes from one
+reading of the tunnel's CPU time, and the cost of a request is a guess.
+
+| Added term | Source | When |
+| --- | --- | --- |
+| Each worker reads the model | The first series | Before the second series |
+| A stage ends `0.25 sqrt(2 ln n)` task times after its mean task | The spread of the processors; a guess | Before |
+| A smooth maximum of the workers' and the store's limits | A guess | Before |
+| Two checksum blocks for each range, and 8 ms for each task | The runs on 4 and 8 workers | Before |
+| Query nodes load 100 MB/s each | The rehearsals, whose estimates, at 200 MB/s, were 37 to 48% low | Before the runs on 1,000 machines |
+| Assignment costs `7 sqrt(partitions)` comparisons | The production shape, where the estimate was half the CPU time | Before the runs on 1,000 machines |
+
+It predicted 16 to 200 workers within 10%, and is 28 to 70% low on 1,000 machines. It lacks the
+queueing of a saturated store, and by design faults and appends. We did not fit it to those four
+runs, because no further run could have tested the fit.
