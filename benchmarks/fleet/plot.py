@@ -43,8 +43,11 @@ def plot_scaling(records: list[Record], path: Path) -> None:
     medians = [statistics.median(build["seconds"] for build in builds[n]) for n in counts]
     figure, axes = pyplot.subplots(figsize=(7, 3.6), layout="constrained")
     axes.plot(counts, medians, color="C0", label="Median, with its efficiency")
-    runs = [(count, build["seconds"]) for count in counts for build in builds[count]]
-    axes.scatter(*zip(*runs, strict=True), color="C0", s=14, label="Each run")
+    runs = [build for count in counts for build in builds[count]]
+    durations = [run["seconds"] for run in runs]
+    axes.scatter(
+        [run["worker_count"] for run in runs], durations, color="C0", s=14, label="Each run"
+    )
     estimates = [builds[count][0]["estimate"]["estimated_seconds"] for count in counts]
     axes.plot(counts, estimates, "x:", color="C1", label="Dry run's estimate")
     limit = medians[0] / TARGET_EFFICIENCY
@@ -58,7 +61,7 @@ def plot_scaling(records: list[Record], path: Path) -> None:
     axes.set(
         xlabel="One-core workers",
         ylabel="Submission to commit, s",
-        ylim=(0, 1.1 * max(seconds for _, seconds in runs)),
+        ylim=(0, 1.1 * max(durations)),
     )
     axes.legend(loc="lower right", frameon=False)
     figure.savefig(path, dpi=110)
