@@ -49,6 +49,23 @@ read the table's head and manifest.
 | Neighboring ranges are not coalesced beyond 4 MiB | Not measured; the local store has no limit for one connection. The cache split long reads so that they would load concurrently, and the store joined them again. |
 | Keys are read only for the rows that remain at the end of a text search | One round trip instead of one for each row that enters the top 10 |
 
+## Latency
+
+`bench-queries --store-latency 30ms cold` on an idle machine, commits `eb4a4fe` and `5392465` alternating.
+
+| Query | Before, ms | After, ms | After, without the warm-up, ms |
+| --- | --- | --- | --- |
+| Vector | 332; 357; 314 | 262; 308; 272 | 271; 264; 263 |
+| Filtered vector | 523; 537; 537 | 484; 446; 477 | 488; 474; 511 |
+| Text | 1,572; 1,658; 1,522 | 487; 479; 448 | 457; 445; 425 |
+| Hybrid | 1,715; 1,770; 1,655 | 435; 428; 453 | 380; 389; 398 |
+
+The warm-up adds at most 55 ms, so it does not pause for queries; a pause would prolong the cold period
+under load. Vector queries gain little here, because a store on tmpfs delivers whole files at several
+GB/s. The round trips explain 180 to 300 ms. The rest was not profiled, and includes opening hundreds
+of connections. Warm text queries ran at 18,880, 17,466 and 17,714 a second before, and at 16,064, 17,656
+and 17,516 after.
+
 ## What failed
 
 - **Upper bounds from the codes.** The first version kept only candidates below the tenth smallest

@@ -26,6 +26,26 @@ profile. A single node therefore uses ranks only above 1 match in 64 rows, and a
 Not built: storing the ranks in the order of the partition files. A scan would then skip the rows that
 fail without reading their codes, which are 30% of a filtered query, and without the cache misses.
 
+## Row positions
+
+A filter that keeps 1% of the rows, far from the query, took 26 ms. Every nearer row is a candidate, so
+the search scanned and tested a large part of the index. A node now maps each row's address to its
+position in the index (`row_positions.rs`, 4 bytes a row, computed on a thread after the first such
+query). A search translates the matches to a bit set of positions, skips lists without a match, and
+reranks the matches of sparse lists without scanning their codes.
+
+| Rule for translating | Effect, on a loaded machine |
+| --- | --- |
+| Whenever at most 1 row in 64 matches | 1.5% of the rows: 4.4 to 8.7 ms. 0.4%: no change. 0.12%: 11.3 to 5.7 ms. |
+| When a round has 12 times as many rows as match | 1.5%: no change. 0.12%: 11.5 to 6.5 ms. Correlated 1% of 6M rows: 19.9 to 11.0 ms. |
+| **The same, or 2 times as many while the search has no bound** | Correlated 1%: 8.5 ms |
+
+The wrong guess was 8 ns for translating a match. It takes about 40, because each is a cache miss.
+
+On an idle machine, with commits `eb4a4fe` and `5392465` alternating, the correlated 1% went from 25.9,
+22.1 and 23.7 ms to 10.8, 8.7 and 8.6 ms, and the independent 1% from 4.4, 4.5 and 4.3 ms to 4.7, 4.0 and
+3.7 ms. A sharded index has no positions, and the plan's estimate still ignores correlation.
+
 ## The plan's constants
 
 The plan compares the index's estimate with an exact scan of the matches, at 1.5 us for each row. That

@@ -52,6 +52,28 @@ All variants have two more changes, which were measured only in profiles:
 
 Huge pages were already in use for 99% of each index file.
 
+## Result: no gain
+
+Sustained queries a second, commits `eb4a4fe` and `5392465` alternating on an idle machine:
+
+| | Queries a second | CPU a query, us |
+| --- | --- | --- |
+| Before | 25,438; 26,017; 25,580 | 596; 574; 587 |
+| After | 24,237; 25,683; 26,293 | 599; 580; 571 |
+
+Beside the peers the node reached 25,893 a second and Faiss 13,972, so the ratio is 1.85 and the target
+is still missed. Faiss's own rate was 12,916 in the earlier run.
+
+The mistake was to tune without the old commit in the same run, and to take the best of eleven noisy
+variants, 29,700 to 32,100, for a gain. At 26,000 a second the codes alone are three quarters of the
+bandwidth, so time saved elsewhere probably turns into waiting for memory. Two things also changed
+between the tuning and this run, and were not measured alone: the scan prefetches whole centroids, and
+queries became futures (`query-scheduling.md`). The changes stay because the search of ranges and of
+row positions is built on them.
+
+On the ten generated sets of `benchmarks/run vector-quality`, recall is 0.966 to 0.977, and within 0.002
+of what it was. The two sets of real embeddings were not run again.
+
 ## Not built
 
 Only fewer bytes can raise the limit.
