@@ -72,7 +72,8 @@ queries became futures (`query-scheduling.md`). The changes stay because the sea
 row positions is built on them.
 
 On the ten generated sets of `benchmarks/run vector-quality`, recall is 0.966 to 0.977, and within 0.002
-of what it was. The two sets of real embeddings were not run again.
+of what it was. `reused-drift` scans 48,643 rows instead of 46,024; training changed too, and the cause
+was not isolated. The two sets of real embeddings were not run again.
 
 ## Not built
 
