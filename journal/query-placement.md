@@ -68,6 +68,10 @@ about 3 ms. Each figure is a run of 2 s. The first run of a row was often slower
 The later rows also have a bound on waiting threads. The groups alone, as 8 processes on a loaded
 machine at 1,500 a second: 4,193 and 4,308 us a query before, 3,344 and 3,422 after.
 
+With suspended queries, as processes with 3 pinned cores each on one idle machine, eight nodes gave only
+1.51 times the rate of four. We did not find out how much of that is shared hardware, and did not repeat
+the run on separate machines.
+
 **Four nodes were not warm at first.** They read 188 MiB in 3 s and refused queries. The primaries, the
 scalar index and its ranks left 4 MB of the fullest node's memory tier, and an eviction that needed room
 for one page went on to free 1/32 of the cache, which took an index file. Headroom now costs no index

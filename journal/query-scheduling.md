@@ -82,6 +82,9 @@ stall. In one profile of a sharded node, clearing pages was 43% of all samples.
 | No huge pages for the process | Not tried. It would also take them from the cached index files. |
 | **The search is a future that the compute threads poll** | A node under load has 39 threads. Jobs that resume go first, and none starts while 32 a core are suspended. |
 
+On four nodes of an idle machine, p99 in the worst second of a pause went from 157 ms to 25, 51 and 43, and
+through a coordinator from 267 to 65, 64 and 47. That includes the gain of replica groups.
+
 Reads of the store still block a thread, because the index crates are blocking code.
 
 The stall of 3 s during a rebuild had the same cause. A dump of the stacks showed 138 text queries on the
