@@ -4,7 +4,7 @@ One reader who had written none of the code read it crate by crate, after reread
 
 | Read | Not read |
 | --- | --- |
-| The source of every crate, the Python client, `/ui`, the deployment files, CI and `benchmarks/fleet` | Most tests, part of `bench-queries`, `python/benchmarks`, and the scripts in `benchmarks/` that run other systems |
+| The source of every crate, the Python client, `/ui`, the deployment files, CI and `benchmarks/fleet` | Most tests, part of `bench-queries` and of `stagedex-check`, and the scripts in `benchmarks/` that run other systems |
 
 The crates depend on each other as `ARCHITECTURE.md` says. A clone detector found about 100 similar pairs, nearly all trait implementations and test cases.
 
@@ -29,6 +29,8 @@ Each has a test.
 - `1e30 > 1e25` was false in a filter, because both literals saturated.
 - The processes of `demo` inherited `STAGEDEX_API_KEY`, which its client did not send.
 - An invalid part of a Python upload raised `ConflictError` if its abort overtook another part.
+- Concurrent calls of `to_list` could leave Python's garbage collector disabled.
+- A check against a damaged text part also refused a term that a tokenizer repeats at one position.
 
 ## Structure
 
@@ -49,4 +51,6 @@ The API tests were split by subject. The WebSocket clients of workers and query 
 | A repeated build request is planned before its idempotency key is looked up, so after a restore it can get 400 | The first build's status stays readable |
 | An import is recognised by its empty index name, and the worker recognises shared files by their names | The first is part of format 1 |
 | The worker and the query crate each map an index kind to its type; four places allocate an aligned buffer | They share no crate, and the buffers differ in initialization |
+| The leader lists a rebuild's accepted files twice a second under the scheduler's lock | The benchmark of a million tasks has no files, so it does not measure this |
+| A worker that has no certificate and no `--tls-ca` serves `--shuffle-listen` in plain HTTP, even in a cluster with TLS | It is the rule of every listener |
 | The end-to-end and fault tests have separate cluster fixtures | Their data and timers differ |
