@@ -94,6 +94,8 @@ No run lost an acknowledged commit or returned a wrong row. Mean recall@10 was a
 | A seed for each run of `abort_that_races_commit_returns_the_winner` | Accepted. The delays and assertions are the same, and more runs are distinct. |
 | Nodes beyond 15 minutes of skew count as impaired | Accepted. Recomputed from the offsets: exactly the two listed servers exceed the limit, and they are excused from 1 s before until 2 to 3 s after. Their results are still checked. One slack remains: while any node is impaired, every node may be stale up to half of `pin_ttl` if it reports so. |
 | Changes during the speed work, up to abc046d | None touched the checker, `random_faults.rs` or an existing fault test. Imports added tests, and let the model accept the sweep of an import's lost attempts, as of a build's. |
+| Changes from eb4a4fe to 1494cb5 | No limit, timing or seed changed. Most are renames and new tests. `drop_aborts_builds_and_starts_a_new_incarnation` and `commit_waits_for_its_hook_until_the_timeout` assert the same facts through other calls. The checker's own extension gave the `faults` suites titles of varying length, other rows and more checks. |
+| 2adf898: `release_hold` judges a request together with its repeats | The test was wrong, and failed once under load. A record that is held for over 3 s is sent again, and the copies race when released: with a 4 s hold, the first lost in 2 of 4 runs. A reviewer who did not write the change found it as strict. |
 
 ## Comparison with the interface
 
@@ -115,7 +117,7 @@ Run 5 repeated the faults with seed 41 on 4ebe88a, with release binaries and the
 
 ## The extended check on one machine
 
-Three file stores behind `--store-endpoints`, 2 coordinators, 4 query nodes and 4 workers ran two deployments with keys: one whose caches hold everything, and one whose query nodes must shard. Four clients used the three metrics, both key types, imports, drops and an idle table. Processes were killed, terminated and paused for 4 to 6 minutes. The machine's load average was 50 to 130 on 32 cores.
+Three file stores behind `--store-endpoints`, 2 coordinators, 4 query nodes and 4 workers ran two deployments with keys: one whose caches hold everything, and one whose query nodes must shard. Four clients used the three metrics, both key types, imports, drops and an idle table. Processes were killed, terminated and paused for 4 to 6 minutes, unless stated. The machine's load average was 50 to 130 on 32 cores.
 
 | Sharded table | Cache of a node | Results checked | Violations |
 | --- | --- | --: | --- |
@@ -123,5 +125,28 @@ Three file stores behind `--store-endpoints`, 2 coordinators, 4 query nodes and 
 | 100,000 rows, replaced after 100 s | 10 MiB | 10,880 | 3 timeouts of queries for 100,000 rows on the sharded table |
 | 60,000 rows, replaced after 60 s | 7 MiB | 15,144 | None |
 | The same, with `--shuffle-listen` | 7 MiB | 14,737 | None |
+| The same for 20 minutes, on 970becf | 7 MiB | 49,151 | None |
+| The same, on 2adf898 | 7 MiB | 15,164 | None |
 
 No result was wrong. The first cache was below the documented size, and the workload adds about seven tiny fragments a second, which nothing compacts. At 765 fragments, a query for all rows made 1,800 store requests each time, and the nodes fell behind for good. We attribute the second run's timeouts to the machine: the same query took 0.6 s at half the load. The size of the sharded table was chosen from these runs, so the check says nothing about an overloaded tier. In the second run, both worker processes of one host also vanished during a pause, without a log line. They belonged to different deployments, which points to an outside signal; it did not recur once exit statuses were logged.
+
+## Run 6 on 30 machines: no wrong result, 81 reports
+
+The same two deployments and four clients ran on 0a53f97 for 20 minutes 40 seconds, with new seeds and rows, on 3 stores, 3 coordinators, 6 query nodes, 14 workers and 4 client machines. The timers were those of the 12-machine runs. Queries ran at 73 a second with a timeout of 5 s. The run used 29 core-hours.
+
+| Faults | Count |
+| --- | --: |
+| Kills, terminations and pauses of worker processes; of query nodes; of leaders; of stores | 736; 82; 64; 10 |
+| Partitions of 9 s, 5 of them one-way | 20 |
+| Power losses, 6 of them on stores | 10 |
+| Clock steps of 10 minutes ahead and 20 back; full disks | 20; 10 |
+
+The checker compared 68,970 results of 86 tables, across 1,554 committed builds, 800 committed imports and 84 drops. No row, score or index was wrong, no commit was lost, no build failed, and cleanup was on time. All 480 bounded queries to warm nodes in a store outage were served. The lowest mean recall@10 was 0.974. On a healthy node the slowest query took 2.5 s, or 5.1 s on the sharded table, whose caches are too small for its fragments.
+
+| Reports | What the record shows | Judgement |
+| --- | --- | --- |
+| 26 `Availability` | A refused or closed connection, 1 to 90 ms before the recorded kill or termination of that same node | The harness: the fault and the query were timed by different machines' clocks. |
+| 53 `Availability` | A reset, within 67 ms, on the first queries to a node after its power loss. In all 11 pairs of client and node, no query was served before the last reset. | The harness: the client drains its pool of connections that the power loss never closed. |
+| 2 `Freshness` | 1.2 and 1.6 s after all stores were back from a power loss, a bounded result was 1.5 s stale, and reported that | **The system, not fixed.** The bound of 1 s does not hold again at the moment that the store answers. The likely cause, which is unconfirmed, is the backoff of retries on connections that are dead in the same way. |
+
+The check was not loosened and the run was not repeated, so it has not passed. A repeat should time every fault on the client's clock, and retry a query once when a reused connection is reset. Whether a worker held a task when it was hit was not recorded.
