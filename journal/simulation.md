@@ -76,12 +76,13 @@ used its delay as its seed, so its ten runs without delay were one run; each now
 | Seeds 0 to 99,999, in batches of 125 that each stopped at their first failure | 24 failures, from the last two bugs |
 | Seeds 0 to 99,999, after all fixes | No failure |
 | Seeds 100,000 to 199,999, on abc046d plus the fix of [bug 3](fault-testing.md#comparison-with-the-interface), with an added bound on expiry from the swap | No failure; 162 to 212 s on each of 16 machines of 8 cores |
+| Seeds 200,000 to 209,999 on bbf5f9e, and 210,000 to 259,999 on 172e030, after the changes to cleanup and the scheduler | No failure |
 
 A run of 100,000 took about 2.5 minutes on 20 machines of 8 cores, at 0.2 CPU-seconds a seed in the
 dev profile. Both runs, with start-up and the time between them, cost about 20 core-hours. Any change
 to the code under test changes what a seed does.
 
-| Reached in the last run | Count |
+| Reached in one run of 100,000 | Count |
 | --- | --: |
 | Builds committed, refused, aborted | 1,039,274; 355,609; 174,692 |
 | Builds resumed from a log; after a seal | 273,377; 27,671 |
