@@ -21,6 +21,23 @@ Most of the gain is the vector index's cheaper `sample`, `partition` and `calibr
 range**, although it has both the kernel changes and the allocator change below. Only the text
 kernels and the operations were measured one change at a time.
 
+## After the work on fleets and queries
+
+Commits `7ce277e` and `4b1a8d5` alternated in the same way.
+
+| Case | Baseline, s | `4b1a8d5`, s |
+| --- | --- | --- |
+| 10M x 64 | 5.50, 5.41, 5.43 | 5.02, 4.78, 4.80 |
+| Vector alone | 3.69, 3.71, 3.37 | 2.95, 2.77, 2.81 |
+| Text alone | 2.68, 2.83, 2.60 | 2.79, 2.55, 2.69 |
+| 2M x 768 | 5.61, 6.56, 5.93 | 5.36, 4.68, 4.99 |
+| 50M x 64 | 19.90, 18.82, 16.58 | 15.43, 13.76, 15.24 |
+
+One machine gained nothing over `5c872e5`. The vector index alone is 13% slower than in that commit's
+run, against 5% for the baseline; the cause was not isolated. The ratios to the peers at 10M rose only
+because the peers ran slower this time, and the ratio at 768 dimensions fell from 3.7 to 2.8 mostly
+because they ran faster.
+
 ## Text kernels
 
 `cargo bench -p stagedex-text` under `perf`, in microseconds a row. The machine was loaded (CPU

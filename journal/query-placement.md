@@ -80,6 +80,20 @@ file, and the two metadata budgets went from 1/16 to 1/32 each. Together they ma
 Secondary replicas now fill all free memory, so they must give way. Those beyond three quarters of the
 memory are evicted before pages of rows, and a rebuild's primaries evict any secondary.
 
+### Repeats on separate machines
+
+| Commit | Load | Four nodes, queries/s | Eight nodes | Ratio |
+| --- | --- | --- | --- | --: |
+| `7a16b63`, six runs | Open-loop | 3,127 (2,029 to 3,762) | 5,578 (4,025 to 6,541) | 1.78 |
+| | Closed-loop | 3,612 (2,060 to 4,726) | 7,986 (4,127 to 9,288) | 2.21 |
+| `1494cb5`, two runs, not alternated | Open-loop | 3,962; 3,861 | 6,801; 7,168 | 1.79 |
+| | Closed-loop | 4,890; 5,578 | 7,218, with 236 refused; 10,168 | 1.66 |
+
+On four nodes, 4 of 18 runs before `1494cb5` read 24 to 173 MiB from the store. A node cut off from all
+machines gave a worst-second p99 of 104 ms at `7a16b63`, and 68, 51 and 54 ms at `1494cb5`, where
+waiting queries hold no thread. The worst seconds of those three whole runs were 114, 78 and 54 ms; the
+first two were the start of the load.
+
 ## A node that is cut off from the store
 
 It still answered pings, so after an append each request to it waited 2 s for the new manifest. It now
