@@ -23,6 +23,7 @@ Cells are mean resident MiB in minutes 30 to 40, and in minutes 60 to 70.
 | e5dd5d9, dev profile | 7,836; 13,973 | 1,662; 1,773 | 204; 238 | 175; 193 | Failed |
 | e550d2c | About 2,700 | 577 | 223 | 152 | Single readings at 30 minutes; stopped for newer code |
 | b6de604 | 2,655; 2,612 | 734; 797 | 225; 269 | 172; 187 | Passed |
+| b6de604 with the change of b389314 | 2,658; 2,616 | 677; 742 | 187; 199 | 176; 177 | Passed |
 
 ## Findings
 
@@ -30,7 +31,7 @@ Cells are mean resident MiB in minutes 30 to 40, and in minutes 60 to 70.
 | --- | --- | --- |
 | A query node, 220 MiB a minute | The cache kept files of superseded versions until it was full | It frees what has been idle for 10 minutes, except the files of each table's last served version. A plain idle timeout would make a quiet table cold. |
 | The store, 1.5 GB after 15 minutes | 236 blocking threads, each with several huge pages of heap | The store disables huge pages. Fewer threads were rejected, since reads would queue behind slow fsyncs. |
-| A worker, 1.5 MiB a minute | Presumed: its cache kept the model of every build | Models are freed after 10 idle minutes |
+| A worker, 1.5 MiB a minute | Its cache kept the model of every build | Models are freed after 10 idle minutes. Growth in the last 30 minutes fell from 30 and 44 MiB to 7 and 12. |
 
 The caches of footers and checksum tables still keep entries of deleted files until they reach their
-limits.
+limits. The store still grows by 2 MiB a minute, at a falling rate; the cause was not isolated.
