@@ -69,8 +69,7 @@ The later rows also have a bound on waiting threads. The groups alone, as 8 proc
 machine at 1,500 a second: 4,193 and 4,308 us a query before, 3,344 and 3,422 after.
 
 With suspended queries, as processes with 3 pinned cores each on one idle machine, eight nodes gave only
-1.51 times the rate of four. We did not find out how much of that is shared hardware, and did not repeat
-the run on separate machines.
+1.51 times the rate of four. We did not find out how much of that is shared hardware, and repeated the run on separate machines only in part (below).
 
 **Four nodes were not warm at first.** They read 188 MiB in 3 s and refused queries. The primaries, the
 scalar index and its ranks left 4 MB of the fullest node's memory tier, and an eviction that needed room
@@ -93,6 +92,8 @@ On four nodes, 4 of 18 runs before `1494cb5` read 24 to 173 MiB from the store. 
 machines gave a worst-second p99 of 104 ms at `7a16b63`, and 68, 51 and 54 ms at `1494cb5`, where
 waiting queries hold no thread. The worst seconds of those three whole runs were 114, 78 and 54 ms; the
 first two were the start of the load.
+Cut off from the store, the three runs gave 48, 34 and 31 ms around the fault, and 72, 67 and 77 ms over
+the whole run. The partitions had machines of their own, and the first two overlapped the scaling runs.
 
 ## A node that is cut off from the store
 
