@@ -36,7 +36,8 @@ Commits `7ce277e` and `4b1a8d5` alternated in the same way.
 One machine gained nothing over `5c872e5`. The vector index alone is 13% slower than in that commit's
 run, against 5% for the baseline; the cause was not isolated. The ratios to the peers at 10M rose only
 because the peers ran slower this time, and the ratio at 768 dimensions fell from 3.7 to 2.8 mostly
-because they ran faster.
+because they ran faster. The virtual cores waited 19, 169 and 36 s for the host in the baseline runs,
+against 12, 5 and 9 s, so the gain over the baseline may be overstated.
 
 ## Text kernels
 
