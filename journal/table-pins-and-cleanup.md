@@ -62,3 +62,24 @@ It found no violation. Neither did seeds 0 to 3,999 of `random_faults`, nor seed
 The last guard is redundant here. An object that is newer than the head names a transaction number or a sequence number that the head has not reached, or an open transaction, and is not garbage in either order.
 
 The first model missed three of these. Its pairs of writers had no build with a restore or an append, and its two upserts were also stopped by another check, since the second deleted from a fragment that the first had removed. Those pairs were added, with the property that each version's rows are those of a serial execution.
+
+## Freshness when an outage ends
+
+**Problem.** In the [check on 30 machines](fault-testing.md), two bounded results were 1.5 s stale
+1.2 and 1.6 s after the stores had returned from a power loss. A node served its old view until a
+refresh succeeded, and that refresh could be in a backoff or on a dead connection. In the simulation,
+`bounded_read_is_fresh_as_soon_as_an_outage_ends` shows it without any connection pool.
+
+| Option | Verdict |
+| --- | --- |
+| Document a grace period | Rejected: the interface allows an old view only while the store is unreachable. |
+| Refresh more often, and serve the old view at once | Rejected: it only shortens the window. No node can know that the store is down without asking it. |
+| **Serve the old view only after a refresh that began after the request has been silent for 200 ms** | Requests share these probes, so a node sends five a second for each table, and their retries. |
+
+The cost is 200 to 400 ms for each bounded query during an outage, where it was none. A store that
+needs over 200 ms for the head and a new manifest still counts as unreachable until one refresh ends.
+The first version started no probe for a request that arrived just before the long refresh failed,
+which the test of the waiting time found.
+
+A power loss also closes no connection, so each of up to 128 pooled ones fails once. With a backoff
+after each, a probe would have got through four of them. A broken connection is now retried at once.

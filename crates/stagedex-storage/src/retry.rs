@@ -4,9 +4,11 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use object_store::RetryError;
+use object_store::client::{HttpError, HttpErrorKind};
 use stagedex_core::{Error, Result};
 
 use crate::Store;
+use crate::store::MAX_CONCURRENT_TRANSFERS;
 
 /// Short enough that a lease renewal gets a second attempt within the default lease timeout.
 pub(crate) const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -16,6 +18,9 @@ pub(crate) const LARGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// After a store has lost power, each pooled connection breaks on its next use. As many broken
+/// connections as a pool holds are therefore retried without a backoff.
+const MAX_IMMEDIATE_RETRY_COUNT: usize = MAX_CONCURRENT_TRANSFERS;
 
 /// S3 error codes that have a 4xx status although a new attempt may succeed.
 const TRANSIENT_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "RequestTimeTooSkewed"];
@@ -30,8 +35,10 @@ const WRONG_REGION_MESSAGE: &str = "Received redirect without LOCATION";
 #[derive(Debug)]
 pub(crate) enum Failure {
     Timeout,
-    /// A server error, a 503 that throttles, or a broken connection. A write may have been applied.
+    /// A server error, a 503 that throttles, or a failed connect. A write may have been applied.
     Transient(String),
+    /// An open connection was reset or closed. A write may have been applied.
+    Disconnected(String),
     /// A 429, which GCS answers to more than one write a second of one object.
     Throttled(String),
     NotFound,
@@ -45,7 +52,7 @@ impl Failure {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Timeout | Self::Transient(_) | Self::Throttled(_)
+            Self::Timeout | Self::Transient(_) | Self::Disconnected(_) | Self::Throttled(_)
         )
     }
 
@@ -63,9 +70,10 @@ impl Display for Failure {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::Timeout => "the request timed out",
-            Self::Transient(message) | Self::Throttled(message) | Self::Permanent(message) => {
-                message
-            }
+            Self::Transient(message)
+            | Self::Disconnected(message)
+            | Self::Throttled(message)
+            | Self::Permanent(message) => message,
             Self::NotFound => "it does not exist",
             Self::NotModified | Self::ConditionFailed => "the request's condition failed",
             Self::RangeNotSatisfiable => "the range is out of bounds",
@@ -77,8 +85,13 @@ impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error as E;
         let first_cause = std::error::Error::source(&error);
-        let response = std::iter::successors(first_cause, |cause| cause.source())
-            .find_map(|cause| cause.downcast_ref::<RetryError>());
+        let causes = || std::iter::successors(first_cause, |cause| cause.source());
+        let response = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+        let http_error = causes().find_map(|cause| cause.downcast_ref::<HttpError>());
+        let is_disconnected = matches!(
+            http_error.map(HttpError::kind),
+            Some(HttpErrorKind::Request | HttpErrorKind::Interrupted)
+        );
         let status = response.and_then(RetryError::status).map(|s| s.as_u16());
         let body = response.and_then(RetryError::body).unwrap_or_default();
         match error {
@@ -90,6 +103,7 @@ impl From<object_store::Error> for Failure {
             E::NotFound { .. } => Self::NotFound,
             E::NotModified { .. } => Self::NotModified,
             E::AlreadyExists { .. } | E::Precondition { .. } => Self::ConditionFailed,
+            _ if is_disconnected => Self::Disconnected(error.to_string()),
             _ if status == Some(416) => Self::RangeNotSatisfiable,
             _ if status == Some(429) => Self::Throttled(error.to_string()),
             _ if TRANSIENT_CODES.iter().any(|code| body.contains(code)) => {
@@ -109,6 +123,7 @@ pub(crate) struct Retry<'a> {
     initial_timeout: Duration,
     timeout: Duration,
     backoff: Duration,
+    immediate_retry_count: usize,
     attempt_start: Duration,
     elapsed: Duration,
 }
@@ -120,6 +135,7 @@ impl<'a> Retry<'a> {
             initial_timeout,
             timeout: initial_timeout,
             backoff: INITIAL_BACKOFF,
+            immediate_retry_count: 0,
             attempt_start: store.environment().now(),
             elapsed: Duration::ZERO,
         }
@@ -142,11 +158,17 @@ impl<'a> Retry<'a> {
         if matches!(failure, Failure::Timeout) {
             self.timeout = (self.timeout * 2).min(self.initial_timeout * MAX_TIMEOUT_FACTOR);
         }
-        let jitter = (environment.generate_random() % 1024) as u32;
-        let delay = self.backoff * (1024 + jitter) / 2048;
-        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
-        environment.sleep(delay).await;
-        self.elapsed += delay;
+        if matches!(failure, Failure::Disconnected(_))
+            && self.immediate_retry_count < MAX_IMMEDIATE_RETRY_COUNT
+        {
+            self.immediate_retry_count += 1;
+        } else {
+            let jitter = (environment.generate_random() % 1024) as u32;
+            let delay = self.backoff * (1024 + jitter) / 2048;
+            self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+            environment.sleep(delay).await;
+            self.elapsed += delay;
+        }
         self.attempt_start = environment.now();
         self.store.counters.retry_count.add(1);
         Ok(())

@@ -1,6 +1,7 @@
 //! Responses that only the cloud providers send, from a mock server on loopback.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use object_store::RetryConfig;
@@ -11,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
 /// Answers each request with the status and body that `respond` returns for its request line.
-/// Returns the endpoint.
+/// Status 0 closes the connection instead. Returns the endpoint.
 async fn start_mock(respond: fn(&str) -> (u16, &'static str)) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
@@ -22,6 +23,9 @@ async fn start_mock(respond: fn(&str) -> (u16, &'static str)) -> String {
             while socket.read_line(&mut head).await.unwrap() > "\r\n".len() {}
             let mut lines = head.lines();
             let (status, body) = respond(lines.next().unwrap());
+            if status == 0 {
+                continue;
+            }
             let length = lines.find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
             socket
                 .read_exact(&mut vec![0; length.unwrap_or(0)])
@@ -38,6 +42,25 @@ async fn start_mock(respond: fn(&str) -> (u16, &'static str)) -> String {
     endpoint
 }
 
+/// Returns a store that has sent no request yet.
+fn create_s3_store(endpoint: String) -> Store {
+    let retry = RetryConfig {
+        max_retries: 0,
+        ..RetryConfig::default()
+    };
+    let client = AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_allow_http(true)
+        .with_bucket_name("bucket")
+        .with_access_key_id("id")
+        .with_secret_access_key("secret")
+        .with_retry(retry);
+    Store::new(
+        Arc::new(client.build().unwrap()),
+        Arc::new(SystemEnvironment),
+    )
+}
+
 #[tokio::test]
 async fn wrong_s3_region_is_not_retried() {
     let endpoint = start_mock(|_| (301, "<Error><Code>PermanentRedirect</Code></Error>")).await;
@@ -50,6 +73,18 @@ async fn wrong_s3_region_is_not_retried() {
         error.message.contains("region") && !error.is_retryable(),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn broken_connections_do_not_use_up_the_retry_timeout() {
+    static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
+    let endpoint = start_mock(|_| match REQUEST_COUNT.fetch_add(1, Ordering::Relaxed) {
+        ..50 => (0, ""),
+        _ => (404, ""),
+    });
+    let store = create_s3_store(endpoint.await).with_retry_timeout(Duration::from_secs(10));
+    assert!(store.read_record::<u32>("record").await.unwrap().is_none());
+    assert_eq!(REQUEST_COUNT.load(Ordering::Relaxed), 51);
 }
 
 #[tokio::test]
@@ -86,22 +121,7 @@ async fn limit_on_the_writes_of_one_object_does_not_fail_timestamps() {
         _ => (404, ""),
     })
     .await;
-    let retry = RetryConfig {
-        max_retries: 0,
-        ..RetryConfig::default()
-    };
-    let client = AmazonS3Builder::new()
-        .with_endpoint(endpoint)
-        .with_allow_http(true)
-        .with_bucket_name("bucket")
-        .with_access_key_id("id")
-        .with_secret_access_key("secret")
-        .with_retry(retry);
-    let store = Store::new(
-        Arc::new(client.build().unwrap()),
-        Arc::new(SystemEnvironment),
-    );
-    let store = store.with_retry_timeout(Duration::ZERO);
+    let store = create_s3_store(endpoint).with_retry_timeout(Duration::ZERO);
     assert_eq!(
         store.get_store_time("any").await,
         Ok(Duration::from_secs(100))

@@ -1,6 +1,5 @@
 //! Keeps a recent view of one table's head while the table is in use.
 
-use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,6 +16,8 @@ use crate::{ManifestLoader, VersionRecord};
 pub const MAX_STALENESS: Duration = Duration::from_secs(1);
 /// Leaves 600 ms for reading the head and a new manifest before any query has to wait.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
+/// During an outage, a bounded read gets an older view after a refresh has taken this long.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Refreshing stops after this long without a read.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -57,6 +58,8 @@ struct State {
     /// The number and error of the last refresh, if it failed.
     failure: Option<(u64, Error)>,
     is_unreachable: bool,
+    /// The number of the last refresh that failed or was given up.
+    unanswered_number: u64,
     is_running: bool,
     last_use_time: Duration,
 }
@@ -79,7 +82,9 @@ impl State {
             let is_strong = refresh.number > arrival_number;
             let staleness = arrival.saturating_sub(refresh.start_time);
             let is_fresh = is_strong || (is_bounded && staleness <= MAX_STALENESS);
-            if has_right && (is_fresh || (is_bounded && self.is_unreachable)) {
+            // Only a refresh that began after the request shows that the store is still down.
+            let is_in_outage = self.is_unreachable && self.unanswered_number > arrival_number;
+            if has_right && (is_fresh || (is_bounded && is_in_outage)) {
                 return Some(Ok(View {
                     stored: refresh.stored.clone(),
                     latest: refresh.latest.clone(),
@@ -91,7 +96,6 @@ impl State {
         let (number, error) = self.failure.as_ref()?;
         let is_final =
             !error.is_retryable() || (is_bounded && self.is_unreachable && refresh.is_some());
-        // A refresh that began before the request does not show that the store is still down.
         (*number > arrival_number && is_final).then(|| Err(error.clone()))
     }
 }
@@ -176,45 +180,69 @@ impl HeadWatcher {
 
     /// Reads the head and its latest manifest, and returns the time until the next refresh.
     async fn refresh_view(&self) -> Duration {
-        let (number, previous) = {
-            let mut state = self.state.lock();
-            state.started_number += 1;
-            let previous = state.last_success.as_ref();
-            let previous = previous.map(|r| (r.stored.clone(), r.latest.clone()));
-            (state.started_number, previous.unzip())
+        let refresh = async {
+            loop {
+                let number = self.start_refresh();
+                let interval = self.record_result(number, self.read_view(number).await);
+                // Returning would cancel a probe that requests are waiting for.
+                if !self.is_probe_requested() {
+                    return interval;
+                }
+            }
         };
-        let start_time = self.environment().now();
-        let load = |stored| self.load_latest(stored, previous.1.clone().flatten());
-        let mut read = pin!(self.metadata.read_with_head(previous.0.as_ref(), load));
-        let result = tokio::select! {
+        tokio::select! {
             biased;
-            result = &mut read => result,
-            () = self.report_unreachable() => read.await,
-        };
+            interval = refresh => interval,
+            (number, result) = self.probe_during_outage() => self.record_result(number, result),
+        }
+    }
 
+    /// Returns the time until the next refresh.
+    fn record_result(&self, number: u64, result: Result<Refresh>) -> Duration {
         let mut interval = REFRESH_INTERVAL;
         let mut state = self.state.lock();
         // One failure is not enough, since a pause of this process also times a request out.
         state.is_unreachable = result.as_ref().is_err_and(Error::is_retryable)
             && (state.is_unreachable || state.failure.is_some());
         match result {
-            Ok((stored, latest)) => {
-                if let Some(record) = stored.head.latest {
-                    self.pins.record_right(record, start_time, &stored.head);
-                    interval = interval.min(stored.head.get_usage_duration() / 4);
+            Ok(refresh) => {
+                let head = &refresh.stored.head;
+                if let Some(record) = head.latest {
+                    self.pins.record_right(record, refresh.start_time, head);
+                    interval = interval.min(head.get_usage_duration() / 4);
                 }
                 state.failure = None;
-                state.last_success = Some(Refresh {
-                    number,
-                    start_time,
-                    stored,
-                    latest,
-                });
+                state.last_success = Some(refresh);
             }
-            Err(error) => state.failure = Some((number, error)),
+            Err(error) => {
+                state.unanswered_number = state.unanswered_number.max(number);
+                state.failure = Some((number, error));
+            }
         }
         self.state_changed.notify_waiters();
         interval
+    }
+
+    /// Returns the number of a new refresh.
+    fn start_refresh(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.started_number += 1;
+        state.started_number
+    }
+
+    async fn read_view(&self, number: u64) -> Result<Refresh> {
+        let (stored, latest) = (self.state.lock().last_success.as_ref())
+            .map(|previous| (previous.stored.clone(), previous.latest.clone()))
+            .unzip();
+        let start_time = self.environment().now();
+        let load = |stored| self.load_latest(stored, latest.clone().flatten());
+        let (stored, latest) = self.metadata.read_with_head(stored.as_ref(), load).await?;
+        Ok(Refresh {
+            number,
+            start_time,
+            stored,
+            latest,
+        })
     }
 
     async fn load_latest(
@@ -232,19 +260,40 @@ impl HeadWatcher {
         Ok((stored, Some(latest)))
     }
 
-    /// Lets bounded reads use an older view once a refresh has taken `MAX_STALENESS`.
-    async fn report_unreachable(&self) {
-        // Several sleeps, because a pause of this process ends one of them and is not an outage.
-        for _ in 0..4 {
-            self.environment().sleep(MAX_STALENESS / 4).await;
+    /// Once a refresh has taken `MAX_STALENESS`, runs short ones beside it while requests wait, and
+    /// returns the first that ends. The long one may be in a backoff, or on a dead connection.
+    async fn probe_during_outage(&self) -> (u64, Result<Refresh>) {
+        let environment = self.environment();
+        if !self.state.lock().is_unreachable {
+            // Several sleeps, because a pause of this process ends one and is not an outage.
+            for _ in 0..4 {
+                environment.sleep(MAX_STALENESS / 4).await;
+            }
+            self.state.lock().is_unreachable = true;
         }
-        self.state.lock().is_unreachable = true;
-        self.state_changed.notify_waiters();
+        loop {
+            let requested = self.refresh_requested.notified();
+            if !self.is_probe_requested() {
+                requested.await;
+            }
+            let number = self.start_refresh();
+            let probe = environment.timeout(PROBE_TIMEOUT, self.read_view(number));
+            if let Some(result) = probe.await {
+                return (number, result);
+            }
+            self.state.lock().unanswered_number = number;
+            self.state_changed.notify_waiters();
+        }
     }
 
     fn is_refresh_requested(&self) -> bool {
         let state = self.state.lock();
         state.requested_number > state.started_number
+    }
+
+    fn is_probe_requested(&self) -> bool {
+        let state = self.state.lock();
+        state.is_unreachable && state.requested_number > state.unanswered_number
     }
 
     /// Also unregisters a missing table, so that requests for arbitrary names leave no state.

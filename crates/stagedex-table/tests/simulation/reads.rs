@@ -110,12 +110,13 @@ fn bounded_reads_survive_an_outage_for_half_of_pin_ttl() {
         resolve(&reader, ReadTarget::Bounded).await.unwrap();
         node.set_store_reachable(false);
         let outage_start = cluster.simulation.now();
-        for _ in 0..29 {
-            cluster.simulation.sleep(SECOND * 10).await;
+        for index in 1..=29 {
+            let arrival = outage_start + SECOND * 10 * index;
+            (cluster.simulation.sleep(arrival - cluster.simulation.now())).await;
             let lease = resolve(&reader, ReadTarget::Bounded).await.unwrap();
             assert!(lease.staleness() >= cluster.simulation.now() - outage_start);
+            assert!(cluster.simulation.now() - arrival <= Duration::from_millis(400));
         }
-        assert_eq!(cluster.simulation.now() - outage_start, SECOND * 290);
         for target in [ReadTarget::Strong, ReadTarget::Bounded] {
             assert_eq!(
                 get_error_kind(resolve(&reader, target).await),
@@ -132,6 +133,21 @@ fn bounded_reads_survive_an_outage_for_half_of_pin_ttl() {
                 <= SECOND
         );
     });
+}
+
+#[test]
+fn bounded_read_is_fresh_as_soon_as_an_outage_ends() {
+    for outage_tenths in 10..60 {
+        run_scenario(async move |cluster| {
+            let (node, reader) = cluster.start_reader();
+            resolve(&reader, ReadTarget::Bounded).await.unwrap();
+            node.set_store_reachable(false);
+            cluster.append(1).await;
+            cluster.simulation.sleep(SECOND / 10 * outage_tenths).await;
+            node.set_store_reachable(true);
+            assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
+        });
+    }
 }
 
 #[test]
