@@ -113,7 +113,7 @@ impl QueryEngine {
     pub async fn verify(&self, table: &str, request: VerifyRequest) -> Result<VerifyResponse> {
         let ResolvedVersion { version, lease, .. } =
             self.resolve_version(table, request.version).await?;
-        let (node, number) = (self.node.clone(), version.record.id.number);
+        let number = version.record.id.number;
         let mut errors = Vec::new();
         let work = async {
             match lease.verify_manifest().await {
@@ -123,11 +123,7 @@ impl QueryEngine {
                 }) => errors.push(message),
                 result => result?,
             }
-            let lane = &self.node.query_lane;
-            errors.extend(
-                lane.run(move |stop| verify_version(&node, &version.manifest, stop))
-                    .await?,
-            );
+            errors.extend(verify_version(&self.node, &version).await?);
             Ok(())
         };
         lease.protect(work).await?;

@@ -48,6 +48,7 @@ pub(crate) struct Node {
     /// Scans for fanned-out queries. They never wait for a peer, so nodes cannot deadlock.
     pub shard_lane: Arc<Lane>,
     pub background_lane: Arc<Lane>,
+    pub verify_lane: Arc<Lane>,
     pub bulk: BulkExecutor,
     /// Loads files. Its threads mostly wait, so they do not count against those of `bulk`.
     pub prefetch: BulkExecutor,
@@ -107,6 +108,12 @@ impl Node {
                 ..query_lane
             }),
             background_lane: Lane::new(background_lane),
+            verify_lane: Lane::new(LaneOptions {
+                name: "query-verify",
+                slot_count: thread_count,
+                max_thread_count: thread_count,
+                ..background_lane
+            }),
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
             prefetch: BulkExecutor::new(
                 MIN_PREFETCH_THREAD_COUNT.max(thread_count / 2),

@@ -4,6 +4,7 @@
 //! agree on the members, and a lost node costs only time.
 
 mod fan_out;
+mod file_rows;
 mod manifests;
 mod membership;
 mod peer;

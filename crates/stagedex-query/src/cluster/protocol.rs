@@ -11,12 +11,14 @@ use stagedex_table::VersionRecord;
 use stagedex_text::TextStatistics;
 use stagedex_vector::{FileProbes, SearchResult, VectorQuery};
 
+use super::file_rows::FileRowsRequest;
 use super::{BuildAnnouncement, PrefetchRequest};
 use crate::PeerTransport;
 use crate::cache::Admission;
 use crate::node::Node;
 use crate::search::{EncodedRows, ExactQuery, TextOperation};
 use crate::snapshot::Snapshot;
+use crate::verify::FileRows;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum PeerRequest {
@@ -26,6 +28,7 @@ pub(super) enum PeerRequest {
     Announce(BuildAnnouncement),
     /// The table and the files of fragments that are about to be committed.
     PrefetchFragments(String, Vec<FileRef>),
+    ReadFileRows(FileRowsRequest),
 }
 
 /// What all shards of one fan-out have in common. The sender holds the right to use the version.
@@ -92,6 +95,7 @@ pub(crate) struct ShardResult {
     pub hits: Vec<Hit>,
     pub statistics: TextStatistics,
     pub rows: Option<EncodedRows>,
+    pub file_rows: Option<FileRows>,
     /// Indexes into [`Shard::items`].
     pub skipped_items: Vec<usize>,
 }
@@ -153,6 +157,12 @@ impl Node {
     pub async fn handle_peer_request(self: &Arc<Self>, request: &[u8]) -> Result<ShardResult> {
         match codec::decode(request)? {
             PeerRequest::Ping => {}
+            PeerRequest::ReadFileRows(request) => {
+                return Ok(ShardResult {
+                    file_rows: Some(self.answer_file_rows_request(request).await?),
+                    ..ShardResult::default()
+                });
+            }
             PeerRequest::Prefetch(request) => self.prefetch_build(request).await?,
             PeerRequest::PrefetchFragments(table, files) => {
                 self.prefetch_fragments(&table, files).await?;

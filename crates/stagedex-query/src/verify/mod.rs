@@ -1,245 +1,143 @@
 //! Checks every file of a version, and that each index holds each row that it covers once.
 //!
-//! Indexes are decoded first and mark their rows in one bit a row. Fragments are decoded next and
-//! compared with the marks. Beyond the marks, each thread holds about one file.
+//! All query nodes read files and list their rows, and the node that got the request compares the
+//! lists. Beyond its marks, each thread holds about one file. See `journal/verify.md`.
 
 mod files;
+mod marks;
+mod rows;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use parking_lot::Mutex;
-use stagedex_core::{
-    Error, ErrorKind, Fragment, FragmentId, IndexKind, Result, RowAddress, RowChecksum, Segment,
-};
-use stagedex_index::{RowBatch, RowSource};
-use stagedex_rows::{FragmentCache, RowReader};
-use stagedex_table::{Index, Manifest};
-use stagedex_vector::find_omitted_rows;
+use futures::{FutureExt, TryStreamExt, stream};
+use stagedex_core::Result;
 
-use crate::compute::Cancellation;
-use crate::local_segment::get_index_type;
+use crate::cluster::Peer;
 use crate::node::Node;
-use files::VerifiedFiles;
+use crate::snapshot::TableVersion;
+use marks::VersionMarks;
+pub(crate) use rows::{FileRows, VersionFile};
 
-const MAX_ERROR_COUNT: usize = 100;
 const MIN_MEMORY_BYTES: u64 = 1 << 30;
 /// The object, its content without the checksum table, and what is decoded from it.
 const MEMORY_PER_FILE_BYTE: u64 = 3;
 
-/// One bit for each row of the version's fragments that an index covers.
-struct IndexMarks<'a> {
-    index: &'a Index,
-    fragments: BTreeMap<FragmentId, (u32, Vec<AtomicU64>)>,
-    /// The rows of a file that cannot be read are not also reported as missing.
-    is_damaged: AtomicBool,
-}
-
-struct Verifier<'a> {
-    node: &'a Node,
-    manifest: &'a Manifest,
-    cancellation: &'a Cancellation,
-    errors: Mutex<BTreeSet<String>>,
-}
-
-/// Returns up to 100 defects of `manifest`. It fails only if it cannot tell, as in an outage.
-pub(crate) fn verify_version(
-    node: &Node,
-    manifest: &Manifest,
-    cancellation: &Cancellation,
+/// Returns up to 100 defects of `version`. It fails only if it cannot tell, as in an outage.
+pub(crate) async fn verify_version(
+    node: &Arc<Node>,
+    version: &TableVersion,
 ) -> Result<Vec<String>> {
-    let verifier = Verifier {
-        node,
-        manifest,
-        cancellation,
-        errors: Mutex::default(),
-    };
-    let marks: Vec<_> = manifest
-        .indexes
-        .iter()
-        .map(|index| verifier.create_marks(index))
-        .collect();
-    let mut segment_files = Vec::new();
-    for marks in &marks {
-        for entry in &marks.index.segments {
-            let file_indexes = 0..entry.segment.files.len();
-            segment_files.extend(file_indexes.map(|index| (marks, &*entry.segment, index)));
+    let manifest = version.manifest.clone();
+    let mut index_files = Vec::new();
+    for (index, entry) in manifest.indexes.iter().enumerate() {
+        for (segment, entry) in entry.segments.iter().enumerate() {
+            let files = 0..entry.segment.files.len();
+            index_files.extend(files.map(|file| VersionFile::Index {
+                index,
+                segment,
+                file,
+            }));
         }
     }
-    let file_sizes = manifest.iterate_files().map(|file| file.size_bytes);
-    let file_bytes = file_sizes.max().unwrap_or(0);
+    let fragments = Vec::from_iter((0..manifest.fragments.len()).map(VersionFile::Fragment));
+    let file_bytes = manifest.iterate_files().map(|file| file.size_bytes).max();
     let memory_bytes = node.get_working_memory_bytes().max(MIN_MEMORY_BYTES);
-    let thread_count = (memory_bytes / (MEMORY_PER_FILE_BYTE * file_bytes + 1)) as usize;
-    node.bulk.run(|| {
-        node.bulk
-            .for_each(&segment_files, thread_count, |&(marks, segment, index)| {
-                verifier.verify_index_file(marks, segment, index)
-            })?;
-        node.bulk
-            .for_each(&manifest.fragments, thread_count, |fragment| {
-                verifier.record_failure(verifier.verify_fragment(fragment, &marks))
-            })
-    })?;
-    Ok(verifier.errors.into_inner().into_iter().collect())
+    let reader_count = memory_bytes / (MEMORY_PER_FILE_BYTE * file_bytes.unwrap_or(0) + 1);
+    let reader_count = (reader_count as usize).clamp(1, node.options.thread_count);
+    let marks = (node.verify_lane).run(|_| Ok(Arc::new(VersionMarks::new(manifest))));
+    let marks = &marks.await?;
+    for files in [index_files, fragments] {
+        let queue = FileQueue {
+            node,
+            version,
+            marks,
+            files: files.into_iter().map(QueuedFile::new).collect(),
+            next_index: AtomicUsize::new(0),
+            finished_count: AtomicUsize::new(0),
+        };
+        queue.read_files(reader_count).await?;
+    }
+    Ok(marks.list_errors())
 }
 
-impl Verifier<'_> {
-    fn add_error(&self, create_message: impl FnOnce() -> String) {
-        let mut errors = self.errors.lock();
-        if errors.len() < MAX_ERROR_COUNT {
-            errors.insert(create_message());
+struct QueuedFile {
+    file: VersionFile,
+    is_started_locally: AtomicBool,
+    is_read: AtomicBool,
+}
+
+impl QueuedFile {
+    fn new(file: VersionFile) -> Self {
+        Self {
+            file,
+            is_started_locally: false.into(),
+            is_read: false.into(),
         }
     }
+}
 
-    /// Records a defect, and returns any other failure.
-    fn record_failure(&self, result: Result<()>) -> Result<()> {
-        match result {
-            Err(Error {
-                kind: ErrorKind::DamagedFile { .. } | ErrorKind::Internal,
-                message,
-            }) => {
-                self.add_error(|| message);
-                Ok(())
-            }
-            result => result,
-        }
-    }
+/// Nodes take files as fast as they read them. When none is left, this node also reads those that
+/// peers have not returned. A slow or lost peer therefore needs no detection, and a defect is
+/// reported only if this node finds it too.
+struct FileQueue<'a> {
+    node: &'a Arc<Node>,
+    version: &'a TableVersion,
+    marks: &'a Arc<VersionMarks>,
+    files: Vec<QueuedFile>,
+    next_index: AtomicUsize,
+    finished_count: AtomicUsize,
+}
 
-    fn create_marks<'i>(&self, index: &'i Index) -> IndexMarks<'i> {
-        let mut fragments = BTreeMap::new();
-        let ids = index
-            .segments
-            .iter()
-            .flat_map(|entry| &entry.segment.fragment_ids);
-        for fragment in ids.filter_map(|id| self.manifest.find_fragment(id)) {
-            let words = (0..fragment.row_count.div_ceil(64)).map(|_| AtomicU64::new(0));
-            if fragments
-                .insert(fragment.id, (fragment.row_count, words.collect()))
-                .is_some()
-            {
-                let (name, id) = (&index.spec.name, fragment.id);
-                self.add_error(|| {
-                    format!("index {name:?} covers fragment {id} with several segments")
-                });
-            }
+impl FileQueue<'_> {
+    /// Reads all files, with `reader_count` at once on each node.
+    async fn read_files(&self, reader_count: usize) -> Result<()> {
+        let peers = self.node.list_healthy_peers();
+        let mut readers = stream::FuturesUnordered::new();
+        for _ in 0..reader_count {
+            readers.push(self.read_locally().boxed());
+            readers.extend(peers.iter().map(|peer| self.read_on_peer(peer).boxed()));
         }
-        IndexMarks {
-            index,
-            fragments,
-            is_damaged: AtomicBool::new(false),
-        }
-    }
-
-    fn verify_index_file(
-        &self,
-        marks: &IndexMarks<'_>,
-        segment: &Segment,
-        file_index: usize,
-    ) -> Result<()> {
-        let files = VerifiedFiles::new(self.node, self.cancellation);
-        let mut mark_rows = |addresses: &[RowAddress]| {
-            for &address in addresses {
-                let problem = match marks.fragments.get(&address.fragment_id()) {
-                    _ if !segment.fragment_ids.contains(address.fragment_id()) => {
-                        "outside its segment"
-                    }
-                    // The fragment left the table after the segment was built.
-                    None => continue,
-                    Some((row_count, _)) if address.offset() >= *row_count => {
-                        "beyond the fragment's end"
-                    }
-                    Some((_, words)) => {
-                        let (word, bit) = locate_bit(words, address);
-                        if word.fetch_or(bit, Relaxed) & bit == 0 {
-                            continue;
-                        }
-                        "more than once"
-                    }
-                };
-                self.add_error(|| {
-                    describe_row_error(marks.index, "holds", address) + " " + problem
-                });
-            }
-        };
-        let index_type = get_index_type(&marks.index.spec.kind);
-        let result = index_type.visit_file_rows(segment, file_index, &files, &mut mark_rows);
-        marks.is_damaged.fetch_or(result.is_err(), Relaxed);
-        self.record_failure(result)?;
-        self.record_failure(files.verify_file(&segment.files[file_index]))
-    }
-
-    fn verify_fragment(&self, fragment: &Arc<Fragment>, marks: &[IndexMarks<'_>]) -> Result<()> {
-        let files = VerifiedFiles::new(self.node, self.cancellation);
-        let rows = RowReader::new(
-            self.manifest.schema.clone(),
-            &files,
-            FragmentCache::new(64 << 20),
-        );
-        if let Err(error) = rows.read_deletions(fragment) {
-            self.record_failure(files.verify_file(&fragment.file))?;
-            return Err(error);
-        }
-        let columns = self.manifest.schema.columns.iter();
-        let columns: Vec<_> = columns.map(|column| column.name.as_str()).collect();
-        let mut live_rows = RowChecksum::default();
-        rows.scan_rows(&[fragment.clone().into()], &columns, &mut |batch| {
-            live_rows += batch.addresses.iter().copied().collect();
-            marks
-                .iter()
-                .try_for_each(|marks| self.compare_marks(marks, fragment.id, &batch))
-        })?;
-        if live_rows != fragment.compute_live_checksum() {
-            let cause = "its live rows differ from those that the manifest records";
-            return Err(Error::damaged_file(&fragment.file.path, cause));
+        while self.finished_count.load(Relaxed) < self.files.len() {
+            readers.try_next().await?;
         }
         Ok(())
     }
 
-    fn compare_marks(
-        &self,
-        marks: &IndexMarks<'_>,
-        fragment_id: FragmentId,
-        batch: &RowBatch,
-    ) -> Result<()> {
-        let words = marks
-            .fragments
-            .get(&fragment_id)
-            .filter(|_| !marks.is_damaged.load(Relaxed));
-        let Some((_, words)) = words else {
-            return Ok(());
-        };
-        let mut is_expected = vec![true; batch.addresses.len()];
-        if let IndexKind::Vector { column, metric, .. } = &marks.index.spec.kind {
-            let vectors = &batch.columns[self.manifest.schema.find_column(column)?.0];
-            for row in find_omitted_rows(vectors, *metric)? {
-                is_expected[row] = false;
-            }
-        }
-        for (&address, is_expected) in batch.addresses.iter().zip(is_expected) {
-            let (word, bit) = locate_bit(words, address);
-            if (word.load(Relaxed) & bit != 0) != is_expected {
-                let verb = if is_expected {
-                    "lacks"
-                } else {
-                    "holds the null vector of"
-                };
-                self.add_error(|| describe_row_error(marks.index, verb, address));
+    fn take_file(&self) -> Option<&QueuedFile> {
+        self.files.get(self.next_index.fetch_add(1, Relaxed))
+    }
+
+    async fn read_locally(&self) -> Result<()> {
+        for queued in std::iter::from_fn(|| self.take_file()).chain(&self.files) {
+            if !queued.is_read.load(Relaxed) && !queued.is_started_locally.swap(true, Relaxed) {
+                let rows = (self.node).read_file_rows(self.version.manifest.clone(), queued.file);
+                self.finish_file(queued, rows.await).await?;
             }
         }
         Ok(())
     }
-}
 
-fn locate_bit(words: &[AtomicU64], address: RowAddress) -> (&AtomicU64, u64) {
-    (
-        &words[address.offset() as usize / 64],
-        1 << (address.offset() % 64),
-    )
-}
+    async fn read_on_peer(&self, peer: &Peer) -> Result<()> {
+        while let Some(queued) = self.take_file() {
+            let rows = (self.node).request_file_rows(peer, self.version, queued.file);
+            let Ok(rows) = rows.await else { break };
+            self.finish_file(queued, Ok(rows)).await?;
+        }
+        Ok(())
+    }
 
-fn describe_row_error(index: &Index, verb: &str, address: RowAddress) -> String {
-    let (name, offset, id) = (&index.spec.name, address.offset(), address.fragment_id());
-    format!("index {name:?} {verb} row {offset} of fragment {id}")
+    async fn finish_file(&self, queued: &QueuedFile, rows: Result<FileRows>) -> Result<()> {
+        if !queued.is_read.swap(true, Relaxed) {
+            let (marks, file) = (self.marks.clone(), queued.file);
+            (self
+                .node
+                .verify_lane
+                .run(move |_| marks.add_file(file, rows)))
+            .await?;
+            self.finished_count.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
 }

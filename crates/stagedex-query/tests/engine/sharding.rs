@@ -88,6 +88,44 @@ async fn start_nodes(fixture: &Fixture, cache_size_bytes: u64) -> (Arc<Network>,
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_is_shared_and_needs_no_peer() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..3000), 50).await;
+    fixture.build(create_all_specs(Metric::L2)).await;
+    fixture.delete(|row| row.id % 7 == 0).await;
+    let manifest = fixture.load_manifest().await;
+    let (network, engine) = start_nodes(&fixture, 64 << 20).await;
+    let list_errors = async || {
+        engine
+            .verify(TABLE, Default::default())
+            .await
+            .unwrap()
+            .errors
+    };
+    assert_eq!(list_errors().await, [""; 0]);
+    assert!(network.request_count.load(Relaxed) >= 6);
+
+    let faults = [
+        ("a", Fault::Paused),
+        ("b", Fault::Slow),
+        ("c", Fault::Killed),
+    ];
+    for (url, fault) in faults {
+        network.faults.lock().insert(url.into(), fault);
+        assert_eq!(list_errors().await, [""; 0]);
+        for file in manifest.iterate_files().step_by(5) {
+            fixture.damage_file(file, |object| object[0] ^= 1).await;
+            let errors = list_errors().await;
+            assert!(
+                errors.len() == 1 && errors[0].contains(&*file.path),
+                "{errors:?}"
+            );
+            fixture.damage_file(file, |object| object[0] ^= 1).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_peers_fail_no_query() {
     let mut fixture = Fixture::new().await;
     fixture.append(&generate_rows(0..8000), 1000).await;
