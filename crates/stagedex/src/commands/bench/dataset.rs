@@ -22,7 +22,7 @@ const PART_BYTES: u64 = 64 << 20;
 /// The approximate size of a generated row without its vector.
 const SCALAR_BYTES: u64 = 420;
 /// The number of appends during a build.
-const APPEND_COUNT: u64 = 3;
+pub(super) const BUILD_APPEND_COUNT: u64 = 3;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct DatasetArgs {
@@ -35,7 +35,7 @@ pub(super) struct DatasetArgs {
     /// The seed of the generated rows and queries
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The rows to append during each build, as a percentage of the table
+    /// The rows to append during each build or in the case `appends`, as a percentage of the table
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
     append_percent: f64,
     /// Read the data instead of generating it: *.parquet with the columns that `generate` writes
@@ -161,8 +161,8 @@ impl Dataset {
         Ok(commit.await?.row_count)
     }
 
-    /// Returns the bodies of the appends that accompany a build. Their ids start at `first_id`.
-    pub async fn encode_extra_rows(&self, first_id: u64) -> Result<Vec<Rows>> {
+    /// Returns the bodies of the appends of `--append-percent`. Their ids start at `first_id`.
+    pub async fn encode_extra_rows(&self, first_id: u64, append_count: u64) -> Result<Vec<Rows>> {
         let Source::Generated {
             generator,
             row_count,
@@ -174,7 +174,7 @@ impl Dataset {
         let extra_count = (*row_count as f64 * append_percent / 100.0) as u64;
         let parts = split_range(
             first_id..first_id + extra_count,
-            extra_count.div_ceil(APPEND_COUNT),
+            extra_count.div_ceil(append_count),
         );
         futures::future::try_join_all(parts.map(|ids| encode_rows(generator, ids))).await
     }

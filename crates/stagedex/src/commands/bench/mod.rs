@@ -237,7 +237,10 @@ impl Benchmark<'_> {
         workload: Option<&Arc<Workload>>,
     ) -> Result<BuildReport> {
         let (args, client) = (self.args, &self.client);
-        let extra_rows = self.dataset.encode_extra_rows(row_count).await?;
+        let extra_rows = self
+            .dataset
+            .encode_extra_rows(row_count, dataset::BUILD_APPEND_COUNT)
+            .await?;
         let usage_before = UsageSnapshot::take(self.cluster, &[]).await?;
         let load = workload
             .map(|workload| QueryLoad::start_open_loop(&self.target, workload, args.query_rate));

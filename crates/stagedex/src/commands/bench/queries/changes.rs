@@ -4,28 +4,62 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 
 use super::rates::KINDS;
 use super::report::Measurement;
 use super::{Session, sleep_for};
 use crate::api::BuildRequest;
 use crate::commands::bench::TABLE;
+use crate::commands::bench::dataset::BUILD_APPEND_COUNT;
 use crate::commands::bench::indexes::build_indexes;
 use crate::commands::bench::load::QueryLoad;
 use crate::commands::bench::load_report::{Outcome, Recorder};
 use crate::commands::bench::target::Target;
 use crate::local_cluster::Role;
 
+const APPEND_COUNT: u64 = 30;
+const APPEND_INTERVAL: Duration = Duration::from_millis(400);
 const TASK_COUNTS: [u64; 2] = [100, 20_000];
 const FAULT_DELAY: Duration = Duration::from_secs(1);
 /// The time in which the other query nodes notice that one has started.
 const REJOIN_DELAY: Duration = Duration::from_secs(3);
 
 impl Session<'_> {
+    /// A slow append does not delay the later ones.
+    pub(super) async fn measure_appends(&self) -> Result<()> {
+        let writer = &self.deployment.writer;
+        let row_count = writer.get_table(TABLE, None).await?.row_count;
+        let extra_rows = self
+            .dataset
+            .encode_extra_rows(row_count, APPEND_COUNT)
+            .await?;
+        ensure!(!extra_rows.is_empty(), "appends needs --append-percent");
+        let appends = (0..).zip(extra_rows).map(async |(index, rows)| {
+            sleep_for(APPEND_INTERVAL * index).await?;
+            let start_time = Instant::now();
+            writer.append(TABLE, rows).await?;
+            anyhow::Ok(start_time.elapsed())
+        });
+        let append_rows = async {
+            let mut durations = try_join_all(appends).await?;
+            durations.sort_unstable();
+            let median = durations[durations.len() / 2];
+            (self.report.lock().notes).push(format!("The median append took {median:.0?}"));
+            sleep_for(*self.args.duration).await
+        };
+        let start = || QueryLoad::start_open_loop(&self.target, &self.mix, self.args.rate);
+        self.record(self.measure_load("appends", start, append_rows).await?);
+        Ok(())
+    }
+
     pub(super) async fn measure_rebuild(&self) -> Result<()> {
         let writer = &self.deployment.writer;
         let row_count = writer.get_table(TABLE, None).await?.row_count;
-        let extra_rows = self.dataset.encode_extra_rows(row_count).await?;
+        let extra_rows = self
+            .dataset
+            .encode_extra_rows(row_count, BUILD_APPEND_COUNT)
+            .await?;
         self.measure_steady_load("rebuild/idle").await?;
         let (request, start_time) = (self.args.indexes.create_request(), Instant::now());
         let append_rows = async {

@@ -43,6 +43,8 @@ enum Case {
     Isolation,
     /// Filters that keep 50%, 1% and 0.001% of a second table, correlated with the vectors or not
     Filters,
+    /// The mix at --rate, while 30 appends arrive in 12 s and for --duration after them
+    Appends,
     /// The mix at --rate, during a rebuild with appends and until --after-commit
     Rebuild,
     /// The mix at --rate, after builds of about 100 and about 20,000 tasks
@@ -168,6 +170,7 @@ impl<'a> Session<'a> {
             Case::Overload => self.measure_overload().await,
             Case::Isolation => self.measure_isolation().await,
             Case::Filters => self.measure_filters().await,
+            Case::Appends => self.measure_appends().await,
             Case::Rebuild => self.measure_rebuild().await,
             Case::Tasks => self.measure_task_counts().await,
             Case::NodeLoss => self.measure_node_loss().await,
