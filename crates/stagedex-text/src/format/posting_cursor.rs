@@ -170,12 +170,22 @@ impl<'a> PostingCursor<'a> {
     #[inline]
     pub fn read_postings(&mut self, end: u32) -> impl Iterator<Item = Posting> {
         self.load_score_inputs();
-        let end_index = match self.block_end <= end {
+        let min_norm = self.get_block_bound().min_norm;
+        (self.index..self.find_end_index(end)).map(move |index| self.get_posting(index, min_norm))
+    }
+
+    /// Returns the documents of [`Self::read_postings`], which is cheaper.
+    #[inline]
+    pub fn get_documents(&self, end: u32) -> &[u32] {
+        (self.documents.get(self.index..self.find_end_index(end))).unwrap_or_default()
+    }
+
+    #[inline]
+    fn find_end_index(&self, end: u32) -> usize {
+        match self.block_end <= end {
             true => self.length,
             false => self.count_documents_before(end),
-        };
-        let min_norm = self.get_block_bound().min_norm;
-        (self.index..end_index).map(move |index| self.get_posting(index, min_norm))
+        }
     }
 
     /// Two SIMD comparisons, which have a far lower latency than a binary search.

@@ -83,6 +83,11 @@ impl Scorer<'_> {
         self.compute_score(posting.norm, posting.frequency)
     }
 
+    /// Returns the score of one occurrence in a document of average length.
+    pub fn get_typical_score(&self) -> f64 {
+        (self.weight / (1.0 + K1)).into()
+    }
+
     /// Returns the highest score of the postings that `bound` describes.
     #[inline]
     pub fn compute_max_score(&self, bound: ScoreBound) -> f64 {

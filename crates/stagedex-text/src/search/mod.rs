@@ -1,5 +1,6 @@
 //! BM25 search over any list of parts.
 
+mod accumulator;
 mod bm25;
 mod candidates;
 mod collector;
@@ -11,6 +12,7 @@ mod words;
 use stagedex_core::{FileSource, MemoryFiles, Result};
 use stagedex_index::{Hit, RowFilter};
 
+use self::accumulator::BoundAccumulator;
 use self::bm25::ColumnWeights;
 use self::candidates::CandidateUnion;
 use self::collector::HitCollector;
@@ -62,12 +64,15 @@ impl TextSearch<'_> {
         }
         let weights = ColumnWeights::compute_all(self.query, self.statistics)?;
         let (query, union) = (self.query, &mut CandidateUnion::default());
+        let accumulator = &mut BoundAccumulator::default();
         for part in parts {
             match &query.phrase_positions {
                 Some(offsets) => {
                     phrase::search_part(part, query, offsets, &weights, union, &mut collector)?
                 }
-                None => words::search_part(part, query, &weights, union, &mut collector)?,
+                None => {
+                    words::search_part(part, query, &weights, (union, accumulator), &mut collector)?
+                }
             }
         }
         collector.into_hits()
