@@ -195,6 +195,12 @@ impl Lane {
         result.unwrap_or_else(|| Err(Error::internal("the query panicked; see the node's log")))
     }
 
+    /// Returns the number of jobs that compute or are ready to.
+    pub fn count_busy_jobs(&self) -> usize {
+        let state = self.state.lock();
+        state.used_slot_count + state.resumed.len() + state.queue.len()
+    }
+
     fn resume(self: &Arc<Self>, job: Runnable) {
         let mut state = self.state.lock();
         state.resumed.push_back(job);

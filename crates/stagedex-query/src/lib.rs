@@ -20,6 +20,7 @@ mod compute;
 mod context;
 mod describe;
 mod engine;
+mod helpers;
 mod idle_state;
 mod local_segment;
 mod mask;

@@ -6,16 +6,19 @@
 use std::sync::Arc;
 
 use stagedex_core::{
-    Error, FileRef, IndexKind, MemoryFiles, PlanRequest, Result, RowSpace, Segment,
+    Error, FileRef, Fragment, FragmentId, IndexKind, MemoryFiles, PlanRequest, Result, RowAddress,
+    RowSpace, Segment,
 };
-use stagedex_index::{IndexType, LayeredFiles, build_segment_locally};
+use stagedex_index::{Hit, IndexType, LayeredFiles, RowFilter, build_segment_locally};
 use stagedex_scalar::ScalarIndex;
 use stagedex_text::{TextIndex, TextPart};
-use stagedex_vector::{PartitionFile, VectorIndex, VectorModel, VectorSegment};
+use stagedex_vector::{
+    PartitionFile, SearchResult, VectorIndex, VectorModel, VectorQuery, VectorSegment,
+};
 
 use crate::cache::Admission;
 use crate::context::Context;
-use crate::uncovered::{FragmentGroup, UncoveredFragments, copy_without_deletions};
+use crate::uncovered::{FragmentGroup, UncoveredFragments};
 
 /// A segment gets one more build thread for each this many bytes of input.
 const BYTES_PER_BUILD_THREAD: u64 = 4 << 20;
@@ -27,16 +30,63 @@ pub(crate) struct LocalSegment {
     /// Empty unless the index is a text index.
     pub text_parts: Vec<TextPart>,
     /// `None` unless the index is a vector index.
-    pub vector: Option<LocalVectorSegment>,
+    vector: Option<LocalVectorSegment>,
 }
 
-pub(crate) struct LocalVectorSegment {
-    pub segment: VectorSegment,
+struct LocalVectorSegment {
+    segment: VectorSegment,
     partition_files: Vec<Arc<PartitionFile>>,
 }
 
+/// Translates between the row addresses of a group's segment and those of the table.
+pub(crate) struct RelativeRows<'a> {
+    /// It takes the table's addresses.
+    filter: &'a dyn RowFilter,
+    id_offset: FragmentId,
+}
+
+impl<'a> RelativeRows<'a> {
+    pub fn new(group: &FragmentGroup, filter: &'a dyn RowFilter) -> Self {
+        let id_offset = group.id_offset;
+        Self { filter, id_offset }
+    }
+
+    fn get_table_address(&self, address: RowAddress) -> RowAddress {
+        RowAddress::new(address.fragment_id() + self.id_offset, address.offset())
+    }
+
+    pub fn translate_hits(&self, hits: &mut [Hit]) {
+        (hits.iter_mut()).for_each(|hit| hit.address = self.get_table_address(hit.address));
+    }
+}
+
+impl RowFilter for RelativeRows<'_> {
+    fn contains(&self, address: RowAddress) -> bool {
+        self.filter.contains(self.get_table_address(address))
+    }
+
+    fn selectivity(&self) -> f64 {
+        self.filter.selectivity()
+    }
+}
+
+impl LocalSegment {
+    pub fn search_vectors(
+        &self,
+        query: &VectorQuery,
+        rows: &RelativeRows<'_>,
+    ) -> Result<SearchResult> {
+        let local = self.vector.as_ref();
+        let local = local.ok_or_else(|| Error::internal("a vector group has no vector segment"))?;
+        let mut result =
+            (local.segment).search(query, rows, &|file| local.get_partition_file(file))?;
+        rows.translate_hits(&mut result.hits);
+        Ok(result)
+    }
+}
+
 impl LocalVectorSegment {
-    pub fn get_partition_file(&self, file: &FileRef) -> Result<Arc<PartitionFile>> {
+    fn get_partition_file(&self, file: &FileRef) -> Result<Arc<PartitionFile>> {
         let mut files = self
             .segment
             .partition_files()
@@ -152,6 +202,13 @@ impl Context<'_> {
         memory: &MemoryFiles,
     ) -> Result<Segment> {
         let thread_count = self.node.options.thread_count as u64;
+        let copy_fragment = |fragment: &Arc<Fragment>| {
+            Arc::new(Fragment {
+                id: fragment.id - group.id_offset,
+                deletions: None,
+                ..Fragment::clone(fragment)
+            })
+        };
         let request = PlanRequest {
             spec: &uncovered.spec,
             schema: &self.snapshot.manifest().schema,
@@ -159,7 +216,7 @@ impl Context<'_> {
                 uncovered
                     .get_fragments(group)
                     .iter()
-                    .map(copy_without_deletions)
+                    .map(copy_fragment)
                     .collect(),
             ),
             base_segment: uncovered.base_segment.as_deref(),
@@ -170,11 +227,16 @@ impl Context<'_> {
             min_read_bytes: 1,
         };
         let fallback = self.get_files(Admission::Always);
+        // A scalar segment is built again after the commit, from the pages that this caches.
+        let admission = match uncovered.spec.kind {
+            IndexKind::Scalar { .. } => Admission::Always,
+            _ => Admission::IfIdleSpace,
+        };
         let build = || {
             build_segment_locally(
                 get_index_type(&uncovered.spec.kind),
                 &request,
-                &self.create_row_reader(Admission::IfIdleSpace),
+                &self.create_row_reader(admission),
                 &LayeredFiles { memory, fallback },
                 &format!("memory/{:032x}", group.key),
             )

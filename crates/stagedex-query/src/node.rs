@@ -15,6 +15,7 @@ use crate::bulk::BulkExecutor;
 use crate::cache::Cache;
 use crate::cluster::{Cluster, ManifestLoads};
 use crate::compute::{Lane, LaneOptions, lower_thread_priority};
+use crate::helpers::Helpers;
 use crate::prefetch::MIN_PREFETCH_THREAD_COUNT;
 use crate::versions::ServedVersions;
 
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub shard_lane: Arc<Lane>,
     pub background_lane: Arc<Lane>,
     pub verify_lane: Arc<Lane>,
+    pub helpers: Helpers,
     pub bulk: BulkExecutor,
     /// Loads files. Its threads mostly wait, so they do not count against those of `bulk`.
     pub prefetch: BulkExecutor,
@@ -84,7 +86,7 @@ impl Node {
         let background_lane = LaneOptions {
             name: "query-warm-up",
             slot_count: 8,
-            max_thread_count: 8,
+            max_thread_count: 32,
             max_queue_delay: Duration::MAX,
             is_low_priority: true,
             ..query_lane
@@ -114,6 +116,7 @@ impl Node {
                 max_thread_count: thread_count,
                 ..background_lane
             }),
+            helpers: Helpers::new(thread_count)?,
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
             prefetch: BulkExecutor::new(
                 MIN_PREFETCH_THREAD_COUNT.max(thread_count / 2),

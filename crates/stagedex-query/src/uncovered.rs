@@ -3,11 +3,14 @@
 //! The groups form a forest over aligned ranges of fragment ids. They depend only on the version,
 //! so successive versions find each other's in-memory segments in the cache, and the number of
 //! roots grows with the logarithm of the number of small appends.
+//!
+//! A vector or text segment numbers its fragments from 0. It can therefore be built before the
+//! commit that gives them their ids. See `journal/uncovered-fragments.md`.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, IndexKind, IndexSpec, Schema, Segment};
+use stagedex_core::{Fragment, FragmentId, IndexKind, IndexSpec, Schema, Segment};
 use stagedex_table::Index;
 
 use crate::cache::{CacheKey, compute_object_key};
@@ -20,8 +23,10 @@ const ID_BITS_PER_LEVEL: u32 = 2;
 const MAX_MERGED_BYTES: u64 = 64 << 20;
 
 pub(crate) struct FragmentGroup {
-    /// Identifies the fragments together with the index definition and its build.
+    /// Identifies the fragments together with the index definition.
     pub key: CacheKey,
+    /// A fragment's id in the table less its id in the group's segment.
+    pub id_offset: FragmentId,
     /// The decoded size of the indexed columns.
     pub column_bytes: u64,
     pub children: Vec<FragmentGroup>,
@@ -49,36 +54,50 @@ impl UncoveredFragments {
         base_segment: Option<Arc<Segment>>,
     ) -> Self {
         let fragments = version.manifest.list_uncovered_fragments(index);
-        let identity = compute_object_key((&index.spec, index.build_id));
+        let next_id = version.manifest.next_fragment_id;
         Self {
             base_segment,
             has_index: true,
-            ..Self::new(version, index.spec.clone(), fragments, identity)
+            ..Self::new(version, index.spec.clone(), fragments, next_id)
+        }
+    }
+
+    /// Returns one group for each of `fragments`, which are not committed yet, for the same index.
+    pub fn group_new_fragments(&self, version: &TableVersion, fragments: &[Arc<Fragment>]) -> Self {
+        Self {
+            base_segment: self.base_segment.clone(),
+            has_index: true,
+            ..Self::new(version, self.spec.clone(), fragments.to_vec(), 0)
         }
     }
 
     /// Groups all fragments for a search of `kind` that has no index.
     pub fn without_index(version: &TableVersion, kind: IndexKind) -> Self {
-        let identity = compute_object_key(&kind);
         let spec = Arc::new(IndexSpec {
             name: "unindexed".into(),
             kind,
         });
-        Self::new(version, spec, version.manifest.fragments.clone(), identity)
+        let (fragments, next_id) = (
+            &version.manifest.fragments,
+            version.manifest.next_fragment_id,
+        );
+        Self::new(version, spec, fragments.clone(), next_id)
     }
 
     fn new(
         version: &TableVersion,
         spec: Arc<IndexSpec>,
         fragments: Vec<Arc<Fragment>>,
-        identity: CacheKey,
+        next_fragment_id: FragmentId,
     ) -> Self {
         let columns = get_indexed_columns(&spec.kind);
         let grouping = Grouping {
             fragments: &fragments,
             columns: ColumnSizes::new(&version.manifest.schema, columns),
-            next_fragment_id: version.manifest.next_fragment_id.into(),
-            identity,
+            next_fragment_id: next_fragment_id.into(),
+            // A segment keeps its model, so it stays valid after a rebuild with another one.
+            identity: compute_object_key(&spec),
+            has_relative_ids: !matches!(spec.kind, IndexKind::Scalar { .. }),
         };
         let roots = grouping.group_fragments(0..fragments.len(), u32::BITS);
         Self {
@@ -132,24 +151,27 @@ struct Grouping<'a> {
     columns: ColumnSizes,
     next_fragment_id: u64,
     identity: CacheKey,
+    /// Filters combine the segments of several columns by fragment id, so those need the real ids.
+    has_relative_ids: bool,
 }
 
 impl Grouping<'_> {
     /// Returns the roots of `range`, whose ids differ only in their low `bit_count` bits.
     fn group_fragments(&self, range: Range<usize>, bit_count: u32) -> Vec<FragmentGroup> {
         let fragments = &self.fragments[range.clone()];
-        let first = match fragments {
-            [] => return Vec::new(),
-            [fragment] => {
-                return vec![FragmentGroup {
-                    key: compute_object_key((self.identity, fragment.id, &fragment.file)),
-                    column_bytes: self.columns.count_bytes(fragment),
-                    children: Vec::new(),
-                    range,
-                }];
-            }
-            [first, ..] => u64::from(first.id),
+        let Some(first) = fragments.first() else {
+            return Vec::new();
         };
+        let id_offset = if self.has_relative_ids { first.id } else { 0 };
+        if fragments.len() == 1 {
+            return vec![FragmentGroup {
+                key: compute_object_key((self.identity, first.id - id_offset, &first.file)),
+                id_offset,
+                column_bytes: self.columns.count_bytes(first),
+                children: Vec::new(),
+                range,
+            }];
+        }
         let child_bit_count = bit_count - ID_BITS_PER_LEVEL;
         let (mut children, mut start) = (Vec::new(), range.start);
         for chunk in fragments.chunk_by(|a, b| a.id >> child_bit_count == b.id >> child_bit_count) {
@@ -158,13 +180,18 @@ impl Grouping<'_> {
         }
         let column_bytes = children.iter().map(|child| child.column_bytes).sum();
         // A range that can still gain fragments would be rebuilt after each append.
-        let is_complete = ((first >> bit_count) + 1) << bit_count <= self.next_fragment_id;
+        let is_complete =
+            ((u64::from(first.id) >> bit_count) + 1) << bit_count <= self.next_fragment_id;
         if children.len() == 1 || !is_complete || column_bytes > MAX_MERGED_BYTES {
             return children;
         }
-        let child_keys: Vec<_> = children.iter().map(|child| child.key).collect();
+        let child_keys: Vec<_> = children
+            .iter()
+            .map(|child| (child.key, child.id_offset - id_offset))
+            .collect();
         vec![FragmentGroup {
             key: compute_object_key(child_keys),
+            id_offset,
             column_bytes,
             children,
             range,
@@ -193,6 +220,7 @@ mod tests {
             columns: ColumnSizes(vec![0]),
             next_fragment_id: ids.end.into(),
             identity: 0,
+            has_relative_ids: true,
         };
         grouping.group_fragments(0..fragments.len(), u32::BITS)
     }

@@ -221,8 +221,8 @@ impl Node {
 
     async fn warm_up(self: Arc<Self>, resolved: ResolvedVersion) {
         let table = &resolved.version.table;
-        self.run_in_background(&resolved, |context| context.warm_up_version())
-            .await;
+        let warm_up = self.run_in_background(&resolved, |context| context.warm_up_version());
+        join(warm_up, self.send_version_to_peers(&resolved.version)).await;
         self.versions.update_table(table, |state| {
             state.is_warming = false;
             state.advance_to(&resolved);

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{FileRef, IndexKind, Result};
+use stagedex_core::{Error, FileSource, Fragment, IndexKind, Result};
+use stagedex_table::NewRows;
 
 use crate::cache::Admission;
+use crate::compute::Cancellation;
 use crate::context::Context;
 use crate::local_segment::LocalSegment;
 use crate::node::Node;
@@ -29,6 +31,17 @@ impl Context<'_> {
         let mut views = self.snapshot.indexes.iter();
         views.try_for_each(|view| {
             self.build_groups(&view.uncovered, view.uncovered.roots.iter().collect())
+        })
+    }
+
+    fn index_new_fragments(&self, fragments: &[Arc<Fragment>]) -> Result<()> {
+        let files = fragments
+            .iter()
+            .map(|f| (&f.file, 0..f.file.content_length));
+        (self.get_files(Admission::IfIdleSpace)).read_ranges(&Vec::from_iter(files))?;
+        (self.node.bulk).for_each(&self.snapshot.indexes, usize::MAX, |view| {
+            let groups = (view.uncovered).group_new_fragments(&self.snapshot.version, fragments);
+            self.build_groups(&groups, groups.roots.iter().collect())
         })
     }
 
@@ -63,27 +76,25 @@ impl Context<'_> {
 }
 
 impl Node {
-    /// Loads the `files` of new fragments, if `table` has an index and is being queried. After
-    /// their commit, the node has under a second to index them, and the store may be busy.
-    pub async fn prefetch_fragments(
-        self: &Arc<Self>,
-        table: &str,
-        files: Vec<FileRef>,
-    ) -> Result<()> {
-        let served = self.versions.find_version(table);
-        if served.is_none_or(|served| served.manifest.indexes.is_empty())
-            || count_file_bytes(&files) > self.get_working_memory_bytes()
+    /// Indexes `rows` before their commit, if `table` has an index and is being queried. After the
+    /// commit, the node has under a second before queries need them, and the store may be busy.
+    pub async fn prefetch_fragments(self: &Arc<Self>, table: &str, rows: NewRows) -> Result<()> {
+        let Some(served) = self.versions.find_version(table) else {
+            return Ok(());
+        };
+        let fragments = rows.create_fragments(&served.manifest.schema, 0)?;
+        if served.manifest.indexes.is_empty()
+            || count_file_bytes(fragments.iter().map(|f| &f.file)) > self.get_working_memory_bytes()
         {
             return Ok(());
         }
         let node = self.clone();
-        let load = self.background_lane.run(move |_| {
-            let requests = Vec::from_iter(files.iter().map(|file| (file, 0..file.content_length)));
-            (node
-                .cache
-                .read_with_admission(&requests, Admission::IfIdleSpace))
-            .map(drop)
-        });
-        load.await
+        let index = move |cancellation: &Cancellation| {
+            Context::new(&node, &served, cancellation)?.index_new_fragments(&fragments)
+        };
+        // The commit goes ahead if the writer stops waiting, so the work continues.
+        let lane = self.background_lane.clone();
+        let task = self.runtime.spawn(async move { lane.run(index).await });
+        task.await.map_err(Error::internal)?
     }
 }

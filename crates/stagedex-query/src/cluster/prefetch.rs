@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{ErrorKind, FileRef, IndexSpec, Result, Segment, codec};
 use stagedex_storage::Store;
+use stagedex_table::NewRows;
 
 use super::list_query_nodes;
 use super::protocol::{PeerRequest, send_request};
@@ -52,16 +53,16 @@ pub async fn announce_build_files(
     drop(send_to_all_nodes(store, transport, &request, PING_TIMEOUT).await);
 }
 
-/// Asks every query node to load the `files` of new fragments of `table`, and returns when those
+/// Asks every query node to index `rows`, which are about to be added to `table`, and returns when those
 /// that are alive have done so, or after `timeout`.
 pub async fn prefetch_fragments(
     store: &Store,
     transport: &dyn PeerTransport,
     table: &str,
-    files: Vec<FileRef>,
+    rows: NewRows,
     timeout: Duration,
 ) {
-    let request = PeerRequest::PrefetchFragments(table.into(), files);
+    let request = PeerRequest::PrefetchFragments(table.into(), rows);
     drop(send_to_all_nodes(store, transport, &request, timeout).await);
 }
 

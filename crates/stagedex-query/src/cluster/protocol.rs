@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, FileRef, FragmentId, Result, codec};
 use stagedex_index::Hit;
-use stagedex_table::VersionRecord;
+use stagedex_table::{NewRows, VersionRecord};
 use stagedex_text::TextStatistics;
 use stagedex_vector::{FileProbes, SearchResult, VectorQuery};
 
@@ -26,9 +26,11 @@ pub(super) enum PeerRequest {
     Prefetch(PrefetchRequest),
     Shard(Shard),
     Announce(BuildAnnouncement),
-    /// The table and the files of fragments that are about to be committed.
-    PrefetchFragments(String, Vec<FileRef>),
     ReadFileRows(FileRowsRequest),
+    /// The table and the rows that are about to be committed.
+    PrefetchFragments(String, NewRows),
+    /// A version of a table that the sender is about to serve, and holds the right to use.
+    LoadVersion(Arc<str>, VersionRecord),
 }
 
 /// What all shards of one fan-out have in common. The sender holds the right to use the version.
@@ -164,8 +166,11 @@ impl Node {
                 });
             }
             PeerRequest::Prefetch(request) => self.prefetch_build(request).await?,
-            PeerRequest::PrefetchFragments(table, files) => {
-                self.prefetch_fragments(&table, files).await?;
+            PeerRequest::PrefetchFragments(table, rows) => {
+                self.prefetch_fragments(&table, rows).await?;
+            }
+            PeerRequest::LoadVersion(table, record) => {
+                self.load_peer_snapshot(&table, record).await?
             }
             PeerRequest::Announce(announcement) => self.start_prefetch(announcement),
             PeerRequest::Shard(shard) => return self.answer_shard_request(shard).await,

@@ -26,7 +26,7 @@ impl Node {
         let query = shard.query.clone();
         let (table, environment) = (&query.table, self.environment());
         self.track_peer_query(table);
-        let load = self.load_peer_version(&query);
+        let load = self.load_peer_version(table, query.record);
         let version = match shard.skips_cold_files {
             false => Some(load.await),
             true if count_rows(&shard.items) > 0

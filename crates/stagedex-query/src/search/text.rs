@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Result, split_by_bytes};
-use stagedex_index::Hit;
+use stagedex_index::{Hit, RowFilter};
 use stagedex_text::{ScoreThreshold, TextExcerpt, TextPart, TextQuery, TextSearch, TextStatistics};
 
 use super::filter::SelectedRows;
@@ -12,7 +13,7 @@ use super::ranking::{Order, keep_best_hits};
 use crate::cache::Admission;
 use crate::cluster::{FilePosition, ShardItem, ShardOperation, ShardResult};
 use crate::context::Context;
-use crate::local_segment::LocalSegment;
+use crate::local_segment::{LocalSegment, RelativeRows};
 use crate::mask::RowMask;
 use crate::plan::TextPlan;
 use crate::snapshot::IndexView;
@@ -45,21 +46,45 @@ impl TextOperation {
             result.statistics += &TextStatistics::collect(&self.query, parts)?;
             return Ok(());
         };
-        let hits = self.create_search(statistics, bounds).search_parts(parts)?;
+        let hits = self
+            .create_search(statistics, bounds.0, bounds.1)
+            .search_parts(parts)?;
         self.add_hits(hits, result);
+        Ok(())
+    }
+
+    /// Like [`Self::apply`], for in-memory segments.
+    fn apply_to_groups(
+        &self,
+        segments: &[(&FragmentGroup, Arc<LocalSegment>)],
+        (mask, threshold): (&RowMask, &ScoreThreshold),
+        result: &mut ShardResult,
+    ) -> Result<()> {
+        let Some(statistics) = &self.statistics else {
+            let parts = segments.iter().flat_map(|(_, segment)| &segment.text_parts);
+            return self.apply(parts, (mask, threshold), result);
+        };
+        for (group, segment) in segments {
+            let rows = RelativeRows::new(group, mask);
+            let search = self.create_search(statistics, &rows, threshold);
+            let mut hits = search.search_parts(&segment.text_parts)?;
+            rows.translate_hits(&mut hits);
+            self.add_hits(hits, result);
+        }
         Ok(())
     }
 
     fn create_search<'a>(
         &'a self,
         statistics: &'a TextStatistics,
-        (mask, threshold): (&'a RowMask, &'a ScoreThreshold),
+        filter: &'a dyn RowFilter,
+        threshold: &'a ScoreThreshold,
     ) -> TextSearch<'a> {
         TextSearch {
             query: &self.query,
             statistics,
             limit: self.limit,
-            filter: mask,
+            filter,
             threshold,
         }
     }
@@ -75,7 +100,7 @@ impl TextOperation {
 struct TextSources<'a> {
     sharded_files: Vec<ShardItem>,
     local_files: Vec<&'a FileRef>,
-    local_segments: Vec<Arc<LocalSegment>>,
+    local_segments: Vec<(&'a FragmentGroup, Arc<LocalSegment>)>,
     /// Too many to keep in memory together, so each step may build them again.
     transient_groups: Vec<&'a FragmentGroup>,
 }
@@ -120,9 +145,21 @@ impl Context<'_> {
     ) -> Result<ShardResult> {
         let mut result = ShardResult::default();
         let parts = self.open_loaded_files(files, Self::open_text_part)?;
-        let loaded = parts.iter().flatten().map(|part| &**part);
-        let loaded = loaded.take_while(|_| self.cancellation.check().is_ok());
-        operation.apply(loaded, bounds, &mut result)?;
+        let loaded = Vec::from_iter(parts.iter().flatten().map(|part| &**part));
+        match &operation.statistics {
+            None => operation.apply(loaded, bounds, &mut result)?,
+            Some(statistics) => {
+                let search = operation.create_search(statistics, bounds.0, bounds.1);
+                let hits = self.node.share_items(&loaded, |parts| {
+                    search.search_parts(
+                        parts
+                            .copied()
+                            .take_while(|_| self.cancellation.check().is_ok()),
+                    )
+                })?;
+                operation.add_hits(hits.concat(), &mut result);
+            }
+        }
         // This discards the partial result of a cancelled step.
         self.cancellation.check()?;
         let cold = files.iter().zip(&parts).filter(|(_, part)| part.is_none());
@@ -150,7 +187,7 @@ impl Context<'_> {
             result.statistics += &TextStatistics::collect_excerpts(&operation.query, &excerpts)?;
             return Ok(());
         };
-        let search = operation.create_search(statistics, bounds);
+        let search = operation.create_search(statistics, bounds.0, bounds.1);
         let sizes: Vec<_> = excerpts
             .iter()
             .map(TextExcerpt::count_missing_bytes)
@@ -191,10 +228,9 @@ impl Context<'_> {
         }
         let uncovered: &UncoveredFragments = &plan.coverage.uncovered;
         let cover = self.wait_for_cover(uncovered).await;
-        sources
-            .local_segments
-            .extend(cover.built.into_iter().map(|(_, segment)| segment));
-        let build = |group: &&FragmentGroup| self.get_local_segment(uncovered, group);
+        sources.local_segments = cover.built;
+        let build =
+            |&group: &&'p FragmentGroup| Ok((group, self.get_local_segment(uncovered, group)?));
         let missing_bytes: u64 = cover.missing.iter().map(|group| group.column_bytes).sum();
         if missing_bytes <= MAX_INLINE_BUILD_BYTES {
             for group in &cover.missing {
@@ -217,44 +253,45 @@ impl Context<'_> {
         operation: &TextOperation,
         rows: &SelectedRows<'_>,
     ) -> Result<ShardResult> {
-        let bounds = (&*rows.mask, &ScoreThreshold::default());
-        let mut result = self.read_text_files(&sources.local_files, operation, bounds)?;
-        if !sources.local_segments.is_empty() {
-            let parts = sources
-                .local_segments
-                .iter()
-                .flat_map(|segment| &segment.text_parts);
-            operation.apply(parts, bounds, &mut result)?;
+        let read_local = async { self.read_local_text(plan, sources, operation, &rows.mask) };
+        if sources.sharded_files.is_empty() {
+            return read_local.await;
         }
+        let rows = SelectedRows {
+            mask: rows.mask.clone(),
+            filter: rows.filter.filter(|_| operation.statistics.is_some()),
+        };
+        let step = ShardOperation::Text(operation.clone());
+        // The requests go first, so that the local work overlaps their round trip.
+        let fan_out = self.fan_out(&rows, step, sources.sharded_files.clone());
+        let (shards, mut result) = try_join(fan_out, read_local).await?;
+        for shard in shards {
+            result.statistics += &shard.statistics;
+            operation.add_hits(shard.hits, &mut result);
+        }
+        Ok(result)
+    }
+
+    fn read_local_text(
+        &self,
+        plan: &TextPlan,
+        sources: &TextSources<'_>,
+        operation: &TextOperation,
+        mask: &RowMask,
+    ) -> Result<ShardResult> {
+        let bounds = (mask, &ScoreThreshold::default());
+        let mut result = self.read_text_files(&sources.local_files, operation, bounds)?;
+        operation.apply_to_groups(&sources.local_segments, bounds, &mut result)?;
         let max_bytes = self.node.get_working_memory_bytes();
         for groups in split_by_bytes(&sources.transient_groups, max_bytes, |group| {
             group.column_bytes
         }) {
-            let build =
-                |group: &&FragmentGroup| self.get_local_segment(&plan.coverage.uncovered, group);
+            let uncovered = &plan.coverage.uncovered;
+            let build = |&group: &_| Ok((group, self.get_local_segment(uncovered, group)?));
             self.node.bulk.run(|| {
                 let segments = self.node.bulk.map(groups, build)?;
-                operation.apply(
-                    segments.iter().flat_map(|s| &s.text_parts),
-                    bounds,
-                    &mut result,
-                )
+                operation.apply_to_groups(&segments, bounds, &mut result)
             })?;
-        }
-        if !sources.sharded_files.is_empty() {
-            let rows = SelectedRows {
-                mask: rows.mask.clone(),
-                filter: rows.filter.filter(|_| operation.statistics.is_some()),
-            };
-            let (step, items) = (
-                ShardOperation::Text(operation.clone()),
-                sources.sharded_files.clone(),
-            );
-            for shard in self.fan_out(&rows, step, items).await? {
-                result.statistics += &shard.statistics;
-                result.hits.extend(shard.hits);
-            }
-            keep_best_hits(&mut result.hits, Order::DescendingValue, operation.limit);
         }
         Ok(result)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{Error, FileRef, Result, Segment};
+use stagedex_core::{Result, Segment};
 use stagedex_index::{Hit, RowFilter};
 use stagedex_vector::{
     FileProbes, SearchResult, SelectedPositions, VectorQuery, VectorSegment,
@@ -15,7 +15,7 @@ use super::ranking::{Order, keep_best_hits};
 use crate::cache::Admission;
 use crate::cluster::{FilePosition, ShardItem, ShardOperation};
 use crate::context::Context;
-use crate::local_segment::{GroupCover, LocalVectorSegment};
+use crate::local_segment::{GroupCover, RelativeRows};
 use crate::mask::RowMask;
 use crate::plan::VectorPlan;
 use crate::snapshot::SegmentView;
@@ -49,7 +49,7 @@ impl NearestHits {
 struct VectorSegments<'a> {
     /// Each with the position of its index in the snapshot.
     committed: Vec<(usize, &'a SegmentView, Arc<VectorSegment>)>,
-    local: Vec<&'a LocalVectorSegment>,
+    local: &'a GroupCover<'a>,
 }
 
 impl Context<'_> {
@@ -118,13 +118,10 @@ impl Context<'_> {
                 committed.push((index_position, segment_view, opened));
             }
         }
-        let local: Option<_> = cover
-            .built
-            .iter()
-            .map(|(_, local)| local.vector.as_ref())
-            .collect();
-        let local = local.ok_or_else(|| Error::internal("a vector group has no vector segment"))?;
-        Ok(VectorSegments { committed, local })
+        Ok(VectorSegments {
+            committed,
+            local: cover,
+        })
     }
 
     async fn search_segments(
@@ -142,13 +139,9 @@ impl Context<'_> {
             let result = search.await?;
             nearest.add_result(result);
         }
-        for local in &segments.local {
-            let open_file = |file: &FileRef| local.get_partition_file(file);
-            nearest.add_result(
-                local
-                    .segment
-                    .search(&nearest.query, &*rows.mask, &open_file)?,
-            );
+        for (group, local) in &segments.local.built {
+            let rows = RelativeRows::new(group, &*rows.mask);
+            nearest.add_result(local.search_vectors(&nearest.query, &rows)?);
         }
         Ok(nearest.result)
     }

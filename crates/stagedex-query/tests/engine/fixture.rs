@@ -239,6 +239,16 @@ impl Fixture {
 
     /// Commits `rows` as fragments of `fragment_row_count` rows.
     pub async fn append(&mut self, rows: &[Row], fragment_row_count: usize) {
+        let (transaction, rows) = self.prepare_append(rows, fragment_row_count).await;
+        self.commit(transaction, Change::Append(rows)).await;
+    }
+
+    /// Writes the fragments of [`Self::append`], which the caller must commit next.
+    pub async fn prepare_append(
+        &mut self,
+        rows: &[Row],
+        fragment_row_count: usize,
+    ) -> (TransactionId, NewRows) {
         let transaction = self.open_transaction(Operation::Append).await;
         let first_id = self.load_manifest().await.next_fragment_id;
         let mut fragments = Vec::new();
@@ -270,8 +280,7 @@ impl Fixture {
             );
         }
         let schema = create_schema();
-        self.commit(transaction, Change::Append(NewRows { schema, fragments }))
-            .await;
+        (transaction, NewRows { schema, fragments })
     }
 
     pub async fn delete(&mut self, is_deleted: impl Fn(&Row) -> bool) {

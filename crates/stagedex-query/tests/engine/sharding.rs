@@ -22,6 +22,7 @@ use stagedex_storage::Store;
 use stagedex_storage::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use stagedex_table::Change;
 
+use crate::brute_force::decode_ranking;
 use crate::fixture::*;
 use crate::search::check_queries;
 
@@ -41,14 +42,17 @@ struct Network {
     faults: Mutex<BTreeMap<String, Fault>>,
     request_count: AtomicU64,
     faulted_request_count: AtomicU64,
-    first_request: OnceLock<Bytes>,
+    /// The first request that has the term `w1`.
+    first_text_request: OnceLock<Bytes>,
 }
 
 #[async_trait]
 impl PeerTransport for Network {
     async fn send_request(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.request_count.fetch_add(1, Relaxed);
-        self.first_request.get_or_init(|| request.clone());
+        if request.windows(3).any(|bytes| bytes == b"\x02w1") {
+            self.first_text_request.get_or_init(|| request.clone());
+        }
         let fault = self.faults.lock().get(url).copied();
         self.faulted_request_count
             .fetch_add(fault.is_some().into(), Relaxed);
@@ -199,27 +203,35 @@ async fn prefetch_reports_a_corrupt_file() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn prefetched_fragment_is_searched_without_the_store() {
+async fn rows_are_indexed_before_their_commit() {
     let mut fixture = Fixture::new().await;
-    fixture.append(&generate_rows(0..1000), 1000).await;
-    fixture.build(vec![create_text_spec("text")]).await;
+    fixture.append(&generate_rows(0..3000), 1000).await;
+    fixture.build(create_all_specs(Metric::L2)).await;
     let (network, engine) = start_nodes(&fixture, 1 << 30).await;
-    let request = json!({"text": "w1", "consistency": "strong"});
-    let first = run_query(&engine, request.clone()).await.unwrap();
-    fixture.append(&generate_rows(1000..2000), 1000).await;
-    let files = vec![fixture.load_manifest().await.fragments[1].file.clone()];
-    prefetch_fragments(
-        &fixture.store,
-        &*network,
-        TABLE,
-        files,
-        Duration::from_secs(30),
-    )
-    .await;
+    check_queries(&fixture, &engine, Metric::L2).await;
+    let (transaction, rows) = fixture
+        .prepare_append(&generate_rows(3000..9000), 3000)
+        .await;
+    let timeout = Duration::from_secs(30);
+    prefetch_fragments(&fixture.store, &*network, TABLE, rows.clone(), timeout).await;
+    fixture.commit(transaction, Change::Append(rows)).await;
 
+    // A query that names its version starts no warm-up, and would scan for exact distances.
+    let version = fixture.load_manifest().await.version.number;
+    let vector = (fixture.rows.iter().rev()).find_map(|(_, row)| row.vector.as_ref());
+    let rank_rows = async |is_exhaustive: bool| {
+        let request = json!({"vector": vector, "version": version, "exhaustive": is_exhaustive});
+        decode_ranking(&run_query(&engine, request).await.unwrap())
+    };
+    let (estimated, exact) = (rank_rows(false).await, rank_rows(true).await);
+    assert_eq!(estimated[0].0, exact[0].0);
+    assert!(exact[1..].iter().any(|hit| hit.0 >= 3000));
+    assert!(estimated[1..].iter().all(|hit| !exact.contains(hit)));
     let read_bytes = engine.get_cache_statistics().store_read_bytes;
-    assert!(run_query(&engine, request).await.unwrap().version > first.version);
+    let request = json!({"text": "w1", "filter": "category = 1", "version": version});
+    run_query(&engine, request).await.unwrap();
     assert_eq!(engine.get_cache_statistics().store_read_bytes, read_bytes);
+    check_queries(&fixture, &engine, Metric::L2).await;
     let idle_engine = network.engines.lock()["b"].clone();
     assert_eq!(idle_engine.get_cache_statistics().store_read_bytes, 0);
 }
@@ -298,7 +310,7 @@ async fn node_that_cannot_read_the_manifest_answers_a_peer_without_it() {
     let cut_off_engine = QueryEngine::start(store, Fixture::create_options())
         .await
         .unwrap();
-    let request = network.first_request.get().unwrap();
+    let request = network.first_text_request.get().unwrap();
     let response = cut_off_engine.handle_peer_request(request.clone()).await;
     // A node without a cache skips every item too.
     assert_eq!(response, engine.handle_peer_request(request.clone()).await);

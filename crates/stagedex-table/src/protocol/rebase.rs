@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stagedex_core::{Error, FileRef, Fragment, Result, Schema, Segment};
+use stagedex_core::{Error, FileRef, Fragment, FragmentId, Result, Schema, Segment};
 
 use crate::{
     Index, IndexSegment, IndexUpdate, Manifest, NewIndex, NewRows, RowUpdate, SegmentId,
@@ -162,23 +162,10 @@ impl<'a> Rebase<'a> {
         if self.next.schema.columns.is_empty() && rows.schema.key == self.next.schema.key {
             self.next.schema = Arc::new(rows.schema.clone());
         }
-        let column_order = match_columns(&self.next.schema, &rows.schema)?;
-        for fragment in rows.fragments.iter().filter(|f| f.row_count > 0) {
+        for fragment in rows.create_fragments(&self.next.schema, self.next.next_fragment_id)? {
             self.check_ownership(&fragment.file)?;
-            let id = self.next.next_fragment_id;
-            self.next.next_fragment_id = (id.checked_add(1))
-                .ok_or_else(|| Error::invalid_input("the table has used all 2^32 fragment ids"))?;
-            let get_bytes = |&index| fragment.column_bytes.get(index).copied();
-            let column_bytes: Option<Vec<u64>> = column_order.iter().map(get_bytes).collect();
-            self.next.fragments.push(Arc::new(Fragment {
-                id,
-                file: fragment.file.clone(),
-                row_count: fragment.row_count,
-                column_bytes: column_bytes
-                    .ok_or_else(|| Error::invalid_input("column_bytes lacks a column"))?,
-                deletions: None,
-                key_range: fragment.key_range.clone(),
-            }));
+            self.next.next_fragment_id = fragment.id + 1;
+            self.next.fragments.push(fragment);
         }
         Ok(())
     }
@@ -233,6 +220,35 @@ impl<'a> Rebase<'a> {
             "file {:?} does not belong to transaction {}",
             file.path, self.transaction
         )))
+    }
+}
+
+impl NewRows {
+    /// Returns the fragments that a commit adds to a table with `schema`, with ids from `first_id`.
+    pub fn create_fragments(
+        &self,
+        schema: &Schema,
+        first_id: FragmentId,
+    ) -> Result<Vec<Arc<Fragment>>> {
+        let column_order = match_columns(schema, &self.schema)?;
+        let mut ids = first_id..FragmentId::MAX;
+        let fragments = self.fragments.iter().filter(|f| f.row_count > 0);
+        let fragments = fragments.map(|fragment| {
+            let get_bytes = |&index| fragment.column_bytes.get(index).copied();
+            let column_bytes: Option<Vec<u64>> = column_order.iter().map(get_bytes).collect();
+            Ok(Arc::new(Fragment {
+                id: (ids.next()).ok_or_else(|| {
+                    Error::invalid_input("the table has used all 2^32 fragment ids")
+                })?,
+                file: fragment.file.clone(),
+                row_count: fragment.row_count,
+                column_bytes: column_bytes
+                    .ok_or_else(|| Error::invalid_input("column_bytes lacks a column"))?,
+                deletions: None,
+                key_range: fragment.key_range.clone(),
+            }))
+        });
+        fragments.collect()
     }
 }
 

@@ -1,14 +1,14 @@
-//! Lets the query nodes load new fragments before their commit. See `journal/fleet-scaling.md`.
+//! Lets the query nodes index new rows before their commit. See `journal/uncovered-fragments.md`.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stagedex_core::{FileRef, Result};
+use stagedex_core::Result;
 use stagedex_query::prefetch_fragments;
 use stagedex_storage::Store;
-use stagedex_table::{Change, TableClient, TableCommand, TableRequest, TableResponse};
+use stagedex_table::{Change, NewRows, TableClient, TableCommand, TableRequest, TableResponse};
 
 use super::{LeaderClient, NodeClient};
 
@@ -24,25 +24,25 @@ pub(crate) struct PrefetchingTableClient {
     pub client: NodeClient,
 }
 
-fn list_new_files(command: &TableCommand) -> Vec<FileRef> {
-    let rows = match command {
+fn find_new_rows(command: &TableCommand) -> Option<&NewRows> {
+    match command {
         TableCommand::Commit(request) => match &request.change {
             Change::Append(rows) => Some(rows),
             Change::Update(update) => update.new_rows.as_ref(),
             _ => None,
         },
         _ => None,
-    };
-    let fragments = rows.into_iter().flat_map(|rows| &rows.fragments);
-    fragments.map(|fragment| fragment.file.clone()).collect()
+    }
 }
 
 #[async_trait]
 impl TableClient for PrefetchingTableClient {
     async fn send_request(&self, request: TableRequest) -> Result<TableResponse> {
-        let (table, files) = (&request.table, list_new_files(&request.command));
-        if PREFETCHED_BYTES.contains(&files.iter().map(|file| file.size_bytes).sum()) {
-            prefetch_fragments(&self.store, &self.client, table, files, PREFETCH_TIMEOUT).await;
+        if let Some(rows) = find_new_rows(&request.command)
+            && PREFETCHED_BYTES.contains(&rows.fragments.iter().map(|f| f.file.size_bytes).sum())
+        {
+            let (table, rows) = (&request.table, rows.clone());
+            prefetch_fragments(&self.store, &self.client, table, rows, PREFETCH_TIMEOUT).await;
         }
         TableClient::send_request(&*self.leader, request).await
     }
