@@ -9,6 +9,7 @@ use serde::de::{MapAccess, Visitor};
 use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
+use super::json_numbers::{RawEntries, may_be_rounded, parse_again, restore_numbers};
 use super::json_values::{check_value, create_array};
 use super::line_chunks::{LineChunk, LineChunkReader, MAX_LINE_BYTES, map_chunks};
 use super::source::Source;
@@ -115,12 +116,23 @@ fn parse_batch(chunk: &LineChunk, schema: &Schema, arrow_schema: &SchemaRef) -> 
     let fields = arrow_schema.fields();
     let mut columns = vec![Vec::new(); fields.len()];
     let mut rows = Vec::new();
-    for row in parse_rows(chunk) {
+    for (row, (_, range)) in parse_rows(chunk).zip(&chunk.lines) {
         let mut row = row?;
+        let mut raw_entries: Option<RawEntries<'_>> = None;
         for (field, values) in fields.iter().zip(&mut columns) {
-            let value = row.entries.remove(field.name()).unwrap_or_default();
-            let checked = check_value(&value, field.data_type());
-            checked.map_err(|error| row.locate_error(Some(field.name()), error))?;
+            let mut value = row.entries.remove(field.name()).unwrap_or_default();
+            let locate_error = |error| row.locate_error(Some(field.name()), error);
+            if may_be_rounded(&value, field.data_type()) {
+                let raw_entries = match &raw_entries {
+                    Some(entries) => entries,
+                    None => {
+                        raw_entries.insert(parse_again(chunk.text[range.clone()].trim_ascii_end())?)
+                    }
+                };
+                restore_numbers(&mut value, raw_entries[field.name()], field.data_type())
+                    .map_err(locate_error)?;
+            }
+            check_value(&value, field.data_type()).map_err(locate_error)?;
             values.push(value);
         }
         for unknown_name in row.entries.keys() {

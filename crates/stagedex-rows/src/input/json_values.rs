@@ -14,22 +14,33 @@ use stagedex_core::{Error, Result};
 use super::ValueError;
 use super::vectors::is_exact_element;
 
-/// Above it, a number with a fraction or exponent may have been rounded by the parser.
-const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 /// The least number that rounds to infinity in half precision.
 const FLOAT16_OVERFLOW: f64 = 65_520.0;
 /// Bounds the work of decimal arithmetic. No decimal type has more than 76 digits.
 const MAX_DECIMAL_BYTES: usize = 400;
 const SECONDS_PER_DAY: i64 = 86_400;
 
-pub(super) fn report_unexpected(value: &Value, expected: &str) -> Error {
+pub(super) fn report_unexpected(value: &impl ToString, expected: &str) -> Error {
     Error::invalid_input(format!(
         "found {:.60}, expected {expected}",
         value.to_string()
     ))
 }
 
-/// Refuses what `arrow_json` would convert silently, such as 1.5 or "1" in an integer column.
+/// Returns the type of the entry `name` of an object, if `data_type` is a map or has that field.
+pub(super) fn get_entry_type<'a>(data_type: &'a DataType, name: &str) -> Option<&'a DataType> {
+    match data_type {
+        DataType::Struct(fields) => Some(fields.find(name)?.1.data_type()),
+        DataType::Map(pair, _) => match pair.data_type() {
+            DataType::Struct(fields) => Some(fields.last()?.data_type()),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Refuses what `arrow_json` would convert silently, such as "1" in an integer column. `value` has
+/// passed [`super::json_numbers::restore_numbers`].
 pub(super) fn check_value(value: &Value, data_type: &DataType) -> Result<()> {
     let is_valid = match (value, data_type) {
         (Value::Null, _) | (Value::Bool(_), DataType::Boolean) => true,
@@ -39,24 +50,13 @@ pub(super) fn check_value(value: &Value, data_type: &DataType) -> Result<()> {
                 .iter()
                 .try_for_each(|value| check_value(value, item.data_type()));
         }
-        (Value::Object(entries), DataType::Struct(fields)) => {
-            return entries
-                .iter()
-                .try_for_each(|(name, value)| match fields.find(name) {
-                    Some((_, field)) => check_value(value, field.data_type()),
-                    None => Err(Error::invalid_input(format!(
-                        "field {name:?} is not in {data_type}"
-                    ))),
-                });
+        (Value::Object(entries), DataType::Struct(_) | DataType::Map(..)) => {
+            return entries.iter().try_for_each(|(name, value)| {
+                let missing =
+                    || Error::invalid_input(format!("field {name:?} is not in {data_type}"));
+                check_value(value, get_entry_type(data_type, name).ok_or_else(missing)?)
+            });
         }
-        (Value::Object(entries), DataType::Map(pair, _)) => match pair.data_type() {
-            DataType::Struct(fields) => {
-                return entries
-                    .values()
-                    .try_for_each(|v| check_value(v, fields[1].data_type()));
-            }
-            _ => false,
-        },
         (Value::Number(number), _) => is_valid_number(number, data_type),
         (Value::String(text), _) => is_valid_text(text, data_type),
         _ => false,
@@ -93,29 +93,20 @@ fn check_vector(items: &[Value]) -> Result<()> {
 fn is_valid_number(number: &Number, data_type: &DataType) -> bool {
     let float = number.as_f64().unwrap_or_default();
     if let Some(scale) = get_decimal_scale(data_type) {
-        // The parser may have rounded a longer number; such a decimal must be sent as a string.
-        let max_digit_count = if number.is_f64() {
-            f64::DIGITS.into()
-        } else {
-            u64::MAX
-        };
-        return is_exact_decimal(&number.to_string(), scale, max_digit_count);
+        return parse_decimal(&number.to_string(), scale).is_some();
     }
     match data_type {
         DataType::Float16 => float.abs() < FLOAT16_OVERFLOW,
         DataType::Float32 => (float as f32).is_finite(),
         DataType::Float64 => true,
-        _ if data_type.is_integer() || data_type.is_temporal() => {
-            !number.is_f64() || (float.fract() == 0.0 && float.abs() < MAX_EXACT_INTEGER)
-        }
-        _ => false,
+        _ => data_type.is_integer() || data_type.is_temporal(),
     }
 }
 
 /// Text that is not a time at all passes here, and fails in [`create_array`].
 fn is_valid_text(text: &str, data_type: &DataType) -> bool {
     if let Some(scale) = get_decimal_scale(data_type) {
-        return is_exact_decimal(text, scale, u64::MAX);
+        return parse_decimal(text, scale).is_some();
     }
     let parse_instant = || string_to_datetime(&"+00:00".parse::<Tz>().ok()?, text).ok();
     let has_precision = |unit| {
@@ -147,7 +138,7 @@ fn is_whole_units(nanoseconds: i64, unit: TimeUnit) -> bool {
     nanoseconds % 10i64.pow(digit_count) == 0
 }
 
-fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
+pub(super) fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
     use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
     match data_type {
         Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
@@ -157,13 +148,13 @@ fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
     }
 }
 
-fn is_exact_decimal(text: &str, scale: i8, max_digit_count: u64) -> bool {
-    text.len() <= MAX_DECIMAL_BYTES
-        && text.trim().parse::<BigDecimal>().is_ok_and(|number| {
-            let number = number.normalized();
-            number.digits() <= max_digit_count
-                && (number.is_zero() || number.fractional_digit_count() <= scale.into())
-        })
+/// Returns `None` unless `text` is a number without more than `scale` fractional digits.
+pub(super) fn parse_decimal(text: &str, scale: i8) -> Option<BigDecimal> {
+    if text.len() > MAX_DECIMAL_BYTES {
+        return None;
+    }
+    let number = text.trim().parse::<BigDecimal>().ok()?.normalized();
+    (number.is_zero() || number.fractional_digit_count() <= scale.into()).then_some(number)
 }
 
 /// `values` have passed [`check_value`]. Vectors become lists, which are validated later.

@@ -6,6 +6,7 @@ mod expansion;
 mod ipc;
 mod json_inference;
 mod json_lines;
+mod json_numbers;
 mod json_values;
 mod line_chunks;
 mod normalizer;

@@ -1,3 +1,4 @@
+use stagedex_core::{Column, ColumnType, Schema};
 use stagedex_rows::format_column_type;
 
 use super::*;
@@ -133,22 +134,93 @@ fn bad_lines_are_refused_with_their_row_line_and_column() {
     }
 }
 
+fn arrow_type(name: &str) -> ColumnType {
+    ColumnType::Arrow(name.into())
+}
+
+/// Returns what a column of `column_type` stores for the JSON text `value`.
+fn load_value(column_type: &ColumnType, value: &str) -> stagedex_core::Result<Value> {
+    let columns = [("id", arrow_type("Int64")), ("value", column_type.clone())];
+    let columns = columns.map(|(name, column_type)| Column {
+        name: name.into(),
+        column_type,
+    });
+    let schema = Schema {
+        key: "id".into(),
+        columns: columns.into(),
+    };
+    let input = create_json(format!(r#"{{"id": 1, "value": {value}}}"#));
+    Ok(load_rows(&input, &schema)?[0]["value"].take())
+}
+
+#[test]
+fn numbers_keep_the_digits_that_f64_lacks() {
+    let cases = [
+        (
+            "Decimal128(38, 2)",
+            "12345678901234567.89",
+            json!("12345678901234567.89"),
+        ),
+        (
+            "Decimal128(38, 0)",
+            "100000000000000000000001",
+            json!("100000000000000000000001"),
+        ),
+        ("Decimal128(38, 2)", "-1.25E+1", json!("-12.50")),
+        (
+            "Int64",
+            "9007199254740993.0",
+            json!(9_007_199_254_740_993_i64),
+        ),
+        (
+            r#"Struct("a": List(Decimal128(38, 20)), "b": Float64)"#,
+            r#"{"b": 0.1, "a": [null, 0.10000000000000000001]}"#,
+            json!({"a": [null, "0.10000000000000000001"], "b": 0.1}),
+        ),
+    ];
+    for (type_name, value, expected) in cases {
+        assert_eq!(load_value(&arrow_type(type_name), value), Ok(expected));
+    }
+    let first_append = create_json(r#"{"id": 1, "hash": 123456789012345678901234567890}"#);
+    assert_refused(load_first(&first_append), "write it as a string");
+}
+
 #[test]
 fn values_that_their_column_would_change_are_refused() {
-    use stagedex_core::{Column, ColumnType};
-
-    let arrow_type = |name: &str| ColumnType::Arrow(name.into());
     let vector_type = || ColumnType::Vector { dimension: 2 };
     let wide_decimal = || arrow_type("Decimal128(38, 2)");
     // Each case has a value that is stored exactly, and one that would not be.
     let cases = [
         (arrow_type("Decimal128(10, 2)"), "1.2300", "1.239"),
         (arrow_type("Decimal128(10, 2)"), r#""1.2300""#, r#""1.239""#),
+        (wide_decimal(), "0e-999999999", "1.2300000000000000001"),
+        (wide_decimal(), "1e30", "1e-999999999"),
+        (arrow_type("Int64"), "1.0", "1.00000000000000000001"),
+        (arrow_type("Int64"), "-0.0", "1e-400"),
+        (arrow_type("UInt64"), "1e19", "18446744073709551616"),
+        (arrow_type("Timestamp(ms)"), "1e3", "1000.00000000000000001"),
         (
-            wide_decimal(),
-            r#""12345678901234567.89""#,
-            "12345678901234567.89",
+            arrow_type("List(Int64)"),
+            "[1, 2.0]",
+            "[1, 1.99999999999999999]",
         ),
+        (
+            arrow_type("Float64"),
+            "9007199254740993.0",
+            "9007199254740993",
+        ),
+        // The shortest digits of 2^70, and all of them.
+        (
+            arrow_type("Float64"),
+            "1180591620717411300000",
+            "1180591620717411300001",
+        ),
+        (
+            arrow_type("Float64"),
+            "1180591620717411303424",
+            "1180591620717411303425",
+        ),
+        (vector_type(), "[1, 1e30]", "[1, 1180591620717411303425]"),
         (wide_decimal(), "12345678901234567891", "1e-3"),
         (arrow_type("List(Decimal128(10, 2))"), "[1.5]", "[1.555]"),
         (
@@ -172,24 +244,9 @@ fn values_that_their_column_would_change_are_refused() {
         (vector_type(), "[0.5, 16777217]", "[1, 1152921504606846977]"),
     ];
     for (column_type, exact, inexact) in cases {
-        let columns = [("id", arrow_type("Int64")), ("value", column_type)];
-        let columns = columns.map(|(name, column_type)| Column {
-            name: name.into(),
-            column_type,
-        });
-        let schema = Schema {
-            key: "id".into(),
-            columns: columns.into(),
-        };
-        let load_value = |value| {
-            load_rows(
-                &create_json(format!(r#"{{"id": 1, "value": {value}}}"#)),
-                &schema,
-            )
-        };
-        load_value(exact).unwrap();
+        load_value(&column_type, exact).unwrap();
         assert_refused(
-            load_value(inexact),
+            load_value(&column_type, inexact),
             "row 0 (line 1), column \"value\": found",
         );
     }

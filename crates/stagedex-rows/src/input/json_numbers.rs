@@ -1,0 +1,116 @@
+//! Recovers, from a line's text, the numbers that the JSON parser may have rounded to `f64`.
+//!
+//! Vectors, floats and 64-bit integers need no text, so a line with only those is parsed once.
+
+use std::collections::BTreeMap;
+
+use arrow_schema::DataType;
+use bigdecimal::{BigDecimal, ToPrimitive};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Number, Value};
+use stagedex_core::{Error, Result};
+
+use super::json_values::{get_decimal_scale, get_entry_type, parse_decimal, report_unexpected};
+
+/// Every integer below it is an `f64`.
+const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+pub(super) type RawEntries<'a> = BTreeMap<String, &'a RawValue>;
+
+/// Whether `value` has a number whose rounding would matter in a column of `data_type`.
+pub(super) fn may_be_rounded(value: &Value, data_type: &DataType) -> bool {
+    match (value, data_type) {
+        (Value::Number(number), DataType::Float64) => is_large(number),
+        (Value::Number(number), _) => number.is_f64() && is_exact_type(data_type),
+        (Value::Array(items), DataType::List(item)) => {
+            (items.iter()).any(|value| may_be_rounded(value, item.data_type()))
+        }
+        // Integers beyond 64 bits look like floats, so a list of them would pass for a vector.
+        (Value::Array(items), DataType::FixedSizeList(..)) => {
+            let first_float = items.iter().find(|item| item.is_f64());
+            first_float.and_then(Value::as_number).is_some_and(is_large)
+        }
+        (Value::Object(entries), _) => entries.iter().any(|(name, value)| {
+            get_entry_type(data_type, name).is_some_and(|entry| may_be_rounded(value, entry))
+        }),
+        _ => false,
+    }
+}
+
+fn is_large(number: &Number) -> bool {
+    (number.as_f64()).is_some_and(|float| float.abs() >= MAX_EXACT_INTEGER)
+}
+
+fn is_exact_type(data_type: &DataType) -> bool {
+    data_type.is_temporal() || (data_type.is_numeric() && !data_type.is_floating())
+}
+
+/// Parses text that is known to be valid.
+pub(super) fn parse_again<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T> {
+    serde_json::from_slice(text).map_err(Error::internal)
+}
+
+/// Replaces each number of `value` that [`may_be_rounded`] by what `raw`, its text, says. Fails if
+/// a column of `data_type` cannot hold that.
+pub(super) fn restore_numbers(
+    value: &mut Value,
+    raw: &RawValue,
+    data_type: &DataType,
+) -> Result<()> {
+    if !may_be_rounded(value, data_type) {
+        return Ok(());
+    }
+    let text = raw.get();
+    match value {
+        Value::Array(items) => {
+            let item_type = match data_type {
+                DataType::List(item) => item.data_type(),
+                _ => &DataType::Float64,
+            };
+            let raw_items: Vec<&RawValue> = parse_again(text.as_bytes())?;
+            (items.iter_mut().zip(raw_items))
+                .try_for_each(|(item, raw)| restore_numbers(item, raw, item_type))
+        }
+        Value::Object(entries) => {
+            let raw_entries: RawEntries<'_> = parse_again(text.as_bytes())?;
+            entries.iter_mut().try_for_each(|(name, value)| {
+                let Some(entry_type) = get_entry_type(data_type, name) else {
+                    return Ok(());
+                };
+                restore_numbers(value, raw_entries[name], entry_type)
+            })
+        }
+        _ => {
+            let (exact, expected) = match data_type {
+                DataType::Float64 => (
+                    keeps_integer(text, value).then(|| value.clone()),
+                    "an integer that float64 holds exactly; write it as a string".into(),
+                ),
+                _ => (
+                    convert_exactly(text, data_type),
+                    format!("a value of type {data_type}"),
+                ),
+            };
+            *value = exact.ok_or_else(|| report_unexpected(&text, &expected))?;
+            Ok(())
+        }
+    }
+}
+
+/// Returns a decimal as a string, and any other number as a 64-bit integer.
+fn convert_exactly(text: &str, data_type: &DataType) -> Option<Value> {
+    if let Some(scale) = get_decimal_scale(data_type) {
+        return Some(parse_decimal(text, scale)?.to_plain_string().into());
+    }
+    Number::from_i128(parse_decimal(text, 0)?.to_i128()?).map(Value::Number)
+}
+
+/// Whether `text` is a float, which may be rounded, or an integer that `value` preserves. JavaScript
+/// and Go write a large float as an integer: its shortest digits, padded with zeros.
+fn keeps_integer(text: &str, value: &Value) -> bool {
+    let float = value.as_f64().unwrap_or_default();
+    text.contains(['.', 'e', 'E'])
+        || text == float.to_string()
+        || BigDecimal::try_from(float).ok() == text.parse().ok()
+}
