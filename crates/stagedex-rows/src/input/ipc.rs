@@ -21,9 +21,8 @@ pub(super) fn read_batches(source: &Source) -> RawBatches {
         decoder: StreamDecoder::new(),
         dictionary_bytes: (0, 0),
     };
-    Box::new(std::iter::from_fn(move || {
-        Some(reader.read_batch().transpose()?.map(RawBatch::from))
-    }))
+    let read_batch = move || Some(reader.read_batch().transpose()?.map(RawBatch::from));
+    Box::new(std::iter::from_fn(read_batch).fuse())
 }
 
 fn report_invalid(cause: impl Display) -> Error {
@@ -64,7 +63,13 @@ impl MessageReader {
                 "it is in the IPC file format; write the stream format",
             ));
         }
-        while self.position < self.source.len() {
+        loop {
+            // The format makes the marker optional, but nothing else shows that no batch is missing.
+            if self.position == self.source.len() {
+                return Err(report_invalid(
+                    "it has no end-of-stream marker, so it is truncated or its writer was not closed",
+                ));
+            }
             let metadata_length = match self.read_word()? {
                 CONTINUATION_MARKER => self.read_word()?,
                 length => length,

@@ -203,14 +203,14 @@ fn a_corrupt_or_truncated_file_is_an_input_error() {
                 content[offset] ^= mask;
                 damage::read_sample(&content).ok();
             }
-            // A stream may end after any message or line.
+            // JSON Lines may end after any line.
             let content = &original[..offset];
             if let Ok(row_count) = damage::read_sample(content) {
-                match damage::detect_format(&original) {
-                    InputFormat::Parquet => assert!(content.is_empty()),
-                    InputFormat::ArrowStream => assert!([0, 3].contains(&row_count)),
-                    InputFormat::JsonLines => {}
-                }
+                let has_lines = damage::detect_format(&original) == InputFormat::JsonLines;
+                assert!(
+                    has_lines || content.is_empty(),
+                    "{row_count} rows in {offset} bytes"
+                );
             }
         }
     }
