@@ -38,7 +38,6 @@ INPUTS = {
     "pandas": lambda: pd.DataFrame(ROWS),
     "pandas, key as index": lambda: pd.DataFrame(ROWS).set_index("id"),
     "pandas, key as index and column": lambda: pd.DataFrame(ROWS).set_index("id", drop=False),
-    "pandas, unnamed index": lambda: pd.DataFrame(ROWS, index=["c", "a", "b"]),
     "pandas, categories": lambda: pd.DataFrame(ROWS).astype({"title": "category"}),
     "polars": lambda: pl.DataFrame(ROWS),
     "polars, array": lambda: pl.DataFrame(ROWS).cast({"embedding": pl.Array(pl.Float32, 2)}),
@@ -57,6 +56,22 @@ def test_input_creates_and_replaces_the_same_rows(table, create_input):
     assert read_rows(table) == ROWS
     table.upsert([{**row, "title": "old"} for row in ROWS])
     assert table.upsert(create_input()) == {"version": 4, "row_count": 3}
+    assert read_rows(table) == ROWS
+
+
+@pytest.mark.parametrize("labels", [["c", "a", "b"], [1005, 1001, 1700]])
+def test_unnamed_pandas_index_is_stored(table, labels):
+    table.add(pd.DataFrame(ROWS, index=labels))
+    assert [row["__index_level_0__"] for row in read_rows(table)] == labels
+
+
+def test_later_pandas_index_is_dropped_only_if_it_may_be_row_numbers(table):
+    table.add(pd.DataFrame(ROWS[:1]))
+    with pytest.raises(stagedex.InvalidInputError, match="__index_level_0__"):
+        table.add(pd.DataFrame(ROWS[1:], index=["a", "b"]))
+    with pytest.raises(stagedex.InvalidInputError, match="different values"):
+        table.add(pd.DataFrame(ROWS[1:], index=pd.Index([8, 9], name="id")))
+    table.add(pd.DataFrame(ROWS[1:], index=[7, 4]))
     assert read_rows(table) == ROWS
 
 

@@ -86,10 +86,9 @@ def _is_data_frame(rows: object, module_name: str) -> bool:
 
 def _convert_to_arrow(rows: Any, get_columns: Callable[[], list[ColumnDescription]]) -> Any:
     if _is_data_frame(rows, "pandas"):
-        index_names = [name for name in rows.index.names if name not in (None, *rows.columns)]
-        frame = rows.reset_index(index_names) if index_names else rows
         try:
-            return pa.Table.from_pandas(frame, preserve_index=False)
+            # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
+            return pa.Table.from_pandas(_reset_named_index(rows))
         except (pa.ArrowException, OverflowError) as error:
             raise InvalidInputError("; ".join(map(str, error.args))) from error
     if _is_data_frame(rows, "polars"):
@@ -97,6 +96,16 @@ def _convert_to_arrow(rows: Any, get_columns: Callable[[], list[ColumnDescriptio
     if hasattr(rows, "__arrow_c_stream__"):
         return rows
     return _convert_dicts(list(rows), get_columns)
+
+
+def _reset_named_index(frame: Any) -> Any:
+    """Turn each named level of a pandas index into a column, unless an equal column exists."""
+    for name in [name for name in frame.index.names if name is not None]:
+        has_column = name in frame.columns
+        if has_column and not frame[name].equals(frame.index.to_frame()[name]):
+            raise InvalidInputError(f"the index and the column {name!r} have different values")
+        frame = frame.reset_index(name, drop=has_column)
+    return frame
 
 
 def _convert_dicts(

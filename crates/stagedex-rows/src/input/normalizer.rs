@@ -1,7 +1,7 @@
 //! Validates decoded batches against a table's schema, and converts them to its types.
 
-use arrow_array::{Array, ArrayRef, RecordBatch};
-use arrow_schema::{DataType, Fields, SchemaRef};
+use arrow_array::{Array, ArrayRef, RecordBatch, new_null_array};
+use arrow_schema::{DataType, Field, Fields, SchemaRef};
 use stagedex_core::{ColumnType, Error, ErrorKind, Result, Schema};
 
 use super::conversion::{convert_column, is_convertible};
@@ -18,7 +18,8 @@ const MAX_ROW_BYTES: u64 = 32 << 20;
 
 /// Where a table's column is in the input.
 struct SourceColumn {
-    index: usize,
+    /// `None` for a column of nulls.
+    index: Option<usize>,
     canonical_type: DataType,
 }
 
@@ -112,8 +113,11 @@ impl Normalizer {
     fn slice_columns(&self, rows: &RecordBatch, start: usize) -> Result<Vec<ArrayRef>> {
         let mut row_count = self.max_row_count.min(rows.num_rows() - start);
         loop {
-            let columns = self.sources.iter().map(|source| rows.column(source.index));
-            let arrays: Vec<_> = columns.map(|array| array.slice(start, row_count)).collect();
+            let slice_column = |source: &SourceColumn| match source.index {
+                Some(index) => rows.column(index).slice(start, row_count),
+                None => new_null_array(&DataType::Null, row_count),
+            };
+            let arrays: Vec<_> = self.sources.iter().map(slice_column).collect();
             let sizes = arrays.iter().map(|array| measure_array(array));
             let bytes = sizes.fold(0, u64::saturating_add);
             if bytes <= MAX_BATCH_BYTES || (row_count == 1 && bytes <= MAX_ROW_BYTES) {
@@ -148,23 +152,27 @@ fn match_columns(fields: &Fields, schema: &Schema) -> Result<Vec<SourceColumn>> 
         schema.find_column(field.name())?;
     }
     let match_column = |column: &stagedex_core::Column| {
+        let column_type = stagedex_index::get_arrow_type(&column.column_type)?;
         let Some((index, field)) = fields.find(&column.name) else {
+            if is_pandas_index(&Field::new(&column.name, column_type, true)) {
+                return Ok(SourceColumn {
+                    index: None,
+                    canonical_type: DataType::Null,
+                });
+            }
             return Err(Error::invalid_input(
                 "the table has this column, but the input does not",
             ));
         };
         let canonical_type = canonicalize_type(field.data_type(), &DataType::Null)?;
-        if !is_convertible(
-            &canonical_type,
-            &stagedex_index::get_arrow_type(&column.column_type)?,
-        ) {
+        if !is_convertible(&canonical_type, &column_type) {
             let (actual, expected) = (field.data_type(), format_column_type(&column.column_type));
             return Err(Error::invalid_input(format!(
                 "the type is {actual}, expected {expected}"
             )));
         }
         Ok(SourceColumn {
-            index,
+            index: Some(index),
             canonical_type,
         })
     };

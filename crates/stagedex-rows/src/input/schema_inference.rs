@@ -14,7 +14,9 @@ use crate::{convert_to_json, format_column_type};
 /// Query results add these names to a row's columns.
 const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
 
-/// Whether `field` holds the row numbers that pandas saves for a filtered or shuffled frame.
+/// Whether `field` is pandas' unnamed integer index, which only filtered or shuffled frames have
+/// unless it holds data. The first append stores it. In later ones it is optional, and it is taken
+/// for row numbers if the table lacks it.
 pub(super) fn is_pandas_index(field: &Field) -> bool {
     field.name() == "__index_level_0__" && field.data_type().is_integer()
 }
@@ -41,7 +43,6 @@ pub(super) fn infer_schema(batches: RawBatches, key: &str) -> Result<Option<Sche
         }
         check_unique_names(rows.schema_ref().fields())?;
         let arrays = rows.schema_ref().fields().iter().zip(rows.columns());
-        let arrays = arrays.filter(|(field, _)| field.name() == key || !is_pandas_index(field));
         for (index, (field, array)) in arrays.enumerate() {
             if first_row == 0 {
                 columns.push((field.name().clone(), None));

@@ -231,15 +231,22 @@ fn no_column_is_dropped_or_invented_but_the_row_numbers_of_pandas() {
             (name, create_ids(1)),
         ]))
     };
-    let (narrow, _) = load_first(&create("__index_level_0__")[0]).unwrap();
+    let [only_keys, _] = create_inputs(&create_batch([("id", create_ids(1))]));
+    let (narrow, keys) = load_first(&only_keys).unwrap();
     let (wide, _) = load_first(&create("extra")[0]).unwrap();
-    assert_eq!((narrow.columns.len(), wide.columns.len()), (1, 2));
+    let [with_index, _] = create("__index_level_0__");
+    let (indexed, rows) = load_first(&with_index).unwrap();
+    let key = &keys[0]["id"];
+    assert_eq!(rows, json!([{"id": key, "__index_level_0__": key}]));
+    let expected = json!([{"id": key, "__index_level_0__": null}]);
+    assert_eq!(load_rows(&only_keys, &indexed), Ok(expected));
+    assert_eq!(load_rows(&with_index, &narrow), Ok(keys));
     assert_refused(
         load_rows(&create("extra")[0], &narrow),
         "column \"extra\" does not exist",
     );
     assert_refused(
-        load_rows(&create("__index_level_0__")[0], &wide),
+        load_rows(&with_index, &wide),
         "column \"extra\": the table has",
     );
     assert_refused(load_first(&create("id")[1]), "occurs twice");
