@@ -23,6 +23,8 @@ use crate::{RowBody, WriteResult, Writer};
 const MAX_PART_COUNT: u32 = 100_000;
 const CONCURRENT_RECORD_COUNT: usize = 64;
 const SCHEMA_RECORD_NAME: &str = "schema";
+/// The records of the parts share a prefix, so that a commit can list those that it would drop.
+const PART_DIRECTORY_NAME: &str = "parts";
 /// Distinguishes these transactions from all others.
 const MULTIPART_FINGERPRINT: Fingerprint = Fingerprint(*b"multipart append");
 
@@ -197,22 +199,23 @@ fn decode_summaries(outcome: &Outcome) -> Result<Vec<PartSummary>> {
     codec::decode(&outcome.summary)
 }
 
-fn get_part_name(part_index: u32) -> String {
-    format!("part-{part_index}")
-}
-
 impl WriteTransaction<'_> {
+    fn get_part_path(&self, part_index: u32) -> String {
+        format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
+    }
+
     /// Returns the summary of whichever attempt at this part was recorded first.
     async fn store_part(&self, part_index: u32, input: &Input) -> Result<PartSummary> {
-        let name = get_part_name(part_index);
-        if let Some(PartRecord { summary, .. }) = self.read_record(&name).await? {
+        let path = self.get_part_path(part_index);
+        if let Some(PartRecord { summary, .. }) = self.read_record(&path).await? {
             return Ok(summary);
         }
-        let schema: Arc<Schema> = match self.read_record(SCHEMA_RECORD_NAME).await? {
+        let schema_path = self.get_file_path(SCHEMA_RECORD_NAME);
+        let schema: Arc<Schema> = match self.read_record(&schema_path).await? {
             Some(schema) => schema,
             None => match self.choose_schema(input).await? {
                 schema if schema.columns.is_empty() => schema,
-                schema => self.propose_record(SCHEMA_RECORD_NAME, schema).await?,
+                schema => self.propose_record(&schema_path, schema).await?,
             },
         };
         let uploaded = self.upload_input(input, &schema, None).await?;
@@ -222,36 +225,43 @@ impl WriteTransaction<'_> {
             row_count: fragments.iter().map(|new| u64::from(new.row_count)).sum(),
         };
         Ok(self
-            .propose_record(&name, PartRecord { summary, fragments })
+            .propose_record(&path, PartRecord { summary, fragments })
             .await?
             .summary)
     }
 
     async fn collect_parts(&self, part_count: u32) -> Result<CommitRequest> {
-        // Reading one more part detects a `part_count` that would drop rows.
-        let reads = stream::iter(0..=part_count).map(|part_index| async move {
+        let directory = self.get_file_path(PART_DIRECTORY_NAME);
+        let report_part = |part_index, state| {
+            let message = format!("part_count is {part_count}, but part {part_index} {state}");
+            Error::invalid_input(message)
+        };
+        let objects = self.writer.store.list(&directory).await?;
+        let indexes = objects
+            .iter()
+            .filter_map(|object| object.path.rsplit('/').next()?.parse().ok());
+        if let Some(part_index) = indexes.max().filter(|&index: &u32| index >= part_count) {
+            return Err(report_part(part_index, "has been uploaded too"));
+        }
+        let reads = stream::iter(0..part_count).map(|part_index| async move {
             let record = self
-                .read_record::<PartRecord>(&get_part_name(part_index))
+                .read_record::<PartRecord>(&self.get_part_path(part_index))
                 .await?;
-            let state = match (&record, part_index < part_count) {
-                (None, true) => "has not been uploaded",
-                (Some(_), false) => "has been uploaded too",
-                _ => return Ok(record),
-            };
-            Err(Error::invalid_input(format!(
-                "part_count is {part_count}, but part {part_index} {state}"
-            )))
+            record.ok_or_else(|| report_part(part_index, "has not been uploaded"))
         });
         let records: Vec<_> = reads
             .buffered(CONCURRENT_RECORD_COUNT)
             .try_collect()
             .await?;
         let (mut summaries, mut fragments) = (Vec::new(), Vec::new());
-        for record in records.into_iter().flatten() {
+        for record in records {
             summaries.push(record.summary);
             fragments.extend(record.fragments);
         }
-        let schema = match self.read_record(SCHEMA_RECORD_NAME).await? {
+        let schema = match self
+            .read_record(&self.get_file_path(SCHEMA_RECORD_NAME))
+            .await?
+        {
             Some(schema) => schema,
             None => Schema::clone(self.get_schema()?),
         };
@@ -261,32 +271,23 @@ impl WriteTransaction<'_> {
         })
     }
 
-    async fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let record = self
-            .writer
-            .store
-            .read_record(&self.get_file_path(name))
-            .await?;
+    async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        let record = self.writer.store.read_record(path).await?;
         Ok(record.map(|record| record.value))
     }
 
-    /// Creates the record `name` unless it exists, and returns the value that it then holds.
+    /// Creates the record at `path` unless it exists, and returns the value that it then holds.
     async fn propose_record<T: Serialize + DeserializeOwned>(
         &self,
-        name: &str,
+        path: &str,
         value: T,
     ) -> Result<T> {
-        match self
-            .writer
-            .store
-            .create_record(&self.get_file_path(name), &value)
-            .await?
-        {
+        match self.writer.store.create_record(path, &value).await? {
             WriteOutcome::Applied(_) => Ok(value),
             WriteOutcome::Unknown(error) => Err(Error::unavailable(error)),
             WriteOutcome::Refused => {
                 let closed = || Error::conflict(format!("transaction {} has closed", self.id()));
-                self.read_record(name).await?.ok_or_else(closed)
+                self.read_record(path).await?.ok_or_else(closed)
             }
         }
     }

@@ -361,3 +361,20 @@ async fn an_invalid_part_or_an_abort_ends_the_whole_append() {
     }
     assert_eq!(cluster.read_manifest(Strong).await.version.number, 1);
 }
+
+#[tokio::test]
+async fn commit_refuses_to_drop_a_part_after_a_gap() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    for index in [0, 9, 10] {
+        let body = create_body(json!([[index, index]]));
+        writer.write_part(TABLE, id, index, body).await.unwrap();
+    }
+    let error = writer.commit_append(TABLE, id, 1).await.unwrap_err();
+    assert_eq!(
+        error.message,
+        "part_count is 1, but part 10 has been uploaded too"
+    );
+    assert_eq!(cluster.read_rows(Strong).await, json!([]));
+}
