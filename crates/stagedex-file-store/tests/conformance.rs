@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +15,8 @@ use stagedex_simulation::{Simulation, run_seeds};
 use stagedex_storage::{
     EncodedFile, RecordChange, Store, StoreOptions, WriteOutcome, verify_object,
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 const RACER_COUNT: usize = 32;
 const RACE_ROUND_COUNT: usize = 10;
@@ -164,6 +168,66 @@ async fn check_timestamps(store: &Store) {
     );
 }
 
+/// Uploads a file to `endpoint` through a proxy that changes one byte of the first attempt.
+async fn check_upload_checksum(url: &str, endpoint: &str) {
+    const MARKED_BYTES: [u8; 16] = [0xA5; 16];
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let address = endpoint.trim_start_matches("http://").to_owned();
+    let has_damaged = Arc::new(AtomicBool::new(false));
+    let relay = async |mut client: TcpStream,
+                       mut server: TcpStream,
+                       has_damaged: Arc<AtomicBool>| {
+        let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+            (client.split(), server.split());
+        let relay_requests = async {
+            let mut buffer = vec![0; 1 << 16];
+            while let length @ 1.. = requests.read(&mut buffer).await? {
+                if buffer[..length].ends_with(&MARKED_BYTES) && !has_damaged.swap(true, Relaxed) {
+                    buffer[length - 1] ^= 1;
+                }
+                to_server.write_all(&buffer[..length]).await?;
+            }
+            std::io::Result::Ok(())
+        };
+        tokio::select! {
+            _ = relay_requests => {}
+            _ = tokio::io::copy(&mut responses, &mut to_client) => {}
+        }
+    };
+    let run_proxy = async {
+        loop {
+            let (client, _) = listener.accept().await.unwrap();
+            let server = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(relay(client, server, has_damaged.clone()));
+        }
+    };
+    let upload = async {
+        let options = StoreOptions::for_endpoint(url, &proxy_endpoint, ACCESS_KEY, SECRET_KEY);
+        let store = open_store(&options).await.unwrap();
+        // The footer makes the marked bytes end the body, wherever the proxy's reads end.
+        let content = Bytes::from(MARKED_BYTES.repeat(1 << 16));
+        let encoded = EncodedFile::encode("damaged-upload", vec![content.clone()], 1 << 19);
+        let file = store.upload_file(encoded).await.unwrap();
+        assert!(has_damaged.load(Relaxed));
+        assert_eq!(
+            store.read_file(&file).await.map(|read| read == content),
+            Ok(true)
+        );
+    };
+    tokio::select! {
+        () = run_proxy => {}
+        () = upload => {}
+    }
+}
+
+#[tokio::test]
+async fn upload_that_is_damaged_in_transit_is_refused_and_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(create_options(directory.path())).await;
+    check_upload_checksum("s3://stagedex", &server.get_endpoint()).await;
+}
+
 #[test]
 fn the_simulated_store_conforms() {
     run_seeds(0..4, |seed| {
@@ -202,4 +266,5 @@ async fn minio_conforms() {
     let url = format!("s3://stagedex/conformance-{:x}", rand::random::<u64>());
     let options = StoreOptions::for_endpoint(&url, &endpoint, ACCESS_KEY, SECRET_KEY);
     check_conformance(&open_store(&options).await.unwrap()).await;
+    check_upload_checksum(&url, &endpoint).await;
 }

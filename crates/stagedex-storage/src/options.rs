@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
@@ -107,7 +107,9 @@ impl StoreOptions {
         use AmazonS3ConfigKey as Key;
         let builder = AmazonS3Builder::new()
             .with_client_options(self.create_client_options())
-            // Signing a payload triples the CPU cost of a PUT, and every object has checksums.
+            // The store refuses a body that was damaged on its way. Signing the payload would do
+            // the same, but triples the CPU cost of a PUT.
+            .with_checksum_algorithm(Checksum::CRC64NVME)
             .with_unsigned_payload(true);
         let mut builder = self.configure("AWS_", builder, AmazonS3Builder::with_config);
         if let Some(endpoint) = endpoint {

@@ -22,8 +22,15 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// connections as a pool holds are therefore retried without a backoff.
 const MAX_IMMEDIATE_RETRY_COUNT: usize = MAX_CONCURRENT_TRANSFERS;
 
-/// S3 error codes that have a 4xx status although a new attempt may succeed.
-const TRANSIENT_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "RequestTimeTooSkewed"];
+/// S3 error codes that have a 4xx status although a new attempt may succeed. The last two
+/// refuse a body that fails its checksum: on S3, and on MinIO.
+const TRANSIENT_CODES: [&str; 5] = [
+    "RequestTimeout",
+    "IncompleteBody",
+    "RequestTimeTooSkewed",
+    "BadDigest",
+    "XAmzContentChecksumMismatch",
+];
 
 /// The error codes of a 404 that does not mean a missing object: of S3 and GCS, and of Azure.
 const MISSING_BUCKET_CODES: [&str; 2] = ["<Code>NoSuchBucket<", "<Code>ContainerNotFound<"];
