@@ -8,9 +8,9 @@ use bytes::Bytes;
 use stagedex_core::{Error, Result, SharedEnvironment, codec};
 
 use crate::{
-    Change, CommitRequest, CommitResponse, Committed, Fingerprint, OpenRequest, OpenTransaction,
-    Operation, Outcome, Rejection, TableClient, TableCommand, TableRequest, TableResponse,
-    TransactionId, TransactionStatus, validate_table_name,
+    Change, CommitRequest, CommitResponse, Committed, Fingerprint, MAX_STALENESS, OpenRequest,
+    OpenTransaction, Operation, Outcome, Rejection, TableClient, TableCommand, TableRequest,
+    TableResponse, TransactionId, TransactionStatus, validate_table_name,
 };
 
 /// Covers a change of leader after a pause of 40 s.
@@ -152,6 +152,12 @@ impl TransactionClient {
         match self.open(table, request).await? {
             TransactionStatus::Closed(first) => first.replay_result(fingerprint),
             TransactionStatus::Open(open) => {
+                // Version numbers restart at 1, so a node's view of a dropped table would satisfy a
+                // `version` or `min_version` that is meant for its successor. No such view is fresh
+                // after this delay, and another drop during it aborts the transaction.
+                if operation == Operation::Create && open.transaction.id.number > 0 {
+                    self.environment.sleep(MAX_STALENESS).await;
+                }
                 let request = CommitRequest {
                     fingerprint: Some(fingerprint),
                     ..CommitRequest::new(open.transaction.id, change)

@@ -303,6 +303,26 @@ fn expired_version_of_a_dropped_table_does_not_hide_that_of_its_successor() {
 }
 
 #[test]
+fn write_that_races_the_creation_of_a_table_is_not_read_from_its_predecessor() {
+    run_scenario(async |cluster| {
+        cluster.append(1).await;
+        let (_, reader) = cluster.start_reader();
+        resolve(&reader, ReadTarget::Bounded).await.unwrap();
+        cluster.client.drop_table(TABLE, None).await.unwrap();
+        let write_and_read = async {
+            while cluster.get_head().latest.is_none() {
+                cluster.simulation.sleep(SECOND / 1000).await;
+            }
+            let version = cluster.append(1).await;
+            let lease = resolve(&reader, ReadTarget::MinVersion(version.number)).await;
+            assert_eq!(lease.unwrap().record().id, version);
+        };
+        let create = cluster.client.create_table(TABLE, "id", true, None);
+        tokio::join!(biased; create, write_and_read).0.unwrap();
+    });
+}
+
+#[test]
 fn version_number_is_not_resolved_in_a_dropped_table_during_an_outage() {
     run_scenario(async |cluster| {
         let (node, reader) = cluster.start_reader();

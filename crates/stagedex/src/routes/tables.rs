@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_query::describe_manifest;
-use stagedex_table::{MAX_STALENESS, ReadTarget, VersionLease, VersionRecord, validate_table_name};
+use stagedex_table::{ReadTarget, VersionLease, VersionRecord, validate_table_name};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -65,11 +65,6 @@ async fn create_table(
         (node.transactions).create_table(&name, &key, auto_index, idempotency_key.as_deref());
     let version = create.await?.version;
     node.invalidate_table(&name);
-    if version.incarnation > 0 {
-        // Numbers restart at 1, so a node's view of the dropped table would satisfy a `version` or
-        // `min_version` that is meant for this one. Every such view is outdated after this delay.
-        tokio::time::sleep(MAX_STALENESS).await;
-    }
     // It is not read back, because a repeat must get this answer after the version has expired.
     let table = TableDescription {
         name,
