@@ -70,8 +70,12 @@ impl Term {
         idempotency_key: Option<&str>,
         retried_build: Option<TransactionId>,
     ) -> Result<BuildStatus> {
-        self.get_import_planner()?.authorize_request(&request)?;
-        self.fence_table(table).await?.head.get_latest()?;
+        let check = async {
+            self.get_import_planner()?.authorize_request(&request)?;
+            self.fence_table(table).await?.head.get_latest().map(drop)
+        };
+        self.admit_request(table, idempotency_key, check.await)
+            .await?;
         let fingerprint = Fingerprint::compute(&codec::encode(&(&request, retried_build)));
         let idempotency = idempotency_key.map(|key| (key, fingerprint));
         let state = self.open_build(table, Operation::Import, request, idempotency);

@@ -58,6 +58,27 @@ impl Term {
         })
     }
 
+    /// Returns `check`, the validation of a request, unless it failed and the request repeats
+    /// `idempotency_key`. A repeat gets the first result, even if it would be refused now.
+    pub(crate) async fn admit_request<T: Default>(
+        &self,
+        table: &str,
+        idempotency_key: Option<&str>,
+        check: Result<T>,
+    ) -> Result<T> {
+        let (Err(error), Some(key)) = (&check, idempotency_key) else {
+            return check;
+        };
+        if error.is_retryable() {
+            return check;
+        }
+        match self.leader.is_build_key(table, key).await {
+            Ok(true) => Ok(T::default()),
+            Err(error) if error.is_retryable() => Err(error),
+            Ok(false) | Err(_) => check,
+        }
+    }
+
     /// Plans the first round of `request` on the latest version.
     pub(crate) async fn plan_build(
         self: &Arc<Self>,
@@ -88,7 +109,8 @@ impl Term {
         // This plan refuses a bad request before it changes anything. The driver makes its own,
         // from the base version.
         let fleet = self.dispatcher.inspect(Scheduler::summarize_fleet);
-        let plans = self.plan_build(table, &request, fleet).await?;
+        let plans = self.plan_build(table, &request, fleet).await;
+        let plans = self.admit_request(table, idempotency_key, plans).await?;
         let fingerprint = Fingerprint::compute(&codec::encode(&(&request, retried_build)));
         let idempotency = idempotency_key.map(|key| (key, fingerprint));
         let state = self.open_build(table, Operation::Build, request, idempotency);

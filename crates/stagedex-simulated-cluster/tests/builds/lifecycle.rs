@@ -174,6 +174,22 @@ fn idempotency_key_returns_first_build_across_leaders() {
 }
 
 #[test]
+fn repeated_request_gets_its_first_build_although_it_could_not_be_planned_now() {
+    run_scenario(SMALL, async |cluster| {
+        let request = create_build_request(&INDEXES);
+        let first = submit_request(cluster, &request).await.unwrap();
+        let committed = cluster.expect_commit(&first.build_id).await;
+        let invalid = submit_request(cluster, &create_build_request(&[])).await;
+        assert_eq!(invalid.unwrap_err().kind, ErrorKind::Conflict);
+        let client = cluster.create_client(&cluster.simulation.test_node());
+        client.drop_table(TABLE, None).await.unwrap();
+        assert_eq!(submit_request(cluster, &request).await, Ok(committed));
+        let other = cluster.submit_build(TABLE, &INDEXES).await;
+        assert_eq!(other.unwrap_err().kind, ErrorKind::NotFound);
+    });
+}
+
+#[test]
 fn one_of_eight_racing_builds_commits() {
     run_scenario(
         Shape {

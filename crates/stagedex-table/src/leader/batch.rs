@@ -21,6 +21,17 @@ pub(super) struct Snapshot {
     pub archive: Arc<Archive>,
 }
 
+impl Snapshot {
+    /// Returns the running and the recorded builds of all incarnations.
+    pub fn iterate_builds(&self) -> impl Iterator<Item = TransactionState> {
+        let head = &self.stored.head;
+        let archived = self.archive.build_outcomes.iterate_entries();
+        let closed = (archived.chain(&head.recent_outcomes).cloned()).map(TransactionState::Closed);
+        let open = (head.transactions.values().cloned()).map(TransactionState::Open);
+        (closed.chain(open)).filter(|state| state.transaction().operation.is_listed_build())
+    }
+}
+
 /// The changes to the head that one cleanup pass has decided.
 #[derive(Default)]
 pub(super) struct CleanupPlan {

@@ -23,8 +23,8 @@ pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
 use crate::format::{MetadataStore, list_heads};
 use crate::{
-    Head, IndexCheck, Manifest, ManifestLoader, Operation, Settings, TableClient, TableCommand,
-    TableRequest, TableResponse, TransactionId, TransactionState, TransactionStatus,
+    Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, Operation, Settings, TableClient,
+    TableCommand, TableRequest, TableResponse, TransactionId, TransactionState, TransactionStatus,
     validate_table_name,
 };
 
@@ -226,19 +226,21 @@ impl Leader {
     /// Returns the running and the recorded builds of the table's current incarnation, oldest first.
     pub async fn list_builds(&self, table: &str) -> Result<Vec<TransactionState>> {
         let snapshot = self.find_table(table).await?.read_snapshot().await?;
-        let head = &snapshot.stored.head;
-        let incarnation = head.get_latest()?.id.incarnation;
-        let archived = snapshot.archive.build_outcomes.iterate_entries();
-        let closed = (archived.chain(&head.recent_outcomes).cloned()).map(TransactionState::Closed);
-        let open = (head.transactions.values().cloned()).map(TransactionState::Open);
-        let mut builds: Vec<_> = closed.chain(open).collect();
+        let incarnation = snapshot.stored.head.get_latest()?.id.incarnation;
+        let mut builds: Vec<_> = snapshot.iterate_builds().collect();
         builds.retain(|state| {
-            let transaction = state.transaction();
-            transaction.operation.is_listed_build()
-                && (transaction.base).is_some_and(|base| base.id.incarnation == incarnation)
+            (state.transaction().base).is_some_and(|base| base.id.incarnation == incarnation)
         });
         builds.sort_by_key(|state| state.transaction().id);
         Ok(builds)
+    }
+
+    /// Whether `idempotency_key` belongs to a running or recorded build, of any incarnation.
+    pub async fn is_build_key(&self, table: &str, idempotency_key: &str) -> Result<bool> {
+        let snapshot = self.find_table(table).await?.read_snapshot().await?;
+        let key_hash = Some(Fingerprint::compute(idempotency_key.as_bytes()));
+        let mut builds = snapshot.iterate_builds();
+        Ok(builds.any(|state| state.transaction().get_bound_key() == key_hash))
     }
 
     /// Aborts silent writers, expires versions and outcomes, and deletes garbage. Call it for each
