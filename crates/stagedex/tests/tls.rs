@@ -1,12 +1,14 @@
 //! A cluster whose clients and nodes all connect by TLS.
 
 use std::path::Path;
+use std::process::Stdio;
 use std::time::Duration;
 
 use serde_json::json;
 use stagedex::api::{AttemptOutcome, BuildState, CreateTableRequest};
 use stagedex::client::{Client, Rows};
 use stagedex_file_store::{FileStore, FileStoreOptions};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::process::Command;
 
@@ -132,6 +134,20 @@ async fn cluster_works_over_tls_and_refuses_other_connections() {
         String::from_utf8_lossy(&output.stdout).contains(r#""id":7"#),
         "{output:?}"
     );
+
+    // With a public authority, only the leader's URL tells a worker that the cluster uses TLS.
+    let mut plain_holder = create_command("worker --shuffle-listen=127.0.0.1:0");
+    for name in ["CERTIFICATE", "KEY", "CA"] {
+        plain_holder.env_remove(format!("STAGEDEX_TLS_{name}"));
+    }
+    plain_holder.env("SSL_CERT_FILE", "node.pem");
+    let mut plain_holder = plain_holder.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(plain_holder.stderr.take().unwrap()).lines();
+    let mut line = String::new();
+    while !line.contains("the leader") {
+        line = lines.next_line().await.unwrap().unwrap();
+    }
+    assert!(line.contains("has no --tls-certificate"), "{line}");
 
     let plain_client = Client::new([format!("http://{query_node}")]).unwrap();
     for client in [plain_client, connect(query_node, "other.pem")] {

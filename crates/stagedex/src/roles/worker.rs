@@ -15,9 +15,9 @@ use stagedex_worker::{Executor, ExecutorOptions, HeldFiles};
 use super::args::{
     MonitoringArgs, StoreArgs, bind_advertised_listener, parse_address, parse_node_url,
 };
-use crate::http::{Gauge, Listener, Monitor, Server, Trust, TrustArgs};
+use crate::http::{Gauge, Listener, Monitor, Server, TrustArgs};
 use crate::system;
-use crate::transport::{NodeClient, WebSocketConnector, create_held_file_routes};
+use crate::transport::{WebSocketConnector, create_held_file_routes};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct WorkerArgs {
@@ -77,21 +77,19 @@ pub(crate) async fn run(args: WorkerArgs) -> Result<()> {
         let memory_limit_bytes = args
             .memory_limit
             .map_or_else(default_memory, |size| size.as_u64());
-        let cluster_key = args.monitoring.keys.get_internal_key().cloned();
-        let has_tls = args.monitoring.identity.is_enabled() && holder_url.is_some();
-        let trust = Trust::load(args.trust.tls_ca.as_deref(), has_tls)?;
+        let connector = Arc::new(WebSocketConnector::new(
+            args.monitoring.keys.get_internal_key().cloned(),
+            args.trust.tls_ca.clone(),
+            holder_url.clone(),
+        )?);
         let options = ExecutorOptions {
             thread_count: args.get_thread_count() as u32,
             memory_limit_bytes,
             holder_url,
-            holder_transport: Some(Arc::new(NodeClient::new(cluster_key.clone(), &trust)?)),
+            holder_transport: Some(connector.clone()),
         };
         let sources = SourceBuckets::new(args.store.to_options(), store.environment().clone());
         let executor = Arc::new(Executor::new(store.clone(), options)?.with_sources(sources));
-        let connector = Arc::new(WebSocketConnector::new(
-            cluster_key,
-            args.trust.tls_ca.clone(),
-        )?);
         let monitor = Arc::new(WorkerMonitor {
             store: store.clone(),
             connector: connector.clone(),

@@ -4,14 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::routing::post;
 use bytes::Bytes;
 use stagedex_core::{Error, Result};
-use stagedex_worker::{HeldFiles, HolderTransport};
+use stagedex_worker::HeldFiles;
 
 use super::NodeClient;
 use super::node_client::read_message;
@@ -34,23 +33,24 @@ async fn read_held_file(State(files): State<Arc<HeldFiles>>, body: Body) -> ApiR
     Ok(Body::from_stream(buffers))
 }
 
-#[async_trait]
-impl HolderTransport for NodeClient {
-    async fn send_request(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        let send = || self.send_message(url, HELD_FILE_PATH, request.clone());
-        // One broken connection must not cost a recomputation.
-        let send_twice = async {
-            match send().await {
-                Err(_) => send().await,
-                response => response,
-            }
-        };
-        tokio::select! {
-            biased;
-            response = send_twice => response,
-            () = wait_for_silence(self, url) => {
-                Err(Error::unavailable(format!("node {url} does not answer")))
-            }
+pub(super) async fn request_held_file(
+    client: &NodeClient,
+    url: &str,
+    request: Bytes,
+) -> Result<Bytes> {
+    let send = || client.send_message(url, HELD_FILE_PATH, request.clone());
+    // One broken connection must not cost a recomputation.
+    let send_twice = async {
+        match send().await {
+            Err(_) => send().await,
+            response => response,
+        }
+    };
+    tokio::select! {
+        biased;
+        response = send_twice => response,
+        () = wait_for_silence(client, url) => {
+            Err(Error::unavailable(format!("node {url} does not answer")))
         }
     }
 }
