@@ -12,6 +12,7 @@ use stagedex_table::{NewIndex, Settings, TableClient, TableRequest, TableRespons
 use tokio_util::sync::CancellationToken;
 
 use crate::leader_lease::Candidate;
+use crate::reachability::IsolationDetector;
 use crate::scheduler::{FleetSummary, Scheduler};
 use crate::term::Term;
 use crate::{
@@ -277,11 +278,18 @@ async fn run_in_term<T>(term: &Term, request: impl Future<Output = Result<T>>) -
     })
 }
 
+enum TermEnd {
+    Stopped,
+    Lost(Error),
+    Isolated,
+}
+
 async fn run_terms(shared: Arc<Shared>, store: Store, options: Arc<CoordinatorOptions>) {
     let mut candidate = Candidate::new(&store, options.url.clone(), options.settings);
     let on_read =
         |leader: &LeaderRecord| *shared.role.lock() = Role::Standby(Some(leader.url.clone()));
     let stop_requested = &shared.stop_requested;
+    let mut detector = IsolationDetector::default();
     while let Some(epoch) = stop_requested
         .run_until_cancelled(candidate.acquire_lease(on_read))
         .await
@@ -289,19 +297,36 @@ async fn run_terms(shared: Arc<Shared>, store: Store, options: Arc<CoordinatorOp
         tracing::info!(epoch, "leading");
         let term = Term::start(&store, &options, epoch);
         *shared.role.lock() = Role::Leader(term.clone());
-        let cause = tokio::select! {
+        let end = tokio::select! {
             biased;
-            () = stop_requested.cancelled() => None,
-            () = term.ended.cancelled() => Some(Error::unavailable("a higher epoch has acted")),
-            cause = candidate.hold_lease() => Some(cause),
+            () = stop_requested.cancelled() => TermEnd::Stopped,
+            () = term.ended.cancelled() => TermEnd::Lost(Error::unavailable("a higher epoch has acted")),
+            cause = candidate.hold_lease() => TermEnd::Lost(cause),
+            () = detector.wait_for_isolation(&term) => TermEnd::Isolated,
         };
         *shared.role.lock() = Role::Standby(None);
         term.stop();
-        let Some(cause) = cause else {
-            candidate.release_lease().await;
-            break;
-        };
-        tracing::warn!(epoch, %cause, "stepped down");
+        match end {
+            TermEnd::Stopped => {
+                candidate.release_lease().await;
+                break;
+            }
+            TermEnd::Lost(cause) => tracing::warn!(epoch, %cause, "stepped down"),
+            TermEnd::Isolated => {
+                let url = &options.url;
+                tracing::warn!(
+                    epoch,
+                    url,
+                    "resigned, because nodes cannot reach its --advertise URL"
+                );
+                candidate.release_lease().await;
+                // A standby polls several times meanwhile.
+                let delay = store
+                    .environment()
+                    .sleep(options.settings.lease_timeout / 2);
+                stop_requested.run_until_cancelled(delay).await;
+            }
+        }
         candidate.observe_epoch(term.highest_epoch.load(Ordering::Relaxed));
     }
     shared.stopped.cancel();

@@ -22,7 +22,7 @@ pub struct LeaderRecord {
     /// The URL that the leader advertises.
     pub url: String,
     pub settings: Settings,
-    /// Whether the leader stopped cleanly, so that a standby need not wait.
+    /// Whether the leader stopped cleanly or resigned, so that a standby need not wait.
     pub is_released: bool,
     /// Random, and specific to the leader's process.
     holder_id: u64,
@@ -186,11 +186,12 @@ impl Candidate {
     }
 
     /// Lets a standby take over at once. If the store does not answer, the lease times out.
-    pub async fn release_lease(mut self) {
+    pub async fn release_lease(&mut self) {
         self.record.is_released = true;
         let environment = self.store.environment().clone();
         let timeout = self.record.settings.lease_timeout / 4;
         environment.timeout(timeout, self.renew_lease()).await;
+        self.record.is_released = false;
     }
 
     async fn update_lease(&self, expected: &ObjectVersion) -> Result<WriteOutcome> {

@@ -19,6 +19,7 @@ mod leader_lease;
 mod log;
 mod planning;
 mod protocol;
+mod reachability;
 mod requests;
 mod retry;
 pub mod scheduler;
@@ -38,6 +39,7 @@ pub use protocol::{
     AttemptId, BuildScope, Connection, ConnectionToLeader, ConnectionToWorker, LeaderMessage,
     Lease, LeaseId, TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
 };
+pub use reachability::ReachabilityReporter;
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptCounters, AttemptOutcome, AttemptRecord, BuildProgress, BuildRequest, BuildState,

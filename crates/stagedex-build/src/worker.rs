@@ -15,8 +15,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader_lease::get_poll_interval;
 use crate::{
-    ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId, WorkerCapacity,
-    WorkerDescription, WorkerMessage, read_leader,
+    ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId, ReachabilityReporter,
+    WorkerCapacity, WorkerDescription, WorkerMessage, read_leader,
 };
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -130,16 +130,22 @@ impl Worker {
         let mut settings = Settings::default();
         let mut delay = MIN_RECONNECT_DELAY;
         let activity = LeaderActivity::default();
+        let reporter = ReachabilityReporter::new(&self.store);
         loop {
             let error = match self.find_leader(&settings).await {
                 Err(error) => error,
                 Ok(leader) => {
                     settings = leader.settings;
-                    tokio::select! {
+                    let error = tokio::select! {
                         biased;
                         error = self.serve_leader(&leader, &description, &activity) => error,
                         error = self.watch_leader(&leader, &activity) => error,
+                    };
+                    // Another leader would not accept a wrong key either.
+                    if error.is_retryable() {
+                        reporter.record_failure(&leader, async { false });
                     }
+                    error
                 }
             };
             if (activity.has_message_since_connect).swap(false, Ordering::Relaxed) {

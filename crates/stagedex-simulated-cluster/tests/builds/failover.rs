@@ -50,6 +50,55 @@ fn lost_leader_delays_a_build_by_at_most_two_lease_timeouts() {
 }
 
 #[test]
+fn leader_that_reaches_only_the_store_resigns() {
+    run_seeds(0..8, |seed| {
+        for stage in ["train", "partition", "collect"] {
+            let delay = measure_delay(seed, stage, async |_, leader| {
+                leader.node.set_nodes_reachable(false);
+            });
+            assert!(delay <= LEASE_TIMEOUT * 3, "{stage}: {delay:?}");
+        }
+    });
+}
+
+#[test]
+fn leader_stays_while_a_worker_reaches_it_or_none_tries() {
+    run_scenario(SMALL, async |cluster| {
+        let leader = cluster.wait_for_leader().await.coordinator;
+        let epoch = leader.get_epoch();
+        let workers = cluster.list_workers();
+        workers[0].set_nodes_reachable(false);
+        cluster.sleep(LEASE_TIMEOUT * 10).await;
+        // The report of the first worker stays in the store.
+        assert!(
+            !(cluster
+                .simulation
+                .object_store()
+                .list_paths("cluster/unreachable"))
+            .is_empty()
+        );
+        workers.iter().for_each(|worker| worker.pause());
+        cluster.sleep(LEASE_TIMEOUT * 10).await;
+        assert_eq!(leader.get_epoch(), epoch);
+    });
+}
+
+#[test]
+fn terms_lengthen_while_no_coordinator_can_be_reached() {
+    run_scenario(SMALL, async |cluster| {
+        let coordinators = cluster.list_coordinators();
+        for coordinator in &coordinators {
+            coordinator.node.set_nodes_reachable(false);
+        }
+        cluster.sleep(LEASE_TIMEOUT * 120).await;
+        let epoch = cluster.wait_for_leader().await.coordinator.get_epoch();
+        assert!((4..=14).contains(&epoch.unwrap()), "{epoch:?}");
+        cluster.simulation.heal();
+        assert!(cluster.time_build().await < LEASE_TIMEOUT * 3);
+    });
+}
+
+#[test]
 fn clean_stop_and_restart_need_no_timeout() {
     run_seeds(0..8, |seed| {
         let delay = measure_delay(seed, "partition", async |_, leader| {

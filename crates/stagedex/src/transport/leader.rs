@@ -10,7 +10,9 @@ use axum::routing::post;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_build::{BuildRequest, Coordinator, ImportRequest, LeaderRecord, read_leader};
+use stagedex_build::{
+    BuildRequest, Coordinator, ImportRequest, LeaderRecord, ReachabilityReporter, read_leader,
+};
 use stagedex_core::{Error, Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::{TableClient, TableRequest, TableResponse};
@@ -147,6 +149,7 @@ async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Byt
 pub(crate) struct LeaderClient {
     store: Store,
     client: NodeClient,
+    reporter: ReachabilityReporter,
     /// The latest lease that was read. It is kept while the store is unreachable.
     leader: parking_lot::Mutex<Option<LeaderRecord>>,
     /// When the latest read of the lease ended. The lock admits one read at a time.
@@ -158,6 +161,7 @@ impl LeaderClient {
         Self {
             store: store.with_retry_timeout(Duration::ZERO),
             client,
+            reporter: ReachabilityReporter::new(store),
             leader: parking_lot::Mutex::default(),
             discovery_time: tokio::sync::Mutex::default(),
         }
@@ -205,6 +209,7 @@ impl LeaderClient {
             error = self.watch_leader(&leader, deadline) => Err(error),
         };
         if result.as_ref().is_err_and(Error::is_retryable) {
+            self.record_failure(&leader);
             self.discover_leader().await?;
         }
         Ok((leader.url, codec::decode(&result?)?))
@@ -213,6 +218,7 @@ impl LeaderClient {
     async fn watch_leader(&self, leader: &LeaderRecord, deadline: Instant) -> Error {
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
+            self.record_failure(leader);
             if self
                 .discover_leader()
                 .await
@@ -224,6 +230,14 @@ impl LeaderClient {
                 return Error::unavailable(format!("the leader {} does not respond", leader.url));
             }
         }
+    }
+
+    /// A leader that answers a probe is only busy, or has refused the request.
+    fn record_failure(&self, leader: &LeaderRecord) {
+        let (client, url) = (self.client.clone(), leader.url.clone());
+        let probe =
+            async move { client.is_responsive(&url).await || client.is_responsive(&url).await };
+        self.reporter.record_failure(leader, probe);
     }
 
     async fn discover_leader(&self) -> Result<LeaderRecord> {

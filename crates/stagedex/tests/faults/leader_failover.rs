@@ -8,7 +8,7 @@ use stagedex_build::{LogEntry, LogRecord, TaskId};
 use stagedex_check::history::{BuildState, Reply, Request};
 use stagedex_storage::decode_record;
 
-use crate::cluster::{SHORT_LEASE, TABLE, add_flags};
+use crate::cluster::{FaultCluster, SHORT_LEASE, TABLE, add_flags};
 use crate::common::bucket::Damage;
 use crate::common::fault_proxy::LinkState;
 use crate::common::fault_rules::RuleHandle;
@@ -193,4 +193,23 @@ async fn delayed_commit_cannot_publish_swept_files() {
         scenario.commit_retry(&build_id).await;
     });
     scenario.run_script(script).await;
+}
+
+/// Without workers, only the node that forwards the write can report the leader.
+#[tokio::test]
+async fn write_reaches_the_successor_of_a_leader_that_reaches_only_the_store() {
+    let cluster = FaultCluster::start(|options| {
+        (options.coordinator_count, options.worker_count) = (2, 0);
+        add_flags(options, Role::Coordinator, &[SHORT_LEASE]);
+    })
+    .await;
+    cluster.create_table(TABLE).await;
+    for (state, expected_version) in [(LinkState::BlackHole, 2), (LinkState::Cut, 3)] {
+        let leader = cluster.wait_for_leader().await;
+        let proxy = cluster.network.get_node_proxy(&leader);
+        proxy.set_link_state(state);
+        assert_eq!(cluster.append_ids(TABLE, 0..10).await, expected_version);
+        assert_ne!(cluster.wait_for_leader().await.index, leader.index);
+        proxy.set_link_state(LinkState::Open);
+    }
 }
