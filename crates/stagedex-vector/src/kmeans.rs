@@ -39,6 +39,7 @@ pub fn find_clusters(
     let (rows, mut scratch) = (vectors.list_row_indexes(), DistanceScratch::default());
     let (origin, mut quantized) = (vectors.estimate_median(15), QuantizedRows::default());
     quantized.assign(kernels, vectors.rows(), &origin);
+    let mut sums = vec![0.0; centroids.len()];
     for iteration in 1..=ITERATION_COUNT {
         let matrix =
             CentroidMatrix::with_origin(kernels, Matrix::new(&centroids, dimension), &origin);
@@ -48,6 +49,7 @@ pub fn find_clusters(
         let join_weights: Vec<_> = sizes.clone().map(|size| size / (size + 1.0)).collect();
         let stay_weights: Vec<_> = sizes.map(|size| size / (size - 1.0).max(0.5)).collect();
         members.iter_mut().for_each(Vec::clear);
+        sums.fill(0.0);
         for rows in rows.chunks(4096) {
             context.report_progress()?;
             matrix.visit_distances(&quantized, rows, &mut scratch, |row, distances| {
@@ -60,15 +62,24 @@ pub fn find_clusters(
                     distances[*cluster] = own_distance * stay_weights[*cluster];
                 }
                 *cluster = kernels.find_minimum(distances).0;
+                // The row is still in the cache, which it would not be in a pass over each cluster.
+                kernels.add_row(
+                    &quantized,
+                    row as usize,
+                    &mut sums[*cluster * dimension..][..dimension],
+                );
                 members[*cluster].push(row)
             });
         }
-        for (centroid, members) in centroids.chunks_exact_mut(dimension).zip(&members) {
+        let clusters = members.iter().zip(sums.chunks_exact(dimension));
+        for (centroid, (members, sums)) in centroids.chunks_exact_mut(dimension).zip(clusters) {
             if iteration == ITERATION_COUNT {
                 write_mean(vectors, members, centroid);
             } else if !members.is_empty() {
-                centroid.copy_from_slice(&origin);
-                kernels.add_mean(&quantized, members, centroid);
+                let weight = (members.len() as f32).recip();
+                for ((value, origin), sum) in centroid.iter_mut().zip(&origin).zip(sums) {
+                    *value = origin + weight * sum;
+                }
             }
         }
         if iteration + 1 < ITERATION_COUNT {

@@ -55,7 +55,7 @@ impl VectorModel {
     /// An upper limit on the memory that the model holds beside its file's content.
     pub fn heap_bytes(&self) -> usize {
         let padded_count = self.partition_count() + 32 * self.group_count();
-        (padded_count + 8 * self.group_count() + 64) * (self.padded_dimension() + 16)
+        (padded_count + 8 * self.group_count() + 64) * (self.padded_dimension() * 33 / 32 + 20)
     }
 
     pub fn partition_count(&self) -> usize {

@@ -18,7 +18,7 @@ const DIMENSION: usize = 32;
 
 /// The rows of the table, followed by the queries.
 static VECTORS: LazyLock<Vec<Vec<f32>>> =
-    LazyLock::new(|| generate_vectors(ROW_COUNT + 60, DIMENSION, 1));
+    LazyLock::new(|| generate_vectors(ROW_COUNT + 240, DIMENSION, 1));
 static INDEX: LazyLock<TestIndex> = LazyLock::new(|| build_index(Metric::L2));
 
 fn build_index(metric: Metric) -> TestIndex {
@@ -29,7 +29,7 @@ fn build_index(metric: Metric) -> TestIndex {
 }
 
 fn get_queries() -> &'static [Vec<f32>] {
-    &VECTORS[ROW_COUNT..]
+    &VECTORS[ROW_COUNT..][..60]
 }
 
 #[test]
@@ -43,7 +43,8 @@ fn selective_filters_keep_recall() {
 
 #[test]
 fn filters_that_are_far_from_the_query_keep_recall() {
-    let queries: Vec<_> = get_queries()
+    // With 30 queries, the standard error of the recall is half of its margin over 0.95.
+    let queries: Vec<_> = VECTORS[ROW_COUNT..]
         .iter()
         .filter(|query| query[0] < 0.0)
         .cloned()

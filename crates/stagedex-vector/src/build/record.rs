@@ -72,7 +72,7 @@ impl<'a> RecordEncoder<'a> {
         let (header_bytes, codes) = self.record.split_at_mut(size_of::<RecordHeader>());
         let (code, residual) = codes.split_at_mut(codes.len() - vector.len());
         let residual = cast_slice_mut(residual);
-        let quantization = kernels.encode_difference(vector, centroid, 127.0, residual);
+        let quantization = kernels.encode_difference(vector, centroid, residual);
         let radius = quantization.squared_norm.sqrt();
         let products = self.encoder.encode_direction(
             kernels,

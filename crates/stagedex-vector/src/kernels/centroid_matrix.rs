@@ -3,16 +3,21 @@
 //! Both sides are quantized relative to an origin among the centroids, and each vector has its own
 //! step, so neither a large offset nor an outlier costs the other vectors any precision.
 
-use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, Zeroable, cast, cast_slice_mut};
 
 use super::quantized_rows::{QuantizedRows, WORD_BYTES};
-use super::scalar_code::Quantization;
+use super::scalar_code::{MAX_HALF_NORM, Quantization, SEGMENT_LENGTH, quantize};
 use crate::matrix::Matrix;
-use crate::simd::{Kernels, LANE_COUNT, Lanes, Simd, as_lanes, as_lanes_mut, define_kernel};
+use crate::simd::{
+    Kernels, LANE_COUNT, Lanes, Simd, as_lanes, as_lanes_mut, define_kernel, prefetch,
+};
 use crate::transform::MAX_DIMENSION;
 
 const TILE_CENTROID_COUNT: usize = 2 * LANE_COUNT;
 const TILE_ROW_COUNT: usize = 8;
+const SEGMENT_WORD_COUNT: usize = SEGMENT_LENGTH / WORD_BYTES;
+/// The number of rows whose 16-bit sums fit in AVX2's registers.
+const NARROW_ROW_COUNT: usize = 2;
 /// Three standard deviations of the rounding error of `2 * a.b`, for one-dimensional unit vectors.
 const RELATIVE_ERROR: f32 = 0.08;
 
@@ -21,11 +26,11 @@ static ZEROS: [f32; MAX_DIMENSION] = [0.0; MAX_DIMENSION];
 /// Four consecutive dimensions of each centroid of a tile.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-struct TileWords([[i32; LANE_COUNT]; 2]);
+pub struct TileWords([[i32; LANE_COUNT]; 2]);
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-struct TileFactors {
+pub struct TileFactors {
     /// Cancels the offset of 128 that makes a row's bytes unsigned.
     initial_sums: [[i32; LANE_COUNT]; 2],
     steps: [Lanes; 2],
@@ -40,6 +45,8 @@ pub struct CentroidMatrix {
     radius: f32,
     words: Vec<TileWords>,
     factors: Vec<TileFactors>,
+    /// The 16-bit form of [`TileFactors::initial_sums`], for each segment of each tile.
+    segment_sums: Vec<TileWords>,
 }
 
 /// Buffers that [`CentroidMatrix`] reuses between calls.
@@ -65,17 +72,19 @@ impl CentroidMatrix {
         let mut words = vec![TileWords::zeroed(); tile_count * word_count];
         let (mut code, mut radius) = (vec![0i32; word_count], 0.0f32);
         for (index, centroid) in centroids.rows().enumerate() {
-            let bytes = cast_slice_mut(&mut code);
-            let quantization = kernels.encode_difference(centroid, origin, 63.0, bytes);
+            let quantization =
+                kernels.quantize_centroid(centroid, origin, cast_slice_mut(&mut code));
             radius = radius.max(quantization.squared_norm.sqrt());
             let (tile, column) = (index / TILE_CENTROID_COUNT, index % TILE_CENTROID_COUNT);
-            let code_sum: i32 = bytes.iter().map(|&byte| i32::from(byte)).sum();
-            factors[tile].initial_sums.as_flattened_mut()[column] = -128 * code_sum;
             factors[tile].steps.as_flattened_mut()[column] = quantization.step;
             factors[tile].squared_norms.as_flattened_mut()[column] = quantization.squared_norm;
             for (words, &word) in words[tile * word_count..].iter_mut().zip(&code) {
                 words.0.as_flattened_mut()[column] = word;
             }
+        }
+        let mut segment_sums = Vec::new();
+        for (words, factors) in words.chunks_exact(word_count).zip(&mut factors) {
+            kernels.compute_initial_sums(words, factors, &mut segment_sums);
         }
         Self {
             kernels,
@@ -83,6 +92,7 @@ impl CentroidMatrix {
             radius,
             words,
             factors,
+            segment_sums,
         }
     }
 
@@ -95,15 +105,20 @@ impl CentroidMatrix {
     ) -> (&'a [f32], f32) {
         scratch
             .rows
-            .assign(self.kernels, [vector].into_iter(), &self.origin);
+            .assign_query(self.kernels, vector, &self.origin);
         let (row, squared_norm) = (
             scratch.rows.quantizations[0],
             scratch.rows.get_squared_norm(0),
         );
         self.resize_scratch(scratch);
         self.kernels.multiply_row(self, row.into(), scratch);
-        let error = RELATIVE_ERROR * squared_norm / (vector.len() as f32).sqrt();
+        let error = self.get_relative_error() * squared_norm;
         (&scratch.distances[..self.get_padded_count()], error)
+    }
+
+    /// Returns a bound on the error of a small distance, relative to the row's squared norm.
+    pub fn get_relative_error(&self) -> f32 {
+        RELATIVE_ERROR / (self.origin.len() as f32).sqrt()
     }
 
     /// Returns minus the inner products of `vector` with the centroids, followed by padding, and a
@@ -115,7 +130,7 @@ impl CentroidMatrix {
     ) -> (&'a [f32], f32) {
         scratch
             .rows
-            .assign(self.kernels, [vector].into_iter(), &ZEROS[..vector.len()]);
+            .assign_query(self.kernels, vector, &ZEROS[..vector.len()]);
         let terms = RowTerms {
             product_factor: -scratch.rows.quantizations[0].step,
             norm_factor: 0.0,
@@ -124,7 +139,7 @@ impl CentroidMatrix {
         self.resize_scratch(scratch);
         self.kernels.multiply_row(self, terms, scratch);
         let norm = scratch.rows.get_squared_norm(0).sqrt();
-        let error = 0.5 * RELATIVE_ERROR * norm * self.radius / (vector.len() as f32).sqrt();
+        let error = 0.5 * self.get_relative_error() * norm * self.radius;
         (&scratch.distances[..self.get_padded_count()], error)
     }
 
@@ -170,7 +185,11 @@ impl CentroidMatrix {
         self.resize_scratch(scratch);
         let distances = &mut scratch.distances[..TILE_ROW_COUNT * self.get_padded_count()];
         let index_mask = self.get_padded_count().next_power_of_two() as u32 - 1;
+        let mut upcoming_rows = rows.iter().skip(TILE_ROW_COUNT);
         for rows in rows.chunks(TILE_ROW_COUNT) {
+            for &row in upcoming_rows.by_ref().take(TILE_ROW_COUNT) {
+                prefetch(quantized.get_words(row as usize));
+            }
             self.kernels.multiply_rows(self, quantized, rows, distances);
             let mut minima = self.kernels.find_tagged_minima(distances, index_mask);
             for remaining_count in (0..count).rev() {
@@ -203,6 +222,12 @@ impl CentroidMatrix {
                 visit(row, distances);
             }
         }
+    }
+
+    #[inline(always)]
+    fn get_tile_words(&self, tile: usize) -> &[TileWords] {
+        let word_count = self.origin.len() / WORD_BYTES;
+        &self.words[tile * word_count..][..word_count]
     }
 
     fn get_padded_count(&self) -> usize {
@@ -238,72 +263,152 @@ impl From<Quantization> for RowTerms {
     }
 }
 
-/// Writes the distances of `ROW_COUNT` of the `rows` of `quantized` to `distances`.
-#[inline(always)]
-fn multiply_tiles<S: Simd, const ROW_COUNT: usize>(
-    simd: S,
-    matrix: &CentroidMatrix,
-    quantized: &QuantizedRows,
-    rows: &[(u32, RowTerms)],
-    distances: &mut [f32],
-) {
-    let (word_count, tile_count) = (matrix.origin.len() / WORD_BYTES, matrix.factors.len());
-    let codes: [&[i32]; ROW_COUNT] =
-        std::array::from_fn(|row| &quantized.get_words(rows[row].0 as usize)[..word_count]);
-    let distances = cast_slice_mut::<_, [Lanes; 2]>(distances);
-    for (tile, factors) in matrix.factors.iter().enumerate() {
-        let words = &matrix.words[tile * word_count..][..word_count];
-        let mut sums = [cast::<_, [S::Integers; 2]>(factors.initial_sums); ROW_COUNT];
-        for (word, &centroids) in words.iter().enumerate() {
-            let centroids: [S::Integers; 2] = cast(centroids);
-            for row in 0..ROW_COUNT {
-                // SAFETY: `words` and each element of `codes` were sliced to `word_count` words.
-                let code = simd.splat_integer(unsafe { *codes[row].get_unchecked(word) });
-                sums[row][0] = simd.dot_bytes(sums[row][0], code, centroids[0]);
-                sums[row][1] = simd.dot_bytes(sums[row][1], code, centroids[1]);
-            }
-        }
-        let steps: &[S::Floats] = cast_slice(&factors.steps);
-        let squared_norms: &[S::Floats] = cast_slice(&factors.squared_norms);
-        for row in 0..ROW_COUNT {
-            let RowTerms {
-                product_factor,
-                norm_factor,
-                offset,
-            } = rows[row].1;
-            let output = &mut distances[row * tile_count + tile];
+define_kernel! {
+    fn quantize_centroid(simd, centroid: &[f32], origin: &[f32], code: &mut [i8]) -> Quantization {
+        quantize(simd, [centroid, origin], 63.0, MAX_HALF_NORM, code)
+    }
+}
+
+define_kernel! {
+    /// Sets the initial sums of the tile `words`, and appends those of its segments.
+    fn compute_initial_sums(simd, words: &[TileWords], factors: &mut TileFactors, segment_sums: &mut Vec<TileWords>) {
+        let (zeros, ones) = (simd.splat_integer(0), simd.splat_integer(0x0101_0101));
+        let mut totals = [zeros; 2];
+        for words in words.chunks(SEGMENT_WORD_COUNT) {
+            let mut sums = [zeros; 2];
             for half in 0..2 {
-                let products = simd.multiply(simd.convert_to_floats(sums[row][half]), steps[half]);
-                let norms = simd.multiply_add(
-                    squared_norms[half],
-                    simd.splat(norm_factor),
-                    simd.splat(offset),
-                );
-                output[half] = cast(simd.multiply_add(products, simd.splat(product_factor), norms));
+                for words in words {
+                    sums[half] = simd.dot_byte_pairs(sums[half], ones, cast(words.0[half]));
+                }
+                totals[half] = simd.subtract_integers(totals[half], simd.shift_left(simd.sum_halves(sums[half]), 7));
+            }
+            let sums: [i16; 2 * TILE_CENTROID_COUNT] = cast(sums);
+            segment_sums.push(cast(sums.map(|sum| sum.wrapping_mul(-128))));
+        }
+        factors.initial_sums = cast(totals);
+    }
+}
+
+/// Returns the inner products of `ROW_COUNT` `codes` with the centroids `words`, plus
+/// `initial_sums`. If `IS_NARROW`, each lane is two 16-bit sums.
+#[inline(always)]
+fn sum_products<S: Simd, const ROW_COUNT: usize, const IS_NARROW: bool>(
+    simd: S,
+    codes: &[&[i32]],
+    words: &[TileWords],
+    first_word: usize,
+    initial_sums: [S::Integers; 2],
+) -> [[S::Integers; 2]; ROW_COUNT] {
+    let codes: [&[i32]; ROW_COUNT] =
+        std::array::from_fn(|row| &codes[row][first_word..][..words.len()]);
+    let mut sums = [initial_sums; ROW_COUNT];
+    for (word, &centroids) in words.iter().enumerate() {
+        let centroids: [S::Integers; 2] = cast(centroids);
+        for row in 0..ROW_COUNT {
+            // SAFETY: each element of `codes` was sliced to the length of `words`.
+            let code = simd.splat_integer(unsafe { *codes[row].get_unchecked(word) });
+            for half in 0..2 {
+                sums[row][half] = match IS_NARROW {
+                    true => simd.dot_byte_pairs(sums[row][half], code, centroids[half]),
+                    false => simd.dot_bytes(sums[row][half], code, centroids[half]),
+                };
             }
         }
     }
+    sums
+}
+
+/// Returns the inner products of the first `row_count` `codes` with the centroids of `tile`, with one
+/// multiplication for each byte. The 16-bit sums wrap, but by [`MAX_HALF_NORM`] they end in range.
+#[inline(always)]
+fn sum_segments<S: Simd>(
+    simd: S,
+    matrix: &CentroidMatrix,
+    tile: usize,
+    codes: &[&[i32]; TILE_ROW_COUNT],
+    row_count: usize,
+) -> [[S::Integers; 2]; TILE_ROW_COUNT] {
+    let segments = matrix.get_tile_words(tile).chunks(SEGMENT_WORD_COUNT);
+    let segment_sums = &matrix.segment_sums[tile * segments.len()..];
+    let mut totals = [[simd.splat_integer(0); 2]; TILE_ROW_COUNT];
+    // A segment stays in the L1 cache for all rows.
+    for (segment, (words, &initial_sums)) in segments.zip(segment_sums).enumerate() {
+        let first_word = segment * SEGMENT_WORD_COUNT;
+        let row_groups = codes.as_chunks::<NARROW_ROW_COUNT>().0.iter();
+        let row_groups = row_groups.zip(totals.as_chunks_mut::<NARROW_ROW_COUNT>().0);
+        for (codes, totals) in row_groups.take(row_count.div_ceil(NARROW_ROW_COUNT)) {
+            let sums = sum_products::<S, NARROW_ROW_COUNT, true>(
+                simd,
+                codes,
+                words,
+                first_word,
+                cast(initial_sums),
+            );
+            for (total, &sum) in totals
+                .as_flattened_mut()
+                .iter_mut()
+                .zip(sums.as_flattened())
+            {
+                *total = simd.add_integers(*total, simd.sum_halves(sum));
+            }
+        }
+    }
+    totals
+}
+
+/// Converts one row's inner products with the centroids of a tile to outputs.
+#[inline(always)]
+fn convert_sums<S: Simd>(
+    simd: S,
+    sums: [S::Integers; 2],
+    factors: &TileFactors,
+    terms: RowTerms,
+) -> [Lanes; 2] {
+    let mut outputs = [[0.0; LANE_COUNT]; 2];
+    for half in 0..2 {
+        let products = simd.multiply(
+            simd.convert_to_floats(sums[half]),
+            cast(factors.steps[half]),
+        );
+        let norms = simd.multiply_add(
+            cast(factors.squared_norms[half]),
+            simd.splat(terms.norm_factor),
+            simd.splat(terms.offset),
+        );
+        outputs[half] = cast(simd.multiply_add(products, simd.splat(terms.product_factor), norms));
+    }
+    outputs
 }
 
 define_kernel! {
     /// Computes the outputs of the one row of `scratch`.
     fn multiply_row(simd, matrix: &CentroidMatrix, terms: RowTerms, scratch: &mut DistanceScratch) {
-        multiply_tiles::<S, 1>(simd, matrix, &scratch.rows, &[(0, terms)], &mut scratch.distances);
+        let codes = [scratch.rows.get_words(0)];
+        let outputs = cast_slice_mut::<_, [Lanes; 2]>(&mut scratch.distances);
+        for (tile, (factors, output)) in matrix.factors.iter().zip(outputs).enumerate() {
+            let [sums] = sum_products::<S, 1, false>(simd, &codes, matrix.get_tile_words(tile), 0, cast(factors.initial_sums));
+            *output = convert_sums(simd, sums, factors, terms);
+        }
     }
 }
 
 define_kernel! {
     /// Computes the distances of 1 to `TILE_ROW_COUNT` rows.
     fn multiply_rows(simd, matrix: &CentroidMatrix, quantized: &QuantizedRows, rows: &[u32], distances: &mut [f32]) {
-        let mut tile = [(rows[0], RowTerms::default()); TILE_ROW_COUNT];
-        for (entry, &row) in tile.iter_mut().zip(rows) {
-            *entry = (row, quantized.quantizations[row as usize].into());
+        let mut codes = [quantized.get_words(rows[0] as usize); TILE_ROW_COUNT];
+        let mut terms = [RowTerms::default(); TILE_ROW_COUNT];
+        for ((code, terms), &row) in codes.iter_mut().zip(&mut terms).zip(rows) {
+            *code = quantized.get_words(row as usize);
+            *terms = quantized.quantizations[row as usize].into();
         }
-        for first_row in (0..rows.len()).step_by(S::REGISTER_ROW_COUNT) {
-            let (rows, distances) = (&tile[first_row..], &mut distances[first_row * matrix.get_padded_count()..]);
-            match S::REGISTER_ROW_COUNT {
-                TILE_ROW_COUNT => multiply_tiles::<S, TILE_ROW_COUNT>(simd, matrix, quantized, rows, distances),
-                _ => multiply_tiles::<S, 2>(simd, matrix, quantized, rows, distances),
+        let (distances, tile_count) = (cast_slice_mut::<_, [Lanes; 2]>(distances), matrix.factors.len());
+        for (tile, factors) in matrix.factors.iter().enumerate() {
+            let sums = match S::HAS_BYTE_DOT {
+                true => sum_products::<S, TILE_ROW_COUNT, false>(simd, &codes, matrix.get_tile_words(tile), 0, cast(factors.initial_sums)),
+                false => sum_segments(simd, matrix, tile, &codes, rows.len()),
+            };
+            for row in 0..TILE_ROW_COUNT {
+                distances[row * tile_count + tile] = convert_sums(simd, sums[row], factors, terms[row]);
             }
         }
     }

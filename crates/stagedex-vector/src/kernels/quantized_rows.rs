@@ -2,8 +2,8 @@
 
 use bytemuck::{cast, cast_slice, cast_slice_mut};
 
-use super::scalar_code::{Quantization, quantize};
-use crate::simd::{Kernels, Simd, as_lanes, as_lanes_mut, define_kernel};
+use super::scalar_code::{MAX_HALF_NORM, Quantization, quantize};
+use crate::simd::{Kernels, as_lanes, as_lanes_mut, define_kernel};
 
 pub(super) const WORD_BYTES: usize = 4;
 
@@ -24,12 +24,29 @@ impl QuantizedRows {
         vectors: impl ExactSizeIterator<Item = &'a [f32]>,
         origin: &[f32],
     ) {
+        self.assign_bounded(kernels, vectors, origin, MAX_HALF_NORM);
+    }
+
+    /// Replaces the rows with `vector`, at a precision whose products need 32-bit sums.
+    pub(super) fn assign_query(&mut self, kernels: Kernels, vector: &[f32], origin: &[f32]) {
+        self.assign_bounded(kernels, [vector].into_iter(), origin, f32::INFINITY);
+    }
+
+    #[inline]
+    fn assign_bounded<'a>(
+        &mut self,
+        kernels: Kernels,
+        vectors: impl ExactSizeIterator<Item = &'a [f32]>,
+        origin: &[f32],
+        max_half_norm: f32,
+    ) {
         self.word_count = origin.len() / WORD_BYTES;
         self.words.resize(vectors.len() * self.word_count, 0);
         self.quantizations.clear();
         let rows = vectors.zip(self.words.chunks_exact_mut(self.word_count));
-        self.quantizations
-            .extend(rows.map(|(vector, words)| kernels.quantize_row(vector, origin, words)));
+        self.quantizations.extend(
+            rows.map(|(vector, words)| kernels.quantize_row(vector, origin, max_half_norm, words)),
+        );
     }
 
     /// Returns the squared distance of `row` from the origin.
@@ -44,20 +61,10 @@ impl QuantizedRows {
     }
 }
 
-#[inline(always)]
-fn add_row<S: Simd>(simd: S, rows: &QuantizedRows, row: usize, weight: f32, sums: &mut [f32]) {
-    let factor = simd.splat(weight * rows.quantizations[row].step);
-    let codes = as_lanes(cast_slice::<_, i8>(rows.get_words(row)));
-    for (sum, bytes) in as_lanes_mut(sums).iter_mut().zip(codes) {
-        let values = simd.widen_bytes(bytes.map(|byte| byte ^ i8::MIN));
-        *sum = cast(simd.multiply_add(values, factor, cast(*sum)));
-    }
-}
-
 define_kernel! {
-    fn quantize_row(simd, vector: &[f32], origin: &[f32], words: &mut [i32]) -> Quantization {
+    fn quantize_row(simd, vector: &[f32], origin: &[f32], max_half_norm: f32, words: &mut [i32]) -> Quantization {
         let code = cast_slice_mut::<_, i8>(words);
-        let quantization = quantize(simd, vector, origin, 127.0, code);
+        let quantization = quantize(simd, [vector, origin], 127.0, max_half_norm, code);
         for bytes in as_lanes_mut(code) {
             *bytes = bytes.map(|byte| byte ^ i8::MIN);
         }
@@ -66,11 +73,13 @@ define_kernel! {
 }
 
 define_kernel! {
-    /// Adds the mean of the decoded `members` of `rows` to `sums`.
-    fn add_mean(simd, rows: &QuantizedRows, members: &[u32], sums: &mut [f32]) {
-        let weight = (members.len() as f32).recip();
-        for &row in members {
-            add_row(simd, rows, row as usize, weight, sums);
+    /// Adds the decoded `row` of `rows` to `sums`.
+    fn add_row(simd, rows: &QuantizedRows, row: usize, sums: &mut [f32]) {
+        let step = simd.splat(rows.quantizations[row].step);
+        let codes = as_lanes(cast_slice::<_, i8>(rows.get_words(row)));
+        for (sum, bytes) in as_lanes_mut(sums).iter_mut().zip(codes) {
+            let values = simd.widen_bytes(bytes.map(|byte| byte ^ i8::MIN));
+            *sum = cast(simd.multiply_add(values, step, cast(*sum)));
         }
     }
 }

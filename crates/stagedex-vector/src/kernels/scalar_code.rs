@@ -2,7 +2,7 @@
 
 use bytemuck::cast;
 
-use crate::simd::{Simd, as_lanes, as_lanes_mut, define_kernel};
+use crate::simd::{Lanes, Simd, as_lanes, as_lanes_mut, define_kernel};
 
 /// The decoded difference is `step * code`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -12,38 +12,63 @@ pub struct Quantization {
     pub squared_norm: f32,
 }
 
-/// Writes `round((vector - origin) / step)`, which is in `-max_code..=max_code`, to `code`.
+/// The number of values whose products a matrix sums in 16 bits, before it widens the sums.
+pub(super) const SEGMENT_LENGTH: usize = 128;
+/// One 16-bit sum takes two of every four values of a segment. If that half of each of two codes has
+/// at most this norm, plus 4 for rounding, their inner product is at most `181 * 181`, which fits.
+pub(super) const MAX_HALF_NORM: f32 = 177.0;
+
+/// Writes `round((vector - origin) / step)` to `code`. The step is the smallest at which the values
+/// are in `-max_code..=max_code`, and no half of a segment has a norm above `max_half_norm`.
 #[inline(always)]
 pub(super) fn quantize<S: Simd>(
     simd: S,
-    vector: &[f32],
-    origin: &[f32],
+    [vector, origin]: [&[f32]; 2],
     max_code: f32,
+    max_half_norm: f32,
     code: &mut [i8],
 ) -> Quantization {
-    let pairs = as_lanes(vector).iter().zip(as_lanes(origin));
-    let (mut squares, mut maxima) = (simd.splat(0.0), simd.splat(1e-30));
-    for (&vector, &origin) in pairs.clone() {
-        let difference = simd.subtract(cast(vector), cast(origin));
-        squares = simd.multiply_add(difference, difference, squares);
-        maxima = simd.maximum(simd.absolute(difference), maxima);
+    let zeros = simd.splat(0.0);
+    let (mut squares, mut half_squares, mut maxima) = (zeros, zeros, simd.splat(1e-30));
+    let segments = vector.chunks(SEGMENT_LENGTH);
+    for (vector, origin) in segments.zip(origin.chunks(SEGMENT_LENGTH)) {
+        let mut sums = zeros;
+        for (&vector, &origin) in as_lanes(vector).iter().zip(as_lanes(origin)) {
+            let difference = simd.subtract(cast(vector), cast(origin));
+            sums = simd.multiply_add(difference, difference, sums);
+            maxima = simd.maximum(simd.absolute(difference), maxima);
+        }
+        let sums = simd.add(sums, simd.swap_lanes::<8>(sums));
+        let sums = simd.add(sums, simd.swap_lanes::<4>(sums));
+        let sums = simd.add(sums, simd.swap_lanes::<1>(sums));
+        squares = simd.add(squares, sums);
+        half_squares = simd.maximum(sums, half_squares);
     }
+    let (squares, half_squares): (Lanes, Lanes) = (cast(squares), cast(half_squares));
     let maximum = simd.reduce_maximum(maxima);
-    let inverse_step = simd.splat(max_code / maximum);
+    let mut step = maximum * (1.0 / max_code);
+    if max_half_norm.is_finite() {
+        // The second bound applies if the squares overflow.
+        let half_norm = (half_squares[0].max(half_squares[2]).sqrt())
+            .min(maximum * (SEGMENT_LENGTH as f32 / 2.0).sqrt());
+        step = step.max(half_norm * (1.0 / max_half_norm));
+    }
+    let inverse_step = simd.splat(step.recip());
+    let pairs = as_lanes(vector).iter().zip(as_lanes(origin));
     for ((&vector, &origin), code) in pairs.zip(as_lanes_mut(code)) {
         let difference = simd.subtract(cast(vector), cast(origin));
         *code = simd.round_to_bytes(simd.multiply(difference, inverse_step));
     }
     Quantization {
-        step: maximum * (1.0 / max_code),
-        squared_norm: simd.reduce_sum(squares),
+        step,
+        squared_norm: squares[0] + squares[2],
     }
 }
 
 define_kernel! {
-    /// Encodes `vector - origin` with values in `-max_code..=max_code`.
-    fn encode_difference(simd, vector: &[f32], origin: &[f32], max_code: f32, code: &mut [i8]) -> Quantization {
-        quantize(simd, vector, origin, max_code, code)
+    /// Encodes `vector - origin` with values in `-127..=127`.
+    fn encode_difference(simd, vector: &[f32], origin: &[f32], code: &mut [i8]) -> Quantization {
+        quantize(simd, [vector, origin], 127.0, f32::INFINITY, code)
     }
 }
 

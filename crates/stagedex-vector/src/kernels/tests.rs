@@ -87,9 +87,7 @@ fn scalar_code_rounds_to_nearest() {
     check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
         let [vector, origin, query] = [6, 7, 8].map(|seed| draw_values(dimension, seed));
         let mut code = vec![0; dimension];
-        let step = kernels
-            .encode_difference(&vector, &origin, 127.0, &mut code)
-            .step;
+        let step = kernels.encode_difference(&vector, &origin, &mut code).step;
         let decoded: Vec<_> = code
             .iter()
             .zip(&origin)
@@ -144,12 +142,9 @@ fn centroid_matrix_is_accurate_far_from_the_origin() {
             assert!(visited.is_sorted_by_key(|(distance, _)| *distance));
             let (distances, error) = matrix.compute_distances(vector, &mut scratch);
             for (distance, centroid) in visited {
-                assert_near(distance, distances[centroid], 1e-5 * distance);
-                assert_near(
-                    distance,
-                    compute_distance(vector, centroids.get_row(centroid)),
-                    2.0 * error,
-                );
+                let expected = compute_distance(vector, centroids.get_row(centroid));
+                assert_near(distance, expected, 2.0 * error);
+                assert_near(distances[centroid], expected, 2.0 * error);
             }
         }
         let query = draw_values(dimension, 11);
@@ -157,6 +152,34 @@ fn centroid_matrix_is_accurate_far_from_the_origin() {
         for (&actual, centroid) in negated_dots.iter().zip(centroids.rows()) {
             assert_near(-actual, compute_dot(&query, centroid), 2.0 * error);
         }
+    });
+}
+
+#[test]
+fn narrow_sums_hold_the_largest_inner_products() {
+    // Parallel and opposite vectors whose values have one magnitude maximize every partial sum.
+    check_each_case(&[16, 64, 96, 192, 768, 4096], |kernels, dimension| {
+        let patterns: [&dyn Fn(usize) -> f32; 4] = [
+            &|_| 1.0,
+            &|column| [1.0, -1.0, 0.0, 0.0][column % 4],
+            &|column| f32::from(column + 16 >= dimension),
+            &|column| if column % 4 == 3 { -1.0 } else { 0.3 },
+        ];
+        let mut values: Vec<_> =
+            (patterns.iter().flat_map(|get| (0..dimension).map(get))).collect();
+        values.extend(values.clone().iter().map(|value| -value));
+        let vectors = Matrix::new(&values, dimension);
+        let matrix = CentroidMatrix::with_origin(kernels, vectors, &vec![0.0; dimension]);
+        let mut visit_count = 0;
+        let check_distance = |row: u32, centroid: usize, distance: f32| {
+            let (a, b) = (vectors.get_row(row as usize), vectors.get_row(centroid));
+            let tolerance = 0.2 * (compute_dot(a, a) * compute_dot(b, b)).sqrt();
+            assert_near(distance, compute_distance(a, b), tolerance);
+            visit_count += 1;
+        };
+        let (rows, mut scratch) = (vectors.list_row_indexes(), DistanceScratch::default());
+        matrix.visit_nearest(vectors, &rows, rows.len(), &mut scratch, check_distance);
+        assert_eq!(visit_count, 64);
     });
 }
 

@@ -29,7 +29,7 @@ impl Simd for Avx2 {
     type Floats = Floats;
     type Integers = Integers;
 
-    const REGISTER_ROW_COUNT: usize = 2;
+    const HAS_BYTE_DOT: bool = false;
 
     implement_with_intrinsics! {
         fn splat(value: f32) -> Floats { [_mm256_set1_ps(value); 2] }
@@ -93,6 +93,13 @@ impl Simd for Avx2 {
             let pairs = map_halves!(unsigned, signed => _mm256_maddubs_epi16(unsigned, signed));
             map_halves!(sums, pairs =>
                 _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1))))
+        }
+        fn dot_byte_pairs(sums: Integers, unsigned: Integers, signed: Integers) -> Integers {
+            map_halves!(sums, unsigned, signed =>
+                _mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned, signed)))
+        }
+        fn sum_halves(a: Integers) -> Integers {
+            map_halves!(a => _mm256_madd_epi16(a, _mm256_set1_epi16(1)))
         }
         fn look_up_bytes(table: [i8; 16], indexes: Integers) -> Integers {
             let table = _mm256_broadcastsi128_si256(cast(table));

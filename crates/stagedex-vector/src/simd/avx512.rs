@@ -24,7 +24,7 @@ impl Simd for Avx512 {
     type Floats = __m512;
     type Integers = __m512i;
 
-    const REGISTER_ROW_COUNT: usize = 8;
+    const HAS_BYTE_DOT: bool = true;
 
     implement_with_intrinsics! {
         fn splat(value: f32) -> __m512 { _mm512_set1_ps(value) }
@@ -67,6 +67,10 @@ impl Simd for Avx512 {
         fn dot_bytes(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, unsigned, signed)
         }
+        fn dot_byte_pairs(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
+            _mm512_add_epi16(sums, _mm512_maddubs_epi16(unsigned, signed))
+        }
+        fn sum_halves(a: __m512i) -> __m512i { _mm512_madd_epi16(a, _mm512_set1_epi16(1)) }
         fn look_up_bytes(table: [i8; 16], indexes: __m512i) -> __m512i {
             _mm512_shuffle_epi8(_mm512_broadcast_i32x4(cast(table)), indexes)
         }

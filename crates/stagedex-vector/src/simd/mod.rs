@@ -51,8 +51,9 @@ pub trait Simd: Copy {
     type Floats: Pod;
     type Integers: Pod;
 
-    /// The number of rows of a matrix tile whose accumulators fit in registers.
-    const REGISTER_ROW_COUNT: usize;
+    /// Whether [`Self::dot_bytes`] is one instruction. Otherwise it multiplies twice, and
+    /// [`Self::dot_byte_pairs`] is faster.
+    const HAS_BYTE_DOT: bool;
 
     fn add(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
     fn subtract(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
@@ -95,6 +96,16 @@ pub trait Simd: Copy {
         unsigned: Self::Integers,
         signed: Self::Integers,
     ) -> Self::Integers;
+    /// Like [`Self::dot_bytes`], but each lane of `sums` is two wrapping 16-bit sums, each of which
+    /// takes the products of its own two bytes.
+    fn dot_byte_pairs(
+        self,
+        sums: Self::Integers,
+        unsigned: Self::Integers,
+        signed: Self::Integers,
+    ) -> Self::Integers;
+    /// Adds the two signed 16-bit halves of each lane.
+    fn sum_halves(self, a: Self::Integers) -> Self::Integers;
     /// Replaces each byte of `indexes`, which must be below 16, with that entry of `table`.
     fn look_up_bytes(self, table: [i8; 16], indexes: Self::Integers) -> Self::Integers;
 

@@ -25,7 +25,7 @@ impl Simd for Portable {
     type Floats = Lanes;
     type Integers = Integers;
 
-    const REGISTER_ROW_COUNT: usize = 2;
+    const HAS_BYTE_DOT: bool = false;
 
     implement_by_lane! {
         fn add(a: Lanes, b: Lanes) -> Lanes = |i| a[i] + b[i];
@@ -50,8 +50,20 @@ impl Simd for Portable {
             let pairs = unsigned[i].to_le_bytes().into_iter().zip(signed[i].to_le_bytes());
             sums[i] + pairs.map(|(a, b)| i32::from(a) * i32::from(b as i8)).sum::<i32>()
         };
+        fn sum_halves(a: Integers) -> Integers = |i| (a[i] >> 16) + i32::from(a[i] as i16);
         fn look_up_bytes(table: [i8; 16], indexes: Integers) -> Integers =
             |i| cast(indexes[i].to_le_bytes().map(|index| table[usize::from(index & 15)]));
+    }
+
+    #[inline(always)]
+    fn dot_byte_pairs(self, sums: Integers, unsigned: Integers, signed: Integers) -> Integers {
+        let [sums, unsigned, signed] =
+            [sums, unsigned, signed].map(cast::<_, [i16; 2 * LANE_COUNT]>);
+        cast::<[i16; 2 * LANE_COUNT], _>(from_fn(|i| {
+            let low = (unsigned[i] & 255) * i16::from(signed[i] as i8);
+            let high = (unsigned[i] >> 8 & 255) * (signed[i] >> 8);
+            sums[i].wrapping_add(low + high)
+        }))
     }
 
     #[inline(always)]
