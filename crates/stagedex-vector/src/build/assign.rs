@@ -1,13 +1,17 @@
 //! Finds the nearest partition of each row among the partitions of its nearest groups.
 //!
-//! A row is quantized once, relative to the model's center, for all of its groups. If it proves to
-//! be so near a centroid that this was too coarse, it is compared again, relative to each group.
+//! A row probes its nearest group, and those of the next ones whose border with that group is near.
+//! It is quantized once, relative to the model's center, for all of its groups. If it proves to be
+//! so near a centroid that this was too coarse, it is compared again, relative to each group.
 
 use crate::kernels::{CentroidMatrix, DistanceScratch, QuantizedRows};
 use crate::matrix::Matrix;
 use crate::model::VectorModel;
 
-const PROBED_GROUP_COUNT: usize = 6;
+const MAX_PROBED_GROUP_COUNT: usize = 8;
+/// A group is probed if the row's distance to the bisector between it and the nearest group is below
+/// this fraction of the row's distance to the nearest group. See `journal/vector-training.md`.
+const MAX_BORDER_RATIO: f32 = 0.17;
 /// Above this squared distance, relative to the row's squared norm over the root of the dimension,
 /// the error of a distance is at most a few percent.
 const MIN_PRECISE_DISTANCE: f32 = 0.5;
@@ -19,8 +23,12 @@ pub struct Assigner<'a> {
     top_level: CentroidMatrix,
     /// The centroids of each group relative to `center`, built on first use.
     group_matrices: Vec<Option<CentroidMatrix>>,
+    /// For each group, its distances to all groups, computed on first use.
+    group_distances: Vec<Vec<f32>>,
     quantized: QuantizedRows,
     scratch: DistanceScratch,
+    /// The squared distances and the indexes of each row's nearest groups, nearest first.
+    nearest_groups: Vec<(f32, u32)>,
     /// The rows that probe each group. A group's centroids then stay in cache for all of them.
     group_rows: Vec<Vec<u32>>,
     /// The squared distance and the partition of each row.
@@ -41,8 +49,10 @@ impl<'a> Assigner<'a> {
             top_level: CentroidMatrix::with_origin(model.kernels, model.group_centroids(), &center),
             center,
             group_matrices: (0..model.group_count()).map(|_| None).collect(),
+            group_distances: vec![Vec::new(); model.group_count()],
             quantized: QuantizedRows::default(),
             scratch: DistanceScratch::default(),
+            nearest_groups: Vec::new(),
             group_rows: vec![Vec::new(); model.group_count()],
             nearest: Vec::new(),
         }
@@ -65,16 +75,45 @@ impl<'a> Assigner<'a> {
 
     fn route_rows(&mut self, vectors: Matrix<'_>) {
         self.group_rows.iter_mut().for_each(Vec::clear);
-        let count = PROBED_GROUP_COUNT.min(self.model.group_count());
-        let rows = vectors.list_row_indexes();
-        let add_row = |row: u32, group: usize, _| self.group_rows[group].push(row);
+        let count = MAX_PROBED_GROUP_COUNT.min(self.model.group_count());
+        let (kernels, centroids) = (self.model.kernels, self.model.group_centroids());
+        self.nearest_groups
+            .resize(vectors.row_count() * count, UNASSIGNED);
+        let mut lengths = vec![0u8; vectors.row_count()];
         self.top_level.visit_nearest_quantized(
             &self.quantized,
-            &rows,
+            &vectors.list_row_indexes(),
             count,
             &mut self.scratch,
-            add_row,
+            |row, group, distance| {
+                let length = &mut lengths[row as usize];
+                self.nearest_groups[row as usize * count + usize::from(*length)] =
+                    (distance, group as u32);
+                *length += 1;
+            },
         );
+        let relative_error = self.top_level.get_relative_error();
+        for (groups, row) in self.nearest_groups.chunks_exact(count).zip(0..) {
+            let (nearest_distance, nearest_group) = (groups[0].0, groups[0].1 as usize);
+            let group_distances = &mut self.group_distances[nearest_group];
+            if group_distances.is_empty() {
+                let nearest = centroids.get_row(nearest_group);
+                let compute_distance =
+                    |other| kernels.compute_squared_distance(nearest, other).sqrt();
+                group_distances.extend(centroids.rows().map(compute_distance));
+            }
+            let error = relative_error * self.quantized.get_squared_norm(row as usize);
+            let factor = 2.0 * MAX_BORDER_RATIO * nearest_distance.max(0.0).sqrt();
+            for &(distance, group) in groups {
+                let max_gap = error + factor * group_distances[group as usize];
+                // Distances that overflowed give NaN, which excludes no group.
+                let is_far = distance - nearest_distance > max_gap;
+                // Unlike a branch, this has no mispredictions.
+                let rows = &mut self.group_rows[group as usize];
+                rows.push(row);
+                rows.truncate(rows.len() - usize::from(is_far));
+            }
+        }
     }
 
     fn search_groups(&mut self) {
