@@ -25,6 +25,10 @@ pub const TOP_LEVEL_SECTION: u32 = 1;
 const SHORT_RUN_ROW_COUNT: u64 = 32;
 /// Files are read in checksummed blocks, of which a run of this size uses most.
 const LONG_RUN_BYTES: u64 = 256 << 10;
+/// A task draws a large share in parts of this size, so that it holds only one as `f32` vectors.
+const MAX_PART_BYTES: u64 = 32 << 20;
+/// A large part has longer runs, whose gaps are then too long to be read with them.
+const MAX_LONG_RUN_COUNT: u64 = 32;
 /// With fewer long runs, an ordered table cannot be told from an unordered one.
 const MIN_LONG_RUN_COUNT: u64 = 8;
 /// With shorter gaps between runs, every page is read anyway.
@@ -99,19 +103,41 @@ pub fn draw_top_level_sample(step: Step<'_>) -> Result<TaskOutput> {
     step.context.write_file("sample", chunks).map(create_output)
 }
 
-/// Returns the task's share of the sample from which the partitions are trained.
-pub fn draw_training_rows(step: Step<'_>) -> Result<Vec<f32>> {
+/// Passes the task's share of the sample from which the partitions are trained to `visit`, in parts.
+pub fn visit_training_rows(
+    step: Step<'_>,
+    mut visit: impl FnMut(&[f32]) -> Result<()>,
+) -> Result<()> {
     let (held_out, mut random) = (step.read_held_out_rows()?, step.create_random());
+    let share_bytes = get_share(step, step.plan.sample_row_count) * step.plan.get_vector_bytes();
+    let (row_count, part_count) = (count_rows(step), share_bytes.div_ceil(MAX_PART_BYTES));
+    for part in 0..part_count {
+        let rows = part * row_count / part_count..(part + 1) * row_count / part_count;
+        let slices = &select_slices(step, &[rows]);
+        visit(&draw_training_rows(
+            Step { slices, ..step },
+            &held_out,
+            &mut random,
+        )?)?;
+    }
+    Ok(())
+}
+
+fn draw_training_rows(
+    step: Step<'_>,
+    held_out: &[HeldOutRow],
+    random: &mut impl Rng,
+) -> Result<Vec<f32>> {
     let count = get_share(step, step.plan.sample_row_count);
-    let run_length =
-        (LONG_RUN_BYTES / step.plan.get_vector_bytes()).min(count / MIN_LONG_RUN_COUNT);
+    let run_length = (LONG_RUN_BYTES / step.plan.get_vector_bytes())
+        .clamp(count / MAX_LONG_RUN_COUNT, count / MIN_LONG_RUN_COUNT);
     if run_length > SHORT_RUN_ROW_COUNT {
-        let rows = draw_rows(step, count, run_length, &held_out, &mut random)?;
-        if !is_ordered(Matrix::new(&rows, step.plan.dimension), &mut random) {
+        let rows = draw_rows(step, count, run_length, held_out, random)?;
+        if !is_ordered(Matrix::new(&rows, step.plan.dimension), random) {
             return Ok(rows);
         }
     }
-    draw_rows(step, count, SHORT_RUN_ROW_COUNT, &held_out, &mut random)
+    draw_rows(step, count, SHORT_RUN_ROW_COUNT, held_out, random)
 }
 
 /// Returns whether a row tends to be nearer to one that closely follows it than to a random one.
@@ -184,12 +210,8 @@ fn draw_runs(
     (0..run_count).map(draw_run).collect()
 }
 
-/// Visits the searchable vectors in `runs`, which number the rows of the task's slices.
-fn visit_vectors(
-    step: Step<'_>,
-    runs: &[Range<u64>],
-    mut visit: impl FnMut(RowAddress, &[f32]),
-) -> Result<()> {
+/// Returns the slices of `runs`, which number the rows of the task's slices.
+fn select_slices(step: Step<'_>, runs: &[Range<u64>]) -> Vec<FragmentSlice> {
     let (mut slices, mut start) = (Vec::new(), 0);
     for FragmentSlice { fragment, offsets } in step.slices {
         let end = start + offsets.len() as u64;
@@ -204,6 +226,16 @@ fn visit_vectors(
         );
         start = end;
     }
+    slices
+}
+
+/// Visits the searchable vectors in `runs`.
+fn visit_vectors(
+    step: Step<'_>,
+    runs: &[Range<u64>],
+    mut visit: impl FnMut(RowAddress, &[f32]),
+) -> Result<()> {
+    let slices = select_slices(step, runs);
     step.context
         .rows()
         .scan_rows(&slices, &[&step.plan.column], &mut |batch| {

@@ -15,7 +15,7 @@ use super::exchange::{encode_sections, read_sections};
 use super::packed_row::{get_packed_bytes, pack_row, unpack_row};
 use super::report::limit_neighbor_search;
 use super::sample::{
-    HELD_OUT_SECTION, HeldOutRow, TOP_LEVEL_SECTION, draw_training_rows, write_queries,
+    HELD_OUT_SECTION, HeldOutRow, TOP_LEVEL_SECTION, visit_training_rows, write_queries,
 };
 use super::step::{MODEL_FILE_NAME, Step, convert_to_bytes, create_output};
 use crate::kernels::{CentroidMatrix, DistanceScratch};
@@ -137,14 +137,15 @@ fn collect_directions(rows: Matrix<'_>, centroids: Matrix<'_>) -> Vec<f32> {
 
 /// Draws a part of the sample, and writes it transformed, with one section for each group.
 pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
-    let (plan, model, sample) = (step.plan, step.open_model()?, draw_training_rows(step)?);
+    let (plan, model, mut row_count) = (step.plan, step.open_model()?, 0u64);
     let matrix = CentroidMatrix::new(model.kernels, model.group_centroids());
     let (mut groups, mut scratch) = (
         vec![Vec::new(); plan.group_count],
         DistanceScratch::default(),
     );
     let packed_bytes = get_packed_bytes(plan.padded_dimension());
-    for chunk in sample.chunks(CHUNK_ROW_COUNT * plan.dimension) {
+    let mut add_chunk = |chunk: &[f32]| {
+        row_count += (chunk.len() / plan.dimension) as u64;
         let rows = transform_rows(&model.header.transform, chunk);
         let rows = Matrix::new(&rows, plan.padded_dimension());
         let mut group_rows = vec![Vec::new(); plan.group_count];
@@ -165,10 +166,11 @@ pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
             }
             buffers.push(packed.into());
         }
-        step.context.report_progress()?;
-    }
-    let row_count = (sample.len() / plan.dimension) as u64;
-    drop(sample);
+        step.context.report_progress()
+    };
+    visit_training_rows(step, |rows| {
+        (rows.chunks(CHUNK_ROW_COUNT * plan.dimension)).try_for_each(&mut add_chunk)
+    })?;
     let file = (step.context).write_file("grouped-sample", encode_sections(groups))?;
     Ok(TaskOutput {
         metadata: codec::encode(&row_count),
