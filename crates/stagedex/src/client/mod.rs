@@ -37,7 +37,6 @@ pub struct Client {
     endpoints: Arc<Endpoints>,
     http: reqwest::Client,
     api_key: Option<Secret>,
-    idempotency_key: Option<String>,
     retry_timeout: Duration,
     request_timeout: Option<Duration>,
 }
@@ -79,7 +78,6 @@ impl Client {
                 has_connected: AtomicBool::new(false),
             }),
             api_key: None,
-            idempotency_key: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             request_timeout: None,
         })
@@ -105,13 +103,6 @@ impl Client {
         self
     }
 
-    /// Sends `key` with every write, instead of a new random key for each.
-    #[must_use]
-    pub fn with_idempotency_key(mut self, key: impl Into<String>) -> Self {
-        self.idempotency_key = Some(key.into());
-        self
-    }
-
     pub(crate) fn get_urls(&self) -> &[Url] {
         &self.endpoints.urls
     }
@@ -133,10 +124,7 @@ impl Client {
             preferred_index,
             has_connected,
         } = &*self.endpoints;
-        let idempotency_key = request.is_write.then(|| {
-            let key = self.idempotency_key.clone();
-            key.unwrap_or_else(crate::api::generate_idempotency_key)
-        });
+        let idempotency_key = request.is_write.then(crate::api::generate_idempotency_key);
         let retry_timeout = self.retry_timeout.min(request.max_retry_timeout);
         let mut first_failure_time = None;
         let mut delay = MIN_RETRY_DELAY;

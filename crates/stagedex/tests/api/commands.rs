@@ -1,7 +1,5 @@
 //! Exit statuses of the client commands, and `stagedex up`.
 
-use std::time::Duration;
-
 use reqwest::Method;
 use stagedex::local_cluster::Role;
 
@@ -73,16 +71,7 @@ async fn up_restarts_processes_and_leaves_none_behind() {
     use rustix::process::{Pid, Signal, kill_process};
     use stagedex::local_cluster::ClusterInfo;
 
-    async fn wait_until(description: &str, condition: impl Fn() -> bool) {
-        let poll = async {
-            while !condition() {
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(30), poll)
-            .await
-            .expect(description);
-    }
+    use crate::wait::wait_until;
 
     let directory = tempfile::tempdir().unwrap();
     let (reader, writer) = std::io::pipe().unwrap();
@@ -94,7 +83,7 @@ async fn up_restarts_processes_and_leaves_none_behind() {
         .spawn()
         .unwrap();
     let cluster_path = directory.path().join("cluster.json");
-    wait_until("the cluster file appears", || cluster_path.exists()).await;
+    wait_until("the cluster file appears", async || cluster_path.exists()).await;
     let info: ClusterInfo = serde_json::from_slice(&std::fs::read(&cluster_path).unwrap()).unwrap();
     assert!(
         info.processes
@@ -119,7 +108,7 @@ async fn up_restarts_processes_and_leaves_none_behind() {
     };
     let worker_pid = list_pids()[3];
     kill_process(Pid::from_raw(worker_pid as i32).unwrap(), Signal::KILL).unwrap();
-    wait_until("the worker restarts", || {
+    wait_until("the worker restarts", async || {
         list_pids().get(3).is_some_and(|pid| *pid != worker_pid)
     })
     .await;
@@ -132,5 +121,5 @@ async fn up_restarts_processes_and_leaves_none_behind() {
             .unwrap_or_default()
             .is_empty()
     };
-    wait_until("every process exits", || pids.iter().all(has_exited)).await;
+    wait_until("every process exits", async || pids.iter().all(has_exited)).await;
 }

@@ -5,4 +5,6 @@ mod commands;
 mod failover;
 mod fixture;
 mod invalid_requests;
+#[path = "../common/wait.rs"]
+mod wait;
 mod writes;

@@ -9,17 +9,17 @@ mod load_report;
 pub(crate) mod operations;
 pub(crate) mod queries;
 mod report;
+mod run_args;
 mod stores;
 mod target;
 mod usage;
 mod workload;
 
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 
 use self::dataset::{Dataset, DatasetArgs};
@@ -27,11 +27,11 @@ use self::faults::{FaultArgs, FaultInjector};
 use self::indexes::{IndexArgs, IndexChoice, build_indexes, wait_for_commit};
 use self::load::QueryLoad;
 use self::report::{BuildReport, Report};
+use self::run_args::RunArgs;
 use self::stores::StoreArgs;
 use self::target::Target;
 use self::usage::UsageSnapshot;
 use self::workload::Workload;
-use super::output::print_line;
 use crate::api::CreateTableRequest;
 use crate::client::Client;
 use crate::local_cluster::{ClusterOptions, LocalCluster, Role};
@@ -62,9 +62,6 @@ pub(crate) struct BenchArgs {
     /// The time after which a silent worker loses its tasks
     #[arg(long, value_name = "DURATION", default_value = "10s")]
     lease_timeout: humantime::Duration,
-    /// The parent of the cluster's temporary directory [default: the system's]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
     /// Queries a second during each build. If it is not 0, an unmeasured build runs first
     #[arg(long, value_name = "N", default_value_t = 0)]
     query_rate: u32,
@@ -78,9 +75,8 @@ pub(crate) struct BenchArgs {
     faults: FaultArgs,
     #[command(flatten)]
     stores: StoreArgs,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArgs,
 }
 
 impl BenchArgs {
@@ -101,7 +97,7 @@ pub(crate) async fn run(args: BenchArgs) -> Result<()> {
         dataset.compute_ground_truth(args.indexes.metric, EXHAUSTIVE_QUERY_COUNT);
     }
     let dataset = Arc::new(dataset);
-    let directory = create_cluster_directory(&args.data_dir)?;
+    let directory = args.run.create_cluster_directory()?;
     let mut options = ClusterOptions::new(std::env::current_exe()?, directory.path())
         .with_flags(
             Role::Coordinator,
@@ -141,10 +137,7 @@ pub(crate) async fn run(args: BenchArgs) -> Result<()> {
         report = benchmark.run() => report?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     };
-    print_line(&match args.json {
-        true => serde_json::to_string(&report)?,
-        false => report.to_string(),
-    })?;
+    args.run.print_report(&report, &report)?;
     ensure!(report.failures.is_empty(), "{}", report.failures.join("; "));
     Ok(())
 }
@@ -289,11 +282,4 @@ impl Benchmark<'_> {
             },
         })
     }
-}
-
-/// Returns a temporary directory in `parent`, or in the system's.
-fn create_cluster_directory(parent: &Option<PathBuf>) -> Result<tempfile::TempDir> {
-    let parent = parent.clone().unwrap_or_else(std::env::temp_dir);
-    tempfile::TempDir::with_prefix_in("stagedex-", &parent)
-        .with_context(|| format!("cannot create a directory in {}", parent.display()))
 }

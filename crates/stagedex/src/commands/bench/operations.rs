@@ -1,7 +1,6 @@
 //! `stagedex bench-operations`: times each operation on a table, and checks its row counts.
 
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,12 +10,13 @@ use serde::Serialize;
 use serde_json::json;
 use stagedex_generator::{Generator, GeneratorOptions, split_range};
 
+use super::TABLE;
 use super::dataset::encode_rows;
 use super::indexes::{IndexArgs, build_indexes};
-use super::{TABLE, create_cluster_directory};
+use super::run_args::RunArgs;
 use crate::api::{CreateTableRequest, RowFormat};
 use crate::client::{Client, Rows};
-use crate::commands::output::{format_count, format_table, print_line};
+use crate::commands::output::{format_count, format_table};
 use crate::local_cluster::{ClusterOptions, LocalCluster};
 use crate::system::get_core_count;
 
@@ -37,12 +37,8 @@ pub(crate) struct OperationsArgs {
     appends: NonZero<u64>,
     #[command(flatten)]
     indexes: IndexArgs,
-    /// The parent of the cluster's temporary directory [default: the system's]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArgs,
 }
 
 #[derive(Serialize)]
@@ -54,7 +50,7 @@ struct Measurement {
 }
 
 pub(crate) async fn run(args: OperationsArgs) -> Result<()> {
-    let directory = create_cluster_directory(&args.data_dir)?;
+    let directory = args.run.create_cluster_directory()?;
     let mut options = ClusterOptions::new(std::env::current_exe()?, directory.path());
     options.worker_count = get_core_count().div_ceil(4);
     let cluster = LocalCluster::start(options).await?;
@@ -76,10 +72,10 @@ pub(crate) async fn run(args: OperationsArgs) -> Result<()> {
             seconds,
         ]
     });
-    print_line(&match args.json {
-        true => serde_json::to_string(&benchmark.measurements)?,
-        false => format_table(&["OPERATION", "COUNT", "SECONDS"], rows),
-    })
+    args.run.print_report(
+        &benchmark.measurements,
+        format_table(&["OPERATION", "COUNT", "SECONDS"], rows),
+    )
 }
 
 struct Benchmark<'a> {

@@ -5,7 +5,6 @@ mod table;
 mod workers;
 
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,12 +18,13 @@ use stagedex_storage::{Store, StoreOptions};
 use stagedex_table::TransactionClient;
 
 use self::workers::{SimulatedExecutor, SimulatedFleet};
+use super::TABLE;
 use super::dataset::encode_rows;
 use super::indexes::{IndexArgs, wait_for_commit};
-use super::{TABLE, create_cluster_directory};
+use super::run_args::RunArgs;
 use crate::api::{BuildState, BuildStatus, CreateTableRequest};
 use crate::client::Client;
-use crate::commands::output::{format_count, format_size, format_table, print_line};
+use crate::commands::output::{format_count, format_size, format_table};
 use crate::http::Trust;
 use crate::local_cluster::{ClusterOptions, LocalCluster, ProcessInfo, Role};
 use crate::transport::{LeaderClient, NodeClient};
@@ -62,12 +62,8 @@ pub(crate) struct CoordinatorBenchArgs {
     /// Kill the leader once half of the tasks are complete
     #[arg(long)]
     kill_leader: bool,
-    /// The parent of the cluster's temporary directory [default: the system's]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArgs,
 }
 
 /// One phase, and what it cost the coordinator that led at its end.
@@ -97,7 +93,7 @@ struct Report {
 }
 
 pub(crate) async fn run(args: CoordinatorBenchArgs) -> Result<()> {
-    let directory = create_cluster_directory(&args.data_dir)?;
+    let directory = args.run.create_cluster_directory()?;
     // The plan is that for a cloud store.
     let mut options = ClusterOptions::new(std::env::current_exe()?, directory.path())
         .with_flags(Role::Coordinator, ["--min-read-size=4MiB"]);
@@ -124,10 +120,7 @@ pub(crate) async fn run(args: CoordinatorBenchArgs) -> Result<()> {
         report = benchmark.run() => report?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     };
-    print_line(&match args.json {
-        true => serde_json::to_string(&report)?,
-        false => format_report(&report),
-    })
+    args.run.print_report(&report, format_report(&report))
 }
 
 fn format_report(report: &Report) -> String {

@@ -1,7 +1,6 @@
 //! The cluster under test, and the division of this machine's cores.
 
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +11,7 @@ use tempfile::TempDir;
 use crate::Secret;
 use crate::api::{ProcessUsage, QueryRequest, TableDescription};
 use crate::client::Client;
+use crate::commands::bench::run_args::RunArgs;
 use crate::local_cluster::{ClusterOptions, LocalCluster, Role};
 use crate::secret::SecretParser;
 use crate::system::{get_core_count, list_cores, pin_process};
@@ -44,9 +44,6 @@ pub(super) struct DeploymentArgs {
     /// A delay for every request to the store
     #[arg(long, value_name = "DURATION", default_value = "0s")]
     store_latency: humantime::Duration,
-    /// The parent of the cluster's temporary directory [default: the system's]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
 }
 
 /// The cores of each query node, of the load generator and of the other processes.
@@ -85,7 +82,7 @@ pub(super) struct Deployment {
 }
 
 impl Deployment {
-    pub async fn start(args: &DeploymentArgs) -> Result<Self> {
+    pub async fn start(args: &DeploymentArgs, run: &RunArgs) -> Result<Self> {
         if !args.url.is_empty() {
             let client = Client::new(&args.url)?.with_api_key(args.api_key.clone());
             return Ok(Self {
@@ -98,7 +95,7 @@ impl Deployment {
         }
         let cores = (args.query_cores).map(|count| CoreAssignment::new(args, count.get()));
         let cores = cores.transpose()?;
-        let directory = crate::commands::bench::create_cluster_directory(&args.data_dir)?;
+        let directory = run.create_cluster_directory()?;
         let thread_count = cores.as_ref().map(|cores| cores.query_nodes[0].len());
         let query_node_flags = [
             Some("--no-filter-cache".into()),

@@ -18,10 +18,10 @@ use super::TABLE;
 use super::dataset::{Dataset, DatasetArgs};
 use super::indexes::{IndexArgs, build_indexes};
 use super::load::QueryLoad;
+use super::run_args::RunArgs;
 use super::target::Target;
 use super::workload::Workload;
 use crate::api::CreateTableRequest;
-use crate::commands::output::print_line;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum Case {
@@ -82,9 +82,8 @@ pub(crate) struct QueryBenchArgs {
     /// The vector queries that measure recall, if the data set has no ground truth
     #[arg(long, value_name = "N", default_value_t = 100)]
     recall_queries: usize,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    run: RunArgs,
     #[command(flatten)]
     deployment: DeploymentArgs,
 }
@@ -97,7 +96,7 @@ impl QueryBenchArgs {
 
 pub(crate) async fn run(args: QueryBenchArgs) -> Result<()> {
     let dataset = Dataset::open(&args.dataset)?;
-    let deployment = Deployment::start(&args.deployment).await?;
+    let deployment = Deployment::start(&args.deployment, &args.run).await?;
     let run_cases = async {
         let session = Session::prepare(&args, &dataset, &deployment).await?;
         for &case in &args.cases {
@@ -110,10 +109,7 @@ pub(crate) async fn run(args: QueryBenchArgs) -> Result<()> {
         report = run_cases => report?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     };
-    print_line(&match args.json {
-        true => serde_json::to_string(&report)?,
-        false => report.to_string(),
-    })?;
+    args.run.print_report(&report, &report)?;
     let failures = report.list_failures();
     ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(())
