@@ -1,5 +1,6 @@
 //! What the directories above an input file say about it.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
@@ -7,6 +8,7 @@ use arrow_cast::{CastOptions, cast_with_options};
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::json_values::check_value;
 use super::schema_inference::create_schema;
 use super::{RawBatch, RawBatches};
 
@@ -19,11 +21,12 @@ const TRANSACTION_LOGS: [(&str, &str); 3] = [
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Whether the file or directory at `relative_path`, below a directory of inputs, is read. Spark
-/// and Hadoop write `_SUCCESS`, `_temporary/` and `.NAME.crc` beside their output.
+/// and Hadoop write `_SUCCESS`, `_temporary/` and `.NAME.crc` beside their output, but `_NAME=VALUE`
+/// is a partition.
 pub fn is_input_path(relative_path: &str) -> Result<bool> {
     let Some(hidden_name) = relative_path
         .split('/')
-        .find(|name| name.starts_with(['.', '_']))
+        .find(|name| name.starts_with(['.', '_']) && parse_partition(name).is_none())
     else {
         return Ok(true);
     };
@@ -41,19 +44,20 @@ pub fn is_input_path(relative_path: &str) -> Result<bool> {
 
 /// Returns the name and value of each directory `NAME=VALUE` in `path`, innermost first. Writers of
 /// such a Hive partition leave its column out of the files.
-fn parse_partitions(path: &str) -> impl Iterator<Item = (&str, &str)> {
-    let directories = path.rsplit('/').skip(1);
-    let partitions = directories.filter_map(|directory| directory.split_once('='));
-    partitions.filter(|(name, _)| {
-        name.starts_with(char::is_alphabetic)
-            && name.chars().all(|c| c.is_alphanumeric() || c == '_')
-    })
+fn parse_partitions(path: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+    path.rsplit('/').skip(1).filter_map(parse_partition)
+}
+
+fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
+    let (name, value) = directory.split_once('=')?;
+    let name = urlencoding::decode(name).ok()?;
+    (!name.is_empty() && !name.starts_with('.')).then_some((name, value))
 }
 
 /// Adds a text column for each partition in `path` that the file at `path` lacks.
 pub(super) fn add_partition_columns(mut schema: Schema, path: &str) -> Result<Schema> {
     for (name, _) in parse_partitions(path) {
-        if schema.find_column(name).is_err() {
+        if schema.find_column(&name).is_err() {
             schema.columns.push(Column {
                 name: name.into(),
                 column_type: ColumnType::Text,
@@ -103,7 +107,12 @@ fn parse_value(text: &str, column_type: &ColumnType) -> Result<ArrayRef> {
         safe: false,
         ..CastOptions::default()
     };
-    cast_with_options(&value, &get_arrow_type(column_type)?, &strict).map_err(Error::invalid_input)
+    let data_type = get_arrow_type(column_type)?;
+    // The cast would round a decimal, and truncate a time.
+    if text != NULL_PARTITION && (data_type.is_temporal() || data_type.is_decimal()) {
+        check_value(&(*text).into(), &data_type)?;
+    }
+    cast_with_options(&value, &data_type, &strict).map_err(Error::invalid_input)
 }
 
 fn replace_column(rows: &RecordBatch, name: &str, value: &ArrayRef) -> Result<RecordBatch> {

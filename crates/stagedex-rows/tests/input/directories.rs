@@ -26,11 +26,14 @@ fn infer_schema(line: &str) -> Schema {
 
 #[test]
 fn partitions_become_text_columns_of_a_new_table() {
-    for input in
-        create_files("s3://b/x-y=1/id=9/city=S%C3%A3o Paulo/day=__HIVE_DEFAULT_PARTITION__")
-    {
+    for input in create_files(
+        "s3://b/.x=0/x-y%20z=1/_source=a/id=9/city=S%C3%A3o Paulo/day=__HIVE_DEFAULT_PARTITION__",
+    ) {
         let (_, rows) = load_first(&input).unwrap();
-        assert_eq!(rows, json!([{"id": 1, "city": "São Paulo", "day": null}]));
+        assert_eq!(
+            rows,
+            json!([{"id": 1, "city": "São Paulo", "day": null, "x-y z": "1", "_source": "a"}])
+        );
     }
 }
 
@@ -50,8 +53,25 @@ fn partitions_fill_only_the_columns_that_the_table_has() {
 }
 
 #[test]
+fn partition_that_its_column_would_round_is_refused() {
+    let mut schema = infer_schema(r#"{"id": 0, "price": 1}"#);
+    schema.columns[1].column_type = stagedex_core::ColumnType::Arrow("Decimal128(9, 2)".into());
+    let [exact, inexact] = ["price=1.25", "price=1.255"].map(|directory| {
+        let [input, ..] = create_files(directory);
+        load_rows(&input, &schema)
+    });
+    assert_eq!(exact, Ok(json!([{"id": 1, "price": 1.25}])));
+    assert!(
+        inexact
+            .unwrap_err()
+            .message
+            .contains("directory price=1.255")
+    );
+}
+
+#[test]
 fn markers_are_skipped_and_transaction_logs_refused() {
-    assert_eq!(is_input_path("day=1/a_b.parquet"), Ok(true));
+    assert_eq!(is_input_path("day=1/_source=a/a_b.parquet"), Ok(true));
     for path in ["_SUCCESS", "day=1/.a.crc", "_temporary/_delta_log/0.json"] {
         assert_eq!(is_input_path(path), Ok(false), "{path}");
     }
