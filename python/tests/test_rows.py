@@ -75,6 +75,43 @@ def test_later_pandas_index_is_dropped_only_if_it_may_be_row_numbers(table):
     assert read_rows(table) == ROWS
 
 
+NOON = datetime.datetime(2026, 1, 2, 12)
+UTC_NOON = NOON.replace(tzinfo=datetime.UTC)
+
+
+def create_object_rows(values, is_frame):
+    rows = [{"id": index, "value": value} for index, value in enumerate(values)]
+    return pd.DataFrame(rows, dtype=object) if is_frame else rows
+
+
+@pytest.mark.parametrize("is_frame", [False, True])
+@pytest.mark.parametrize(
+    "values",
+    [
+        [NOON.date(), NOON],
+        [NOON, UTC_NOON],
+        [UTC_NOON, NOON],
+        [NOON, 5],
+        [UTC_NOON.timetz()],
+        [pd.Timestamp(NOON) + pd.Timedelta(1)],
+        [pd.Timedelta(1)],
+        [{"days": [NOON.date(), NOON]}],
+    ],
+)
+def test_times_that_type_inference_would_change_are_refused(table, values, is_frame):
+    with pytest.raises(stagedex.InvalidInputError, match="cannot be stored exactly"):
+        table.add(create_object_rows(values, is_frame))
+
+
+@pytest.mark.parametrize("is_frame", [False, True])
+@pytest.mark.parametrize(
+    "value", [NOON, UTC_NOON, NOON.date(), NOON.time(), pd.Timestamp(NOON), {"times": [NOON, None]}]
+)
+def test_times_of_one_kind_are_kept(table, value, is_frame):
+    table.add(create_object_rows([value, None], is_frame))
+    assert [row["value"] for row in read_rows(table)] == [value, None]
+
+
 def test_dicts_may_omit_columns(table):
     table.add(ROWS[:1])
     table.add([{"id": 2}])

@@ -7,6 +7,7 @@ from typing import Any, Protocol
 
 import pyarrow as pa
 
+from ._times import check_times
 from .errors import InvalidInputError
 from .responses import ColumnDescription
 
@@ -86,16 +87,24 @@ def _is_data_frame(rows: object, module_name: str) -> bool:
 
 def _convert_to_arrow(rows: Any, get_columns: Callable[[], list[ColumnDescription]]) -> Any:
     if _is_data_frame(rows, "pandas"):
-        try:
-            # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
-            return pa.Table.from_pandas(_reset_named_index(rows))
-        except (pa.ArrowException, OverflowError) as error:
-            raise InvalidInputError("; ".join(map(str, error.args))) from error
+        return _convert_pandas(_reset_named_index(rows))
     if _is_data_frame(rows, "polars"):
         return rows.to_arrow()
     if hasattr(rows, "__arrow_c_stream__"):
         return rows
     return _convert_dicts(list(rows), get_columns)
+
+
+def _convert_pandas(frame: Any) -> pa.Table:
+    try:
+        # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
+        table = pa.Table.from_pandas(frame)
+    except (pa.ArrowException, OverflowError) as error:
+        raise InvalidInputError("; ".join(map(str, error.args))) from error
+    for field, (_, values) in zip(table.schema, frame.items(), strict=False):
+        if values.dtype == object:
+            check_times(field.name, values, field.type)
+    return table
 
 
 def _reset_named_index(frame: Any) -> Any:
@@ -118,10 +127,12 @@ def _convert_dicts(
     column_types = {column["name"]: column["type"] for column in get_columns()}
     arrays = {}
     for name in dict.fromkeys(itertools.chain(itertools.chain.from_iterable(rows), column_types)):
+        values = [row.get(name) for row in rows]
         try:
-            arrays[name] = _convert_values([row.get(name) for row in rows], column_types.get(name))
+            arrays[name] = _convert_values(values, column_types.get(name))
         except (pa.ArrowException, OverflowError) as error:
             raise InvalidInputError(f"column {name!r}: {error}") from error
+        check_times(name, values, arrays[name].type)
     return pa.table(arrays)
 
 
