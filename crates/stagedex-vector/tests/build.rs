@@ -7,7 +7,8 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray};
 use bytes::Bytes;
 use common::{
-    BuildOptions, TestIndex, create_query, create_table, generate_vectors, get_row_number,
+    BuildOptions, RowPredicate, TestIndex, create_query, create_table, generate_vectors,
+    get_row_number,
 };
 use stagedex_core::{
     ErrorKind, FileRef, FileSource, Fragment, Key, Metric, PlanRequest, Result, RowAddress,
@@ -300,6 +301,11 @@ fn reused_model_keeps_recall_after_the_rows_drift() {
             );
             index.assert_recall(queries);
             index.assert_recall(&vectors[..150]);
+            let recall = index.measure_recall(queries, &RowPredicate(0.05, |row| row % 20 == 0));
+            assert!(
+                recall >= 0.95,
+                "filtered recall is {recall} under {metric:?}"
+            );
         }
     }
 }

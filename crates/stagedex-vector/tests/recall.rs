@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stagedex_core::{Metric, QuantizerKind};
 use stagedex_index::AllRows;
+use stagedex_vector::VectorQuery;
 
 const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
 const QUERY_COUNT: usize = 150;
@@ -154,6 +155,26 @@ fn sorted_and_drifting_tables_keep_recall() {
         value + get_time(row) / 10_000.0
     });
     check_recall(drifting, BuildOptions::new(Metric::L2));
+}
+
+#[test]
+fn sample_that_is_drawn_in_parts_covers_a_sorted_table() {
+    // One task draws 48 MiB. Each sixth of the table is far from the others.
+    let vectors = generate_vectors(3000, 4096, 9);
+    let vectors = map_values(vectors, |row, _, value| value + (row / 500) as f32);
+    let options = BuildOptions {
+        parallelism: 1,
+        ..BuildOptions::new(Metric::L2)
+    };
+    let index = TestIndex::build(create_table(&vectors, 4096), options);
+    for vector in vectors.iter().step_by(250) {
+        let query = VectorQuery {
+            nprobes: Some(1),
+            ..create_query(vector, 1)
+        };
+        let row_count = index.search(&query, &AllRows).scanned_row_count;
+        assert!(row_count <= 500, "a partition has {row_count} rows");
+    }
 }
 
 #[test]

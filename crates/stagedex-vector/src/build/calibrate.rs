@@ -23,6 +23,13 @@ const RERANKED_FRACTION: f64 = 0.997;
 const MIN_RERANK_DEVIATIONS: f32 = 1.5;
 /// The quantile of the queries that is `typical_distance_ratio`.
 const TYPICAL_FRACTION: f64 = 0.75;
+/// The same two for rows that have drifted from a reused model. See `journal/vector-probing.md`.
+const DRIFTED_RERANKED_FRACTION: f64 = 0.9997;
+const DRIFTED_TYPICAL_FRACTION: f64 = 0.99;
+/// Bounds the ratio of drifted rows relative to the usual one, so that filters still widen a search.
+const MAX_DRIFTED_RATIO_FACTOR: f32 = 1.2;
+/// The parameters for drifted rows are used if they scan at most this fraction of the usual rows.
+const MAX_DRIFTED_SCAN_RATIO: f32 = 0.97;
 /// With exact assignment, a factor of 2 misses no row; the rest offsets the weight of the rank.
 const MAX_PROBE_THRESHOLD: f32 = 3.0;
 /// A replay's cost grows with the threshold, so the search for it starts low and takes these steps.
@@ -132,20 +139,50 @@ fn calibrate_search(
     queries: &[KnownQuery<'_>],
     row_count: u64,
 ) -> Result<Calibration> {
-    let required = queries
+    let parameters = create_parameters(queries, RERANKED_FRACTION, TYPICAL_FRACTION);
+    let usual = find_threshold(step, queries, row_count, parameters)?;
+    if step.plan.base.is_none() || step.plan.metric == Metric::Dot {
+        return Ok(usual);
+    }
+    // After drift, a query with a large distance ratio is one that has a near centroid, and widening
+    // its search finds little.
+    let mut parameters =
+        create_parameters(queries, DRIFTED_RERANKED_FRACTION, DRIFTED_TYPICAL_FRACTION);
+    parameters.typical_distance_ratio = (parameters.typical_distance_ratio)
+        .min(MAX_DRIFTED_RATIO_FACTOR * usual.typical_distance_ratio);
+    let drifted = find_threshold(step, queries, row_count, parameters)?;
+    let is_drifted = drifted.scanned_fraction <= MAX_DRIFTED_SCAN_RATIO * usual.scanned_fraction;
+    Ok(if is_drifted { drifted } else { usual })
+}
+
+/// Returns the parameters other than the threshold.
+fn create_parameters(
+    queries: &[KnownQuery<'_>],
+    reranked_fraction: f64,
+    typical_fraction: f64,
+) -> Calibration {
+    let deviations = queries
         .iter()
         .flat_map(KnownQuery::list_required_deviations);
-    let rerank_deviations = find_quantile(required, RERANKED_FRACTION).max(MIN_RERANK_DEVIATIONS);
-    let typical_distance_ratio = find_quantile(
-        queries.iter().map(KnownQuery::compute_distance_ratio),
-        TYPICAL_FRACTION,
-    );
+    let ratios = queries.iter().map(KnownQuery::compute_distance_ratio);
+    Calibration {
+        rerank_deviations: find_quantile(deviations, reranked_fraction).max(MIN_RERANK_DEVIATIONS),
+        typical_distance_ratio: find_quantile(ratios, typical_fraction),
+        ..Calibration::EXHAUSTIVE
+    }
+}
+
+/// Returns `parameters` with the lowest threshold that reaches the target recall.
+fn find_threshold(
+    step: Step<'_>,
+    queries: &[KnownQuery<'_>],
+    row_count: u64,
+    parameters: Calibration,
+) -> Result<Calibration> {
     let try_threshold = |probe_threshold| {
         let candidate = Calibration {
             probe_threshold,
-            typical_distance_ratio,
-            rerank_deviations,
-            ..Calibration::EXHAUSTIVE
+            ..parameters
         };
         measure_candidate(step, queries, row_count, candidate)
     };
