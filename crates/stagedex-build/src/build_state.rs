@@ -220,24 +220,21 @@ impl LoggedBuild {
         self.list_jobs().map(list).collect()
     }
 
-    /// Returns the files known to be final: those of complete jobs, and in other jobs those of
-    /// the accepted tasks that indexed rows.
-    pub(crate) fn list_final_files(&self) -> Vec<FileRef> {
-        let mut files = Vec::new();
-        for job in self.list_jobs() {
-            if let Some(output) = job.get_final_output() {
-                files.extend_from_slice(&output.files);
-                continue;
-            }
-            let outputs = job.list_accepted().map(|accepted| &accepted.output);
-            for output in outputs.filter(|output| output.rows.row_count > 0) {
-                files.extend_from_slice(&output.files);
-            }
-        }
-        files.retain(|file| get_holder_url(&file.path).is_none());
-        files.sort_unstable();
-        files.dedup();
-        files
+    /// Returns the files of each job that are known to be final: all of a complete job, and
+    /// otherwise those of the accepted tasks that indexed rows.
+    pub(crate) fn list_final_files(&self) -> Vec<(Arc<IndexSpec>, Vec<FileRef>)> {
+        let list_files = |job: &Job| {
+            let mut files = match job.get_final_output() {
+                Some(output) => output.files.clone(),
+                None => (job.list_accepted().map(|accepted| &accepted.output))
+                    .filter(|output| output.rows.row_count > 0)
+                    .flat_map(|output| output.files.iter().cloned())
+                    .collect(),
+            };
+            files.retain(|file| get_holder_url(&file.path).is_none());
+            (job.spec.clone(), files)
+        };
+        self.list_jobs().map(list_files).collect()
     }
 
     pub(crate) fn summarize_stages(&self) -> Vec<StageStatus> {

@@ -34,7 +34,7 @@ pub trait CommitHook: Send + Sync + 'static {
         &self,
         _scope: &BuildScope,
         _segments: Vec<(Arc<IndexSpec>, Segment)>,
-        _files: Vec<FileRef>,
+        _files: Vec<(Arc<IndexSpec>, Vec<FileRef>)>,
     ) {
     }
 }

@@ -17,7 +17,8 @@ use crate::{BuildScope, CommitHook};
 const MAX_CONCURRENT_FILE_CHECKS: usize = 128;
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Passes each final file and finished segment of a running build to `hook` once.
+/// Passes each final file and finished segment of a running build to `hook` once. It waits while
+/// the build is deferred, whose files would only compete with those of the build that commits.
 pub(crate) async fn announce_final_files(
     term: &Term,
     scope: &BuildScope,
@@ -31,13 +32,18 @@ pub(crate) async fn announce_final_files(
     loop {
         term.environment.sleep(ANNOUNCEMENT_INTERVAL).await;
         let listing = term.dispatcher.inspect(|scheduler| {
-            let logged = scheduler.get_logged_build(key)?;
+            let logged = scheduler
+                .get_logged_build(key)
+                .filter(|_| !scheduler.is_deferred(key))?;
             Some((logged.list_segments(), logged.list_final_files()))
         });
         let (mut segments, mut files) = listing.unwrap_or_default();
         segments.retain(|(_, segment)| known_segments.insert(segment.files.clone()));
         known_files.extend(segments.iter().flat_map(|(_, it)| it.files.iter().cloned()));
-        files.retain(|file| known_files.insert(file.clone()));
+        for (_, files) in &mut files {
+            files.retain(|file| known_files.insert(file.clone()));
+        }
+        files.retain(|(_, files)| !files.is_empty());
         hook.announce_files(scope, segments, files).await;
     }
 }

@@ -16,7 +16,6 @@ use crate::cache::Cache;
 use crate::cluster::{Cluster, ManifestLoads};
 use crate::compute::{Lane, LaneOptions, lower_thread_priority};
 use crate::helpers::Helpers;
-use crate::prefetch::MIN_PREFETCH_THREAD_COUNT;
 use crate::versions::ServedVersions;
 
 /// A read that the store does not answer holds its thread for about this long.
@@ -54,8 +53,8 @@ pub(crate) struct Node {
     pub bulk: BulkExecutor,
     /// Loads files. Its threads mostly wait, so they do not count against those of `bulk`.
     pub prefetch: BulkExecutor,
-    /// Makes announced files load in order, with one job of `background_lane`.
-    pub announcement_lock: tokio::sync::Mutex<()>,
+    /// Loads the announced files of builds, which must not delay the warm-up of a version.
+    pub announcement_lane: Arc<Lane>,
     /// Runs the tasks of large in-memory segments.
     pub build_pool: BuildPool,
     pub versions: ServedVersions,
@@ -118,11 +117,11 @@ impl Node {
             }),
             helpers: Helpers::new(thread_count)?,
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
-            prefetch: BulkExecutor::new(
-                MIN_PREFETCH_THREAD_COUNT.max(thread_count / 2),
-                max_bulk_query_count,
-            ),
-            announcement_lock: tokio::sync::Mutex::default(),
+            prefetch: BulkExecutor::new(2 * thread_count.max(8), max_bulk_query_count),
+            announcement_lane: Lane::new(LaneOptions {
+                name: "query-prefetch",
+                ..background_lane
+            }),
             build_pool: LazyLock::new(Box::new(build_pool)),
             versions: ServedVersions::default(),
             manifest_loads: ManifestLoads::default(),

@@ -1,25 +1,27 @@
 //! Loads and opens this node's share of the index files before queries need them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use stagedex_core::{FileRef, IndexKind, Result, Segment};
+use stagedex_core::{FileRef, IndexKind, IndexSpec, Result, Segment};
 
-use crate::cache::Redundancy;
+use crate::cache::{PREFETCH_STEP_BYTES, Redundancy, WaitForStep};
 use crate::cluster::FileRole;
+use crate::compute::Lane;
 use crate::context::Context;
 use crate::node::Node;
 use crate::snapshot::{compute_segment_key, count_file_bytes};
 use crate::{BuildAnnouncement, PrefetchRequest};
 
-/// A node loads one file at once for every two cores, and at least this many.
-pub(crate) const MIN_PREFETCH_THREAD_COUNT: usize = 4;
+/// The warm-up of a version loads one file at once for every two cores, and at least this many.
+const MIN_WARM_UP_THREAD_COUNT: usize = 4;
 /// Nothing waits for a secondary replica, so it leaves the network to queries.
 const SECONDARY_THREAD_COUNT: usize = 1;
 
 /// Segments of one version, or of one build.
 struct SegmentSet<'a> {
-    segments: Vec<(&'a IndexKind, &'a Segment)>,
+    /// Each with the number of replica sets of its index.
+    segments: Vec<(&'a IndexKind, &'a Segment, usize)>,
     /// The size of all indexes of the version that has, or will have, the segments.
     index_bytes: u64,
 }
@@ -38,7 +40,8 @@ struct AssignedFile<'a> {
 impl Context<'_> {
     /// Loads the files of the version that queries depend on this node for.
     pub fn load_primary_replicas(&self) -> Result<()> {
-        self.load_segments(&self.list_segments())
+        let thread_count = MIN_WARM_UP_THREAD_COUNT.max(self.node.options.thread_count / 2);
+        self.load_segments(&self.list_segments(), thread_count, &|| PREFETCH_STEP_BYTES)
     }
 
     /// Loads the version's secondary replicas into the memory that is left, or onto the disk.
@@ -58,7 +61,9 @@ impl Context<'_> {
             let now = node.environment().now();
             let may_evict = !(node.versions).is_build_running(&self.snapshot.version.table, now);
             if assigned.total_bytes <= memory_bytes
-                && cache.prefetch_replica(assigned.file, redundancy, may_evict)?
+                && cache.prefetch_replica(assigned.file, redundancy, may_evict, &|| {
+                    self.wait_for_step()
+                })?
             {
                 self.open_assigned_file(assigned)?;
             } else {
@@ -71,8 +76,8 @@ impl Context<'_> {
 
     fn list_segments(&self) -> SegmentSet<'_> {
         let segments = self.snapshot.indexes.iter().flat_map(|view| {
-            let entries = view.index.segments.iter();
-            entries.map(|entry| (&view.index.spec.kind, &*entry.segment))
+            let (entries, set_count) = (view.index.segments.iter(), self.count_replica_sets(view));
+            entries.map(move |entry| (&view.index.spec.kind, &*entry.segment, set_count))
         });
         SegmentSet {
             segments: segments.collect(),
@@ -80,33 +85,70 @@ impl Context<'_> {
         }
     }
 
-    /// Returns the segments of `request`, in the version that their commit makes of this one.
-    fn list_build_segments<'r>(&self, request: &'r PrefetchRequest) -> SegmentSet<'r> {
-        let segments = request.segments.iter();
-        let new_files = segments.clone().flat_map(|(_, segment)| &segment.files);
-        let kept_files = self.snapshot.indexes.iter().flat_map(|view| {
-            let is_replaced = |old: &Segment| {
-                segments.clone().any(|(spec, new)| {
-                    spec.name == view.index.spec.name
-                        && !new.fragment_ids.is_disjoint(&old.fragment_ids)
-                })
-            };
-            let old_segments = view.index.segments.iter().map(|entry| &*entry.segment);
-            let kept: Vec<_> = old_segments.filter(|old| !is_replaced(old)).collect();
-            kept.into_iter().flat_map(|segment| &segment.files)
-        });
-        SegmentSet {
-            index_bytes: count_file_bytes(kept_files.chain(new_files)),
-            segments: (segments.map(|(spec, segment)| (&spec.kind, &**segment))).collect(),
+    /// Returns the segments of `request`, in the version that their commit makes of this one, and
+    /// then the kept segments whose number of replica sets that commit changes.
+    fn list_build_segments<'r>(&'r self, request: &'r PrefetchRequest) -> [SegmentSet<'r>; 2] {
+        // Each segment has its current number of sets, unless it is new.
+        let mut indexes = BTreeMap::<&str, (&IndexKind, Vec<(&Segment, Option<usize>)>)>::new();
+        for view in &self.snapshot.indexes {
+            let (spec, set_count) = (&view.index.spec, self.count_replica_sets(view));
+            let entries = view.index.segments.iter();
+            let segments = entries.map(|entry| (&*entry.segment, Some(set_count)));
+            indexes.insert(&spec.name, (&spec.kind, segments.collect()));
         }
+        for (spec, new) in &request.segments {
+            let (kind, segments) = (indexes.entry(&spec.name)).or_insert((&spec.kind, Vec::new()));
+            *kind = &spec.kind;
+            segments.retain(|(old, set_count)| {
+                set_count.is_none() || new.fragment_ids.is_disjoint(&old.fragment_ids)
+            });
+            segments.push((new, None));
+        }
+        let count_bytes = |segments: &[(&Segment, _)]| {
+            count_file_bytes(segments.iter().flat_map(|(segment, _)| &segment.files))
+        };
+        let index_bytes = indexes.values().map(|(_, it)| count_bytes(it)).sum();
+        let (mut new_segments, mut moved_segments) = (Vec::new(), Vec::new());
+        for &(kind, ref segments) in indexes.values() {
+            let kinds = indexes.values().map(|&(kind, _)| kind);
+            let set_count = self.node.count_replica_sets(count_bytes(segments), kinds);
+            for &(segment, old_set_count) in segments {
+                match old_set_count {
+                    None => new_segments.push((kind, segment, set_count)),
+                    Some(old) if old != set_count => {
+                        moved_segments.push((kind, segment, set_count))
+                    }
+                    Some(_) => {}
+                }
+            }
+        }
+        [new_segments, moved_segments].map(|segments| SegmentSet {
+            segments,
+            index_bytes,
+        })
     }
 
-    fn load_segments(&self, set: &SegmentSet<'_>) -> Result<()> {
+    fn wait_for_step(&self) -> u64 {
+        self.node.wait_for_load_step(&self.snapshot.version.table)
+    }
+
+    fn load_build_segments(&self, set: &SegmentSet<'_>) -> Result<()> {
+        self.load_segments(set, usize::MAX, &|| self.wait_for_step())
+    }
+
+    fn load_segments(
+        &self,
+        set: &SegmentSet<'_>,
+        thread_count: usize,
+        wait_for_step: WaitForStep<'_>,
+    ) -> Result<()> {
         let mut files = self.assign_files(set)?;
         files.retain(|assigned| assigned.role == FileRole::Primary);
-        (self.node.prefetch).for_each(&files, usize::MAX, |file| self.load_primary_file(file))?;
+        (self.node.prefetch).for_each(&files, thread_count, |file| {
+            self.load_primary_file(file, wait_for_step)
+        })?;
         let mut segments = set.segments.iter();
-        segments.try_for_each(|(kind, segment)| match kind {
+        segments.try_for_each(|(kind, segment, _)| match kind {
             IndexKind::Scalar { .. } => self.warm_up_ranks(segment),
             _ => Ok(()),
         })
@@ -114,36 +156,48 @@ impl Context<'_> {
 
     /// Loads the files of unfinished segments that this node will probably own. Placement moves a
     /// few of them once it knows the whole segment, so the rest of a finished segment is left to it.
-    fn load_announced_files(&self, files: &[FileRef]) -> Result<()> {
-        let index_bytes = self.snapshot.index_bytes;
-        let cluster = self.node.cluster.as_ref();
-        let cluster = cluster.filter(|_| self.node.is_sharded(index_bytes, u64::MAX));
-        let placement = cluster.map(|cluster| cluster.get_placement());
-        let is_owned = |file: &&FileRef| {
-            let owners = placement.as_ref().map(|it| it.find_owners(file));
-            owners.is_none_or(|owners| owners.get_local_role() == Some(FileRole::Primary))
-        };
-        let files: Vec<_> = files.iter().filter(is_owned).collect();
+    fn load_announced_files(&self, indexes: &[(Arc<IndexSpec>, Vec<FileRef>)]) -> Result<()> {
+        let is_sharded = self.node.is_sharded(self.snapshot.index_bytes, u64::MAX);
+        let mut files = Vec::new();
+        for (spec, index_files) in indexes {
+            match &self.node.cluster {
+                Some(cluster) if is_sharded && !matches!(spec.kind, IndexKind::Scalar { .. }) => {
+                    // The index that the build replaces predicts the size of the new one.
+                    let mut views = self.snapshot.indexes.iter();
+                    let view = views.find(|view| view.index.spec.name == spec.name);
+                    let set_count = view.map_or(usize::MAX, |view| self.count_replica_sets(view));
+                    files.extend(
+                        (cluster.get_placement()).predict_local_files(index_files, set_count),
+                    );
+                }
+                _ => files.extend(index_files),
+            }
+        }
         (self.node.prefetch).for_each(&files, usize::MAX, |file| {
             if (self.node.versions).is_placed(&self.snapshot.version.table, file) {
                 return Ok(());
             }
-            self.load_primary_file(&AssignedFile {
+            let assigned = AssignedFile {
                 file,
                 searched_kind: None,
                 role: FileRole::Primary,
                 total_bytes: 0,
-            })
+            };
+            self.load_primary_file(&assigned, &|| self.wait_for_step())
         })
     }
 
     /// Loads a file into memory if it fits, and otherwise onto the disk.
-    fn load_primary_file(&self, assigned: &AssignedFile<'_>) -> Result<()> {
+    fn load_primary_file(
+        &self,
+        assigned: &AssignedFile<'_>,
+        wait_for_step: WaitForStep<'_>,
+    ) -> Result<()> {
         self.cancellation.check()?;
         let cache = &self.node.cache;
         cache.set_redundancy(assigned.file, Redundancy::None);
         if assigned.total_bytes <= cache.memory_capacity_bytes()
-            && cache.prefetch_into_memory(assigned.file)?
+            && cache.prefetch_into_memory(assigned.file, wait_for_step)?
         {
             return self.open_assigned_file(assigned);
         }
@@ -162,7 +216,7 @@ impl Context<'_> {
     /// its cache.
     fn assign_files<'s>(&self, set: &SegmentSet<'s>) -> Result<Vec<AssignedFile<'s>>> {
         let mut files = Vec::new();
-        for &(kind, segment) in &set.segments {
+        for &(kind, segment, set_count) in &set.segments {
             let opened = matches!(kind, IndexKind::Vector { .. })
                 .then(|| self.open_vector_segment(compute_segment_key(segment), segment));
             let opened = opened.transpose()?;
@@ -171,12 +225,16 @@ impl Context<'_> {
             let segment_bytes = count_file_bytes(&segment.files);
             let is_sharded = self.node.is_sharded(set.index_bytes, segment_bytes);
             let cluster = self.node.cluster.as_ref().filter(|_| is_sharded);
-            let owners = cluster.map(|cluster| cluster.get_placement().place_files(&segment.files));
+            let owners = cluster.map(|cluster| {
+                cluster
+                    .get_placement()
+                    .place_segment(&segment.files, set_count)
+            });
             for (index, file) in segment.files.iter().enumerate() {
                 let is_searched =
                     matches!(kind, IndexKind::Text { .. }) || partition_files.contains(file);
                 let role = match &owners {
-                    Some(owners) if is_searched => owners[index].get_local_role(),
+                    Some(owners) if is_searched => owners.get_local_role(index),
                     _ => Some(FileRole::Primary),
                 };
                 files.extend(role.map(|role| AssignedFile {
@@ -211,12 +269,19 @@ impl Node {
             .record_build(&request, self.environment().now());
         let table = request.table.clone();
         let load = move |context: &Context<'_>| {
-            context.load_segments(&context.list_build_segments(&request))
+            let [new_segments, moved_segments] = context.list_build_segments(&request);
+            context.load_build_segments(&new_segments)?;
+            // The build cannot repair these files, and the warm-up repeats their loading.
+            drop(context.load_build_segments(&moved_segments));
+            Ok(())
         };
-        self.run_prefetch(&table, load).await
+        tokio::select! {
+            result = self.run_prefetch(&self.background_lane, &table, load) => result,
+            never = self.lift_limit_for_commit() => never,
+        }
     }
 
-    /// Starts loading this node's share of `announcement`, after the earlier ones.
+    /// Starts loading this node's share of `announcement`.
     pub fn start_prefetch(self: &Arc<Self>, announcement: BuildAnnouncement) {
         self.versions
             .record_build(&announcement.finished, self.environment().now());
@@ -227,12 +292,15 @@ impl Node {
                 return Ok(());
             }
             context.load_announced_files(&announcement.files)?;
-            context.load_segments(&context.list_build_segments(&announcement.finished))
+            let [new_segments, _] = context.list_build_segments(&announcement.finished);
+            context.load_build_segments(&new_segments)
         };
         self.environment().spawn(Box::pin(async move {
-            let _turn = node.announcement_lock.lock().await;
             // The prefetch before the commit repeats the work, and reports its failure.
-            if let Err(error) = node.run_prefetch(&table, load).await {
+            if let Err(error) = node
+                .run_prefetch(&node.announcement_lane, &table, load)
+                .await
+            {
                 tracing::debug!(table, %error, "cannot prefetch announced files");
             }
         }));
@@ -241,6 +309,7 @@ impl Node {
     /// Runs `load` on the version that is served, if `table` is being queried.
     async fn run_prefetch(
         self: &Arc<Self>,
+        lane: &Arc<Lane>,
         table: &str,
         load: impl FnOnce(&Context<'_>) -> Result<()> + Send + 'static,
     ) -> Result<()> {
@@ -248,8 +317,7 @@ impl Node {
             return Ok(());
         };
         let node = self.clone();
-        let work = (self.background_lane)
-            .run(move |cancellation| load(&Context::new(&node, &served, cancellation)?));
+        let work = lane.run(move |cancellation| load(&Context::new(&node, &served, cancellation)?));
         work.await
     }
 }

@@ -34,6 +34,7 @@ pub(crate) struct Snapshot {
 
 pub(crate) struct IndexView {
     pub index: Index,
+    pub size_bytes: u64,
     /// Largest first.
     pub segments: Vec<SegmentView>,
     pub uncovered: Arc<UncoveredFragments>,
@@ -116,6 +117,7 @@ impl IndexView {
             .map(|largest| &index.segments[largest.position].segment);
         Self {
             index: index.clone(),
+            size_bytes: count_file_bytes(index.iterate_files()),
             uncovered: Arc::new(UncoveredFragments::for_index(version, index, base.cloned())),
             segments,
         }

@@ -16,7 +16,10 @@ use crate::compute::release_slot_during;
 /// Longer ranges are split, so that their parts load concurrently.
 const MAX_REQUEST_BLOCK_COUNT: usize = (4 << 20) / BLOCK_BYTES as usize;
 /// Bounds the temporary memory of loading a whole file.
-const PREFETCH_STEP_BYTES: u64 = 16 << 20;
+pub(crate) const PREFETCH_STEP_BYTES: u64 = 16 << 20;
+
+/// Blocks until the next step of a load may start, and returns its size in bytes.
+pub(crate) type WaitForStep<'a> = &'a (dyn Fn() -> u64 + Sync);
 
 /// What a read may evict to make room for its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,21 +97,32 @@ impl Cache {
     }
 
     /// Loads all of `file` into memory and evicts what `policy` allows. Returns whether it fits.
-    pub(super) fn load_whole_file(&self, file: &FileRef, policy: EvictionPolicy) -> Result<bool> {
+    pub(super) fn load_whole_file(
+        &self,
+        file: &FileRef,
+        policy: EvictionPolicy,
+        wait_for_step: WaitForStep<'_>,
+    ) -> Result<bool> {
         let whole_file = self.create_view(&(file, 0..file.content_length))?;
         (whole_file.get_file().is_prefetched).store(true, Relaxed);
         if whole_file.is_loaded() {
             return Ok(true);
         }
         self.expect_whole_file(&whole_file);
-        for request in split_file(file) {
+        let (content, length, mut offset) = (whole_file.get_file(), file.content_length, 0);
+        while content.find_missing_offset(offset).is_some() {
+            let step_bytes = wait_for_step();
+            // Another thread may have loaded blocks during the wait.
+            let start = content.find_missing_offset(offset).unwrap_or(length);
+            offset = length.min(start + step_bytes);
+            let request = (file, start..offset);
             let view = [self.create_view(&request)?];
             if !self.load_missing_blocks(&[request], &view, policy)? {
                 return Ok(false);
             }
         }
-        (whole_file.get_file()).wait_for_blocks(get_block_range(&whole_file.range));
-        whole_file.get_file().collapse_pages();
+        content.wait_for_blocks(get_block_range(&whole_file.range));
+        content.collapse_pages();
         Ok(true)
     }
 

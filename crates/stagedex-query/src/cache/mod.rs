@@ -23,7 +23,7 @@ use std::time::Duration;
 use stagedex_core::{FileRef, FileSource, Result};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128_with_seed};
 
-pub(crate) use files::Admission;
+pub(crate) use files::{Admission, PREFETCH_STEP_BYTES, WaitForStep};
 pub(crate) use lru::{CacheKey, Redundancy};
 
 use disk::DiskCache;

@@ -7,18 +7,22 @@ use stagedex_core::{FileRef, Result};
 
 use super::lru::{EvictionPolicy, IDLE_TIME, Redundancy};
 use super::objects::get_opened_file_key;
-use super::{Cache, get_file_key};
+use super::{Cache, WaitForStep, get_file_key};
 
 impl Cache {
     /// Loads a file that queries depend on. It evicts rows, idle entries and redundant replicas.
     /// Returns whether the file fits.
-    pub fn prefetch_into_memory(&self, file: &FileRef) -> Result<bool> {
+    pub fn prefetch_into_memory(
+        &self,
+        file: &FileRef,
+        wait_for_step: WaitForStep<'_>,
+    ) -> Result<bool> {
         let policy = EvictionPolicy {
             min_idle_time: Duration::ZERO,
             min_priority_idle_time: IDLE_TIME,
             evicts_replicas: true,
         };
-        self.load_whole_file(file, policy)
+        self.load_whole_file(file, policy, wait_for_step)
     }
 
     /// Loads a file that another node also holds, if all of it fits. Without `may_evict`, it takes
@@ -28,6 +32,7 @@ impl Cache {
         file: &FileRef,
         redundancy: Redundancy,
         may_evict: bool,
+        wait_for_step: WaitForStep<'_>,
     ) -> Result<bool> {
         let policy = match redundancy {
             _ if !may_evict => EvictionPolicy::after(Duration::MAX),
@@ -39,7 +44,7 @@ impl Cache {
         };
         let has_room =
             self.is_file_loaded(file) || self.memory.make_room(file.content_length, policy);
-        Ok(has_room && self.load_whole_file(file, policy)?)
+        Ok(has_room && self.load_whole_file(file, policy, wait_for_step)?)
     }
 
     /// Sets the eviction order of `file` and of the object that is opened from it.

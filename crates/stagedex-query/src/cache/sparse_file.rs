@@ -95,6 +95,13 @@ impl SparseFile {
         })
     }
 
+    /// Returns the offset of the first block from `offset` on that nobody has loaded or is loading.
+    pub fn find_missing_offset(&self, offset: u64) -> Option<u64> {
+        let mut blocks = get_block_range(&(offset..self.length));
+        let block = blocks.find(|&block| self.states[block].load(Acquire) == MISSING)?;
+        Some(block as u64 * BLOCK_BYTES)
+    }
+
     /// Claims those of `blocks` that nobody has loaded or is loading, in runs of consecutive
     /// blocks of at most `max_run_length`.
     pub fn claim_blocks(&self, blocks: Range<usize>, max_run_length: usize) -> Vec<BlockClaim<'_>> {

@@ -50,7 +50,7 @@ fn index_files_displace_rows_and_rows_do_not_displace_them() {
     let cache = Cache::new(store.clone(), 5 * BLOCK_BYTES / 2, None).unwrap();
     let read_rows = || [&first_rows, &second_rows].map(|file| cache.read_file(file).unwrap().len());
     read_rows();
-    assert!(cache.prefetch_into_memory(&index).unwrap());
+    assert!(cache.prefetch_into_memory(&index, &|| BLOCK_BYTES).unwrap());
     std::thread::sleep(Duration::from_millis(50));
     read_rows();
     assert!(cache.is_file_in_memory(&index));
@@ -200,7 +200,11 @@ fn scan_does_not_evict_the_working_set() {
     let hot_file = store.add_file("hot", 2 * BLOCK_BYTES);
     let scanned_file = store.add_file("scanned", 2 * BLOCK_BYTES);
     let cache = Cache::new(store.clone(), 3 * BLOCK_BYTES, None).unwrap();
-    assert!(cache.prefetch_into_memory(&hot_file).unwrap());
+    assert!(
+        cache
+            .prefetch_into_memory(&hot_file, &|| BLOCK_BYTES)
+            .unwrap()
+    );
     let scan = [(&scanned_file, 0..scanned_file.content_length)];
     cache
         .read_with_admission(&scan, Admission::IfIdleSpace)

@@ -1,7 +1,7 @@
 //! Sends the work in each file to a node that holds the file.
 //!
-//! Work in an index file goes to the first of its owners that has the file in memory, starting with
-//! the one in this node's replica group. A node that has just started, or has no room for a secondary
+//! Work in an index file goes to the first of its owners that has the file in memory, in the order
+//! of its route. A node that has just started, or has no room for a secondary
 //! replica, therefore delays no query. If none has the file, the primary reads it, or else the
 //! secondary, or else this node. Each file's work is taken from exactly one answer, however many
 //! nodes did it.
@@ -16,12 +16,12 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use stagedex_core::{Error, ErrorKind, Result, codec};
 
 use super::Peer;
-use super::placement::{Owner, Owners, Placement};
+use super::placement::{Owner, Placement};
 use super::protocol::{
     PeerRequest, Shard, ShardItem, ShardOperation, ShardQuery, ShardResult, count_rows,
 };
+use super::routing::Route;
 use crate::PeerTransport;
-use crate::cache::compute_object_key;
 use crate::compute::is_low_priority_thread;
 use crate::context::Context;
 use crate::node::Node;
@@ -37,7 +37,7 @@ const MAX_CHEAP_ROW_COUNT: u64 = 20_000;
 /// How often items that wait for a silent peer are dispatched again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-type PlacedItem = (ShardItem, Owners);
+type PlacedItem = (ShardItem, Route);
 
 struct FanOut {
     node: Arc<Node>,
@@ -86,18 +86,11 @@ impl Context<'_> {
         let uses_both_replicas = matches!(&fan_out.query.operation,
             ShardOperation::ReadColumns { columns, .. }
                 if self.are_columns_replicated(columns, fan_out.placement.peers.len() + 1));
-        for item in items {
-            let mut owners = self.find_owners(&fan_out.placement, &item)?;
-            if uses_both_replicas {
-                owners = fan_out.placement.prefer_local_group(owners);
-            }
-            let is_local = match item {
-                ShardItem::IndexFile { .. } => owners.get_local_role().is_some(),
-                ShardItem::Rows { .. } => owners.0[0] == Owner::Local,
-            };
-            match is_local && !self.is_cold(&item)? {
+        let routes = self.route_items(&fan_out.placement, &items, uses_both_replicas)?;
+        for (item, route) in items.into_iter().zip(routes) {
+            match route.candidates[0] == Owner::Local && !self.is_cold(&item)? {
                 true => local_items.push(item),
-                false => other_items.push((item, owners)),
+                false => other_items.push((item, route)),
             }
         }
         // A task gathers the answers, so that the query resumes once and not for each.
@@ -124,22 +117,6 @@ impl Context<'_> {
         results.extend(local_result);
         Ok(results)
     }
-
-    fn find_owners(&self, placement: &Placement, item: &ShardItem) -> Result<Owners> {
-        let file = item.find_file(&self.snapshot)?;
-        let ShardItem::IndexFile { position, .. } = item else {
-            return Ok(placement.find_owners(file));
-        };
-        let index = &self.snapshot.indexes[position.index as usize].index;
-        let entry = &index.segments[position.segment as usize];
-        let key = compute_object_key((placement.key, &self.snapshot.version.table, entry.id));
-        let owners = self.node.version_cache.get_object(key, || {
-            let owners = placement.place_files(&entry.segment.files);
-            let size_bytes = size_of_val(&owners[..]) as u64;
-            Ok((owners, size_bytes))
-        })?;
-        Ok(owners[position.file as usize])
-    }
 }
 
 impl FanOut {
@@ -163,20 +140,28 @@ impl FanOut {
                 && self.placement.peers[index as usize].is_in_grace_period(environment.now()))
         };
         for item in items {
-            let mut owners = item.1.0.into_iter().filter(is_usable);
+            let Route {
+                candidates,
+                primary,
+            } = item.1;
+            let mut owners = [primary].into_iter().chain(candidates).filter(is_usable);
             let is_index_file = matches!(item.0, ShardItem::IndexFile { .. });
             let is_warm = |owner: &Owner| {
                 !history.cold.contains(owner) && self.may_hold_file(*owner, &item.0)
             };
-            let preferred = self.placement.prefer_local_group(item.1);
-            let candidates = match is_index_file {
-                true => &preferred.0,
-                false if self.is_expensive => &item.1.0[..0],
-                false => &item.1.0[..2],
+            let warm_candidates = match is_index_file {
+                true => &candidates[..],
+                false if self.is_expensive => &[],
+                false => &candidates[..2],
             };
-            let key = match candidates.iter().copied().filter(is_usable).find(is_warm) {
+            let key = match warm_candidates
+                .iter()
+                .copied()
+                .filter(is_usable)
+                .find(is_warm)
+            {
                 Some(owner) => (owner, true),
-                None if is_index_file && item.1.0[..2].iter().any(may_return) => {
+                None if is_index_file && candidates[..2].iter().any(may_return) => {
                     delayed_items.push(item);
                     continue;
                 }

@@ -7,15 +7,19 @@ mod fan_out;
 mod file_rows;
 mod manifests;
 mod membership;
+mod pacing;
 mod peer;
 mod placement;
 mod prefetch;
 mod protocol;
+mod replica_sets;
+mod routing;
 mod shard;
 
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use stagedex_core::IndexKind;
 
 pub(crate) use manifests::ManifestLoads;
 pub use membership::{QueryNodeDescription, list_query_nodes, remove_dead_query_nodes};
@@ -29,16 +33,22 @@ pub(crate) use protocol::{FilePosition, ShardItem, ShardOperation, ShardResult};
 use crate::ClusterOptions;
 use crate::context::Context;
 use crate::node::Node;
+use crate::snapshot::IndexView;
+use pacing::Pacer;
 use placement::Placement;
 
 /// A segment smaller than this fraction of a node's memory is not worth a round trip.
 const SMALL_SEGMENT_DIVISOR: u64 = 64;
 /// The same for the columns of a table, of which each node caches only the pages that it reads.
 const SMALL_COLUMN_DIVISOR: u64 = 16;
+/// A node in replica sets holds about this fraction of its memory of one version. A larger share
+/// would narrow the fan-out, but a commit waits until every node has loaded its share.
+const VERSION_SHARE_DIVISOR: u64 = 4;
 
 pub(crate) struct Cluster {
     options: ClusterOptions,
     placement: RwLock<Arc<Placement>>,
+    pacer: Pacer,
     /// Held during a heartbeat, so that none follows the removal of the node's record.
     has_left: tokio::sync::Mutex<bool>,
 }
@@ -51,6 +61,7 @@ impl Cluster {
                 Vec::new(),
             ))),
             options,
+            pacer: Pacer::default(),
             has_left: false.into(),
         }
     }
@@ -71,16 +82,35 @@ impl Node {
                 .is_some_and(|cluster| !cluster.placement.read().peers.is_empty())
     }
 
-    /// Returns the fewest nodes that share a search of a version whose indexes total `index_bytes`.
-    pub fn count_searching_nodes(&self, index_bytes: u64) -> usize {
-        let cluster = (self.cluster.as_ref()).filter(|_| self.is_sharded(index_bytes, u64::MAX));
-        cluster.map_or(1, |cluster| {
-            cluster.placement.read().peers.len().div_ceil(2).max(1)
-        })
+    /// Returns the number of replica sets of an index of `size_bytes`, in a version whose indexes
+    /// have `kinds`. The sharded indexes get equal parts of a node's share.
+    pub fn count_replica_sets<'k>(
+        &self,
+        size_bytes: u64,
+        kinds: impl Iterator<Item = &'k IndexKind>,
+    ) -> usize {
+        let sharded_kinds = kinds.filter(|kind| !matches!(kind, IndexKind::Scalar { .. }));
+        let share_bytes = self.cache.memory_capacity_bytes() / VERSION_SHARE_DIVISOR;
+        let shard_bytes = share_bytes / sharded_kinds.count().max(1) as u64;
+        size_bytes.div_ceil(shard_bytes.max(1)).max(1) as usize
     }
 }
 
 impl Context<'_> {
+    pub fn count_replica_sets(&self, view: &IndexView) -> usize {
+        let kinds = self.snapshot.indexes.iter().map(|it| &it.index.spec.kind);
+        self.node.count_replica_sets(view.size_bytes, kinds)
+    }
+
+    /// Returns the fewest nodes that share a search of `view`.
+    pub fn count_searching_nodes(&self, view: &IndexView) -> usize {
+        let is_sharded = self.node.is_sharded(self.snapshot.index_bytes, u64::MAX);
+        let cluster = self.node.cluster.as_ref().filter(|_| is_sharded);
+        cluster.map_or(1, |cluster| {
+            (cluster.placement.read()).count_searching_nodes(self.count_replica_sets(view))
+        })
+    }
+
     /// Whether `columns` are read on the nodes that own the fragments.
     pub fn are_columns_sharded(&self, columns: &[&str]) -> bool {
         let column_bytes = self.snapshot.count_column_bytes(columns);

@@ -1,6 +1,7 @@
 //! What this node knows about the health of another.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub struct Peer {
     /// Until when a peer that has fallen silent may only be busy, on this node's clock.
     grace_end: Mutex<Option<Duration>>,
     response_count: AtomicU64,
+    /// Each unanswered request holds a clone.
+    pending_requests: Arc<()>,
     /// The checksums of the files that the peer lately did not have in memory.
     pub(super) cold_files: RwLock<BTreeSet<u64>>,
 }
@@ -39,12 +42,17 @@ impl Peer {
             is_suspect: AtomicBool::new(false),
             grace_end: Mutex::default(),
             response_count: AtomicU64::new(0),
+            pending_requests: Arc::default(),
             cold_files: RwLock::default(),
         }
     }
 
     pub fn is_suspect(&self) -> bool {
         self.is_suspect.load(Relaxed)
+    }
+
+    pub(super) fn count_pending_requests(&self) -> usize {
+        Arc::strong_count(&self.pending_requests) - 1
     }
 
     /// Whether the peer is being avoided, but is worth waiting for if no other node has its files.
@@ -66,6 +74,7 @@ impl Peer {
         transport: &dyn PeerTransport,
         request: Bytes,
     ) -> Result<ShardResult> {
+        let _pending = self.pending_requests.clone();
         let response = send_request(transport, &self.url, request).await;
         self.record_outcome(response.is_ok());
         response?

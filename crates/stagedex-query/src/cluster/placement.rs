@@ -37,7 +37,7 @@ pub(super) enum Owner {
 pub(crate) struct Owners(pub(super) [Owner; 4]);
 
 impl Owners {
-    fn from_ranking(ranking: &[Owner]) -> Self {
+    pub(super) fn from_ranking(ranking: &[Owner]) -> Self {
         Self(std::array::from_fn(|rank| {
             *ranking.get(rank).unwrap_or(&ranking[0])
         }))
@@ -57,7 +57,7 @@ pub(crate) struct Placement {
     pub(super) key: CacheKey,
     pub(super) peers: Vec<Arc<Peer>>,
     /// The peers, then this node.
-    seeds: Vec<(Owner, u64)>,
+    pub(super) seeds: Vec<(Owner, u64)>,
     /// Nodes with a smaller seed form the first replica group. A change of one member therefore
     /// moves at most one other to the other group.
     median_seed: u64,
@@ -99,7 +99,7 @@ impl Placement {
 
     /// Returns the owners of each of a segment's `files`. A segment has too few files for hashing
     /// alone to spread them evenly, and the fullest node limits the whole tier.
-    pub fn place_files(&self, files: &[FileRef]) -> Vec<Owners> {
+    pub(super) fn place_files(&self, files: &[FileRef]) -> Vec<Owners> {
         let total_bytes: u64 = files.iter().map(|file| file.content_length).sum();
         let get_max_bytes = |node_count: usize| {
             let even_bytes = total_bytes / node_count.max(1) as u64;

@@ -28,8 +28,8 @@ pub struct PrefetchRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BuildAnnouncement {
     pub finished: PrefetchRequest,
-    /// Accepted files of unfinished segments.
-    pub files: Vec<FileRef>,
+    /// Accepted files of unfinished segments, for each index.
+    pub files: Vec<(Arc<IndexSpec>, Vec<FileRef>)>,
 }
 
 /// Asks every query node to load its share of a build's files, and returns when those that are

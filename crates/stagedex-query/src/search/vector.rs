@@ -94,7 +94,8 @@ impl Context<'_> {
             };
             self.rerank_hits(plan, &result.hits).await
         };
-        let node_count = self.node.count_searching_nodes(self.snapshot.index_bytes);
+        let view = (plan.coverage.index_position).map(|index| &self.snapshot.indexes[index]);
+        let node_count = view.map_or(1, |view| self.count_searching_nodes(view));
         let is_long = index_nanoseconds > MAX_INLINE_NANOSECONDS * node_count as f64;
         let mut hits = self.node.bulk.await_if(is_long, search).await?;
         if !cover.missing.is_empty() {

@@ -292,6 +292,58 @@ async fn query_stays_in_its_replica_group_if_both_replicas_fit() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn query_asks_one_node_of_each_replica_set_after_a_commit_and_after_a_loss() {
+    const SET_COUNT: u64 = 4;
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..24_000), 1000).await;
+    let create_specs = || vec![create_text_spec("words")];
+    let (transaction, indexes) = fixture.prepare_build(create_specs(), 1).await;
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let description = fixture.engine.describe_table(TABLE, None).await.unwrap();
+    let (network, urls) = (Arc::new(Network::default()), 'a'..='l');
+    for url in urls.clone() {
+        let cache_size_bytes = description.indexes[0].size_bytes / 8 * 9;
+        start_node(&fixture, &network, &url.to_string(), cache_size_bytes).await;
+    }
+    let engines = network.engines.lock().clone();
+    let request = json!({"text": "w1 w7", "consistency": "strong"});
+    let expected = fixture.query(request.clone()).await.rows;
+    let count_requests = async |engine: &QueryEngine| {
+        network.request_count.store(0, Relaxed);
+        let actual = run_query(engine, request.clone()).await.unwrap().rows;
+        assert_eq!(actual.get(), expected.get());
+        network.request_count.load(Relaxed)
+    };
+    // The two steps of a text search each ask the three other sets.
+    for engine in engines.values() {
+        wait_until(async || count_requests(engine).await == 2 * (SET_COUNT - 1)).await;
+    }
+
+    let (transaction, indexes) = fixture.prepare_build(create_specs(), 1).await;
+    let (spec, segments) = (Arc::new(indexes[0].spec.clone()), &indexes[0].segments);
+    let prefetch = PrefetchRequest {
+        table: TABLE.into(),
+        segments: Vec::from_iter(segments.iter().map(|it| (spec.clone(), it.clone().into()))),
+    };
+    prefetch_segments(&fixture.store, &*network, prefetch, Duration::from_secs(30))
+        .await
+        .unwrap();
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let count_read_bytes = || -> u64 {
+        let statistics = engines.values().map(QueryEngine::get_cache_statistics);
+        statistics.map(|s| s.store_read_bytes).sum()
+    };
+    let read_bytes = count_read_bytes();
+    for url in urls.take(3) {
+        network.faults.lock().insert(url.into(), Fault::Killed);
+        count_requests(&engines["l"]).await;
+        network.faults.lock().clear();
+    }
+    wait_until(async || count_requests(&engines["l"]).await == 2 * (SET_COUNT - 1)).await;
+    assert_eq!(count_read_bytes(), read_bytes);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_that_cannot_read_the_manifest_answers_a_peer_without_it() {
     let mut fixture = Fixture::new().await;
     fixture.append(&generate_rows(0..16_000), 1000).await;
@@ -332,7 +384,7 @@ async fn announced_files_are_loaded_before_the_commit_asks_for_them() {
             table: TABLE.into(),
             segments: vec![(indexes[0].spec.clone().into(), segments[0].clone().into())],
         },
-        files: segments[1].files.clone(),
+        files: vec![(indexes[0].spec.clone().into(), segments[1].files.clone())],
     };
     let count_read_bytes = || engine.get_cache_statistics().store_read_bytes;
     let files = segments.iter().flat_map(|segment| &segment.files);

@@ -363,10 +363,11 @@ impl CommitHook for StalledHook {
         &self,
         _: &BuildScope,
         segments: Vec<(Arc<IndexSpec>, Segment)>,
-        files: Vec<FileRef>,
+        files: Vec<(Arc<IndexSpec>, Vec<FileRef>)>,
     ) {
         let mut announced_files = self.announced_files.lock();
-        assert!(files.into_iter().all(|file| announced_files.insert(file)));
+        let mut files = files.into_iter().flat_map(|(_, files)| files);
+        assert!(files.all(|file| announced_files.insert(file)));
         announced_files.extend(segments.into_iter().flat_map(|(_, segment)| segment.files));
     }
 }

@@ -138,7 +138,7 @@ impl CommitHook for PrefetchHook {
         &self,
         scope: &BuildScope,
         segments: Vec<(Arc<IndexSpec>, Segment)>,
-        files: Vec<FileRef>,
+        files: Vec<(Arc<IndexSpec>, Vec<FileRef>)>,
     ) {
         let segments = segments.into_iter();
         let finished = PrefetchRequest {
