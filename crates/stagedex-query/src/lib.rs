@@ -16,6 +16,7 @@ mod api;
 mod bulk;
 mod cache;
 mod cluster;
+mod column_prefetch;
 mod compute;
 mod context;
 mod describe;

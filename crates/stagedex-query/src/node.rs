@@ -53,8 +53,8 @@ pub(crate) struct Node {
     pub bulk: BulkExecutor,
     /// Loads files. Its threads mostly wait, so they do not count against those of `bulk`.
     pub prefetch: BulkExecutor,
-    /// Loads the announced files of builds, which must not delay the warm-up of a version.
-    pub announcement_lane: Arc<Lane>,
+    /// Loads that nothing waits for, which must not delay the warm-up of a version.
+    pub prefetch_lane: Arc<Lane>,
     /// Runs the tasks of large in-memory segments.
     pub build_pool: BuildPool,
     pub versions: ServedVersions,
@@ -118,7 +118,7 @@ impl Node {
             helpers: Helpers::new(thread_count)?,
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
             prefetch: BulkExecutor::new(2 * thread_count.max(8), max_bulk_query_count),
-            announcement_lane: Lane::new(LaneOptions {
+            prefetch_lane: Lane::new(LaneOptions {
                 name: "query-prefetch",
                 ..background_lane
             }),

@@ -128,7 +128,7 @@ impl Context<'_> {
         })
     }
 
-    fn wait_for_step(&self) -> u64 {
+    pub fn wait_for_step(&self) -> u64 {
         self.node.wait_for_load_step(&self.snapshot.version.table)
     }
 
@@ -285,7 +285,7 @@ impl Node {
     pub fn start_prefetch(self: &Arc<Self>, announcement: BuildAnnouncement) {
         self.versions
             .record_build(&announcement.finished, self.environment().now());
-        let (node, table) = (self.clone(), announcement.finished.table.clone());
+        let table = announcement.finished.table.clone();
         let load = move |context: &Context<'_>| {
             // A first build has no size to predict its placement from.
             if context.snapshot.index_bytes == 0 {
@@ -295,15 +295,22 @@ impl Node {
             let [new_segments, _] = context.list_build_segments(&announcement.finished);
             context.load_build_segments(&new_segments)
         };
-        self.environment().spawn(Box::pin(async move {
-            // The prefetch before the commit repeats the work, and reports its failure.
-            if let Err(error) = node
-                .run_prefetch(&node.announcement_lane, &table, load)
-                .await
-            {
-                tracing::debug!(table, %error, "cannot prefetch announced files");
+        // The prefetch before the commit repeats the work, and reports its failure.
+        self.spawn_prefetch(&table, load);
+    }
+
+    /// Starts `load`, which nothing waits for and whose failure costs only time.
+    pub fn spawn_prefetch(
+        self: &Arc<Self>,
+        table: &str,
+        load: impl FnOnce(&Context<'_>) -> Result<()> + Send + 'static,
+    ) {
+        let (node, table) = (self.clone(), table.to_owned());
+        self.runtime.spawn(async move {
+            if let Err(error) = node.run_prefetch(&node.prefetch_lane, &table, load).await {
+                tracing::debug!(table, %error, "cannot prefetch files");
             }
-        }));
+        });
     }
 
     /// Runs `load` on the version that is served, if `table` is being queried.

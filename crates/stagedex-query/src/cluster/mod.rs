@@ -23,6 +23,7 @@ use stagedex_core::IndexKind;
 
 pub(crate) use manifests::ManifestLoads;
 pub use membership::{QueryNodeDescription, list_query_nodes, remove_dead_query_nodes};
+pub(crate) use pacing::PACED_STEP_BYTES;
 pub use peer::Peer;
 pub(crate) use placement::FileRole;
 pub use prefetch::{
@@ -82,6 +83,11 @@ impl Node {
                 .is_some_and(|cluster| !cluster.placement.read().peers.is_empty())
     }
 
+    /// Whether this node can cache `column_bytes` of rows beside the indexes.
+    pub fn is_small_column(&self, column_bytes: u64) -> bool {
+        column_bytes <= self.cache.memory_capacity_bytes() / SMALL_COLUMN_DIVISOR
+    }
+
     /// Returns the number of replica sets of an index of `size_bytes`, in a version whose indexes
     /// have `kinds`. The sharded indexes get equal parts of a node's share.
     pub fn count_replica_sets<'k>(
@@ -114,7 +120,7 @@ impl Context<'_> {
     /// Whether `columns` are read on the nodes that own the fragments.
     pub fn are_columns_sharded(&self, columns: &[&str]) -> bool {
         let column_bytes = self.snapshot.count_column_bytes(columns);
-        column_bytes > self.node.cache.memory_capacity_bytes() / SMALL_COLUMN_DIVISOR
+        !self.node.is_small_column(column_bytes)
             && (self.node).is_sharded(self.snapshot.index_bytes + column_bytes, column_bytes)
     }
 
@@ -122,6 +128,6 @@ impl Context<'_> {
     fn are_columns_replicated(&self, columns: &[String], node_count: usize) -> bool {
         let columns = Vec::from_iter(columns.iter().map(String::as_str));
         let share_bytes = 2 * self.snapshot.count_column_bytes(&columns) / node_count as u64;
-        share_bytes <= self.node.cache.memory_capacity_bytes() / SMALL_COLUMN_DIVISOR
+        self.node.is_small_column(share_bytes)
     }
 }

@@ -13,7 +13,7 @@ use crate::node::Node;
 const BYTES_PER_SECOND_PER_THREAD: u64 = 25_000_000;
 const MIN_BYTES_PER_SECOND: u64 = 100_000_000;
 /// A response of this size delays the packets behind it by a few milliseconds at most.
-const PACED_STEP_BYTES: u64 = 1 << 20;
+pub(crate) const PACED_STEP_BYTES: u64 = 1 << 20;
 const UNPACED_STEP_BYTES: u64 = 4 << 20;
 /// A ping that returns within this time proves that the network has no queue, which lifts the limit.
 const MAX_IDLE_ROUND_TRIP: Duration = Duration::from_millis(1);

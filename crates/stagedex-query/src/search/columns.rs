@@ -35,6 +35,7 @@ impl Context<'_> {
         }
         let mut addresses: Vec<_> = hits.iter().map(|hit| hit.address).collect();
         if hits.is_empty() || !self.are_columns_sharded(columns) {
+            (columns.iter()).try_for_each(|column| self.record_column_use(column, hits.len()))?;
             return self.take_local_columns(columns, &addresses, admission);
         }
         addresses.sort_unstable();

@@ -70,3 +70,19 @@ async fn selective_filter_keeps_recall_once_the_row_positions_are_computed() {
     }
     assert!(found_count >= 950, "found {found_count} of 1,000 rows");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_column_is_loaded_whole_once_queries_keep_returning_it() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..60_000), 10_000).await;
+    let engine = fixture.start_engine(Fixture::create_options()).await;
+    let count_read_bytes = || engine.get_cache_statistics().store_read_bytes;
+    let column_bytes = 60_000 * 4 * DIMENSION as u64;
+    // Each query returns the same rows of the first fragment.
+    for _ in 0..10 {
+        assert!(count_read_bytes() < column_bytes / 10);
+        let request = json!({"columns": ["embedding"], "limit": 100});
+        run_query(&engine, request).await.unwrap();
+    }
+    wait_until(async || count_read_bytes() >= column_bytes).await;
+}

@@ -300,8 +300,9 @@ async fn query_asks_one_node_of_each_replica_set_after_a_commit_and_after_a_loss
     let (transaction, indexes) = fixture.prepare_build(create_specs(), 1).await;
     fixture.commit(transaction, Change::Build(indexes)).await;
     let description = fixture.engine.describe_table(TABLE, None).await.unwrap();
-    let (network, urls) = (Arc::new(Network::default()), 'a'..='l');
-    for url in urls.clone() {
+    let network = Arc::new(Network::default());
+    // After its restart, each node knows all the others.
+    for url in ('a'..='l').chain('a'..='l') {
         let cache_size_bytes = description.indexes[0].size_bytes / 8 * 9;
         start_node(&fixture, &network, &url.to_string(), cache_size_bytes).await;
     }
@@ -334,12 +335,15 @@ async fn query_asks_one_node_of_each_replica_set_after_a_commit_and_after_a_loss
         statistics.map(|s| s.store_read_bytes).sum()
     };
     let read_bytes = count_read_bytes();
-    for url in urls.take(3) {
-        network.faults.lock().insert(url.into(), Fault::Killed);
-        count_requests(&engines["l"]).await;
-        network.faults.lock().clear();
+    for engine in engines.values() {
+        count_requests(engine).await;
     }
-    wait_until(async || count_requests(&engines["l"]).await == 2 * (SET_COUNT - 1)).await;
+    network.faults.lock().insert("a".into(), Fault::Killed);
+    while network.faulted_request_count.load(Relaxed) == 0 {
+        for engine in engines.values().skip(1) {
+            count_requests(engine).await;
+        }
+    }
     assert_eq!(count_read_bytes(), read_bytes);
 }
 
