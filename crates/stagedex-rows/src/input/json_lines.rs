@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
-use serde::Deserializer;
-use serde::de::{MapAccess, Visitor};
 use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
 use super::json_numbers::{RawEntries, may_be_rounded, parse_again, restore_numbers};
+use super::json_parser::parse_object;
 use super::json_values::{check_value, create_array};
 use super::line_chunks::{LineChunk, LineChunkReader, MAX_LINE_BYTES, map_chunks};
 use super::source::Source;
@@ -38,7 +37,7 @@ pub(super) fn parse_rows(chunk: &LineChunk) -> impl Iterator<Item = Result<JsonR
 }
 
 fn parse_row(index: u64, line_number: u64, line: &[u8]) -> Result<JsonRow> {
-    let mut row = JsonRow {
+    let row = JsonRow {
         index,
         line_number,
         entries: BTreeMap::new(),
@@ -47,14 +46,9 @@ fn parse_row(index: u64, line_number: u64, line: &[u8]) -> Result<JsonRow> {
         let message = format!("the line is longer than the limit of {MAX_LINE_BYTES} bytes");
         return Err(row.locate_error(None, Error::new(ErrorKind::TooLarge, message)));
     }
-    let mut parser = serde_json::Deserializer::from_slice(line.trim_ascii_end());
     let mut column = None;
-    let visitor = RowVisitor {
-        entries: &mut row.entries,
-        column: &mut column,
-    };
-    match parser.deserialize_map(visitor).and_then(|()| parser.end()) {
-        Ok(()) => Ok(row),
+    match parse_object(line.trim_ascii_end(), &mut column) {
+        Ok(entries) => Ok(JsonRow { entries, ..row }),
         Err(error) => {
             // The parser's own position is relative to this line.
             let text = error.to_string();
@@ -67,34 +61,6 @@ fn parse_row(index: u64, line_number: u64, line: &[u8]) -> Result<JsonRow> {
             let message = format!("invalid JSON Lines at byte {offset}, near {excerpt:?}: {cause}");
             Err(row.locate_error(column.as_deref(), Error::invalid_input(message)))
         }
-    }
-}
-
-/// Parses an object, and leaves in `column` the key whose value failed to parse.
-struct RowVisitor<'a> {
-    entries: &'a mut BTreeMap<String, Value>,
-    column: &'a mut Option<String>,
-}
-
-impl<'de> Visitor<'de> for RowVisitor<'_> {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("one JSON object on each line")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-        while let Some(name) = map.next_key::<String>()? {
-            if self.entries.contains_key(self.column.insert(name)) {
-                return Err(serde::de::Error::custom(
-                    "the name occurs twice in the object",
-                ));
-            }
-            let value = map.next_value()?;
-            self.entries
-                .extend(self.column.take().map(|name| (name, value)));
-        }
-        Ok(())
     }
 }
 

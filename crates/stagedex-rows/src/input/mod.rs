@@ -7,6 +7,7 @@ mod ipc;
 mod json_inference;
 mod json_lines;
 mod json_numbers;
+mod json_parser;
 mod json_values;
 mod line_chunks;
 mod normalizer;

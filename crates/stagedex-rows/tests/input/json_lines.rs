@@ -154,6 +154,12 @@ fn load_value(column_type: &ColumnType, value: &str) -> stagedex_core::Result<Va
 }
 
 #[test]
+fn nested_object_that_repeats_a_name_is_refused() {
+    let input = create_json(r#"{"id": 1, "sizes": [{"w": 1, "h": 2, "w": 3}]}"#);
+    assert_refused(load_first(&input), "the name occurs twice in the object");
+}
+
+#[test]
 fn numbers_keep_the_digits_that_f64_lacks() {
     let cases = [
         (
