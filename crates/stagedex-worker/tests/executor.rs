@@ -208,7 +208,7 @@ async fn at_most_thread_count_tasks_compute() {
     )
     .await
     .unwrap();
-    assert!(COMPUTING_TASKS.peak.load(Ordering::SeqCst) <= 2);
+    assert!((1..=2).contains(&COMPUTING_TASKS.peak.load(Ordering::SeqCst)));
 }
 
 #[tokio::test]

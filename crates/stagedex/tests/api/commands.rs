@@ -1,6 +1,7 @@
 //! Exit statuses of the client commands, and `stagedex up`.
 
 use reqwest::Method;
+use serde_json::Value;
 use stagedex::local_cluster::Role;
 
 use crate::fixture::{EXECUTABLE, Fixture};
@@ -59,6 +60,56 @@ async fn commands_have_the_documented_exit_statuses() {
         metrics.contains("stagedex_store_read_bytes_total"),
         "{metrics}"
     );
+}
+
+#[tokio::test]
+async fn flags_of_builds_and_queries_take_effect() {
+    let fixture = Fixture::start(|options| options).await;
+    let input = fixture.directory.path().join("rows.jsonl");
+    let rows = r#"{"id": 1, "a": "red hat", "b": "wool", "u": [1, 0], "v": [0, 1]}
+                  {"id": 2, "a": "hat red", "b": "red", "u": [0, 1], "v": [1, 0]}"#;
+    std::fs::write(&input, rows).unwrap();
+    let run_command = |line: &str| {
+        // A plus sign stands for a space within an argument.
+        let arguments: Vec<_> = line.split(' ').map(|word| word.replace('+', " ")).collect();
+        let output = fixture.run_command(&Vec::from_iter(arguments.iter().map(String::as_str)));
+        match output.status.success() {
+            true => Ok(serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()),
+            false => Err(String::from_utf8(output.stderr).unwrap()),
+        }
+    };
+    let table = run_command("table create t --auto-index false --json").unwrap();
+    assert_eq!(table["auto_index"], false);
+    assert!(
+        fixture
+            .run_command(&["append", "t", input.to_str().unwrap()])
+            .status
+            .success()
+    );
+    run_command("build t --vector u --vector-index first --text a --text-index words").unwrap();
+    let build = run_command("build t --vector v --text b --no-positions --no-wait --json").unwrap();
+    let build_id = build["build_id"].as_str().unwrap();
+    run_command(&format!("build wait t {build_id}")).unwrap();
+
+    for (flags, expected_ids) in [
+        ("--vector 1,0 --vector-index first --limit 1", vec![1]),
+        ("--vector 1,0 --vector-column v --exhaustive", vec![2, 1]),
+        ("--phrase red+hat --text-index words", vec![1]),
+        ("--text red --text-columns b --version 2", vec![2]),
+    ] {
+        let response = run_command(&format!("query t --json {flags}")).unwrap();
+        let rows = response["rows"].as_array().unwrap();
+        let ids: Vec<_> = rows.iter().map(|row| row["id"].as_u64().unwrap()).collect();
+        assert_eq!(ids, expected_ids, "{flags}");
+    }
+    for (flags, expected_text) in [
+        ("--phrase red+hat --text-index b_text", "positions"),
+        ("--vector 1,0 --vector-index first --nprobes 0", "nprobes"),
+        ("--min-version 99 --timeout-ms 100", "100"),
+    ] {
+        let message = run_command(&format!("query t {flags}")).unwrap_err();
+        assert!(message.contains(expected_text), "{flags}: {message}");
+    }
 }
 
 /// `up` replaces a killed process, and its own death ends every process.
