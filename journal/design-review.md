@@ -1,6 +1,8 @@
 # Design review
 
-One reader who had written none of the code read it crate by crate, after rereading every warning in `docs/` and every known defect in `journal/`.
+Two readers who had written none of the code reviewed it, one after the other. Each reread every warning in `docs/` and every known defect in `journal/`.
+
+## First review
 
 | Read | Not read |
 | --- | --- |
@@ -8,7 +10,7 @@ One reader who had written none of the code read it crate by crate, after reread
 
 The crates depend on each other as `ARCHITECTURE.md` says. A clone detector found about 100 similar pairs, nearly all trait implementations and test cases.
 
-## Defaults that were wrong
+### Defaults that were wrong
 
 Each has a test.
 
@@ -24,7 +26,7 @@ Each has a test.
 | Every local user could read the disk cache | Only its owner can |
 | Nodes of two releases decoded each other's positional messages | Internal paths contain the release |
 
-## Other defects
+### Other defects
 
 - `1e30 > 1e25` was false in a filter, because both literals saturated.
 - The processes of `demo` inherited `STAGEDEX_API_KEY`, which its client did not send.
@@ -32,25 +34,56 @@ Each has a test.
 - Concurrent calls of `to_list` could leave Python's garbage collector disabled.
 - A check against a damaged text part also refused a term that a tokenizer repeats at one position.
 
-## Structure
+### Structure
 
 The API tests were split by subject. The WebSocket clients of workers and query nodes, the writer's `append` and `upsert`, and three checks of a file's range each became one. Unused functions, fields, parameters and dependencies were removed.
+
+## Second review
+
+It started from what the first had left with a reason, and found that most of those reasons were costs that could be avoided. Each fix has a test.
+
+| Fault | Now | Notes |
+| --- | --- | --- |
+| A JSON number was rounded to `f64` on its way into a decimal or integer column, and a long integer became a `Float64` | Exact, or refused | See below |
+| A nested JSON object that repeated a name kept the last value | Refused | |
+| An Arrow stream that was cut between two messages loaded | Refused without its end marker | The format makes the marker optional, but closing a writer adds it |
+| A commit noticed only the part directly after `part_count` | It lists the parts | A record of the highest index would be a contended write, and a tree of markers up to 17 writes a part |
+| An unnamed pandas index was dropped | Stored | See below |
+| pyarrow truncated a `datetime` among dates, dropped nanoseconds and a time's zone, and took a naive time among zoned ones for UTC | Refused | Found by passing it 22 lists of mixed values |
+| The rows below `_source=web` were skipped, the column of `event-day=1` was dropped, and `price=1.255` was rounded | Read, or refused | |
+| In a cluster with a public authority, `--shuffle-listen` served rows in plain HTTP and received the cluster key | The worker does not join | Workers now reach each other with the client that reached the leader |
+| A file that was damaged on its way to the store could be committed | [The store refuses it](store-client.md#checksums) | |
+| A leader that only the store could reach kept its lease | [It resigns](leader-reachability.md) | |
+| A repeated build request was refused after a restore or a drop | It gets its first build | The key is looked up only after a refusal, so a valid request costs no more |
+| A write that raced the creation of a table could be read from its dropped predecessor | The delay of 1 s precedes the commit instead of the response | A drop during the delay aborts the creation |
+
+**JSON numbers.** `serde_json`'s `arbitrary_precision` would allocate a string for each element of a vector, in every crate. Instead a line is scanned again only if a column of an exact type got a float, or a `Float64` one of at least 2^53. These are the instructions to infer and decode 10,000 lines, in the dev profile, before the check for repeated names:
+
+| Lines | Before | After |
+| --- | --: | --: |
+| A key, text and 64 floats | 1,389 million | 1,390 million |
+| Five scalar columns | 264 million | 268 million |
+| The first, with keys written as `7.0`, so that every line is scanned again | 1,395 million | 1,910 million |
+
+**pandas.** Unnamed integers are ids in one frame and the row numbers of a filtered frame in the next, and no test of the values tells which. Refusing them would refuse every filtered frame. So the first append decides: if it has the index, the table stores it.
+
+**Structure.** The benchmarks share their flags, and an unused option of the client is gone.
+
+**Tests.** Every test was searched for a missing assertion, an ignored result and an assertion over a collection that could be empty. The tests of the writer, the worker, text builds, simulated builds, the API and about a third of the fault tests were read. One assertion held vacuously. No test passed most flags of `query` and `build`; one does now, and they were right. Of 119 pairs that the clone detector reports, 94 are boilerplate, and the others are mostly signatures of trait methods and imports.
 
 ## Left
 
 | What | Why |
 | --- | --- |
-| A JSON number is parsed as `f64`, so a longer decimal that rounds to at most 15 digits, or an integer beyond 64 bits, is rounded unnoticed | Exact parsing is a feature of `serde_json` that slows every number. Strings are exact. |
-| An Arrow stream that is cut exactly between two messages is accepted | The format makes its end marker optional |
-| A commit notices only the part directly after `part_count` | Parts are numbered without gaps |
-| An unnamed pandas index is dropped | It has no column name |
+| A later append's unnamed integer pandas index, or Hive partition, is ignored if the table has no such column | Row numbers, and a directory above the data set, look the same, and a table cannot gain a column |
+| A part whose upload overlaps a commit that excludes it can be acknowledged and dropped | The client sent `part_count` before that acknowledgement. Closing the window takes a seal and two more requests a part. |
+| JSON Lines that are cut between two lines load | The format has no end marker. HTTP detects a body that is cut in transit. |
+| Uploads to GCS and Azure have no checksum that the store verifies | `object_store` cannot send one. TLS covers the network. |
+| A large index file that the store damages after acknowledging it can be committed | Only a second read would find it, and the same can happen after the commit |
 | Deleted rows stay in their fragments | There is no compaction |
 | Recall is calibrated on the table's rows, so other queries can get less | A build knows no queries |
 | A listener without a certificate is plain HTTP, also beyond loopback | The interface requires it; keys are mandatory there |
-| A write that races the creation of a table can see its dropped predecessor for 1 s | It is within the bound of staleness |
-| A repeated build request is planned before its idempotency key is looked up, so after a restore it can get 400 | The first build's status stays readable |
 | An import is recognised by its empty index name, and the worker recognises shared files by their names | The first is part of format 1 |
-| The worker and the query crate each map an index kind to its type; four places allocate an aligned buffer | They share no crate, and the buffers differ in initialization |
+| The worker and the query crate each map an index kind to its type | They share no crate above the index types. One for seven lines is worse, and the compiler keeps both matches complete. |
 | The leader lists a rebuild's accepted files twice a second under the scheduler's lock | The benchmark of a million tasks has no files, so it does not measure this |
-| A worker that has no certificate and no `--tls-ca` serves `--shuffle-listen` in plain HTTP, even in a cluster with TLS | It is the rule of every listener |
-| The end-to-end and fault tests have separate cluster fixtures | Their data and timers differ |
+| The API, end-to-end and fault tests have separate cluster fixtures | Their data, timers and proxies differ |

@@ -77,6 +77,7 @@ used its delay as its seed, so its ten runs without delay were one run; each now
 | Seeds 0 to 99,999, after all fixes | No failure |
 | Seeds 100,000 to 199,999, on abc046d plus the fix of [bug 3](fault-testing.md#comparison-with-the-interface), with an added bound on expiry from the swap | No failure; 162 to 212 s on each of 16 machines of 8 cores |
 | Seeds 200,000 to 209,999 on bbf5f9e, and 210,000 to 259,999 on 172e030, after the changes to cleanup and the scheduler | No failure |
+| Seeds 300,000 to 305,999, and 200 new seeds of each scripted build scenario, after an [unreachable leader](leader-reachability.md) was made to resign | No failure |
 
 A run of 100,000 took about 2.5 minutes on 20 machines of 8 cores, at 0.2 CPU-seconds a seed in the
 dev profile. Both runs, with start-up and the time between them, cost about 20 core-hours. Any change
@@ -133,13 +134,8 @@ The archive and `auto_index` are still covered only by simulation.
 ## Limits
 
 - A lost or damaged log record fails its build, which a client must retry.
-- Beyond 32 MiB, a corrupt final file is noticed before the commit only if a query node prefetches
-  it within the hook's timeout. Otherwise queries report it by name.
+- Beyond 32 MiB, a final file that the store corrupts is noticed before the commit only if a query
+  node prefetches it within the hook's timeout. Otherwise queries report it by name.
 - The loss of a log's last record cannot be detected. It is harmless unless that record invalidated
   a file that later reads as intact.
-- A leader that reaches the store but no other node keeps its lease, so writes wait for the
-  partition to end. Queries do not. Two remedies were considered and not built. If a leader resigned
-  when all its workers fell silent, a paused or destroyed fleet would look the same. If workers
-  reported an unreachable leader through the store, a wrong `--advertise` would rotate the lease for
-  ever, and each change of leader restarts the watch that expiry needs.
 - A run has one table, and monotonic clocks run at one rate.

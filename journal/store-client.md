@@ -59,3 +59,11 @@ fetched a second time before the file is declared damaged, because that verdict 
 On a loaded machine the client spends 0.6-1.05 CPU-seconds a GB on a PUT and 0.85-1.1 on a GET, with
 glibc's allocator. Hashing is about 0.13 of that in a profile. It runs after the download, on cold
 memory; hashing each chunk as it arrives is untried.
+
+These checksums detect damage only when a file is read, and nothing reads a large index file before
+its commit unless a query node prefetches it. Payloads are unsigned, so a proxy that changed one byte
+of a PUT produced a stored, acknowledged and damaged file. Reading every file back would double a
+build's last transfer, and SHA-256 triples the cost of a PUT. Each PUT to S3 now has a CRC-64/NVME,
+which the file store and MinIO were seen to verify; the client repeats a refused one. On both sides
+together it was 0.11% of the samples in a profile of `stagedex bench --rows 1000000`, in the dev
+profile on a processor with AVX-512.

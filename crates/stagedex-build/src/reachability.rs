@@ -2,6 +2,7 @@
 //!
 //! A leader cannot tell a partition from a fleet that is paused or gone. So the nodes that fail to
 //! reach it say so in the store, and a leader without workers that finds such a report resigns.
+//! See `journal/leader-reachability.md`.
 
 use std::time::Duration;
 
