@@ -41,7 +41,8 @@ impl Timers {
     }
 }
 
-/// An injected fault, from just before its injection until its target answers again.
+/// An injected fault, from just before its injection until its target answers again. Both times
+/// are read from the clock of the client's machine.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fault {
     pub description: String,
@@ -59,6 +60,11 @@ pub struct Fault {
     /// Whether the store refused writes, which fails the queries that must pin their version.
     #[serde(default)]
     pub blocks_store_writes: bool,
+    /// Whether the impaired nodes lost their connections without closing them, as in a power loss.
+    #[serde(default)]
+    pub drops_connections: bool,
+    /// For a fault of a worker, whether the leader listed a task for it just before.
+    pub worker_held_task: Option<bool>,
 }
 
 /// One HTTP request and its reply.
@@ -70,6 +76,15 @@ pub struct Exchange {
     pub idempotency_key: Option<String>,
     pub request: Request,
     pub reply: Reply,
+    /// Set if a reused connection was reset, so that `reply` is that of one repeat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reset: Option<ConnectionReset>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConnectionReset {
+    /// The start of the last request that was answered on the connection.
+    pub last_use: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,6 +37,9 @@ struct RunArguments {
     /// The key of reads. It adds writes that the cluster must refuse.
     #[arg(long, env = "STAGEDEX_READ_API_KEY", hide_env_values = true)]
     read_api_key: Option<String>,
+    /// The PEM certificates that `https://` URLs are verified against.
+    #[arg(long, env = "STAGEDEX_TLS_CA")]
+    tls_ca: Option<PathBuf>,
     /// The JSON Lines file that receives the record.
     #[arg(long)]
     history: PathBuf,
@@ -116,6 +119,7 @@ fn create_options(arguments: RunArguments) -> Result<WorkloadOptions> {
         nodes: arguments.url,
         api_key: arguments.api_key,
         read_api_key: arguments.read_api_key,
+        tls_ca_path: arguments.tls_ca,
         table: format!("check-{}", arguments.seed),
         auto_index: true,
         metric: arguments.metric,
@@ -173,6 +177,7 @@ async fn run_workload(arguments: RunArguments) -> Result<Vec<PathBuf>> {
 
 fn check_files(history_files: &[PathBuf], faults: Option<&PathBuf>) -> Result<Report> {
     let mut report = Report::default();
+    report.count_worker_faults(&History::read_files(faults.as_slice())?.faults);
     for history_file in history_files {
         let paths: Vec<_> = faults.into_iter().chain([history_file]).collect();
         report.merge_report(check_history(&History::read_files(&paths)?));

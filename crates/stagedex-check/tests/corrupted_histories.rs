@@ -393,3 +393,62 @@ fn a_write_without_permission_is_refused_with_the_status_of_its_credential() {
         assert_eq!(fixture.list_violated_promises(), expected);
     }
 }
+
+#[test]
+fn a_fault_excuses_nothing_before_its_start_or_after_its_end() {
+    let (start, end) = (BOUNDED_SCAN * 1000, BOUNDED_SCAN * 1000 + 10);
+    let stale_result = || {
+        Fixture::new()
+            .with_reply(BOUNDED_SCAN, create_scan_result(4))
+            .with_result(BOUNDED_SCAN, |result| result.staleness_ms = 2000)
+    };
+    let failure = || Fixture::new().with_reply(BOUNDED_SCAN, Reply::Lost(String::new()));
+    for (interval, is_excused) in [
+        ((start - 500, start - 1), false),
+        ((start - 500, start), true),
+        ((end, end + 500), true),
+        ((end + 1, end + 500), false),
+    ] {
+        for (mut fixture, promise) in [
+            (stale_result(), Promise::Freshness),
+            (failure(), Promise::Availability),
+        ] {
+            let fault = fixture.add_fault(0, NODE);
+            (fault.start, fault.end) = interval;
+            let expected = Vec::from_iter((!is_excused).then_some(promise));
+            assert_eq!(fixture.list_violated_promises(), expected, "{interval:?}");
+        }
+    }
+}
+
+#[test]
+fn only_a_connection_that_a_fault_of_its_node_dropped_may_be_reset() {
+    let violated = &[Promise::Availability][..];
+    let served = create_scan_result(5);
+    for (node, drops_connections, last_use_second, reply, expected) in [
+        (NODE, true, 19, &served, &[][..]),
+        (NODE, true, 19, &Reply::Lost(String::new()), violated),
+        (NODE, true, 21, &served, violated),
+        (NODE, false, 19, &served, violated),
+        ("http://other", true, 19, &served, violated),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(20, node).drops_connections = drops_connections;
+        let last_use = last_use_second * 1000;
+        let exchange = fixture.add_read(22, create_scan(Consistency::Strong), reply.clone());
+        exchange.reset = Some(ConnectionReset { last_use });
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
+
+#[test]
+fn an_outage_that_is_recorded_for_each_node_is_one_outage() {
+    let mut fixture = Fixture::new();
+    for node in [NODE, "http://other"] {
+        fixture.add_fault(30, node).is_store_outage = true;
+    }
+    let reply = create_error(503, "unavailable");
+    fixture.add_read(30, create_scan(Consistency::Bounded), reply);
+    let promises = fixture.list_violated_promises();
+    assert_eq!(promises, [Promise::OutageAvailability]);
+}

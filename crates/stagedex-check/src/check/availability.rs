@@ -3,7 +3,7 @@
 use super::freshness::MAX_BOUNDED_STALENESS_MS;
 use super::model::Model;
 use super::{Promise, Report};
-use crate::history::{Consistency, Credential, Exchange, History, Reply, Request, Write};
+use crate::history::{Consistency, Credential, Exchange, Fault, History, Reply, Request, Write};
 
 /// The time without a commit or an impaired node after which the caches count as warm.
 const WARM_UP_MS: u64 = 15_000;
@@ -30,12 +30,26 @@ pub(super) fn check_availability(history: &History, report: &mut Report) {
         } else if reply.is_indefinite() {
             let problem = format!("a healthy node answered {reply:?}");
             report.add_violation(Promise::Availability, exchange, problem);
+        } else if !is_reset_explained(history, exchange) {
+            let problem = "a healthy node reset a connection that no fault had dropped".to_owned();
+            report.add_violation(Promise::Availability, exchange, problem);
         } else {
+            if exchange.reset.is_some() {
+                report.increment_statistic("queries repeated after a dropped connection");
+            }
             report.increment_statistic("queries to healthy nodes, served");
             let latency_ms = exchange.end - exchange.start;
             report.raise_statistic("max latency of a healthy node, ms", latency_ms);
         }
     }
+}
+
+/// Whether `exchange` had no reset, or its node lost the connection in a fault since its last use.
+fn is_reset_explained(history: &History, exchange: &Exchange) -> bool {
+    exchange.reset.is_none_or(|reset| {
+        let mut faults = history.list_faults(reset.last_use, exchange.start);
+        faults.any(|fault| fault.drops_connections && fault.impaired_nodes.contains(&exchange.node))
+    })
 }
 
 /// Checks the bounded queries that arrive early in a store outage, at nodes with warm caches.
@@ -45,11 +59,10 @@ pub(super) fn check_outage_availability(history: &History, model: &Model, report
     for outage in history.faults.iter().filter(|fault| fault.is_store_outage) {
         let warm_up_start = outage.start.saturating_sub(WARM_UP_MS);
         let service_end = outage.end.min(outage.start + service_time_ms);
-        let faults = history.list_faults(warm_up_start, service_end);
-        if faults
-            .filter(|fault| !fault.impaired_nodes.is_empty())
-            .count()
-            > 1
+        // One outage may be recorded once for each node.
+        let is_same_outage = |fault: &Fault| fault.is_store_outage && fault.end >= outage.start;
+        let mut faults = history.list_faults(warm_up_start, service_end);
+        if faults.any(|fault| !fault.impaired_nodes.is_empty() && !is_same_outage(fault))
             || model.find_visible_version(warm_up_start) != model.find_visible_version(outage.end)
         {
             continue;

@@ -45,12 +45,15 @@ fn check_staleness(
     let actual_ms = exchange.start.saturating_sub(superseded_time);
     report.raise_statistic("max staleness_ms", reported_ms);
     // A coordinator may forward the query to any node, so any node's impairment counts.
-    let mut faults = history.list_faults(exchange.start.saturating_sub(actual_ms), exchange.end);
+    let mut faults = history.list_faults(exchange.start, exchange.end);
+    let max_reported_ms = (history.timers.pin_ttl_ms / 2).max(MAX_BOUNDED_STALENESS_MS);
     let limit_ms = match faults.any(|fault| !fault.impaired_nodes.is_empty()) {
-        true => (history.timers.pin_ttl_ms / 2).max(MAX_BOUNDED_STALENESS_MS),
+        true => max_reported_ms,
         false => MAX_BOUNDED_STALENESS_MS,
     };
-    let max_reported_ms = (history.timers.pin_ttl_ms / 2).max(MAX_BOUNDED_STALENESS_MS);
+    if reported_ms > limit_ms {
+        report.increment_statistic("results that report more staleness than their limit");
+    }
     if actual_ms > limit_ms.min(reported_ms) + ROUNDING_MS
         || reported_ms > max_reported_ms + ROUNDING_MS
     {

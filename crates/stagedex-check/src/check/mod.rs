@@ -18,7 +18,7 @@ use std::fmt;
 pub(crate) use self::cleanup::ExpectedObjects;
 pub(crate) use self::freshness::MAX_BOUNDED_STALENESS_MS;
 use self::model::Model;
-use crate::history::{Exchange, History};
+use crate::history::{Exchange, Fault, History};
 
 /// The number of violations of one promise that a report prints.
 const MAX_PRINTED_VIOLATIONS: usize = 6;
@@ -100,6 +100,16 @@ impl Report {
         }
         self.violations.extend(other.violations);
         self.violations.sort_by_key(|violation| violation.promise);
+    }
+
+    /// Counts the faults of workers, by whether the worker held a task.
+    pub fn count_worker_faults(&mut self, faults: &[Fault]) {
+        for held_task in faults.iter().filter_map(|fault| fault.worker_held_task) {
+            self.increment_statistic(match held_task {
+                true => "faults of workers that held a task",
+                false => "faults of idle workers",
+            });
+        }
     }
 
     fn increment_statistic(&mut self, name: &str) {

@@ -10,7 +10,7 @@ use super::Workload;
 use super::bucket::Bucket;
 use super::builds::create_full_build_request;
 use crate::check::ExpectedObjects;
-use crate::history::{Consistency, Query, Reply, Request, Time};
+use crate::history::{Consistency, Event, Exchange, Query, Reply, Request, Time};
 use crate::rows::Filter;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -90,8 +90,15 @@ impl Workload {
         let start = self.recorder.get_time();
         let paths = bucket.list_table_objects(&self.options.table).await?;
         let has_garbage = !expected.list_garbage(&paths).is_empty();
-        let (request, reply) = (Request::ListObjects, Reply::Objects(paths));
-        self.record_exchange(&bucket.format_url(""), start, &request, None, &reply);
+        self.recorder.record_event(&Event::Exchange(Exchange {
+            node: bucket.format_url(""),
+            start,
+            end: self.recorder.get_time(),
+            idempotency_key: None,
+            request: Request::ListObjects,
+            reply: Reply::Objects(paths),
+            reset: None,
+        }));
         Ok(has_garbage)
     }
 }

@@ -16,7 +16,6 @@ const TASK_ROW_COUNT: usize = 1000;
 const BUILD_WAIT_MS: u64 = 500;
 
 pub(super) struct HttpClient {
-    client: Client,
     table: String,
     auto_index: bool,
     metric: Metric,
@@ -27,9 +26,8 @@ pub(super) struct HttpClient {
 }
 
 impl HttpClient {
-    pub fn new(options: &WorkloadOptions) -> Result<Self> {
-        Ok(Self {
-            client: Client::builder().no_proxy().tls_certs_only([]).build()?,
+    pub fn new(options: &WorkloadOptions) -> Self {
+        Self {
             table: options.table.clone(),
             auto_index: options.auto_index,
             metric: options.metric,
@@ -37,33 +35,32 @@ impl HttpClient {
             api_key: options.api_key.clone(),
             read_api_key: options.read_api_key.clone(),
             query_timeout: options.query_timeout,
-        })
+        }
     }
 
+    /// Fails if no complete response arrives within `timeout`.
     pub async fn send_request(
         &self,
+        client: &Client,
         node: &str,
         request: &Request,
         idempotency_key: Option<&str>,
         timeout: Duration,
-    ) -> Reply {
-        let mut builder = self.encode_request(node, request).timeout(timeout);
+    ) -> Result<Reply> {
+        let mut builder = self.encode_request(client, node, request).timeout(timeout);
         if let Some(api_key) = self.select_api_key(request) {
             builder = builder.bearer_auth(api_key);
         }
         if let Some(idempotency_key) = idempotency_key {
             builder = builder.header("Idempotency-Key", idempotency_key);
         }
-        let receive = async {
-            let response = builder.send().await?;
-            anyhow::Ok((response.status().as_u16(), response.text().await?))
-        };
-        match receive.await {
-            Ok((status, body)) => decode_reply(request, status, &body).unwrap_or_else(|error| {
+        let response = builder.send().await?;
+        let (status, body) = (response.status().as_u16(), response.text().await?);
+        Ok(
+            decode_reply(request, status, &body).unwrap_or_else(|error| {
                 Reply::Malformed(format!("{error} in status {status} with {body:.300}"))
             }),
-            Err(error) => Reply::Lost(error.root_cause().to_string()),
-        }
+        )
     }
 
     fn select_api_key(&self, request: &Request) -> Option<&str> {
@@ -78,10 +75,10 @@ impl HttpClient {
         }
     }
 
-    fn encode_request(&self, node: &str, request: &Request) -> RequestBuilder {
+    fn encode_request(&self, client: &Client, node: &str, request: &Request) -> RequestBuilder {
         let format_url = |path: &str| format!("{node}/v1/tables/{}{path}", self.table);
-        let get = |path: &str| self.client.get(format_url(path));
-        let post = |path: &str| self.client.post(format_url(path));
+        let get = |path: &str| client.get(format_url(path));
+        let post = |path: &str| client.post(format_url(path));
         let post_json = |path: &str, body: Value| attach_json(post(path), &body);
         let post_delete = |filter: Filter| {
             post_json(
@@ -100,7 +97,7 @@ impl HttpClient {
         match request {
             Request::CreateTable => {
                 let body = json!({"name": self.table, "key": "id", "auto_index": self.auto_index});
-                attach_json(self.client.post(format!("{node}/v1/tables")), &body)
+                attach_json(client.post(format!("{node}/v1/tables")), &body)
             }
             Request::Write(Write::Append(rows)) => post_rows("/append", rows),
             Request::Write(Write::Upsert(rows)) => post_rows("/upsert", rows),
@@ -108,7 +105,7 @@ impl HttpClient {
                 post_delete(*filter)
             }
             Request::DeleteWithoutPermission(_) => post_delete(Filter::All),
-            Request::DropTable => self.client.delete(format_url("")),
+            Request::DropTable => client.delete(format_url("")),
             Request::Write(Write::Restore(version)) => {
                 post_json("/restore", json!({"version": version}))
             }

@@ -3,6 +3,7 @@
 mod bucket;
 mod builds;
 mod cleanup;
+mod connections;
 mod http;
 mod imports;
 mod queries;
@@ -26,6 +27,7 @@ use tokio::time::sleep;
 use self::bucket::Bucket;
 pub use self::bucket::BucketOptions;
 use self::builds::create_full_build_request;
+use self::connections::ConnectionPool;
 use self::http::HttpClient;
 use crate::Recorder;
 use crate::check::MAX_BOUNDED_STALENESS_MS;
@@ -58,6 +60,8 @@ pub struct WorkloadOptions {
     pub api_key: Option<String>,
     /// The key of reads. It adds writes that the cluster must refuse.
     pub read_api_key: Option<String>,
+    /// The PEM certificates that `https://` nodes are verified against.
+    pub tls_ca_path: Option<PathBuf>,
     /// A new table, named with `[a-z0-9_-]`.
     pub table: String,
     pub auto_index: bool,
@@ -82,6 +86,7 @@ pub struct WorkloadOptions {
 pub struct Workload {
     options: WorkloadOptions,
     http: HttpClient,
+    connections: ConnectionPool,
     recorder: Recorder,
     random: Mutex<SmallRng>,
     next_row_index: AtomicU64,
@@ -103,7 +108,8 @@ impl Workload {
     pub async fn prepare(options: WorkloadOptions) -> Result<Arc<Self>> {
         ensure!(!options.nodes.is_empty(), "`nodes` is empty");
         let workload = Arc::new(Self {
-            http: HttpClient::new(&options)?,
+            http: HttpClient::new(&options),
+            connections: ConnectionPool::new(options.tls_ca_path.as_deref())?,
             recorder: Recorder::create(&options.history_path)?,
             random: Mutex::new(SmallRng::seed_from_u64(options.seed.into())),
             next_row_index: AtomicU64::new(0),
@@ -224,25 +230,33 @@ impl Workload {
         timeout: Duration,
     ) -> Reply {
         let start = self.recorder.get_time();
-        let reply = self.http.send_request(node, request, key, timeout).await;
-        self.record_exchange(node, start, request, key, &reply);
-        // A stale result may be of a dropped table that had the same name.
-        if let Some(version) = reply.get_version()
-            && !is_stale_result(&reply)
-        {
-            self.latest_version.fetch_max(version, Relaxed);
+        let connection = self.connections.take_connection(node);
+        let send = self
+            .http
+            .send_request(&connection.client, node, request, key, timeout);
+        let mut result = send.await;
+        // Other requests are repeated by their callers, under their idempotency keys.
+        let is_repeatable = matches!(request, Request::Query(_) | Request::Verify);
+        let reset = (result.as_ref().err())
+            .and_then(|error| connection.get_reset(error))
+            .filter(|_| is_repeatable);
+        let connection = match reset {
+            None => connection,
+            Some(_) => {
+                let elapsed = Duration::from_millis(self.recorder.get_time() - start);
+                let timeout = timeout.saturating_sub(elapsed);
+                let connection = self.connections.create_connection();
+                let send = self
+                    .http
+                    .send_request(&connection.client, node, request, key, timeout);
+                result = send.await;
+                connection
+            }
+        };
+        if result.is_ok() {
+            self.connections.return_connection(node, connection, start);
         }
-        reply
-    }
-
-    fn record_exchange(
-        &self,
-        node: &str,
-        start: Time,
-        request: &Request,
-        key: Option<&str>,
-        reply: &Reply,
-    ) {
+        let reply = result.unwrap_or_else(|error| Reply::Lost(error.root_cause().to_string()));
         self.recorder.record_event(&Event::Exchange(Exchange {
             node: node.to_owned(),
             start,
@@ -250,7 +264,15 @@ impl Workload {
             idempotency_key: key.map(str::to_owned),
             request: request.clone(),
             reply: reply.clone(),
+            reset,
         }));
+        // A stale result may be of a dropped table that had the same name.
+        if let Some(version) = reply.get_version()
+            && !is_stale_result(&reply)
+        {
+            self.latest_version.fetch_max(version, Relaxed);
+        }
+        reply
     }
 
     /// Repeats `request` on random nodes until its outcome is known or the deadline has passed.
