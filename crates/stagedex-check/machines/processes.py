@@ -77,7 +77,10 @@ class Process:
         log = (self.layout.log_directory / f"{self.name}.log").open("a")
         command = [self.executable, *self.list_arguments()]
         environment = self.layout.create_environment(self.deployment)
-        process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+        # A stopped process gets SIGHUP if its process group becomes orphaned, unless it starts so.
+        process = subprocess.Popen(
+            command, env=environment, stdout=log, stderr=log, start_new_session=True
+        )
         self.pid_path.write_text(str(process.pid))
 
         def log_exit() -> None:

@@ -83,7 +83,9 @@ def fill_disk(layout: Layout) -> None:
         os.posix_fallocate(file.fileno(), 0, statistics.f_bavail * statistics.f_frsize - (8 << 20))
         # Cleanup frees space meanwhile.
         for _ in range(25):
-            subprocess.run(["cat", "/dev/zero"], stdout=file, stderr=subprocess.DEVNULL)
+            subprocess.run(
+                ["cat", "/dev/zero"], check=False, stdout=file, stderr=subprocess.DEVNULL
+            )
             time.sleep(0.2)
     path.unlink()
     report_fault(layout, "full disk", start, blocks_store_writes=layout.role == "store")

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Filter, Metric, Row, deserialize_key};
+use crate::rows::{Columns, Filter, Metric, Row, TextColumn, deserialize_key};
 
 /// Milliseconds: the Unix time at the start of the run, advanced by the monotonic clock.
 pub type Time = u64;
@@ -65,6 +65,11 @@ pub struct Fault {
     pub drops_connections: bool,
     /// For a fault of a worker, whether the leader listed a task for it just before.
     pub worker_held_task: Option<bool>,
+    /// Whether a burst of requests permits any node to answer 429.
+    #[serde(default)]
+    pub is_overload: bool,
+    /// The key of a committed file whose content was changed.
+    pub damaged_path: Option<String>,
 }
 
 /// One HTTP request and its reply.
@@ -116,6 +121,10 @@ pub enum Request {
     ListVersions,
     ListFiles,
     Verify,
+    /// Sent once, like a query, so a healthy node must serve it.
+    VerifyVersion(u64),
+    /// A `verify` during which the file with this key is damaged.
+    VerifyDamage(String),
     /// A listing of the table's objects, sent to the store.
     ListObjects,
 }
@@ -161,6 +170,37 @@ pub struct Query {
     pub filter: Option<Filter>,
     pub limit: usize,
     pub consistency: Consistency,
+    /// `None` searches all text columns.
+    pub text_column: Option<TextColumn>,
+    pub returns_all_columns: bool,
+    pub accepts_arrow: bool,
+}
+
+impl Query {
+    pub(crate) fn list_text_columns(&self) -> impl Iterator<Item = TextColumn> {
+        let columns = [TextColumn::Title, TextColumn::Body].into_iter();
+        columns.filter(|&column| self.text_column.is_none_or(|selected| selected == column))
+    }
+}
+
+impl Request {
+    /// Returns the one version that the request reads, and must therefore pin.
+    pub(crate) fn get_exact_version(&self) -> Option<u64> {
+        match *self {
+            Self::Query(Query {
+                consistency: Consistency::Version(version),
+                ..
+            })
+            | Self::VerifyVersion(version)
+            | Self::Write(Write::Restore(version)) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// Whether a healthy node must serve the request on its first attempt.
+    pub(crate) fn requires_availability(&self) -> bool {
+        matches!(self, Self::Query(_) | Self::VerifyVersion(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -229,6 +269,9 @@ pub struct QueryResult {
     pub staleness_ms: u64,
     pub flat_scan_row_count: usize,
     pub rows: Vec<Hit>,
+    /// One for each of `rows`, if the query has `returns_all_columns`.
+    #[serde(default)]
+    pub columns: Vec<Columns>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

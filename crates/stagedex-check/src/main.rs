@@ -59,6 +59,16 @@ struct RunArguments {
     key_type: KeyType,
     #[arg(long, value_enum, default_value_t)]
     write_mix: WriteMix,
+    /// Adds nulls, more column types, a second text column, Parquet and Arrow bodies, Arrow
+    /// responses and `verify` of a version. Odd seeds then use the `rabitq` quantizer.
+    #[arg(long)]
+    extended: bool,
+    /// Adds bursts of this many queries, and of appends. No other client may use the cluster.
+    #[arg(long, default_value_t = 0)]
+    burst_queries: usize,
+    /// With `--write-mix none`, damages and repairs the files of the checker's own table.
+    #[arg(long, requires = "store")]
+    damage_files: bool,
     /// The seed of the rows and of the clients' choices. The table is named `check-SEED`.
     #[arg(long, default_value_t = 1)]
     seed: u32,
@@ -111,7 +121,8 @@ fn read_bucket_options(store_url: String, endpoint_urls: &[String]) -> Result<Bu
 fn create_options(arguments: RunArguments) -> Result<WorkloadOptions> {
     let bucket = arguments
         .store
-        .map(|url| read_bucket_options(url, &arguments.store_endpoints));
+        .map(|url| read_bucket_options(url, &arguments.store_endpoints))
+        .transpose()?;
     let import_bucket = arguments
         .import_prefix
         .map(|url| read_bucket_options(url, &[]));
@@ -136,7 +147,10 @@ fn create_options(arguments: RunArguments) -> Result<WorkloadOptions> {
             orphan_timeout_ms: arguments.orphan_timeout.as_millis() as u64,
             version_retention_ms: arguments.version_retention.as_millis() as u64,
         },
-        bucket: bucket.transpose()?,
+        is_extended: arguments.extended,
+        burst_query_count: arguments.burst_queries,
+        damaged_bucket: bucket.clone().filter(|_| arguments.damage_files),
+        bucket,
         import_bucket: import_bucket.transpose()?,
         history_path: arguments.history,
     })

@@ -1,5 +1,6 @@
 //! Which requests may fail, and with which errors.
 
+use super::damage::names_damaged_file;
 use super::freshness::MAX_BOUNDED_STALENESS_MS;
 use super::model::Model;
 use super::{Promise, Report};
@@ -16,17 +17,23 @@ pub(super) fn check_availability(history: &History, report: &mut Report) {
         } else if !is_documented(history, exchange) {
             report.add_violation(Promise::DocumentedReply, exchange, format!("got {reply:?}"));
         }
-        let Request::Query(query) = &exchange.request else {
+        if !exchange.request.requires_availability() {
             continue;
+        }
+        let has_fault = |is_match: fn(&Fault) -> bool| {
+            history
+                .list_faults(exchange.start, exchange.end)
+                .any(is_match)
         };
-        let mut faults = history.list_faults(exchange.start, exchange.end);
-        let is_pin_blocked = matches!(query.consistency, Consistency::Version(_))
-            && faults.any(|fault| fault.blocks_store_writes);
+        let is_pin_blocked = exchange.request.get_exact_version().is_some()
+            && has_fault(|fault| fault.blocks_store_writes);
         if history.is_impaired(exchange) || is_pin_blocked {
             report.increment_statistic(match reply.is_indefinite() {
                 true => "queries to impaired nodes, failed",
                 false => "queries to impaired nodes, served",
             });
+        } else if reply.has_status(429) && has_fault(|fault| fault.is_overload) {
+            report.increment_statistic("queries refused with 429 in a burst");
         } else if reply.is_indefinite() {
             let problem = format!("a healthy node answered {reply:?}");
             report.add_violation(Promise::Availability, exchange, problem);
@@ -36,6 +43,9 @@ pub(super) fn check_availability(history: &History, report: &mut Report) {
         } else {
             if exchange.reset.is_some() {
                 report.increment_statistic("queries repeated after a dropped connection");
+            }
+            if reply.has_status(503) {
+                report.increment_statistic("queries refused for a damaged file");
             }
             report.increment_statistic("queries to healthy nodes, served");
             let latency_ms = exchange.end - exchange.start;
@@ -63,6 +73,8 @@ pub(super) fn check_outage_availability(history: &History, model: &Model, report
         let is_same_outage = |fault: &Fault| fault.is_store_outage && fault.end >= outage.start;
         let mut faults = history.list_faults(warm_up_start, service_end);
         if faults.any(|fault| !fault.impaired_nodes.is_empty() && !is_same_outage(fault))
+            // A node cannot cache a file while it is damaged.
+            || history.faults.iter().any(|fault| fault.damaged_path.is_some())
             || model.find_visible_version(warm_up_start) != model.find_visible_version(outage.end)
         {
             continue;
@@ -105,10 +117,8 @@ fn is_documented(history: &History, exchange: &Exchange) -> bool {
         (404, "not_found", _) => history
             .find_drop()
             .is_some_and(|drop| exchange.start >= drop.end),
-        (410, "expired", Request::Write(Write::Restore(_))) => true,
-        (410, "expired", Request::Query(query)) => {
-            matches!(query.consistency, Consistency::Version(_))
-        }
+        (410, "expired", request) => request.get_exact_version().is_some(),
+        (503, "damaged_file", _) => names_damaged_file(history, exchange, &error.message),
         // A fault may silence a transaction for longer than the orphan timeout.
         (409, "conflict", request) => matches!(
             request,

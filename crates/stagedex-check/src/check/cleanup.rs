@@ -68,13 +68,6 @@ pub(super) fn check_cleanup(
     let mut expected_objects = None;
     for exchange in &history.exchanges {
         match (&exchange.reply, &mut expected_objects) {
-            (Reply::Verified(verification), _) => {
-                report.increment_statistic("verifications");
-                if !verification.ok || !verification.errors.is_empty() {
-                    let problem = format!("got {verification:?}");
-                    report.add_violation(Promise::IntactFiles, exchange, problem);
-                }
-            }
             (Reply::Versions(entries), _)
                 if entries.len() > 1 && exchange.start > expiry_deadline =>
             {

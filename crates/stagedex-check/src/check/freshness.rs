@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::model::Model;
 use super::{Promise, Report};
-use crate::history::{Consistency, Exchange, History, QueryResult, Reply, Request, Time, Write};
+use crate::history::{Consistency, Exchange, History, QueryResult, Reply, Request, Time};
 
 pub(crate) const MAX_BOUNDED_STALENESS_MS: u64 = 1000;
 /// Two recorded times and `staleness_ms` are each rounded to a millisecond.
@@ -77,13 +77,8 @@ pub(super) fn check_pins(history: &History, model: &Model, report: &mut Report) 
         }
     }
     for exchange in &history.exchanges {
-        let version = match &exchange.request {
-            Request::Write(Write::Restore(version)) => *version,
-            Request::Query(query) => match query.consistency {
-                Consistency::Version(version) => version,
-                _ => continue,
-            },
-            _ => continue,
+        let Some(version) = exchange.request.get_exact_version() else {
+            continue;
         };
         if !exchange.reply.has_status(410) {
             report.increment_statistic("requests for a given version, not expired");

@@ -55,6 +55,7 @@ pub(super) fn check_hits(
     let vector_ranking = Ranking::new(
         matches
             .iter()
+            .filter(|row| row.has_vector())
             .map(|&row| search.compute_interval(row, contents)),
     );
     // The number of fused candidates is not documented, so a rank beyond `limit` may count nothing.
@@ -70,11 +71,13 @@ pub(super) fn check_hits(
     for hit in hits {
         let row = hit.get_row();
         // An approximate search may miss this row, or those before it.
-        let (vector_min, vector_max) =
-            compute_share(match search.is_exact || matches.len() <= limit {
-                true => vector_ranking.find_ranks(&search.compute_interval(row, contents)),
-                false => 1..=usize::MAX,
-            });
+        let vector_ranks =
+            row.has_vector()
+                .then(|| match search.is_exact || matches.len() <= limit {
+                    true => vector_ranking.find_ranks(&search.compute_interval(row, contents)),
+                    false => 1..=usize::MAX,
+                });
+        let (vector_min, vector_max) = vector_ranks.map_or((0.0, 0.0), compute_share);
         let text_ranks = text_scores
             .get(&row)
             .map(|score| text_ranking.find_ranks(&negate(score)));

@@ -3,6 +3,7 @@
 mod availability;
 mod builds;
 mod cleanup;
+mod damage;
 mod drops;
 mod freshness;
 mod fusion;
@@ -40,6 +41,8 @@ pub enum Promise {
     Idempotency,
     /// Results and row counts have each live row of their version once, and no other row.
     ExactRows,
+    /// A returned column has the value that was written.
+    ColumnValues,
     /// Results are in the documented order, with the documented distances.
     Ranking,
     /// A text result has the best rows by BM25, with the statistics of the whole version.
@@ -52,13 +55,13 @@ pub enum Promise {
     Freshness,
     /// A version stays readable for `pin_ttl` after its last use, and for the retention time.
     PinnedVersion,
-    /// A node that is up and reaches the store serves every query.
+    /// A node that is up and reaches the store serves every query, or answers 429 to a burst.
     Availability,
     /// A node that loses the store serves bounded queries from its cache for half of `pin_ttl`.
     OutageAvailability,
     /// After the last fault, every write and build reaches its outcome.
     Progress,
-    /// `verify` finds no error, and every file of the latest version exists.
+    /// `verify` reports exactly the damaged files, and every file of the latest version exists.
     IntactFiles,
     /// Unused versions and orphans are gone within the documented times.
     Cleanup,
@@ -66,7 +69,8 @@ pub enum Promise {
     DroppedTable,
     /// A write without the full API key is refused, with 401 or 403.
     Authorization,
-    /// A valid request gets a documented reply: no `internal`, `damaged_file` or `invalid_input`.
+    /// A valid request gets a documented reply: no `internal` or `invalid_input`, and
+    /// `damaged_file` only with the name of a damaged file.
     DocumentedReply,
 }
 
@@ -160,6 +164,7 @@ pub fn check_history(history: &History) -> Report {
     freshness::check_pins(history, &model, &mut report);
     availability::check_availability(history, &mut report);
     availability::check_outage_availability(history, &model, &mut report);
+    damage::check_verifications(history, &mut report);
     drops::check_drop(history, &mut report);
     cleanup::check_cleanup(history, &builds, &model, &mut report);
     report.violations.sort_by_key(|violation| violation.promise);

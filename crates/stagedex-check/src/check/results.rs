@@ -43,6 +43,9 @@ pub(super) fn check_results(history: &History, model: &Model, report: &mut Repor
                 if query.words.is_some() && snapshot.deleted_rows.is_empty() {
                     report.increment_statistic("queries checked with exact BM25 statistics");
                 }
+                if query.returns_all_columns {
+                    report.increment_statistic("queries checked with all columns");
+                }
                 check_result(query, history.metric, result, snapshot, &mut contents)
                     .map(|recall| recalls.extend(recall))
             }
@@ -105,6 +108,7 @@ fn check_result(
     let mut matches = snapshot.rows.to_vec();
     matches.retain(|&row| is_match(query, row, contents));
     check_membership(query, &result.rows, &matches)?;
+    check_columns(query, result)?;
     let hits = &result.rows;
     match (
         VectorSearch::new(query, index_metric, snapshot),
@@ -117,8 +121,7 @@ fn check_result(
         }
         (search, Some(words)) => {
             check_order(hits, |hit| hit.score.map(|score| -score))?;
-            let scores =
-                text_scores::compute_scores(words, query.is_phrase, snapshot, &matches, contents);
+            let scores = text_scores::compute_scores(query, words, snapshot, &matches, contents);
             match search {
                 Some(search) => {
                     fusion::check_hits(hits, query.limit, &search, &scores, &matches, contents)?
@@ -140,15 +143,32 @@ fn is_match(query: &Query, row: Row, contents: &mut Contents) -> bool {
     if query.filter.is_some_and(|filter| !filter.matches_row(row)) {
         return false;
     }
-    // Every row has a vector, so every row matches a vector or hybrid search.
-    let (None, Some(words)) = (&query.vector, &query.words) else {
+    if query.vector.is_some() && row.has_vector() {
         return true;
-    };
-    let title = &contents.get_content(row).words;
-    match query.is_phrase {
-        true => title.windows(words.len()).any(|window| window == words),
-        false => title.iter().any(|word| words.contains(word)),
     }
+    let Some(words) = &query.words else {
+        return query.vector.is_none();
+    };
+    let content = contents.get_content(row);
+    let mut texts = query
+        .list_text_columns()
+        .map(|column| content.get_words(column));
+    texts.any(|text| match query.is_phrase {
+        true => text.windows(words.len()).any(|window| window == words),
+        false => text.iter().any(|word| words.contains(word)),
+    })
+}
+
+fn check_columns(query: &Query, result: &QueryResult) -> Check {
+    let hits = result.rows.iter().filter(|_| query.returns_all_columns);
+    for (index, hit) in hits.enumerate() {
+        let (actual, expected) = (result.columns.get(index), hit.get_row().generate_columns());
+        if actual != Some(&expected) {
+            let problem = format!("{hit:?} has {actual:?}, expected {expected:?}");
+            return Err((Promise::ColumnValues, problem));
+        }
+    }
+    Ok(())
 }
 
 fn check_membership(query: &Query, hits: &[Hit], matches: &[Row]) -> Check {

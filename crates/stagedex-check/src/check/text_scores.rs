@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use super::Promise;
 use super::model::Snapshot;
 use super::results::{Check, Contents, Interval};
-use crate::history::Hit;
-use crate::rows::Row;
+use crate::history::{Hit, Query};
+use crate::rows::{Row, TextColumn};
 
 const K1: f32 = 1.2;
 const B: f32 = 0.75;
@@ -26,18 +26,23 @@ struct Statistics {
 }
 
 impl Statistics {
-    fn compute(words: &[u32], rows: impl Iterator<Item = Row>, contents: &mut Contents) -> Self {
+    fn compute(
+        words: &[u32],
+        column: TextColumn,
+        rows: impl Iterator<Item = Row>,
+        contents: &mut Contents,
+    ) -> Self {
         let mut statistics = Self {
             row_count: 0,
             token_count: 0,
             document_frequencies: vec![0; words.len()],
         };
         for row in rows {
-            let title = &contents.get_content(row).words;
+            let text = contents.get_content(row).get_words(column);
             statistics.row_count += 1;
-            statistics.token_count += title.len();
+            statistics.token_count += text.len();
             for (frequency, word) in statistics.document_frequencies.iter_mut().zip(words) {
-                *frequency += usize::from(title.contains(word));
+                *frequency += usize::from(text.contains(word));
             }
         }
         statistics
@@ -88,10 +93,10 @@ impl Scorer {
         ]
     }
 
-    fn compute_score(&self, words: &[u32], is_phrase: bool, title: &[u32]) -> f32 {
-        let length_norm = K1 * (1.0 - B + B * title.len() as f32 / self.average_length);
+    fn compute_score(&self, words: &[u32], is_phrase: bool, text: &[u32]) -> f32 {
+        let length_norm = K1 * (1.0 - B + B * text.len() as f32 / self.average_length);
         let compute_weight = |term: &[u32]| {
-            let frequency = title
+            let frequency = text
                 .windows(term.len())
                 .filter(|&window| window == term)
                 .count() as f32;
@@ -108,32 +113,36 @@ impl Scorer {
 }
 
 pub(super) fn compute_scores(
+    query: &Query,
     words: &[u32],
-    is_phrase: bool,
     snapshot: &Snapshot,
     rows: &[Row],
     contents: &mut Contents,
 ) -> TextScores {
     let mut words = words.to_vec();
-    if !is_phrase {
+    if !query.is_phrase {
         words.sort_unstable();
         words.dedup();
     }
-    let live = Statistics::compute(&words, snapshot.rows.iter().copied(), contents);
-    let deleted_rows = snapshot.deleted_rows.iter().map(|&(_, row)| row);
-    let deleted = Statistics::compute(&words, deleted_rows, contents);
-    let scorers = Scorer::create_bounds(&live, &deleted);
-    let compute_interval = |&row: &Row| {
-        let title = &contents.get_content(row).words;
-        let [min, max] = scorers
-            .each_ref()
-            .map(|scorer| scorer.compute_score(&words, is_phrase, title));
-        (max > 0.0).then_some((
-            row,
-            min * (1.0 - SCORE_TOLERANCE)..=max * (1.0 + SCORE_TOLERANCE),
-        ))
-    };
-    rows.iter().filter_map(compute_interval).collect()
+    let mut scores = TextScores::new();
+    for column in query.list_text_columns() {
+        let live = Statistics::compute(&words, column, snapshot.rows.iter().copied(), contents);
+        let deleted_rows = snapshot.deleted_rows.iter().map(|&(_, row)| row);
+        let deleted = Statistics::compute(&words, column, deleted_rows, contents);
+        let scorers = Scorer::create_bounds(&live, &deleted);
+        for &row in rows.iter().filter(|_| live.token_count > 0) {
+            let text = contents.get_content(row).get_words(column);
+            let [min, max] = scorers
+                .each_ref()
+                .map(|scorer| scorer.compute_score(&words, query.is_phrase, text));
+            if max > 0.0 {
+                let sum = scores.entry(row).or_insert(0.0..=0.0);
+                *sum = sum.start() + min * (1.0 - SCORE_TOLERANCE)
+                    ..=sum.end() + max * (1.0 + SCORE_TOLERANCE);
+            }
+        }
+    }
+    scores
 }
 
 /// Checks the score of each hit, and that no omitted row scores higher than the last one.

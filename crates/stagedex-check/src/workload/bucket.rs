@@ -71,6 +71,27 @@ impl Bucket {
         Ok(())
     }
 
+    /// `key` is the whole key in the bucket.
+    pub async fn read_object(&self, key: &str) -> Result<Vec<u8>> {
+        let response = self.find_endpoint(key).await?.get(&key.into()).await?;
+        Ok(response.bytes().await?.to_vec())
+    }
+
+    pub async fn replace_object(&self, key: &str, content: Vec<u8>) -> Result<()> {
+        let endpoint = self.find_endpoint(key).await?;
+        endpoint.put(&key.into(), content.into()).await?;
+        Ok(())
+    }
+
+    async fn find_endpoint(&self, key: &str) -> Result<&AmazonS3> {
+        for endpoint in &self.endpoints {
+            if endpoint.head(&key.into()).await.is_ok() {
+                return Ok(endpoint);
+            }
+        }
+        anyhow::bail!("no endpoint returns the object {key}")
+    }
+
     fn resolve_path(&self, relative_path: &str) -> Path {
         format!("{}/{relative_path}", self.url.path()).into()
     }

@@ -4,38 +4,29 @@ use std::time::Duration;
 
 use anyhow::Result;
 use reqwest::{Client, RequestBuilder};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::WorkloadOptions;
-use crate::history::{Consistency, Credential, IndexName, Query, Reply, Request, Write};
-use crate::rows::{Filter, KeyType, Metric, Row, format_words};
+use super::formats::{ARROW_CONTENT_TYPE, convert_arrow_result, encode_rows};
+use crate::history::{
+    Consistency, Credential, IndexName, Query, QueryResult, Reply, Request, Write,
+};
+use crate::rows::{Columns, Filter, Row, format_words};
 
 /// Small enough that each stage of a build has several tasks.
 const TASK_ROW_COUNT: usize = 1000;
 const BUILD_WAIT_MS: u64 = 500;
 
 pub(super) struct HttpClient {
-    table: String,
-    auto_index: bool,
-    metric: Metric,
-    key_type: KeyType,
-    api_key: Option<String>,
-    read_api_key: Option<String>,
-    query_timeout: Duration,
+    options: WorkloadOptions,
 }
 
 impl HttpClient {
     pub fn new(options: &WorkloadOptions) -> Self {
-        Self {
-            table: options.table.clone(),
-            auto_index: options.auto_index,
-            metric: options.metric,
-            key_type: options.key_type,
-            api_key: options.api_key.clone(),
-            read_api_key: options.read_api_key.clone(),
-            query_timeout: options.query_timeout,
-        }
+        let options = options.clone();
+        Self { options }
     }
 
     /// Fails if no complete response arrives within `timeout`.
@@ -55,9 +46,10 @@ impl HttpClient {
             builder = builder.header("Idempotency-Key", idempotency_key);
         }
         let response = builder.send().await?;
-        let (status, body) = (response.status().as_u16(), response.text().await?);
+        let (status, body) = (response.status().as_u16(), response.bytes().await?);
         Ok(
             decode_reply(request, status, &body).unwrap_or_else(|error| {
+                let body = String::from_utf8_lossy(&body);
                 Reply::Malformed(format!("{error} in status {status} with {body:.300}"))
             }),
         )
@@ -67,36 +59,32 @@ impl HttpClient {
         match request {
             Request::DeleteWithoutPermission(Credential::Missing) => None,
             Request::DeleteWithoutPermission(Credential::Unknown) => Some("unknown-key"),
-            Request::DeleteWithoutPermission(Credential::ReadOnly) => self.read_api_key.as_deref(),
-            Request::Query(_) | Request::GetTable | Request::ListVersions => {
-                self.read_api_key.as_deref().or(self.api_key.as_deref())
+            Request::DeleteWithoutPermission(Credential::ReadOnly) => {
+                self.options.read_api_key.as_deref()
             }
-            _ => self.api_key.as_deref(),
+            Request::Query(_) | Request::GetTable | Request::ListVersions => self
+                .options
+                .read_api_key
+                .as_deref()
+                .or(self.options.api_key.as_deref()),
+            _ => self.options.api_key.as_deref(),
         }
     }
 
     fn encode_request(&self, client: &Client, node: &str, request: &Request) -> RequestBuilder {
-        let format_url = |path: &str| format!("{node}/v1/tables/{}{path}", self.table);
+        let format_url = |path: &str| format!("{node}/v1/tables/{}{path}", self.options.table);
         let get = |path: &str| client.get(format_url(path));
         let post = |path: &str| client.post(format_url(path));
         let post_json = |path: &str, body: Value| attach_json(post(path), &body);
-        let post_delete = |filter: Filter| {
-            post_json(
-                "/delete",
-                json!({"filter": filter.format_sql(self.key_type)}),
-            )
-        };
+        let post_delete =
+            |filter: Filter| post_json("/delete", json!({"filter": self.format_filter(filter)}));
         let post_rows = |path: &str, rows: &[Row]| {
-            let body: String = rows
-                .iter()
-                .map(|row| row.format_json_line(self.key_type))
-                .collect();
-            let builder = post(path).header("Content-Type", "application/x-ndjson");
-            builder.body(body)
+            let (content_type, body) = encode_rows(rows, self.options.key_type);
+            post(path).header("Content-Type", content_type).body(body)
         };
         match request {
             Request::CreateTable => {
-                let body = json!({"name": self.table, "key": "id", "auto_index": self.auto_index});
+                let body = json!({"name": self.options.table, "key": "id", "auto_index": self.options.auto_index});
                 attach_json(client.post(format!("{node}/v1/tables")), &body)
             }
             Request::Write(Write::Append(rows)) => post_rows("/append", rows),
@@ -126,10 +114,7 @@ impl HttpClient {
                 rows,
             ),
             Request::StartBuild(names) => {
-                let indexes: Vec<_> = names
-                    .iter()
-                    .map(|&name| encode_index(name, self.metric))
-                    .collect();
+                let indexes: Vec<_> = names.iter().map(|&name| self.encode_index(name)).collect();
                 let body = json!({"indexes": indexes, "task_row_count": TASK_ROW_COUNT});
                 post_json("/builds", body)
             }
@@ -137,17 +122,48 @@ impl HttpClient {
             Request::RetryBuild(id) => post(&format!("/builds/{id}/retry")),
             Request::GetBuild(id) => get(&format!("/builds/{id}?wait_ms={BUILD_WAIT_MS}")),
             Request::AbortBuild(id) => post(&format!("/builds/{id}/abort")),
-            Request::Query(query) => post_json("/query", self.encode_query(query)),
+            Request::Query(query) => {
+                let builder = post_json("/query", self.encode_query(query));
+                match query.accepts_arrow {
+                    true => builder.header("Accept", ARROW_CONTENT_TYPE),
+                    false => builder,
+                }
+            }
             Request::GetTable => get(""),
             Request::ListVersions => get("/versions"),
             Request::ListFiles => get("/files"),
-            Request::Verify => post_json("/verify", json!({})),
+            Request::Verify | Request::VerifyDamage(_) => post_json("/verify", json!({})),
+            Request::VerifyVersion(version) => post_json("/verify", json!({"version": version})),
             Request::ListObjects => unreachable!("objects are listed through the store"),
         }
     }
 
+    fn format_filter(&self, filter: Filter) -> String {
+        filter.format_sql(self.options.key_type, self.options.is_extended)
+    }
+
+    fn encode_index(&self, name: IndexName) -> Value {
+        let WorkloadOptions {
+            metric,
+            is_extended,
+            seed,
+            ..
+        } = self.options;
+        let mut index = match name {
+            IndexName::Vector => json!({"type": "vector", "column": "embedding", "metric": metric}),
+            IndexName::Text if is_extended => json!({"type": "text", "columns": ["title", "body"]}),
+            IndexName::Text => json!({"type": "text", "columns": ["title"]}),
+            IndexName::Scalar => json!({"type": "scalar", "column": "category"}),
+        };
+        index["name"] = json!(name);
+        if name == IndexName::Vector && is_extended && seed % 2 == 1 {
+            index["quantizer"] = json!("rabitq");
+        }
+        index
+    }
+
     fn encode_query(&self, query: &Query) -> Value {
-        let timeout_ms = self.query_timeout.as_millis() as u64;
+        let timeout_ms = self.options.query_timeout.as_millis() as u64;
         let mut body =
             json!({"limit": query.limit, "columns": ["row_id"], "timeout_ms": timeout_ms});
         if let Some(vector) = &query.vector {
@@ -156,9 +172,20 @@ impl HttpClient {
         }
         if let Some(words) = &query.words {
             body[if query.is_phrase { "phrase" } else { "text" }] = json!(format_words(words));
+            if let Some(column) = query.text_column {
+                body["text_columns"] = json!([column]);
+            }
+        }
+        if query.returns_all_columns {
+            let columns = json!(Columns::default());
+            let names = columns
+                .as_object()
+                .into_iter()
+                .flat_map(|fields| fields.keys());
+            body["columns"] = names.map(String::as_str).chain(["row_id"]).collect();
         }
         if let Some(filter) = query.filter {
-            body["filter"] = json!(filter.format_sql(self.key_type));
+            body["filter"] = json!(self.format_filter(filter));
         }
         match query.consistency {
             Consistency::Bounded => {}
@@ -175,27 +202,17 @@ fn attach_json(builder: RequestBuilder, body: &Value) -> RequestBuilder {
     builder.body(body.to_string())
 }
 
-fn encode_index(name: IndexName, metric: Metric) -> Value {
-    match name {
-        IndexName::Vector => {
-            json!({"name": name, "type": "vector", "column": "embedding", "metric": metric})
-        }
-        IndexName::Text => json!({"name": name, "type": "text", "columns": ["title"]}),
-        IndexName::Scalar => json!({"name": name, "type": "scalar", "column": "category"}),
-    }
-}
-
-fn decode_reply(request: &Request, status: u16, body: &str) -> serde_json::Result<Reply> {
-    use serde_json::from_str;
+fn decode_reply(request: &Request, status: u16, body: &[u8]) -> Result<Reply> {
+    use serde_json::from_slice;
     if status >= 300 {
         let error = decode_field(body, "error")?;
         return Ok(Reply::Error { status, error });
     }
     Ok(match request {
-        Request::CreateTable | Request::GetTable => Reply::Table(from_str(body)?),
+        Request::CreateTable | Request::GetTable => Reply::Table(from_slice(body)?),
         Request::DropTable => Reply::Dropped,
         Request::Write(_) | Request::ReuseKey(_) | Request::DeleteWithoutPermission(_) => {
-            Reply::Written(from_str(body)?)
+            Reply::Written(from_slice(body)?)
         }
         Request::OpenTransaction => Reply::Transaction(decode_field(body, "transaction_id")?),
         Request::UploadPart { .. } => Reply::PartUploaded,
@@ -203,16 +220,32 @@ fn decode_reply(request: &Request, status: u16, body: &str) -> serde_json::Resul
         | Request::StartImport { .. }
         | Request::RetryBuild(_)
         | Request::GetBuild(_)
-        | Request::AbortBuild(_) => Reply::Build(from_str(body)?),
-        Request::Query(_) => Reply::Rows(from_str(body)?),
+        | Request::AbortBuild(_) => Reply::Build(from_slice(body)?),
+        Request::Query(query) => Reply::Rows(decode_result(query, body)?),
         Request::ListVersions => Reply::Versions(decode_field(body, "versions")?),
-        Request::ListFiles => Reply::Files(from_str(body)?),
-        Request::Verify => Reply::Verified(from_str(body)?),
+        Request::ListFiles => Reply::Files(from_slice(body)?),
+        Request::Verify | Request::VerifyVersion(_) | Request::VerifyDamage(_) => {
+            Reply::Verified(from_slice(body)?)
+        }
         Request::ListObjects => unreachable!("objects are listed through the store"),
     })
 }
 
-fn decode_field<T: DeserializeOwned>(body: &str, name: &str) -> serde_json::Result<T> {
-    let object: Value = serde_json::from_str(body)?;
+fn decode_result(query: &Query, body: &[u8]) -> Result<QueryResult> {
+    let value = match query.accepts_arrow {
+        true => convert_arrow_result(body)?,
+        false if query.returns_all_columns => serde_json::from_slice(body)?,
+        // Skips the intermediate value, which is slow for a result of all rows.
+        false => return Ok(serde_json::from_slice(body)?),
+    };
+    let mut result = QueryResult::deserialize(&value)?;
+    if query.returns_all_columns {
+        result.columns = Vec::deserialize(&value["rows"])?;
+    }
+    Ok(result)
+}
+
+fn decode_field<T: DeserializeOwned>(body: &[u8], name: &str) -> serde_json::Result<T> {
+    let object: Value = serde_json::from_slice(body)?;
     T::deserialize(&object[name])
 }

@@ -2,8 +2,11 @@
 
 mod bucket;
 mod builds;
+mod bursts;
 mod cleanup;
 mod connections;
+mod damage;
+mod formats;
 mod http;
 mod imports;
 mod queries;
@@ -67,7 +70,14 @@ pub struct WorkloadOptions {
     pub auto_index: bool,
     pub metric: Metric,
     pub key_type: KeyType,
+    /// Adds nulls, more column types, a second text column, Parquet and Arrow bodies, Arrow
+    /// responses and `verify` of a version. Odd seeds then use the `rabitq` quantizer.
+    pub is_extended: bool,
     pub write_mix: WriteMix,
+    /// Not zero: adds bursts of this many queries, and of appends. Their 429s reach all clients.
+    pub burst_query_count: usize,
+    /// The cluster's location, to damage and repair the files of a table without writes.
+    pub damaged_bucket: Option<BucketOptions>,
     /// Whether the run ends by dropping the table under a running build.
     pub drops_table: bool,
     /// Selects the rows and the clients' random choices. Their interleaving is not reproducible.
@@ -142,12 +152,19 @@ impl Workload {
     /// Runs the clients until `faults` completes, which it must do with the cluster healed. Then
     /// reads the final state from every node and observes cleanup.
     pub async fn run(self: &Arc<Self>, faults: impl Future<Output = ()>) -> Result<History> {
+        let mut clients = JoinSet::new();
         if self.options.write_mix == WriteMix::None {
             self.run_build(&create_full_build_request(), false).await;
-            return self.run_script(faults).await;
+            self.stop_time.store(Time::MAX, Relaxed);
+            if let Some(options) = &self.options.damaged_bucket {
+                clients.spawn(self.clone().run_damager(Bucket::open(options)?));
+            }
+            return self.complete_run(clients, faults).await;
         }
         self.stop_time.store(Time::MAX, Relaxed);
-        let mut clients = JoinSet::new();
+        if self.options.burst_query_count > 0 {
+            clients.spawn(self.clone().run_bursts());
+        }
         for _ in 0..WRITER_COUNT {
             clients.spawn(self.clone().run_writer());
         }
@@ -236,10 +253,9 @@ impl Workload {
             .send_request(&connection.client, node, request, key, timeout);
         let mut result = send.await;
         // Other requests are repeated by their callers, under their idempotency keys.
-        let is_repeatable = matches!(request, Request::Query(_) | Request::Verify);
         let reset = (result.as_ref().err())
             .and_then(|error| connection.get_reset(error))
-            .filter(|_| is_repeatable);
+            .filter(|_| request.requires_availability());
         let connection = match reset {
             None => connection,
             Some(_) => {

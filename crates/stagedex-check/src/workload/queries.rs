@@ -10,7 +10,9 @@ use tokio::task::JoinSet;
 
 use super::{Workload, is_stale_result};
 use crate::history::{Consistency, Credential, Query, Reply, Request};
-use crate::rows::{CATEGORY_COUNT, Filter, generate_vector, generate_word};
+use crate::rows::{
+    CATEGORY_COUNT, Filter, PRICE_COUNT, TextColumn, generate_vector, generate_word,
+};
 
 const MAX_LIMIT: usize = 100_000;
 /// Lets the server's own timeout arrive before the client's.
@@ -36,6 +38,9 @@ impl Workload {
                 8 if self.options.read_api_key.is_some() => {
                     let credential = REFUSED_CREDENTIALS.choose(&mut random);
                     Request::DeleteWithoutPermission(*credential.expect("the array is not empty"))
+                }
+                9..12 if self.options.is_extended => {
+                    Request::VerifyVersion(self.latest_version.load(Relaxed))
                 }
                 _ => Request::Query(self.generate_query(&mut random)),
             };
@@ -75,7 +80,7 @@ impl Workload {
         }
     }
 
-    fn generate_query(&self, random: &mut impl Rng) -> Query {
+    pub(super) fn generate_query(&self, random: &mut impl Rng) -> Query {
         let mut query = Query {
             // An unlimited result shows any row that an index has lost or doubled.
             limit: if random.random_bool(0.1) {
@@ -101,6 +106,9 @@ impl Workload {
             1 => Some(Filter::KeyRange(first_key, first_key + 200)),
             _ => (kind == 9).then_some(Filter::All),
         };
+        if self.options.is_extended {
+            extend_query(&mut query, random);
+        }
         query
     }
 
@@ -120,4 +128,26 @@ impl Workload {
         let used = used_versions.iter().rfind(|(start, _)| *start <= time);
         Consistency::Version(used.map_or(latest_version, |(_, version)| *version))
     }
+}
+
+fn extend_query(query: &mut Query, random: &mut impl Rng) {
+    query.filter = match random.random_range(0..10) {
+        0 => Some(Filter::OtherCategory(
+            random.random_range(0..CATEGORY_COUNT),
+        )),
+        1 => Some(Filter::NullCategory),
+        2 => Some(Filter::ActiveBelowPrice(
+            random.random_range(0..PRICE_COUNT / 4),
+        )),
+        _ => query.filter,
+    };
+    query.text_column = match random.random_range(0..4) {
+        0 => Some(TextColumn::Title),
+        1 => Some(TextColumn::Body),
+        _ => None,
+    };
+    let has_few_rows =
+        query.limit < MAX_LIMIT || matches!(query.filter, Some(Filter::KeyRange(..)));
+    query.returns_all_columns = has_few_rows && random.random();
+    query.accepts_arrow = random.random();
 }

@@ -23,7 +23,8 @@ impl Workload {
     pub fn allocate_rows(&self, row_count: u64) -> Vec<Row> {
         let first = self.next_row_index.fetch_add(row_count, Relaxed);
         let ids = first..first + row_count;
-        ids.map(|id| Row::new(self.options.seed, id)).collect()
+        ids.map(|id| Row::new(self.options.seed, self.options.is_extended, id))
+            .collect()
     }
 
     pub(super) fn choose_key(&self, random: &mut impl Rng) -> u64 {

@@ -1,11 +1,10 @@
-//! A correct history passes, and each kind of damage to it violates the expected promise.
+//! Damaged histories of a table without nulls.
 
-mod fixture;
-
-use fixture::*;
 use stagedex_check::Promise;
 use stagedex_check::history::*;
-use stagedex_check::rows::{Metric, Row};
+use stagedex_check::rows::{Metric, Row, TextColumn};
+
+use crate::fixture::*;
 
 #[test]
 fn a_correct_history_passes() {
@@ -118,33 +117,14 @@ fn a_racing_build_is_refused_exactly_when_it_shares_an_index() {
     }
 }
 
-/// The word of the text queries, which is the most frequent one.
-const WORD: u32 = 1;
-
 /// Returns the rows of version 5 that contain [`WORD`], ranked by BM25 over `statistics_rows`.
-fn rank_by_text(statistics_rows: &[Row]) -> Vec<Hit> {
-    let titles: Vec<_> = statistics_rows
-        .iter()
-        .map(|row| row.generate_content().words)
-        .collect();
-    let row_count = titles.len() as f32;
-    let average_length = titles.concat().len() as f32 / row_count;
-    let containing_count = titles.iter().filter(|title| title.contains(&WORD)).count() as f32;
-    let inverse_frequency = ((row_count + 1.0) / (containing_count + 0.5)).ln();
-    let mut hits = list_hits(5);
-    for hit in &mut hits {
-        let title = hit.get_row().generate_content().words;
-        let frequency = title.iter().filter(|&&word| word == WORD).count() as f32;
-        let length_norm = 0.3 + 0.9 * title.len() as f32 / average_length;
-        hit.score = Some(inverse_frequency * frequency * 2.2 / (frequency + length_norm));
-    }
-    hits.retain(|hit| hit.score > Some(0.0));
-    sort_by_score(hits)
+fn rank_by_title(statistics_rows: &[Row]) -> Vec<Hit> {
+    rank_by_text(list_hits(5), statistics_rows, &[TextColumn::Title])
 }
 
 /// Fuses the exact rankings of version 5 by reciprocal rank.
 fn rank_by_fusion(rank_offset: f32) -> Vec<Hit> {
-    let text_hits = rank_by_text(&list_rows(5));
+    let text_hits = rank_by_title(&list_rows(5));
     let mut hits = list_hits(5);
     hits.sort_by(|left, right| left.distance.partial_cmp(&right.distance).unwrap());
     for (vector_index, hit) in hits.iter_mut().enumerate() {
@@ -157,15 +137,6 @@ fn rank_by_fusion(rank_offset: f32) -> Vec<Hit> {
         );
     }
     sort_by_score(hits)
-}
-
-fn sort_by_score(mut hits: Vec<Hit>) -> Vec<Hit> {
-    hits.sort_by(|left, right| {
-        (right.score, left.id)
-            .partial_cmp(&(left.score, right.id))
-            .unwrap()
-    });
-    hits
 }
 
 fn check_text_result(vector: Option<Vec<f32>>, hits: &[Hit]) -> Vec<Promise> {
@@ -184,12 +155,12 @@ fn check_text_result(vector: Option<Vec<f32>>, hits: &[Hit]) -> Vec<Promise> {
 fn text_scores_use_the_statistics_of_the_whole_version() {
     let violated = &[Promise::TextScores][..];
     let live_rows = list_rows(5);
-    let best_hits = rank_by_text(&live_rows);
+    let best_hits = rank_by_title(&live_rows);
     let foreign_rows = [&live_rows[..], &[best_hits[0].get_row(); 26]].concat();
     for (hits, expected) in [
         (&best_hits[..3], &[][..]),
-        (&rank_by_text(&list_rows(4))[..3], &[]),
-        (&rank_by_text(&foreign_rows)[..3], violated),
+        (&rank_by_title(&list_rows(4))[..3], &[]),
+        (&rank_by_title(&foreign_rows)[..3], violated),
         (&best_hits[best_hits.len() - 1..], violated),
     ] {
         assert_eq!(check_text_result(None, hits), expected, "{hits:?}");
