@@ -93,18 +93,22 @@ impl ReadRequest {
     }
 }
 
-/// Reads the start of `range`, up to [`READ_SIZE`], into memory that is not zeroed first.
-fn read_chunk(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+/// Returns a function that reads the start of `range`, up to [`READ_SIZE`], into memory that is not
+/// zeroed first. The memory is allocated now: each of hundreds of blocking threads would otherwise
+/// keep a heap with a page for every chunk size.
+fn prepare_chunk_read(range: Range<u64>) -> impl FnOnce(&File) -> io::Result<Bytes> {
     let length = READ_SIZE.min(range.end - range.start) as usize;
     let mut chunk = Vec::with_capacity(length);
-    while chunk.len() < length {
-        let offset = range.start + chunk.len() as u64;
-        if rustix::io::pread(file, rustix::buffer::spare_capacity(&mut chunk), offset)? == 0 {
-            return Err(io::Error::other("the object's file is truncated"));
+    move |file| {
+        while chunk.len() < length {
+            let offset = range.start + chunk.len() as u64;
+            if rustix::io::pread(file, rustix::buffer::spare_capacity(&mut chunk), offset)? == 0 {
+                return Err(io::Error::other("the object's file is truncated"));
+            }
         }
+        chunk.truncate(length);
+        Ok(chunk.into())
     }
-    chunk.truncate(length);
-    Ok(chunk.into())
 }
 
 pub(crate) async fn read_object(
@@ -113,9 +117,9 @@ pub(crate) async fn read_object(
 ) -> S3Result<GetObjectOutput> {
     let mut object = bucket.get_object(&request.key)?;
     let mut range = request.resolve_range(&object)?;
-    let (sequence, first_range) = (object.sequence, range.clone());
+    let (sequence, read_chunk) = (object.sequence, prepare_chunk_read(range.clone()));
     let opened = bucket.run_io(move |bucket| match bucket.directory.open_file(sequence) {
-        Ok(file) => Ok(Some((read_chunk(&file, first_range)?, file))),
+        Ok(file) => Ok(Some((read_chunk(&file)?, file))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
     });
@@ -150,7 +154,8 @@ fn stream_file(
     let (file, end) = (Arc::new(file), remaining_range.end);
     let chunks = stream::iter(remaining_range.step_by(READ_SIZE as usize)).then(move |offset| {
         let (bucket, file) = (bucket.clone(), file.clone());
-        async move { bucket.run_io(move |_| read_chunk(&file, offset..end)).await }
+        let read_chunk = prepare_chunk_read(offset..end);
+        async move { bucket.run_io(move |_| read_chunk(&file)).await }
     });
     StreamingBlob::wrap(stream::iter([Ok(first_chunk)]).chain(chunks))
 }
