@@ -31,3 +31,12 @@ Point reads from 8 fragments: 10,000 vectors take 1.0 and 2.0 ms (medians of the
 ## Headroom
 
 Encoding costs 1.5 us a row, including the benchmark's own copy of the file. It copies each value into a page and then into the file, both freshly allocated. Uploading the pages as chunks would remove one copy.
+
+## A whole small fragment was unreadable
+
+The [independent check](fault-testing.md) appended 2,048 rows with a boolean column, and `verify` called
+the fragment damaged. We fetched the selected pages and pushed each to Parquet's decoder, assuming that it
+would ask for the same ranges. When every row is selected it asks for the column chunk as one range. That
+needs a fragment that fits one batch and has several pages, and the oracle tests had 1, 700 and 9,000 rows.
+The reader now gives the decoder the ranges that it asks for, and a test covers the sizes around every
+power of two.

@@ -153,6 +153,24 @@ fn scans_match_the_oracle() {
 }
 
 #[test]
+fn fragments_near_the_sizes_of_pages_and_batches_are_read_whole() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let sizes = (0..14).map(|exponent| 1 << exponent).chain([3072]);
+    for row_count in sizes.flat_map(|size| [size - 1, size, size + 1]).skip(1) {
+        let table = TestTable::new(vec![generate_rows(&mut rng, row_count, 3, 0.1)], || false);
+        let (slices, columns) = (table.get_whole_slices(), table.get_column_names());
+        for gap_bytes in [0, 1 << 16] {
+            let reader = table.create_reader().with_coalescing_gap(gap_bytes);
+            let expected = collect_rows(&table.oracle, &slices, &columns);
+            assert!(
+                collect_rows(&reader, &slices, &columns) == expected,
+                "{row_count} rows"
+            );
+        }
+    }
+}
+
+#[test]
 fn point_reads_keep_their_order_and_duplicates() {
     for seed in 0..12 {
         let (table, mut rng) = TestTable::generate(seed);

@@ -45,6 +45,18 @@ impl FetchedBytes<'_> {
         let (buffer, range) = self.locate_span(span);
         buffer.slice(range)
     }
+
+    /// Returns `range` of the fragment, if some of the ascending `pages` cover it exactly.
+    fn join_pages(&self, pages: &[Span], range: &Range<u64>) -> Option<Bytes> {
+        let pages = &pages[pages.partition_point(|page| page.bytes.start < range.start)..];
+        let content = match &pages[..pages.partition_point(|page| page.bytes.end <= range.end)] {
+            [page] => self.share_bytes(page),
+            pages => Vec::from_iter(pages.iter().map(|page| self.get_slice(page)))
+                .concat()
+                .into(),
+        };
+        (content.len() as u64 == range.end - range.start).then_some(content)
+    }
 }
 
 pub(super) fn decode_column(
@@ -207,15 +219,19 @@ fn decode_generic_column(
         .with_row_selection_policy(RowSelectionPolicy::Selectors)
         .with_batch_size(batch.count_rows())
         .build()?;
-    let spans = column.spans.iter();
-    let (ranges, pages) = spans
-        .map(|s| (s.bytes.clone(), fetched.share_bytes(s)))
-        .unzip();
-    decoder.push_ranges(ranges, pages)?;
-    match decoder.try_decode()? {
-        DecodeResult::Data(rows) if rows.num_rows() == batch.count_rows() => {
-            Ok(arrow_cast::cast(rows.column(0), data_type)?)
+    loop {
+        match decoder.try_decode()? {
+            // It asks for single pages, or for whole column chunks if every row is selected.
+            DecodeResult::NeedsData(ranges) => {
+                let contents =
+                    (ranges.iter()).map(|range| fetched.join_pages(&column.spans, range));
+                let contents = contents.collect::<Option<_>>().ok_or_else(incomplete)?;
+                decoder.push_ranges(ranges, contents)?;
+            }
+            DecodeResult::Data(rows) if rows.num_rows() == batch.count_rows() => {
+                return Ok(arrow_cast::cast(rows.column(0), data_type)?);
+            }
+            _ => return Err(incomplete()),
         }
-        _ => Err(incomplete()),
     }
 }
