@@ -34,7 +34,8 @@ const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW_ROW_TIMEOUT: Duration = Duration::from_micros(20);
 /// Reading more rows than this takes about as long as noticing a silent peer.
 const MAX_CHEAP_ROW_COUNT: u64 = 20_000;
-/// How often items that wait for a silent peer are dispatched again.
+/// How often items that wait for a silent peer are dispatched again, and how often a request
+/// checks whether its peer has lost the store.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 type PlacedItem = (ShardItem, Route);
@@ -237,10 +238,20 @@ impl FanOut {
                 peer.wait_until_silent(environment, &*self.transport).await;
             }
         };
+        // Such a peer still answers pings, but this request may be waiting for a read.
+        let store_loss = async {
+            loop {
+                environment.sleep(RETRY_INTERVAL).await;
+                if peer.is_store_unreachable() && !node.is_store_unreachable() {
+                    break;
+                }
+            }
+        };
         let (timely_response, is_silent) = tokio::select! {
             biased;
             response = &mut call => (Some(response), false),
             silence = environment.timeout(slow_timeout, silence) => (None, silence.is_some()),
+            () = store_loss => (None, false),
         };
         let try_other_owners = || {
             let mut history = history.clone();

@@ -21,6 +21,8 @@ use crate::node::Node;
 const DIRECTORY: &str = "query-nodes";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node whose heartbeat takes longer than this tells its peers that it cannot reach the store.
+const MAX_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
 /// How often a peer that is being avoided, wholly or for some files, is tried again.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -122,11 +124,13 @@ impl Cluster {
             if *has_left {
                 return Ok(());
             }
+            (self.heartbeat_start.lock()).get_or_insert(store.environment().now());
             store
                 .put_record(&own_path, &QueryNodeDescription { url })
                 .await?;
         }
         follow_members(store, Some(&own_path), members).await?;
+        *self.heartbeat_start.lock() = None;
         let peers = members.values().map(|member| member.peer.clone()).collect();
         *self.placement.write() = Arc::new(Placement::new(&self.options.advertised_url, peers));
         Ok(())
@@ -146,6 +150,12 @@ impl Node {
         self.environment()
             .spawn(Box::pin(run_pings(Arc::downgrade(self))));
         Ok(())
+    }
+
+    pub(super) fn is_store_unreachable(&self) -> bool {
+        let start_time =
+            (self.cluster.as_ref()).and_then(|cluster| *cluster.heartbeat_start.lock());
+        start_time.is_some_and(|time| self.environment().now() > time + MAX_HEARTBEAT_DURATION)
     }
 
     pub async fn leave_cluster(&self) -> Result<()> {

@@ -17,8 +17,9 @@ mod routing;
 mod shard;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use stagedex_core::IndexKind;
 
 pub(crate) use manifests::ManifestLoads;
@@ -50,6 +51,8 @@ pub(crate) struct Cluster {
     options: ClusterOptions,
     placement: RwLock<Arc<Placement>>,
     pacer: Pacer,
+    /// The start of the first heartbeat since the last one that succeeded.
+    heartbeat_start: Mutex<Option<Duration>>,
     /// Held during a heartbeat, so that none follows the removal of the node's record.
     has_left: tokio::sync::Mutex<bool>,
 }
@@ -63,6 +66,7 @@ impl Cluster {
             ))),
             options,
             pacer: Pacer::default(),
+            heartbeat_start: Mutex::default(),
             has_left: false.into(),
         }
     }

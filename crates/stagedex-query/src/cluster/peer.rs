@@ -28,6 +28,8 @@ pub struct Peer {
     is_suspect: AtomicBool,
     /// Until when a peer that has fallen silent may only be busy, on this node's clock.
     grace_end: Mutex<Option<Duration>>,
+    /// As the peer's last answer reported.
+    is_store_unreachable: AtomicBool,
     response_count: AtomicU64,
     /// Each unanswered request holds a clone.
     pending_requests: Arc<()>,
@@ -41,6 +43,7 @@ impl Peer {
             url: url.into(),
             is_suspect: AtomicBool::new(false),
             grace_end: Mutex::default(),
+            is_store_unreachable: AtomicBool::new(false),
             response_count: AtomicU64::new(0),
             pending_requests: Arc::default(),
             cold_files: RwLock::default(),
@@ -49,6 +52,10 @@ impl Peer {
 
     pub fn is_suspect(&self) -> bool {
         self.is_suspect.load(Relaxed)
+    }
+
+    pub(super) fn is_store_unreachable(&self) -> bool {
+        self.is_store_unreachable.load(Relaxed)
     }
 
     pub(super) fn count_pending_requests(&self) -> usize {
@@ -77,7 +84,9 @@ impl Peer {
         let _pending = self.pending_requests.clone();
         let response = send_request(transport, &self.url, request).await;
         self.record_outcome(response.is_ok());
-        response?
+        response?.inspect(|result| {
+            (self.is_store_unreachable).store(result.is_store_unreachable, Relaxed)
+        })
     }
 
     /// Updates the peer's health.

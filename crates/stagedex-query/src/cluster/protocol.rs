@@ -100,6 +100,8 @@ pub(crate) struct ShardResult {
     pub file_rows: Option<FileRows>,
     /// Indexes into [`Shard::items`].
     pub skipped_items: Vec<usize>,
+    /// Whether the answering node cannot reach the store.
+    pub is_store_unreachable: bool,
 }
 
 /// Returns the number of table rows that `items` read.
@@ -157,7 +159,13 @@ pub(super) async fn send_request(
 
 impl Node {
     pub async fn handle_peer_request(self: &Arc<Self>, request: &[u8]) -> Result<ShardResult> {
-        match codec::decode(request)? {
+        let mut result = self.answer_peer_request(codec::decode(request)?).await?;
+        result.is_store_unreachable = self.is_store_unreachable();
+        Ok(result)
+    }
+
+    async fn answer_peer_request(self: &Arc<Self>, request: PeerRequest) -> Result<ShardResult> {
+        match request {
             PeerRequest::Ping => {}
             PeerRequest::ReadFileRows(request) => {
                 return Ok(ShardResult {

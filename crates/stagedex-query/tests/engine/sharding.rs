@@ -67,16 +67,24 @@ impl PeerTransport for Network {
     }
 }
 
-async fn start_node(fixture: &Fixture, network: &Arc<Network>, url: &str, cache_size_bytes: u64) {
+fn create_node_options(
+    network: &Arc<Network>,
+    url: &str,
+    cache_size_bytes: u64,
+) -> QueryEngineOptions {
     let cluster = Some(ClusterOptions {
         advertised_url: url.into(),
         transport: network.clone(),
     });
-    let options = QueryEngineOptions {
+    QueryEngineOptions {
         cache_size_bytes,
         cluster,
         ..Fixture::create_options()
-    };
+    }
+}
+
+async fn start_node(fixture: &Fixture, network: &Arc<Network>, url: &str, cache_size_bytes: u64) {
+    let options = create_node_options(network, url, cache_size_bytes);
     let engine = fixture.start_engine(options).await;
     network.engines.lock().insert(url.into(), engine);
 }
@@ -370,6 +378,39 @@ async fn node_that_cannot_read_the_manifest_answers_a_peer_without_it() {
     let response = cut_off_engine.handle_peer_request(request.clone()).await;
     // A node without a cache skips every item too.
     assert_eq!(response, engine.handle_peer_request(request.clone()).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_query_does_not_wait_for_peers_that_cannot_reach_the_store() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..8000), 1000).await;
+    let specs = vec![create_text_spec("words")];
+    let (transaction, indexes) = fixture.prepare_build(specs, 1).await;
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let network = Arc::new(Network::default());
+    let objects = ThrottledStore::new(fixture.objects.clone(), ThrottleConfig::default());
+    let objects = Arc::new(objects);
+    for url in ["a", "b"] {
+        let store = Store::new(objects.clone(), Arc::new(SystemEnvironment));
+        let engine = QueryEngine::start(store, create_node_options(&network, url, 0)).await;
+        network.engines.lock().insert(url.into(), engine.unwrap());
+    }
+    start_node(&fixture, &network, "c", 0).await;
+    // They still write their records, and so stay members.
+    objects.config_mut(|configuration| {
+        configuration.wait_get_per_call = Duration::from_hours(1);
+        configuration.wait_list_per_call = Duration::from_hours(1);
+    });
+    let engine = network.engines.lock()["c"].clone();
+    let expected = fixture.query(json!({"text": "w1"})).await.rows;
+    // This is less than the time that a peer gets if it is only slow.
+    let request = json!({"text": "w1", "timeout_ms": 1900});
+    wait_until(async || {
+        let response = run_query(&engine, request.clone()).await;
+        response.is_ok_and(|response| response.rows.get() == expected.get())
+    })
+    .await;
+    assert_eq!(list_query_nodes(&fixture.store).await.unwrap().len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
