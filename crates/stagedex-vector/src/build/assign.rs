@@ -92,6 +92,7 @@ impl<'a> Assigner<'a> {
                 *length += 1;
             },
         );
+        let (mut probes, mut probe_count) = (vec![(0, 0); self.nearest_groups.len()], 0);
         let relative_error = self.top_level.get_relative_error();
         for (groups, row) in self.nearest_groups.chunks_exact(count).zip(0..) {
             let (nearest_distance, nearest_group) = (groups[0].0, groups[0].1 as usize);
@@ -108,11 +109,13 @@ impl<'a> Assigner<'a> {
                 let max_gap = error + factor * group_distances[group as usize];
                 // Distances that overflowed give NaN, which excludes no group.
                 let is_far = distance - nearest_distance > max_gap;
-                // Unlike a branch, this has no mispredictions.
-                let rows = &mut self.group_rows[group as usize];
-                rows.push(row);
-                rows.truncate(rows.len() - usize::from(is_far));
+                // Unlike a conditional push, this has no branch to mispredict.
+                probes[probe_count] = (group, row);
+                probe_count += usize::from(!is_far);
             }
+        }
+        for &(group, row) in &probes[..probe_count] {
+            self.group_rows[group as usize].push(row);
         }
     }
 
