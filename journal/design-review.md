@@ -67,9 +67,9 @@ It started from what the first had left with a reason, and found that most of th
 
 **pandas.** Unnamed integers are ids in one frame and the row numbers of a filtered frame in the next, and no test of the values tells which. Refusing them would refuse every filtered frame. So the first append decides: if it has the index, the table stores it.
 
-**Structure.** The benchmarks share their flags, and an unused option of the client is gone.
+**Structure.** The benchmarks share their flags. The election left the coordinator's file, and the options and process list left that of the local cluster. An unused option of the client is gone, and so is a second read of the head that the delayed creation made needless.
 
-**Tests.** Every test was searched for a missing assertion, an ignored result and an assertion over a collection that could be empty. The tests of the writer, the worker, text builds, simulated builds, the API and about a third of the fault tests were read. One assertion held vacuously. No test passed most flags of `query` and `build`; one does now, and they were right. Of 119 pairs that the clone detector reports, 94 are boilerplate, and the others are mostly signatures of trait methods and imports.
+**Tests.** Every test was searched for a missing assertion, an ignored result and an assertion over a collection that could be empty. The tests of the writer, the worker, text builds, simulated builds, the API and most tests of tables, queries and faults were read. One assertion would also have held if no task had run. No test passed most flags of `query` and `build`; one does now, and they were right. Of 119 pairs that the clone detector reports, 94 are boilerplate, and the others are mostly signatures of trait methods and imports.
 
 ## Left
 

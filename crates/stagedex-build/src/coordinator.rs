@@ -1,7 +1,6 @@
-//! A coordinator process: it stands by or leads, and serves requests while it leads.
+//! The handle of a coordinator process, which serves requests while it leads.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,14 +10,12 @@ use stagedex_storage::Store;
 use stagedex_table::{NewIndex, Settings, TableClient, TableRequest, TableResponse};
 use tokio_util::sync::CancellationToken;
 
-use crate::leader_lease::Candidate;
-use crate::reachability::IsolationDetector;
+use crate::election::{ElectionState, Role, run_terms};
 use crate::scheduler::{FleetSummary, Scheduler};
 use crate::term::Term;
 use crate::{
     BuildRequest, BuildScope, BuildStatus, BuildTimeline, ConnectionToWorker, ImportPlanner,
-    ImportRequest, JobPlan, LeaderRecord, LeaderStatistics, SegmentPlanner, TableCleanup,
-    WorkerStatus,
+    ImportRequest, JobPlan, LeaderStatistics, SegmentPlanner, TableCleanup, WorkerStatus,
 };
 
 /// Lets query nodes load new segments before the commit that publishes them.
@@ -75,42 +72,25 @@ impl CoordinatorOptions {
     }
 }
 
-#[derive(Clone)]
-enum Role {
-    /// With the leader's URL, if it is known.
-    Standby(Option<String>),
-    Leader(Arc<Term>),
-}
-
-struct Shared {
-    role: Mutex<Role>,
-    stop_requested: CancellationToken,
-    stopped: CancellationToken,
-}
-
 /// A handle to a running coordinator.
 ///
 /// Unless the coordinator leads, its requests fail with `Unavailable`. So does a request during
 /// which it loses the lease, and the outcome of such a write is unknown.
 #[derive(Clone)]
-pub struct Coordinator(Arc<Shared>);
+pub struct Coordinator(Arc<ElectionState>);
 
 impl Coordinator {
     /// Starts to compete for the lease. Call it after binding the listener of `options.url`.
     pub fn start(store: Store, options: CoordinatorOptions) -> Result<Self> {
         options.settings.validate()?;
-        let shared = Arc::new(Shared {
+        let state = Arc::new(ElectionState {
             role: Mutex::new(Role::Standby(None)),
             stop_requested: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
         let environment = store.environment().clone();
-        environment.spawn(Box::pin(run_terms(
-            shared.clone(),
-            store,
-            Arc::new(options),
-        )));
-        Ok(Self(shared))
+        environment.spawn(Box::pin(run_terms(state.clone(), store, Arc::new(options))));
+        Ok(Self(state))
     }
 
     /// Ends the term, closes the workers' connections and releases the lease.
@@ -276,58 +256,4 @@ async fn run_in_term<T>(term: &Term, request: impl Future<Output = Result<T>>) -
             "the leader stepped down during the request",
         ))
     })
-}
-
-enum TermEnd {
-    Stopped,
-    Lost(Error),
-    Isolated,
-}
-
-async fn run_terms(shared: Arc<Shared>, store: Store, options: Arc<CoordinatorOptions>) {
-    let mut candidate = Candidate::new(&store, options.url.clone(), options.settings);
-    let on_read =
-        |leader: &LeaderRecord| *shared.role.lock() = Role::Standby(Some(leader.url.clone()));
-    let stop_requested = &shared.stop_requested;
-    let mut detector = IsolationDetector::default();
-    while let Some(epoch) = stop_requested
-        .run_until_cancelled(candidate.acquire_lease(on_read))
-        .await
-    {
-        tracing::info!(epoch, "leading");
-        let term = Term::start(&store, &options, epoch);
-        *shared.role.lock() = Role::Leader(term.clone());
-        let end = tokio::select! {
-            biased;
-            () = stop_requested.cancelled() => TermEnd::Stopped,
-            () = term.ended.cancelled() => TermEnd::Lost(Error::unavailable("a higher epoch has acted")),
-            cause = candidate.hold_lease() => TermEnd::Lost(cause),
-            () = detector.wait_for_isolation(&term) => TermEnd::Isolated,
-        };
-        *shared.role.lock() = Role::Standby(None);
-        term.stop();
-        match end {
-            TermEnd::Stopped => {
-                candidate.release_lease().await;
-                break;
-            }
-            TermEnd::Lost(cause) => tracing::warn!(epoch, %cause, "stepped down"),
-            TermEnd::Isolated => {
-                let url = &options.url;
-                tracing::warn!(
-                    epoch,
-                    url,
-                    "resigned, because nodes cannot reach its --advertise URL"
-                );
-                candidate.release_lease().await;
-                // A standby polls several times meanwhile.
-                let delay = store
-                    .environment()
-                    .sleep(options.settings.lease_timeout / 2);
-                stop_requested.run_until_cancelled(delay).await;
-            }
-        }
-        candidate.observe_epoch(term.highest_epoch.load(Ordering::Relaxed));
-    }
-    shared.stopped.cancel();
 }

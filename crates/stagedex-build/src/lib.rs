@@ -11,6 +11,7 @@ mod coordinator;
 mod coverage;
 mod dispatcher;
 mod driver;
+mod election;
 mod final_files;
 mod held_file;
 mod import;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_core::{Error, Result};
 use stagedex_storage::Store;
 
 pub use self::lease::{FileKind, VersionFile, VersionLease};
@@ -134,14 +134,7 @@ impl TableReader {
             view = watcher.wait_for_view(Freshness::Strong).await?;
         }
         if let ReadTarget::Exact(number) = target {
-            return match self.pin_version(watcher, &view, number).await {
-                // The view may be of a table that has since been dropped and created again.
-                Err(error) if error.kind == ErrorKind::Expired && !view.is_strong => {
-                    let view = watcher.wait_for_view(Freshness::Strong).await?;
-                    self.pin_version(watcher, &view, number).await
-                }
-                result => result,
-            };
+            return self.pin_version(watcher, &view, number).await;
         }
         loop {
             let latest = *view.stored.head.get_latest()?;

@@ -1,13 +1,11 @@
 //! A cluster of real processes on this machine, as `stagedex up` runs it.
 
 mod data_directory;
+mod options;
 mod plan;
+mod process_info;
 mod supervisor;
 
-use std::collections::BTreeMap;
-use std::fmt;
-use std::path::PathBuf;
-use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -15,133 +13,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use serde::{Deserialize, Serialize};
 
 use self::data_directory::DataDirectory;
+pub use self::options::{ClusterOptions, CommandHook};
 use self::plan::{PortReservations, plan_cluster};
+pub use self::process_info::{ClusterInfo, ProcessInfo, Role};
 use self::supervisor::{Action, Operation, Request, Supervisor};
 use crate::Secret;
 use crate::client::Client;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READINESS_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Role {
-    Store,
-    Coordinator,
-    QueryNode,
-    Worker,
-}
-
-impl Role {
-    /// The subcommand that runs this role.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Store => "store",
-            Self::Coordinator => "coordinator",
-            Self::QueryNode => "query-node",
-            Self::Worker => "worker",
-        }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ProcessInfo {
-    pub role: Role,
-    /// The process's number within its role. A restart keeps it, and the URLs too.
-    pub index: usize,
-    /// `None` while the process is not running.
-    pub pid: Option<u32>,
-    /// `None` for a worker.
-    pub url: Option<String>,
-    /// The base URL of the process's probes, `/metrics` and `/metrics.json`.
-    pub metrics_url: String,
-    pub log_path: PathBuf,
-    pub start_count: u32,
-}
-
-impl fmt::Display for ProcessInfo {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} {}", self.role.as_str(), self.index)
-    }
-}
-
-/// The content of `cluster.json`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClusterInfo {
-    pub url: String,
-    pub store: String,
-    pub processes: Vec<ProcessInfo>,
-}
-
-/// Edits the command of one process.
-pub type CommandHook = Arc<dyn Fn(&ProcessInfo, &mut Command) + Send + Sync>;
-
-#[derive(Clone)]
-pub struct ClusterOptions {
-    /// The `stagedex` binary.
-    pub executable: PathBuf,
-    pub data_directory: PathBuf,
-    pub worker_count: usize,
-    pub query_node_count: usize,
-    pub coordinator_count: usize,
-    /// The port of the main URL, or 0 for a free one. All other ports are free ones.
-    pub port: u16,
-    /// An existing store. `None` starts a file store in the data directory.
-    pub store_url: Option<String>,
-    /// The number of file stores, over which keys are spread; at least 1.
-    pub file_store_count: usize,
-    /// Whether a process that exits is started again.
-    pub restart: bool,
-    pub api_key: Option<Secret>,
-    pub read_api_key: Option<Secret>,
-    /// Generated if `api_key` is set and this is not.
-    pub cluster_key: Option<Secret>,
-    /// Extra flags for each role. They override the computed ones, such as `--threads`.
-    pub flags: BTreeMap<Role, Vec<String>>,
-    /// Extra environment variables for every process.
-    pub environment: Vec<(String, String)>,
-    /// Each is called once for each process, the store first, before any process starts.
-    pub command_hooks: Vec<CommandHook>,
-    pub startup_timeout: Duration,
-}
-
-impl ClusterOptions {
-    /// Two workers and one of each other role, on free ports, without restarts.
-    pub fn new(executable: impl Into<PathBuf>, data_directory: impl Into<PathBuf>) -> Self {
-        Self {
-            executable: executable.into(),
-            data_directory: data_directory.into(),
-            worker_count: 2,
-            query_node_count: 1,
-            coordinator_count: 1,
-            port: 0,
-            store_url: None,
-            file_store_count: 1,
-            restart: false,
-            api_key: None,
-            read_api_key: None,
-            cluster_key: None,
-            flags: BTreeMap::new(),
-            environment: Vec::new(),
-            command_hooks: Vec::new(),
-            startup_timeout: Duration::from_secs(60),
-        }
-    }
-
-    #[must_use]
-    pub fn with_flags<S: Into<String>>(
-        mut self,
-        role: Role,
-        flags: impl IntoIterator<Item = S>,
-    ) -> Self {
-        let flags = flags.into_iter().map(Into::into);
-        self.flags.entry(role).or_default().extend(flags);
-        self
-    }
-}
 
 /// A running cluster. Dropping it stops every process, and blocks until they have exited.
 pub struct LocalCluster {
