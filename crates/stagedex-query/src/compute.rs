@@ -195,6 +195,13 @@ impl Lane {
         result.unwrap_or_else(|| Err(Error::internal("the query panicked; see the node's log")))
     }
 
+    /// Runs `job` without waiting for it, unless the lane is overloaded.
+    pub fn spawn(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
+        let (runnable, task) = async_task::spawn(async move { job() }, drop);
+        task.detach();
+        drop(self.submit(runnable));
+    }
+
     /// Returns the number of jobs that compute or are ready to.
     pub fn count_busy_jobs(&self) -> usize {
         let state = self.state.lock();

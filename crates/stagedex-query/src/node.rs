@@ -15,7 +15,6 @@ use crate::bulk::BulkExecutor;
 use crate::cache::Cache;
 use crate::cluster::{Cluster, ManifestLoads};
 use crate::compute::{Lane, LaneOptions, lower_thread_priority};
-use crate::helpers::Helpers;
 use crate::versions::ServedVersions;
 
 /// A read that the store does not answer holds its thread for about this long.
@@ -49,7 +48,8 @@ pub(crate) struct Node {
     pub shard_lane: Arc<Lane>,
     pub background_lane: Arc<Lane>,
     pub verify_lane: Arc<Lane>,
-    pub helpers: Helpers,
+    /// Runs shares of long searches while the other lanes leave cores idle.
+    pub helper_lane: Arc<Lane>,
     pub bulk: BulkExecutor,
     /// Loads files. Its threads mostly wait, so they do not count against those of `bulk`.
     pub prefetch: BulkExecutor,
@@ -115,7 +115,11 @@ impl Node {
                 max_thread_count: thread_count,
                 ..background_lane
             }),
-            helpers: Helpers::new(thread_count)?,
+            helper_lane: Lane::new(LaneOptions {
+                name: "query-helper",
+                max_thread_count: thread_count,
+                ..query_lane
+            }),
             bulk: BulkExecutor::new(thread_count, max_bulk_query_count),
             prefetch: BulkExecutor::new(2 * thread_count.max(8), max_bulk_query_count),
             prefetch_lane: Lane::new(LaneOptions {
