@@ -25,7 +25,7 @@ const BYTES_PER_BUILD_THREAD: u64 = 4 << 20;
 const TASK_MEMORY_BYTES: u64 = 512 << 20;
 
 pub(crate) struct LocalSegment {
-    pub segment: Segment,
+    pub segment: Arc<Segment>,
     pub files: MemoryFiles,
     /// Empty unless the index is a text index.
     pub text_parts: Vec<TextPart>,
@@ -186,7 +186,7 @@ impl Context<'_> {
                 IndexKind::Scalar { .. } => {}
             }
             let segment = LocalSegment {
-                segment,
+                segment: Arc::new(segment),
                 files,
                 text_parts,
                 vector,

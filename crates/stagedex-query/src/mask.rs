@@ -1,11 +1,14 @@
 //! The rows that a query may return, with a constant-time membership test.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use stagedex_core::{Fragment, FragmentId, FragmentSlice, RowAddress};
+use stagedex_core::{Fragment, FragmentId, FragmentSlice, RowAddress, Segment};
 use stagedex_index::RowFilter;
+use stagedex_scalar::SegmentRanks;
+
+use crate::cache::CacheKey;
 
 /// A set with fewer members than one in this many rows stays compressed. Its containers then hold
 /// about 64 values, so a lookup is still short.
@@ -22,29 +25,40 @@ pub(crate) enum OffsetSet {
     Dense(Arc<[u64]>),
     Sparse(Arc<RoaringBitmap>),
     /// Its count is an estimate, which is 0 only if it is empty.
-    Ranked(Arc<RankedOffsets>),
+    Ranked(Arc<RankedRows>, FragmentId),
 }
 
 /// The live rows whose ranks in a scalar segment are in some ranges.
-pub(crate) struct RankedOffsets {
-    pub ranks: Arc<[u32]>,
+pub(crate) struct RankedRows {
+    pub ranks: Arc<SegmentRanks>,
     /// Ascending and disjoint.
-    pub ranges: Arc<[Range<u32>]>,
-    pub live: OffsetSet,
-    pub estimated_count: u32,
+    pub ranges: Vec<Range<u32>>,
+    pub live_rows: Arc<RowMask>,
+    /// The fraction of the segment's rows that are in `ranges`.
+    pub selectivity: f64,
 }
 
-impl RankedOffsets {
+impl RankedRows {
     #[inline]
-    fn contains(&self, offset: u32) -> bool {
-        let is_match = self.ranks.get(offset as usize).is_some_and(|&rank| {
-            let index = self.ranges.partition_point(|range| range.end <= rank);
-            self.ranges
-                .get(index)
-                .is_some_and(|range| range.start <= rank)
-        });
-        is_match && self.live.contains(offset)
+    fn contains(&self, address: RowAddress) -> bool {
+        let rank = self.ranks.get_rank(address);
+        let index = self.ranges.partition_point(|range| range.end <= rank);
+        self.ranges
+            .get(index)
+            .is_some_and(|range| range.start <= rank)
+            && self.live_rows.contains(address)
     }
+
+    fn estimate_count(&self, id: FragmentId) -> u32 {
+        (f64::from(self.live_rows.get_entry(id).1) * self.selectivity).ceil() as u32
+    }
+}
+
+/// The buckets of a scalar segment that hold all of its rows in a mask, and few others.
+pub(crate) struct BucketRange {
+    pub segment_key: CacheKey,
+    pub segment: Arc<Segment>,
+    pub buckets: RangeInclusive<u8>,
 }
 
 impl OffsetSet {
@@ -95,7 +109,7 @@ impl OffsetSet {
                 (words.get(offset as usize / 64)).is_some_and(|word| word >> (offset % 64) & 1 == 1)
             }
             Self::Sparse(offsets) => offsets.contains(offset),
-            Self::Ranked(offsets) => offsets.contains(offset),
+            Self::Ranked(rows, id) => rows.contains(RowAddress::new(*id, offset)),
         }
     }
 
@@ -105,7 +119,7 @@ impl OffsetSet {
             Self::Full => row_count,
             Self::Dense(words) => words.iter().map(|word| word.count_ones()).sum(),
             Self::Sparse(offsets) => offsets.len() as u32,
-            Self::Ranked(offsets) => offsets.estimated_count,
+            Self::Ranked(rows, id) => rows.estimate_count(*id),
         }
     }
 
@@ -125,13 +139,13 @@ impl OffsetSet {
             Self::Full => Box::new(0..row_count),
             Self::Dense(words) => Box::new(iterate_bits(words)),
             Self::Sparse(offsets) => Box::new(offsets.iter()),
-            Self::Ranked(offsets) => Box::new((0..row_count).filter(|&row| offsets.contains(row))),
+            Self::Ranked(..) => Box::new((0..row_count).filter(|&row| self.contains(row))),
         }
     }
 
     pub fn count_bytes(&self) -> u64 {
         match self {
-            Self::Empty | Self::Full | Self::Ranked(_) => 0,
+            Self::Empty | Self::Full | Self::Ranked(..) => 0,
             Self::Dense(words) => size_of_val(&**words) as u64,
             Self::Sparse(offsets) => 128 + offsets.serialized_size() as u64,
         }
@@ -161,6 +175,8 @@ pub(crate) struct RowMask {
     fragments: Vec<(OffsetSet, u32)>,
     row_count: u64,
     selectivity: f64,
+    /// `Some` if the mask tests ranks, and is therefore slow to enumerate.
+    pub bucket_ranges: Option<Vec<BucketRange>>,
 }
 
 impl RowMask {
@@ -170,7 +186,8 @@ impl RowMask {
         mut get_offsets: impl FnMut(&Fragment) -> OffsetSet,
     ) -> Self {
         let first_fragment_id = fragments.first().map_or(0, |fragment| fragment.id);
-        let (mut sets, mut row_count, mut total_row_count) = (Vec::new(), 0, 0);
+        let (mut sets, mut row_count, mut total_row_count) =
+            (Vec::with_capacity(fragments.len()), 0, 0);
         for fragment in fragments {
             let offsets = get_offsets(fragment);
             let count = offsets.count_rows(fragment.row_count);
@@ -187,6 +204,7 @@ impl RowMask {
             fragments: sets,
             row_count,
             selectivity: row_count as f64 / total_row_count.max(1) as f64,
+            bucket_ranges: None,
         }
     }
 
@@ -201,13 +219,15 @@ impl RowMask {
 
     /// `fragment` must belong to the version, here and in the following functions.
     pub fn get_offsets(&self, fragment: &Fragment) -> &OffsetSet {
-        &self.fragments[(fragment.id - self.first_fragment_id) as usize].0
+        &self.get_entry(fragment.id).0
+    }
+
+    fn get_entry(&self, id: FragmentId) -> &(OffsetSet, u32) {
+        &self.fragments[(id - self.first_fragment_id) as usize]
     }
 
     pub fn count_fragment_rows(&self, fragment: &Fragment) -> u64 {
-        self.fragments[(fragment.id - self.first_fragment_id) as usize]
-            .1
-            .into()
+        self.get_entry(fragment.id).1.into()
     }
 
     /// Returns slices that hold the selected rows of `fragment`, and others if that reads faster.

@@ -151,7 +151,8 @@ impl Context<'_> {
         segments.try_for_each(|(kind, segment, _)| match kind {
             IndexKind::Scalar { .. } => self.warm_up_ranks(segment),
             _ => Ok(()),
-        })
+        })?;
+        self.warm_up_buckets(&set.segments)
     }
 
     /// Loads the files of unfinished segments that this node will probably own. Placement moves a

@@ -14,6 +14,6 @@ mod value;
 pub use bit_sets::select_bit_sets;
 pub use filter::Filter;
 pub use index::ScalarIndex;
-pub use ranks::{ColumnTest, SegmentRanks, compute_ranks};
+pub use ranks::{ColumnTest, SegmentRanks};
 pub use row_set::RowSet;
 pub use select::{ColumnIndex, Selection, select_rows};

@@ -291,12 +291,28 @@ fn random_filters_match_the_model_at_any_coverage_and_task_size() {
                 && let Some((_, segment)) = segments.iter().find(|(name, _)| *name == test.column)
             {
                 let ranges = test.find_ranks(segment, &files).unwrap();
-                for (id, ranks) in compute_ranks(segment, &files).unwrap() {
-                    let is_match = |rank| ranges.iter().any(|range| range.contains(rank));
-                    let matches = (0..).zip(&*ranks).filter(|(_, rank)| is_match(*rank));
-                    let expected = actual.rows.get_offsets(id).into_iter().flatten();
+                let ranks = SegmentRanks::compute(segment, &files).unwrap();
+                let (buckets, _) = ranks.find_buckets(&ranges);
+                for fragment in fragments
+                    .iter()
+                    .filter(|f| segment.fragment_ids.contains(f.id))
+                {
+                    let addresses =
+                        (0..fragment.row_count).map(|row| RowAddress::new(fragment.id, row));
+                    let is_match = |&row: &_| {
+                        ranges
+                            .iter()
+                            .any(|range| range.contains(&ranks.get_rank(row)))
+                    };
+                    let matches = addresses.filter(is_match);
+                    let expected = actual.rows.get_offsets(fragment.id).into_iter().flatten();
                     assert!(
-                        matches.map(|(offset, _)| offset).eq(expected),
+                        matches.clone().map(RowAddress::offset).eq(expected),
+                        "seed {seed}: {sql}"
+                    );
+                    let actual_buckets = ranks.list_buckets(matches);
+                    assert!(
+                        actual_buckets.iter().all(|bucket| buckets.contains(bucket)),
                         "seed {seed}: {sql}"
                     );
                 }

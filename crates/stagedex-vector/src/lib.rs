@@ -23,7 +23,8 @@ pub use directory::Calibration;
 pub use model::VectorModel;
 pub use partition_file::PartitionFile;
 pub use search::{
-    ExactSearch, FileProbes, OpenPartitionFile, Probe, RowPositions, Search, SearchResult,
-    SelectedPositions, VectorQuery, VectorSegment, estimate_exact_nanoseconds,
+    ExactSearch, FileProbes, OpenPartitionFile, Probe, RowPositions, RowPreselection, Search,
+    SearchResult, SelectedBuckets, SelectedPositions, VectorQuery, VectorSegment,
+    estimate_exact_nanoseconds,
 };
 pub use vectors::find_omitted_rows;

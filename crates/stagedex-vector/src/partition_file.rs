@@ -85,6 +85,10 @@ impl PartitionFile {
         parsed.ok_or_else(|| Error::damaged_file(&file.path, "it is not a partition file"))
     }
 
+    pub fn iterate_addresses(&self) -> impl Iterator<Item = stagedex_core::RowAddress> {
+        (self.details().iter()).map(|details| stagedex_core::RowAddress(details.address))
+    }
+
     pub fn row_count(&self) -> usize {
         self.layout.row_count as usize
     }

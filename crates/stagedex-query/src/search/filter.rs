@@ -96,7 +96,7 @@ impl Context<'_> {
             let local = cover.built.iter().map(|(_, segment)| &**segment);
             let committed = view.index.segments.iter().map(|entry| &*entry.segment);
             let segments = committed
-                .chain(local.clone().map(|local| &local.segment))
+                .chain(local.clone().map(|local| &*local.segment))
                 .collect();
             indexes.push(ColumnIndex { column, segments });
             local_segments.extend(local);

@@ -8,6 +8,7 @@ mod key_order;
 mod output;
 mod ranked_filter;
 mod ranking;
+mod row_buckets;
 mod row_positions;
 mod text;
 mod vector;

@@ -2,23 +2,24 @@
 //!
 //! See `journal/query-filters.md`.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use stagedex_core::{FileSource, Result, Segment};
-use stagedex_scalar::{Filter, SegmentRanks, compute_ranks};
+use stagedex_scalar::{Filter, SegmentRanks};
 
 use crate::cache::{Admission, CacheKey, compute_object_key};
 use crate::context::Context;
-use crate::mask::{OffsetSet, RankedOffsets, RowMask};
+use crate::mask::{BucketRange, OffsetSet, RankedRows, RowMask};
 use crate::snapshot::{IndexView, SegmentView, compute_segment_key, count_file_bytes};
 
 /// With fewer matches than one in this many rows, listing them is cheaper than the cache misses of
 /// testing ranks.
 const MAX_SPARSITY: u64 = 64;
-/// The same for a sharded search, which would list them on each node in each round.
-const MAX_SHARDED_SPARSITY: u64 = 2048;
+/// The same for a sharded search, which would list them on each node in each round, and for
+/// a vector search that preselects rows by their buckets.
+const MAX_PRESELECTED_SPARSITY: u64 = 2048;
+/// Preselection pays if the buckets hold at most one in this many rows.
+const MIN_BUCKET_SPARSITY: u32 = 16;
 /// Ranks need all of a segment's files. Only the warm-up computes those of a larger segment.
 const MAX_INLINE_SEGMENT_BYTES: u64 = 4 << 20;
 /// Indexing this much of new fragments once costs less than listing a table's matches in every
@@ -58,7 +59,7 @@ impl Context<'_> {
         let committed = (view.segments.iter()).map(|segment| {
             (
                 segment.key,
-                &*view.index.segments[segment.position].segment,
+                &view.index.segments[segment.position].segment,
                 files,
             )
         });
@@ -66,44 +67,49 @@ impl Context<'_> {
             .map(|(group, local)| (group.key, &local.segment, &local.files as &dyn FileSource));
         let (mut searches, mut match_count) = (Vec::new(), 0);
         for (key, segment, files) in committed.chain(local) {
-            let ranges: Arc<[Range<u32>]> = test.find_ranks(segment, files)?.into();
+            let ranges = test.find_ranks(segment, files)?;
             let count: u64 = ranges.iter().map(|range| range.len() as u64).sum();
             match_count += count;
             searches.extend((count > 0).then_some((key, segment, files, ranges, count)));
         }
-        let max_sparsity = match self.node.is_sharded(self.snapshot.index_bytes, u64::MAX) {
-            true => MAX_SHARDED_SPARSITY,
-            false => MAX_SPARSITY,
-        };
-        let (fragments, live_rows) = (
-            &self.snapshot.manifest().fragments,
-            &self.snapshot.live_rows,
-        );
-        if match_count * max_sparsity < live_rows.row_count() {
+        let live_rows = &self.snapshot.live_rows;
+        if match_count * MAX_PRESELECTED_SPARSITY < live_rows.row_count() {
             return Ok(None);
         }
-        let mut sets = BTreeMap::new();
-        for (key, segment, files, ranges, count) in searches {
-            let segment_ranks = self.load_ranks(key, segment, files)?;
-            let row_count: u64 = segment_ranks.values().map(|ranks| ranks.len() as u64).sum();
-            let selectivity = count as f64 / row_count as f64;
-            let ranks = segment_ranks.iter();
-            sets.extend(
-                ranks.map(|(&id, ranks)| (id, (ranks.clone(), ranges.clone(), selectivity))),
-            );
-        }
-        Ok(Some(RowMask::new(fragments, |fragment| {
-            let Some((ranks, ranges, selectivity)) = sets.remove(&fragment.id) else {
-                return OffsetSet::Empty;
-            };
-            let live_count = live_rows.count_fragment_rows(fragment);
-            OffsetSet::Ranked(Arc::new(RankedOffsets {
+        let (mut sets, mut bucket_ranges) = (Vec::new(), Vec::new());
+        for (segment_key, segment, files, ranges, count) in searches {
+            let ranks = self.load_ranks(segment_key, segment, files)?;
+            let (buckets, bucket_row_count) = ranks.find_buckets(&ranges);
+            if bucket_row_count <= ranks.row_count() / MIN_BUCKET_SPARSITY {
+                let segment = segment.clone();
+                bucket_ranges.push(BucketRange {
+                    segment_key,
+                    segment,
+                    buckets,
+                });
+            }
+            let rows = RankedRows {
+                selectivity: count as f64 / f64::from(ranks.row_count()),
+                live_rows: live_rows.clone(),
                 ranks,
                 ranges,
-                live: live_rows.get_offsets(fragment).clone(),
-                estimated_count: (live_count as f64 * selectivity).ceil() as u32,
-            }))
-        })))
+            };
+            sets.push((&segment.fragment_ids, Arc::new(rows)));
+        }
+        if match_count * MAX_SPARSITY < live_rows.row_count()
+            && !self.node.is_sharded(self.snapshot.index_bytes, u64::MAX)
+            && !self.is_largest_vector_segment_preselected(&bucket_ranges)
+        {
+            return Ok(None);
+        }
+        let mut mask = RowMask::new(&self.snapshot.manifest().fragments, |fragment| {
+            let set = sets.iter().find(|(ids, _)| ids.contains(fragment.id));
+            set.map_or(OffsetSet::Empty, |(_, rows)| {
+                OffsetSet::Ranked(rows.clone(), fragment.id)
+            })
+        });
+        mask.bucket_ranges = Some(bucket_ranges);
+        Ok(Some(mask))
     }
 
     /// Computes what [`Self::create_ranked_mask`] needs of a segment that is or will be committed.
@@ -116,19 +122,19 @@ impl Context<'_> {
     }
 
     /// An index stores 4 bytes for each row, and its ranks take as many.
-    fn has_ranks(&self, index_bytes: u64) -> bool {
+    pub(super) fn has_ranks(&self, index_bytes: u64) -> bool {
         index_bytes < (self.node.get_working_memory_bytes() / 2).min(4 * u64::from(u32::MAX))
     }
 
-    fn load_ranks(
+    pub(super) fn load_ranks(
         &self,
         segment_key: CacheKey,
         segment: &Segment,
         files: &dyn FileSource,
     ) -> Result<Arc<SegmentRanks>> {
         self.node.cache.get_object(get_ranks_key(segment_key), || {
-            let ranks = compute_ranks(segment, files)?;
-            let size_bytes = ranks.values().map(|r| size_of_val(&**r) as u64).sum();
+            let ranks = SegmentRanks::compute(segment, files)?;
+            let size_bytes = ranks.heap_bytes() as u64;
             Ok((ranks, size_bytes))
         })
     }

@@ -12,7 +12,7 @@ use crate::compute::lower_thread_priority;
 use crate::context::Context;
 use crate::mask::RowMask;
 
-/// A mask with more matches than one in this many rows may be slow to enumerate.
+/// Positions do not pay for more matches than one in this many rows.
 const MIN_SPARSITY: u64 = 64;
 /// Finding the position of a match costs about as much as scanning this many rows.
 const MATCH_COST_IN_ROWS: u64 = 12;
@@ -37,7 +37,8 @@ impl Context<'_> {
             true => MATCH_COST_IN_ROWS,
             false => MATCH_COST_IN_TESTED_ROWS,
         };
-        if mask.row_count() * MIN_SPARSITY > self.snapshot.live_rows.row_count()
+        if mask.bucket_ranges.is_some()
+            || mask.row_count() * MIN_SPARSITY > self.snapshot.live_rows.row_count()
             || mask.row_count() * match_cost > probes.iter().map(FileProbes::count_rows).sum()
             || size_bytes >= max_bytes.min(POSITION_BYTES * u64::from(u32::MAX))
         {

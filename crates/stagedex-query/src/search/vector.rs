@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stagedex_core::{Result, Segment};
 use stagedex_index::{Hit, RowFilter};
 use stagedex_vector::{
-    FileProbes, SearchResult, SelectedPositions, VectorQuery, VectorSegment,
+    FileProbes, RowPreselection, SearchResult, SelectedPositions, VectorQuery, VectorSegment,
     estimate_exact_nanoseconds,
 };
 
@@ -219,7 +219,11 @@ impl Context<'_> {
             }
         }
         let check_cancellation = || self.cancellation.check();
-        let mut result = opened.scan_files(query, &loaded, mask, positions, &check_cancellation)?;
+        let buckets = self.select_buckets((segment, opened), probes, mask);
+        let preselection =
+            (positions.map(|it| it as &dyn RowPreselection)).or(buckets.as_ref().map(|it| it as _));
+        let mut result =
+            opened.scan_files(query, &loaded, mask, preselection, &check_cancellation)?;
         if !cold.is_empty() {
             let _permit = self.reserve_miss_memory(opened.estimate_range_bytes(&cold))?;
             let files = self.get_files(Admission::Always);

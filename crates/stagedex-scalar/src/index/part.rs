@@ -264,6 +264,21 @@ impl<'a> Part<'a> {
         (groups.into_iter().map(|groups| self.get_positions(groups))).collect()
     }
 
+    /// Returns the value of the row at `position` in storage order, or `None` if it is null.
+    pub fn find_value_at(&self, position: u32) -> Result<Option<Value<'_>>> {
+        let starts: &[u32] = bytemuck::cast_slice(&self.group_starts);
+        let group = starts[1..].partition_point(|&end| end <= position);
+        let bytes = (group < self.header.value_count as usize).then(|| self.get_value(group));
+        Ok((bytes.transpose()?).map(|bytes| decode_value(bytes, self.header.is_text != 0)))
+    }
+
+    /// Counts the rows whose value is less than `value`, or not null if that is `None`.
+    pub fn count_rows_below(&self, value: Option<&Value<'_>>) -> Result<u32> {
+        let value_count = self.header.value_count as usize;
+        let group_count = value.map_or(Ok(value_count), |value| self.count_below(value))?;
+        Ok(self.get_positions(0..group_count)?.end)
+    }
+
     fn is_sparse(&self, groups: &[&[u32]]) -> bool {
         let match_count: usize = groups.iter().map(|rows| rows.len()).sum();
         match_count * SORT_DENSITY_LIMIT < self.get_end_row()

@@ -5,6 +5,7 @@
 
 mod exact;
 mod prepared_query;
+mod preselection;
 mod probe_rule;
 mod range_scan;
 mod router;
@@ -24,6 +25,7 @@ use crate::model::VectorModel;
 
 pub use exact::{ExactSearch, estimate_exact_nanoseconds};
 pub(crate) use prepared_query::PreparedQuery;
+pub use preselection::{RowPreselection, SelectedBuckets};
 pub(crate) use probe_rule::get_rank_weight;
 pub(crate) use router::{Router, RoutingOptions};
 pub use row_positions::{RowPositions, SelectedPositions};

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use stagedex_core::{FragmentId, RowAddress, Segment};
 
+use super::preselection::{RowPreselection, push_bits};
 use crate::partition_file::PartitionFile;
 
 /// The position of a row that the segment lacks.
@@ -84,53 +85,17 @@ pub struct SelectedPositions {
     file_starts: Arc<[u32]>,
 }
 
-impl SelectedPositions {
-    /// Returns the members among `rows` of the `file_index`-th partition file.
-    pub(super) fn select_list(
-        &self,
-        file_index: usize,
-        rows: Range<usize>,
-    ) -> SelectedListRows<'_> {
-        let first_position = self.file_starts[file_index] as usize;
-        SelectedListRows {
-            words: &self.words,
-            first_position,
-            positions: first_position + rows.start..first_position + rows.end,
-        }
-    }
-}
-
-pub(super) struct SelectedListRows<'a> {
-    words: &'a [u64],
-    /// That of the list's file.
-    first_position: usize,
-    positions: Range<usize>,
-}
-
-impl SelectedListRows<'_> {
-    /// Returns each word of the list without the bits of other lists, and its first position.
-    fn iterate_words(&self) -> impl Iterator<Item = (u64, usize)> {
-        let Range { start, end } = self.positions;
-        (start / WORD_BITS..end.div_ceil(WORD_BITS)).map(move |index| {
+impl RowPreselection for SelectedPositions {
+    fn select_rows(&self, file_index: usize, rows: Range<usize>) -> Option<Vec<u32>> {
+        let (first_position, mut selected) = (self.file_starts[file_index] as usize, Vec::new());
+        let (start, end) = (first_position + rows.start, first_position + rows.end);
+        for index in start / WORD_BITS..end.div_ceil(WORD_BITS) {
             let position = index * WORD_BITS;
             let from_start = u64::MAX << start.saturating_sub(position);
             let until_end = u64::MAX >> (position + WORD_BITS).saturating_sub(end);
-            (self.words[index] & from_start & until_end, position)
-        })
-    }
-
-    pub fn count_rows(&self) -> usize {
-        let words = self.iterate_words();
-        words.map(|(word, _)| word.count_ones() as usize).sum()
-    }
-
-    /// Passes the row number of each member in its file to `visit`.
-    pub fn visit_rows(&self, mut visit: impl FnMut(u32)) {
-        for (mut word, position) in self.iterate_words() {
-            while word != 0 {
-                visit((position + word.trailing_zeros() as usize - self.first_position) as u32);
-                word &= word - 1;
-            }
+            let word = self.words[index] & from_start & until_end;
+            push_bits(word, position.wrapping_sub(first_position), &mut selected);
         }
+        Some(selected)
     }
 }

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Metric, Result, RowAddress};
 use stagedex_index::RowFilter;
 
-use super::row_positions::SelectedListRows;
 use super::top_k::{TopK, clamp_overflow};
 use super::{PreparedQuery, Probe};
 use crate::kernels::{BLOCK_ROW_COUNT, BlockPrefetcher, Candidate, LookupTable, ScanTerms};
@@ -23,6 +22,8 @@ const UNBOUNDED_CHUNK_ROW_COUNT: usize = 3 * BLOCK_ROW_COUNT;
 /// Candidates of several lists are reranked together once there are this many, so that their cache
 /// misses overlap.
 const MIN_RERANK_COUNT: usize = 24;
+/// The same for preselected rows, which need no bound.
+const MIN_SELECTED_COUNT: usize = 512;
 /// The size of the residuals whose loads are in flight during reranking.
 const PREFETCH_BYTES: usize = 2048;
 
@@ -67,8 +68,8 @@ pub(super) struct ListScan<'a> {
 pub(super) struct ProbedList<'a> {
     pub file: &'a PartitionFile,
     pub probe: &'a Probe,
-    /// The rows that pass the filter, if they are so few that they are reranked without a scan.
-    pub selected_rows: Option<SelectedListRows<'a>>,
+    /// The rows that may pass the filter, if they are so few that they are reranked without a scan.
+    pub selected_rows: Option<Vec<u32>>,
 }
 
 /// What reranking needs of a list whose file is in memory.
@@ -132,20 +133,24 @@ impl<'a> Scanner<'a> {
             })
             .collect();
         let (mut row_count, mut candidates) = (0, Vec::with_capacity(CHUNK_ROW_COUNT / 4));
+        let mut selected = Vec::new();
         for (index, list) in lists.iter().enumerate() {
             check_cancellation()?;
-            let Some(selected_rows) = &list.selected_rows else {
+            let Some(rows) = &list.selected_rows else {
+                self.rerank_selected_rows(&open_lists, &mut selected);
                 row_count += self.scan_list(&open_lists, index, list.probe, &mut candidates);
                 continue;
             };
-            selected_rows.visit_rows(|row| {
-                candidates.push(Candidate::without_estimate(index as u32, row));
-                row_count += 1;
-            });
-            if candidates.len() >= MIN_RERANK_COUNT {
-                self.rerank_candidates(&open_lists, &mut candidates);
+            selected.extend(
+                rows.iter()
+                    .map(|&row| Candidate::without_estimate(index as u32, row)),
+            );
+            row_count += rows.len();
+            if selected.len() >= MIN_SELECTED_COUNT {
+                self.rerank_selected_rows(&open_lists, &mut selected);
             }
         }
+        self.rerank_selected_rows(&open_lists, &mut selected);
         self.rerank_candidates(&open_lists, &mut candidates);
         Ok(row_count as u64)
     }
@@ -294,6 +299,28 @@ impl<'a> Scanner<'a> {
         }
         self.rerank_rows(lists, candidates);
         candidates.clear();
+    }
+
+    /// Like [`Self::rerank_candidates`], for rows that mostly pass the filter, whose test is a cache
+    /// miss. It is left to those that are near enough.
+    fn rerank_selected_rows(&mut self, lists: &[OpenList<'_>], rows: &mut Vec<Candidate>) {
+        let prefetch_row = |row: &Candidate| {
+            prefetch(std::slice::from_ref(get_details(lists, row)));
+            prefetch(get_residual(lists, row));
+        };
+        let mut upcoming = rows.iter();
+        (upcoming.by_ref().take(self.count_prefetched_residuals())).for_each(prefetch_row);
+        for row in rows.iter() {
+            upcoming.next().into_iter().for_each(prefetch_row);
+            let (residual, details) = (get_residual(lists, row), get_details(lists, row));
+            let list = &lists[row.list as usize].scan;
+            if self.compute_distance(list, residual, details) <= self.neighbors.max_distance
+                && self.filter.contains(RowAddress(details.address))
+            {
+                self.rerank_row(list, row, residual, details);
+            }
+        }
+        rows.clear();
     }
 
     fn count_prefetched_residuals(&self) -> usize {

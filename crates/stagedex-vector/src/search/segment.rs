@@ -6,10 +6,9 @@ use stagedex_core::{Error, FileRef, FileSource, Result, RowAddress, Segment, spl
 use stagedex_index::RowFilter;
 
 use super::range_scan::{StoredList, scan_stored_lists};
-use super::row_positions::SelectedListRows;
 use super::scanner::ProbedList;
 use super::{
-    FileProbes, PreparedQuery, Router, RoutingOptions, Scanner, SearchResult, SelectedPositions,
+    FileProbes, PreparedQuery, Router, RoutingOptions, RowPreselection, Scanner, SearchResult,
     VectorQuery,
 };
 use crate::directory::{
@@ -184,14 +183,14 @@ impl VectorSegment {
         self.scan_files(query, &files, filter, None, &|| Ok(()))
     }
 
-    /// Like [`Self::scan`], for files that are already open. `positions` are those of the rows
-    /// that pass `filter`. An error of `check_cancellation` ends the scan before the next list.
+    /// Like [`Self::scan`], for files that are already open. `preselection` is that of
+    /// `filter`. An error of `check_cancellation` ends the scan before the next list.
     pub fn scan_files(
         &self,
         query: &VectorQuery,
         files: &[(&FileProbes, Arc<PartitionFile>)],
         filter: &dyn RowFilter,
-        positions: Option<&SelectedPositions>,
+        preselection: Option<&dyn RowPreselection>,
         check_cancellation: &dyn Fn() -> Result<()>,
     ) -> Result<SearchResult> {
         let Some((model, prepared)) = self.prepare_query(query)? else {
@@ -204,13 +203,16 @@ impl VectorSegment {
                 return Err(Error::damaged_file(path, "it is not this segment's file"));
             }
             let file_index = probes.file_index as usize - FIRST_PARTITION_FILE_INDEX;
+            if let Some(preselection) = preselection {
+                (probes.probes.iter())
+                    .for_each(|it| preselection.prefetch_rows(file_index, it.get_rows()));
+            }
             for probe in &probes.probes {
                 let selected_rows =
-                    positions.map(|all| all.select_list(file_index, probe.get_rows()));
-                let count =
-                    (selected_rows.as_ref()).map_or(usize::MAX, SelectedListRows::count_rows);
+                    preselection.and_then(|it| it.select_rows(file_index, probe.get_rows()));
+                let count = selected_rows.as_ref().map_or(usize::MAX, Vec::len);
                 let is_sparse =
-                    !probe.is_uniform && count <= probe.rows.len() / RERANK_COST_IN_ROWS;
+                    !probe.is_uniform && count <= probe.rows.len().div_ceil(RERANK_COST_IN_ROWS);
                 let selected_rows = selected_rows.filter(|_| is_sparse);
                 lists.extend((count > 0).then_some(ProbedList {
                     file,
