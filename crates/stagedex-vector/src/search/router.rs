@@ -16,6 +16,11 @@ const FIRST_ROUND_PARTITION_COUNT: u64 = 3;
 /// Each round may scan this many times the rows of the round before. More rounds would give
 /// tighter bounds, but each costs a sharded search one round trip.
 const ROUND_GROWTH: u64 = 8;
+/// With the bound of another segment, the first round needs no hits. It has at most about this many
+/// partitions, where a filter would otherwise make it most of a small segment.
+const MAX_BOUNDED_FIRST_ROUND_PARTITION_COUNT: u64 = 32;
+/// Later rounds of such a search have at least this many rows, since they rarely tighten the bound.
+const MIN_BOUNDED_ROUND_ROW_COUNT: u64 = 4096;
 const MIN_GROUP_COUNT: usize = 12;
 const MIN_PARTITION_COUNT: usize = 512;
 /// Pruning sorts this many partitions first, and then doubles their number.
@@ -144,6 +149,12 @@ impl<'a> Router<'a> {
         calibration: &Calibration,
     ) -> Vec<&'a List> {
         let (is_first, is_bounded) = (self.probed.is_empty(), max_distance < f32::INFINITY);
+        if is_first && is_bounded {
+            let partition_rows =
+                (self.directory.row_count).div_ceil(self.model.partition_count() as u64);
+            self.round_row_count = (self.round_row_count)
+                .min(MAX_BOUNDED_FIRST_ROUND_PARTITION_COUNT * partition_rows);
+        }
         let count = match self.options.nprobes {
             Some(nprobes) if is_first => sort_best(&mut self.pending, nprobes as usize),
             Some(_) if is_bounded => 0,
@@ -168,6 +179,9 @@ impl<'a> Router<'a> {
             }
         };
         self.round_row_count = self.round_row_count.saturating_mul(ROUND_GROWTH);
+        if is_first && is_bounded {
+            self.round_row_count = self.round_row_count.max(MIN_BOUNDED_ROUND_ROW_COUNT);
+        }
         self.probed_group_count = self.count_useful_groups(count);
         let mut lists = Vec::with_capacity(count);
         for mut pending in self.pending.drain(..count) {
