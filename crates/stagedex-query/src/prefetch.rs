@@ -26,6 +26,16 @@ struct SegmentSet<'a> {
     index_bytes: u64,
 }
 
+impl SegmentSet<'_> {
+    fn list_kinds(&self) -> Vec<(&IndexKind, &Segment)> {
+        Vec::from_iter(
+            self.segments
+                .iter()
+                .map(|&(kind, segment, _)| (kind, segment)),
+        )
+    }
+}
+
 /// An index file that this node should hold.
 struct AssignedFile<'a> {
     file: &'a FileRef,
@@ -47,7 +57,8 @@ impl Context<'_> {
     /// Loads the version's secondary replicas into the memory that is left, or onto the disk.
     pub fn load_secondary_replicas(&self) -> Result<()> {
         let (node, cache) = (self.node, &self.node.cache);
-        let mut files = self.assign_files(&self.list_segments())?;
+        let set = self.list_segments();
+        let mut files = self.assign_files(&set)?;
         files.retain(|assigned| assigned.role == FileRole::Secondary);
         let memory_bytes = cache.memory_capacity_bytes();
         (node.prefetch).for_each(&files, SECONDARY_THREAD_COUNT, |assigned| {
@@ -71,7 +82,8 @@ impl Context<'_> {
             }
             cache.set_redundancy(assigned.file, redundancy);
             Ok(())
-        })
+        })?;
+        self.warm_up_buckets(&set.list_kinds())
     }
 
     fn list_segments(&self) -> SegmentSet<'_> {
@@ -152,7 +164,7 @@ impl Context<'_> {
             IndexKind::Scalar { .. } => self.warm_up_ranks(segment),
             _ => Ok(()),
         })?;
-        self.warm_up_buckets(&set.segments)
+        self.warm_up_buckets(&set.list_kinds())
     }
 
     /// Loads the files of unfinished segments that this node will probably own. Placement moves a
