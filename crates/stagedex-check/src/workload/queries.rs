@@ -17,6 +17,8 @@ use crate::rows::{
 const MAX_LIMIT: usize = 100_000;
 /// Lets the server's own timeout arrive before the client's.
 const REPLY_MARGIN: Duration = Duration::from_secs(2);
+/// `verify` reads every file and takes no `timeout_ms`, so it gets the default of that field.
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(30);
 const REFUSED_CREDENTIALS: [Credential; 3] = [
     Credential::Missing,
     Credential::Unknown,
@@ -71,7 +73,10 @@ impl Workload {
 
     pub(super) async fn send_read(&self, node: &str, request: Request) {
         let start = self.recorder.get_time();
-        let timeout = self.options.query_timeout + REPLY_MARGIN;
+        let timeout = match request {
+            Request::VerifyVersion(_) => VERIFY_TIMEOUT,
+            _ => self.options.query_timeout + REPLY_MARGIN,
+        };
         let reply = self.send_once(node, &request, None, timeout).await;
         if let Reply::Rows(result) = &reply
             && !is_stale_result(&reply)
