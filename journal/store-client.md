@@ -67,3 +67,13 @@ build's last transfer, and SHA-256 triples the cost of a PUT. Each PUT to S3 now
 which the file store and MinIO were seen to verify; the client repeats a refused one. On both sides
 together it was 0.11% of the samples in a profile of `stagedex bench --rows 1000000`, in the dev
 profile on a processor with AVX-512.
+
+## Hedged reads on query nodes
+
+After a power loss of the stores, cold queries that began up to 7 s later timed out in the
+[independent check](fault-testing.md). A read that is in flight gets no reset, so it waits for its timeout
+of 10 s, and later queries wait for the same cache entry. We inferred this from the timing; it was not traced.
+
+A shorter timeout would abandon long transfers from a saturated store again and again. Instead, a
+read that has received nothing for 1 s gets a copy beside it, and the first to end wins. Workers do not
+hedge: their stores are saturated by design, and the scheduler runs backup attempts.

@@ -67,8 +67,9 @@ impl Node {
         options.thread_count = options.thread_count.max(1);
         let thread_count = options.thread_count;
         let runtime = Handle::current();
+        let store = store.with_low_latency();
         let files = store.with_retry_timeout(STORE_RETRY_TIMEOUT);
-        let files = Arc::new(files.create_file_source(runtime.clone()).with_low_latency());
+        let files = Arc::new(files.create_file_source(runtime.clone()));
         let memory_bytes = options.cache_size_bytes.min(options.memory_limit_bytes);
         let metadata_bytes = memory_bytes / METADATA_MEMORY_DIVISOR;
         let directory = options.cache_directory.as_deref();

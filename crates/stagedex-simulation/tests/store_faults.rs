@@ -61,6 +61,23 @@ fn a_write_is_recognized_after_any_single_fault() {
 }
 
 #[test]
+fn a_low_latency_read_outlasts_lost_responses_by_at_most_a_second() {
+    let (simulation, store, _) = set_up_head();
+    let file = simulation.block_on(store.write_file("file", vec!["content".into()]));
+    let (file, store) = (file.unwrap(), store.with_low_latency());
+    for outage_duration in (1..20).map(|count| count * SECOND * 7 / 10) {
+        let rule = (simulation.object_store()).add_persistent_rule(Fault::DropResponse, |_| true);
+        let (store, file) = (store.clone(), file.clone());
+        let read = simulation.spawn(async move { store.read_file(&file).await });
+        simulation.run_for(outage_duration);
+        rule.disable();
+        let outage_end = simulation.now();
+        assert_eq!(simulation.block_on(read), Some(Ok("content".into())));
+        assert!(simulation.now() - outage_end < SECOND * 11 / 10);
+    }
+}
+
+#[test]
 fn an_unanswered_write_is_refused_only_if_another_won_the_same_race() {
     for (fault, overwrite_count, is_refused) in [
         (Fault::DropResponse, 1, false),

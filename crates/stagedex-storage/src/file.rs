@@ -24,6 +24,7 @@ pub(crate) enum ReadGoal {
     /// Few requests, and a fair share of the connections for each task.
     Throughput,
     /// All requests at once, and none so long that one connection's bandwidth delays the read.
+    /// Stalled requests are hedged.
     Latency,
 }
 
@@ -87,6 +88,13 @@ fn plan_spans<'a>(requests: &[RangeRequest<'a>], max_span_bytes: u64) -> Result<
 }
 
 impl Store {
+    /// Makes each read finish sooner, with more requests and connections.
+    #[must_use]
+    pub fn with_low_latency(mut self) -> Self {
+        self.read_goal = ReadGoal::Latency;
+        self
+    }
+
     /// Writes the concatenation of `content`. No other content may ever be written to `path`.
     pub async fn write_file(&self, path: &str, content: Vec<Bytes>) -> Result<FileRef> {
         self.upload_file(EncodedFile::encode(path, content, 0))
@@ -216,15 +224,6 @@ impl Store {
 pub struct StoreFileSource {
     store: Store,
     runtime: Handle,
-}
-
-impl StoreFileSource {
-    /// Makes each read finish sooner, with more requests and connections.
-    #[must_use]
-    pub fn with_low_latency(mut self) -> Self {
-        self.store.read_goal = ReadGoal::Latency;
-        self
-    }
 }
 
 impl FileSource for StoreFileSource {

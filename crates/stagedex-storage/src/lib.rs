@@ -24,6 +24,7 @@ mod checksum;
 mod counters;
 mod endpoints;
 mod file;
+mod hedge;
 mod listing;
 mod options;
 mod probe;

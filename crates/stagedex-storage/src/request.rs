@@ -7,6 +7,8 @@ use futures::TryStreamExt;
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use stagedex_core::{BUFFER_ALIGNMENT, Error, ErrorKind, Result};
 
+use crate::file::ReadGoal;
+use crate::hedge::{ReadProgress, hedge_read};
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT};
 use crate::store::Location;
 use crate::{MAX_OBJECT_SIZE, Store};
@@ -61,8 +63,10 @@ impl Store {
         options: &GetOptions,
         initial_timeout: Duration,
     ) -> Result<(ObjectMeta, AlignedBuffer), Failure> {
+        let progress = &ReadProgress::default();
         let attempt = |timeout| async move {
             let response = self.send_get(location, options.clone(), timeout).await?;
+            progress.advance();
             let metadata = response.meta.clone();
             let length = response.range.end - response.range.start;
             if length > MAX_OBJECT_SIZE {
@@ -71,6 +75,7 @@ impl Store {
             let mut body = AlignedBuffer::with_capacity(length as usize);
             let mut chunks = response.into_stream();
             while let Some(chunk) = self.await_response(timeout, chunks.try_next()).await? {
+                progress.advance();
                 self.counters.read_bytes.add(chunk.len());
                 body.buffer.extend_from_slice(&chunk);
             }
@@ -81,7 +86,11 @@ impl Store {
             }
             Ok((metadata, body))
         };
-        self.retry(initial_timeout, attempt).await
+        let read = || self.retry(initial_timeout, attempt);
+        match self.read_goal {
+            ReadGoal::Throughput => read().await,
+            ReadGoal::Latency => hedge_read(self.environment(), progress, read).await,
+        }
     }
 
     /// Sends one PUT.
