@@ -83,3 +83,9 @@ which the test of the waiting time found.
 
 A power loss also closes no connection, so each of up to 128 pooled ones fails once. With a backoff
 after each, a probe would have got through four of them. A broken connection is now retried at once.
+
+## One swap for all waiting pins
+
+A node pinned one version at a time, and each swap competes with the leader's. Under back-to-back
+commits on busy stores, two queries for old versions waited over 5 s for their pins; the queue is the
+likely cause. A swap now pins every version that is waiting: 30 concurrent reads take one swap, not 30.

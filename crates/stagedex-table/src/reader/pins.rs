@@ -1,9 +1,10 @@
 //! One process's rights to use versions of one table, and the swaps that extend them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use stagedex_core::{Error, Result, SharedEnvironment};
 use stagedex_storage::WriteOutcome;
@@ -29,6 +30,17 @@ pub(super) struct Pins {
     rights: Mutex<BTreeMap<VersionId, Right>>,
     /// Held during a renewal, so that concurrent queries share one swap.
     renewal: tokio::sync::Mutex<()>,
+    /// The versions that wait for `renewal`. One swap pins them all.
+    waiting_versions: Mutex<BTreeSet<VersionId>>,
+}
+
+/// Keeps a version in [`Pins::waiting_versions`].
+struct WaitingVersion<'a>(&'a Pins, VersionId);
+
+impl Drop for WaitingVersion<'_> {
+    fn drop(&mut self) {
+        self.0.waiting_versions.lock().remove(&self.1);
+    }
 }
 
 impl Pins {
@@ -37,6 +49,7 @@ impl Pins {
             metadata,
             rights: Mutex::default(),
             renewal: tokio::sync::Mutex::default(),
+            waiting_versions: Mutex::default(),
         }
     }
 
@@ -83,23 +96,27 @@ impl Pins {
 
     /// Extends the right to `version` unless it is young. Fails if the version has expired.
     pub async fn renew_right(&self, version: VersionId) -> Result<()> {
+        self.waiting_versions.lock().insert(version);
+        let _waiting = WaitingVersion(self, version);
         let _guard = self.renewal.lock().await;
-        let mut record = self.rights.lock().get(&version).map(|right| right.record);
+        let mut records = BTreeMap::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !self.get_time_until_renewal(version).is_zero() {
                 return Ok(());
             }
             let start_time = self.environment().now();
-            let read = |stored| self.prepare_pin(stored, version, record);
-            let (stored, next, found) = self.metadata.read_with_head(None, read).await?;
-            record = Some(found);
-            if stored.head.latest == record {
-                self.record_right(found, start_time, &stored.head);
+            let read = |stored| self.prepare_pins(stored, version, &records);
+            let (stored, next, pinned) = self.metadata.read_with_head(None, read).await?;
+            if let Some(latest) = stored.head.latest.filter(|latest| latest.id == version) {
+                self.record_right(latest, start_time, &stored.head);
                 return Ok(());
             }
+            records = pinned;
             let send_time = self.environment().now();
             if let WriteOutcome::Applied(_) = self.metadata.swap_head(&stored, &next).await? {
-                self.record_right(found, send_time, &next);
+                for record in records.into_values() {
+                    self.record_right(record, send_time, &next);
+                }
                 return Ok(());
             }
             // The delay shifts this pin against the rhythm of the swaps that it lost to.
@@ -129,20 +146,33 @@ impl Pins {
         Some(right.record)
     }
 
-    /// Returns `stored`, its successor with the pin, and the record of `version`.
-    async fn prepare_pin(
+    /// Returns `stored`, its successor with pins of `version` and of the other waiting versions
+    /// that can be pinned, and their records.
+    async fn prepare_pins(
         &self,
         stored: StoredHead,
         version: VersionId,
-        record: Option<VersionRecord>,
-    ) -> Result<(StoredHead, Head, VersionRecord)> {
+        known_records: &BTreeMap<VersionId, VersionRecord>,
+    ) -> Result<(StoredHead, Head, BTreeMap<VersionId, VersionRecord>)> {
         let mut next = stored.head.create_successor();
         next.pin(version)?;
-        let record = match record {
-            Some(record) => record,
-            None => find_version(&self.metadata, &stored.head, version).await?,
+        let mut others = self.waiting_versions.lock().clone();
+        others.retain(|&other| other != version && self.get_time_until_renewal(other).is_zero());
+        let find_record = async |id: VersionId| {
+            let held = self.rights.lock().get(&id).map(|right| right.record);
+            match held.or(known_records.get(&id).copied()) {
+                Some(record) => Ok(record),
+                None => find_version(&self.metadata, &stored.head, id).await,
+            }
         };
-        Ok((stored, next, record))
+        let other_records = join_all(others.into_iter().map(&find_record));
+        let (record, other_records) = tokio::join!(biased; find_record(version), other_records);
+        let mut records = BTreeMap::from([(version, record?)]);
+        // The others get their errors in their own renewals.
+        let other_records = other_records.into_iter().flatten();
+        let pinned = other_records.filter(|record| next.pin(record.id).is_ok());
+        records.extend(pinned.map(|record| (record.id, record)));
+        Ok((stored, next, records))
     }
 
     /// Sleeps for a random part of `limit`, and for less than a second.

@@ -104,6 +104,21 @@ fn steady_exact_reads_renew_their_pin_in_the_background() {
 }
 
 #[test]
+fn concurrent_reads_of_different_versions_share_one_swap() {
+    run_scenario(async |cluster| {
+        for _ in 0..40 {
+            cluster.append(1).await;
+        }
+        let (_, reader) = cluster.start_reader();
+        let sequence = cluster.get_head().sequence;
+        let reads = (1..=30).map(|number| resolve_number(&reader, ReadTarget::Exact(number)));
+        assert_eq!(join_all(reads).await, Vec::from_iter(1..=30));
+        let head = cluster.get_head();
+        assert_eq!((head.sequence, head.pins.len()), (sequence + 1, 30));
+    });
+}
+
+#[test]
 fn bounded_reads_survive_an_outage_for_half_of_pin_ttl() {
     run_scenario(async |cluster| {
         let (node, reader) = cluster.start_reader();
