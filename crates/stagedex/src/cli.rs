@@ -128,8 +128,9 @@ fn run_on_runtime(command: Command) -> Result<()> {
         .enable_all()
         .build()?;
     let result = runtime.block_on(command.run());
-    // Blocking work that is still running has no one to report to.
-    runtime.shutdown_background();
+    // The process ends with the command. A shutdown would make threads that still wait on one of
+    // the runtime's timers panic.
+    std::mem::forget(runtime);
     result
 }
 
