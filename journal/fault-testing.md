@@ -17,7 +17,7 @@ The tests of each crate were written by its author, against its own types. Nothi
 | No grace period after a fault | Excuse a second or two | It would have hidden the second bug. |
 | A write's first attempt has a timeout of 1 s, and a fifth of the writes are sent twice at once | Long timeouts | Repeats then race their own originals. |
 
-`tests/corrupted_histories.rs` damages a correct history, at least once for each `Promise`, and expects the matching violation.
+`tests/histories` damages a correct history, at least once for each `Promise`, and expects the matching violation. [The scripts](../crates/stagedex-check/machines/README.md) of the longer runs are beside the crate.
 
 ## The list
 
@@ -28,31 +28,34 @@ The tests of each crate were written by its author, against its own types. Nothi
 | Each version is one requested commit, with the right `operation`, or is `auto_index` | `SingleCommitPerVersion` |
 | A build is refused exactly after a restore or a build of the same index | `ConflictRule` |
 | A build or import has one final state, also when an abort races its commit | `SingleBuildOutcome` |
+| An append that gets 429 has no effect | `ExactRows` |
 | A repeat of an idempotency key returns the first result; another body gets 409 | `Idempotency` |
 | **3.** A result has each matching row of its version once, or `limit` of them. This covers appends, transactions, imports, upserts, deletes, restores, repeated keys, integer and string keys, and a re-created name. Row counts add up. | `ExactRows` |
+| Returned values: decimals, dates, booleans, lists, structs and nulls; written as JSON Lines, Parquet and Arrow; read as JSON and Arrow. A null is no vector hit, and follows SQL's logic in filters. | `ColumnValues`, `ExactRows` |
 | Order and ties; distances under `l2`, `cosine` and `dot`, within 5% or exact; `l2` without an index | `Ranking` |
-| Recall@10 of 0.95, with and without a filter | `Recall` |
-| BM25 of words and phrases with the whole version's statistics; deleted rows leave them at the next build; no better row is omitted | `TextScores` |
+| Recall@10 of 0.95, with and without a filter, for `pq` and `rabitq` | `Recall` |
+| BM25 of words and phrases, summed over the selected columns, with the whole version's statistics; deleted rows leave them at the next build; no better row is omitted | `TextScores` |
 | Reciprocal rank fusion with k = 60 | `FusedScores` |
 | `bounded`, `strong`, `min_version` and `version`; `staleness_ms` is truthful and at most half of `pin_ttl` | `Freshness` |
 | **4.** A version is readable for `pin_ttl` after its use, and for the retention time | `PinnedVersion` |
-| `verify` passes, and the latest version's files exist | `IntactFiles` |
+| `verify` names exactly the damaged files, and the latest version's files exist. A query gets a right result or the name of a damaged file, and no error after the repair. | `IntactFiles` |
 | Old versions, orphans, metadata and a dropped table's files go in time, on every store endpoint | `Cleanup` |
 | No node finds a dropped table | `DroppedTable` |
-| **5.** Every node that is up and reaches the store serves every query. A full store fails only queries with `version`. | `Availability` |
+| **5.** Every node that is up and reaches the store serves every query and `verify`, also over TLS. A full store fails only those with `version`, and a burst only gets 429. | `Availability` |
 | A warm node serves bounded queries during a store outage | `OutageAvailability` |
 | Every write and build ends after the last fault | `Progress` |
 | Reads work with the read-only key; writes get 403 with it, and 401 with none or an unknown one | `Authorization` |
 | Every error has the documented form, status and `retryable` | `DocumentedReply` |
 
-Four checks are weaker than they sound.
+Five checks are weaker than they sound.
 
 - Any of the rows deleted since the last build may count in BM25's statistics, so a score is checked against an interval. Append-only and idle tables make that interval exact to 0.01%.
 - A fused score's vector rank is checked only when the search is exact or returns every row.
 - Nothing outside tells the archive from leaked metadata, so 4 objects and one more for each 64 transactions are allowed.
+- While any node is impaired, a coordinator may serve a stale result that says so, because it may forward to that node. Until run 8, and in `random_faults.rs`, every node may.
 - Only a table without a commit for 15 s counts as warm. On a busy table, a bounded query during an outage fails if it needs a fragment that the node has not read yet.
 
-**Not checked under faults:** TLS, Parquet and Arrow request bodies, Arrow responses, other column types, nulls, other tokenizers, several text columns, `nprobes`, `rabitq`, `flat_scan_row_count`, attempt counts, the size limits, 429, damaged files, the client commands and the Python client. The other test suites cover these, but their authors wrote the code. The timers are seconds, not the defaults, and the store is always `stagedex store`.
+**Not checked under faults:** timestamps, binary columns and maps, other tokenizers, `nprobes`, `flat_scan_row_count`, attempt counts, the size limits, writes and builds on damaged files, the client commands and the Python client. The other test suites cover these, but their authors wrote the code. Bursts ran on one machine only. The timers are seconds, not the defaults, tables have at most 100,000 rows, and the store is always `stagedex store`.
 
 ## Runs on one machine
 
@@ -96,6 +99,7 @@ No run lost an acknowledged commit or returned a wrong row. Mean recall@10 was a
 | Changes during the speed work, up to abc046d | None touched the checker, `random_faults.rs` or an existing fault test. Imports added tests, and let the model accept the sweep of an import's lost attempts, as of a build's. |
 | Changes from eb4a4fe to 1494cb5 | No limit, timing or seed changed. Most are renames and new tests. `drop_aborts_builds_and_starts_a_new_incarnation` and `commit_waits_for_its_hook_until_the_timeout` assert the same facts through other calls. The checker's own extension gave the `faults` suites titles of varying length, other rows and more checks. |
 | 2adf898: `release_hold` judges a request together with its repeats | The test was wrong, and failed once under load. A record that is held for over 3 s is sent again, and the copies race when released: with a 4 s hold, the first lost in 2 of 4 runs. A reviewer who did not write the change found it as strict. |
+| c136850: `bounded_reads_survive_an_outage_for_half_of_pin_ttl` lets a read wait 400 ms | Accepted. The old test asserted that no read waits in an outage, which no document promised, and which excludes a fresh result at the outage's end. The arrival times and all other assertions are the same, and a new test demands that freshness. |
 
 ## Comparison with the interface
 
@@ -128,7 +132,7 @@ Three file stores behind `--store-endpoints`, 2 coordinators, 4 query nodes and 
 | The same for 20 minutes, on 970becf | 7 MiB | 49,151 | None |
 | The same, on 2adf898 | 7 MiB | 15,164 | None |
 
-No result was wrong. The first cache was below the documented size, and the workload adds about seven tiny fragments a second, which nothing compacts. At 765 fragments, a query for all rows made 1,800 store requests each time, and the nodes fell behind for good. We attribute the second run's timeouts to the machine: the same query took 0.6 s at half the load. The size of the sharded table was chosen from these runs, so the check says nothing about an overloaded tier. In the second run, both worker processes of one host also vanished during a pause, without a log line. They belonged to different deployments, which points to an outside signal; it did not recur once exit statuses were logged.
+No result was wrong. The first cache was below the documented size, and the workload adds about seven tiny fragments a second, which nothing compacts. At 765 fragments, a query for all rows made 1,800 store requests each time, and the nodes fell behind for good. We attribute the second run's timeouts to the machine: the same query took 0.6 s at half the load. The size of the sharded table was chosen from these runs, so the check says nothing about an overloaded tier. In the second run, both worker processes of one host also vanished during a pause, without a log line. It recurred later with exit statuses logged: the kernel sends SIGHUP to a stopped process whose process group becomes orphaned. The scripts now start each process in its own session.
 
 ## Run 6 on 30 machines: no wrong result, 81 reports
 
@@ -149,4 +153,38 @@ The checker compared 68,970 results of 86 tables, across 1,554 committed builds,
 | 53 `Availability` | A reset, within 67 ms, on the first queries to a node after its power loss. In all 11 pairs of client and node, no query was served before the last reset. | The harness: the client drains its pool of connections that the power loss never closed. |
 | 2 `Freshness` | 1.2 and 1.6 s after all stores were back from a power loss, a bounded result was 1.5 s stale, and reported that | **The system, not fixed.** The bound of 1 s does not hold again at the moment that the store answers. The likely cause, which is unconfirmed, is the backoff of retries on connections that are dead in the same way. |
 
-The check was not loosened and the run was not repeated, so it has not passed. A repeat should time every fault on the client's clock, and retry a query once when a reused connection is reset. Whether a worker held a task when it was hit was not recorded.
+A reviewer who had written none of the harness recomputed these judgements from the records.
+
+- **The 26 are confirmed.** Each node served no query between such a failure and its recorded fault, no process exited unexpectedly, and the largest lead differs by client: 1, 43, 60 and 90 ms.
+- **The 53 are confirmed.** In each of the 11 pairs, the resets (1 to 14) were fewer than the client's earlier peak of concurrent queries to that node (9 to 21), which is the size of its pool.
+- **The 2 were an undercount.** 34 results reported over 1 s of staleness after the store was back, following all six power losses of stores and one kill. The checker let a version stay stale after a fault, if its successor had been committed before the fault's end. That was a grace period. The fix is c136850.
+
+## One clock for faults and requests
+
+| Option | Result |
+| --- | --- |
+| Widen each fault by 100 ms | Rejected: a grace period, which would have hidden bug 2. |
+| Ask the client's machine for the time before and after each fault | Used for signals, clock steps and full disks, which the scripts inject. |
+| The same for partitions and power losses | Rejected: they come from outside, and a command around each would widen it by its own latency. |
+| Observe them with UDP probes from the client, through each server and each store | Used. Partitions of 9 s were recorded as at most 9.13 s. Only lost probes count, so a slow machine excuses nothing. Nobody lists the impaired nodes any more, which was the mistake of run 2. |
+| A new connection for each query | Rejected: it would hide a server that breaks idle connections. |
+| Repeat a query once, within its timeout, after the reset of a reused connection | Used. The reset is recorded, and is itself a violation unless that node lost power since the connection's last use. |
+
+A stale result is now permitted only if a fault overlaps the query itself. An injector waits up to 2 s for the leader to list a task for its worker, and records whether it did. A reviewer who did not write these changes found them at least as strict.
+
+## Run 7 on 19 machines: three more bugs
+
+Three deployments and five clients ran on c136850 for 10 minutes, on 3 stores, 3 coordinators, 6 query nodes, 6 workers and one client machine. `one-machine.json` has the workload. There were 18 partitions of 9 s and 16 power losses, 4 of them inside a partition, besides the signals, clock steps and full disks of the scripts. 194 of 396 workers held a task when they were hit. The run used 7.5 core-hours.
+
+The checker compared 33,682 results, across 421 committed builds, 323 imports, 47 drops and 54 damaged files. The lowest mean recall@10 was 0.974. No row, value or score was wrong, no commit was lost, and no result was stale outside a fault. All 308 bounded queries to warm nodes in a store outage were served. No report came from a clock or a pooled connection.
+
+| Reports | What the record shows | Judgement |
+| --- | --- | --- |
+| 779 `IntactFiles`, `DocumentedReply` | A fragment of 1,025 to 4,096 rows with a boolean, list or struct column was "damaged" from its first read, without any fault. | **Bug 4**, in the reader; the stored files were intact. The first run with such columns found it. |
+| 30 `Availability` | While one or two sharded nodes had lost only the store, queries to the healthy ones timed out. | **Bug 5.** They waited for those peers, which still answered pings. Bug 1 had the same form. |
+| 10 `Availability` | Queries with cold caches timed out, although they started up to 7.2 s after the stores were back from a power loss. | **Bug 6.** |
+| 2 `Availability` | A query of 29 words for all 40,000 rows timed out without a fault. | The caches of 1 MiB are half the documented size for that table. On one machine, the query made about 290 store requests for 63 MB. |
+| 5 `Availability` | A coordinator whose clock was 10 minutes behind refused the query nodes' certificate as not yet valid. | The harness: the certificate was younger than that. It is now valid from 2020. |
+| 18 `Availability` | `verify` of the busiest table took over 7 s; served ones took up to 6.95 s. | The harness: the new rule had taken its timeout from the queries, and no document gives one. It is now 30 s. |
+
+A reviewer accepted the last two changes.

@@ -150,6 +150,13 @@ class Recorder:
     def list_faults(self) -> list[dict[str, Any]]:
         faults = [json.loads(fault) for fault in self.reported_faults]
         faults += convert_gaps(self.layout, self.gaps)
+        query_urls = self.layout.list_urls(self.layout.list_machines("query"))
+        for fault in faults:
+            impaired_urls = fault["impaired_nodes"]
+            if impaired_urls:
+                fault["healthy_query_nodes"] = [
+                    url for url in query_urls if url not in impaired_urls
+                ]
         return sorted(faults, key=lambda fault: fault["start"])
 
 

@@ -51,6 +51,10 @@ pub struct Fault {
     /// The URLs of the nodes that were down, or cut off from the client or the store. All others
     /// must serve every query.
     pub impaired_nodes: Vec<String>,
+    /// The other query nodes, whose results must stay fresh. Any node that is not listed may be a
+    /// coordinator, and forward the stale result of an impaired one.
+    #[serde(default)]
+    pub healthy_query_nodes: Vec<String>,
     /// Whether the store's clock was set, which shifts the retention time.
     #[serde(default)]
     pub changes_store_clock: bool,
@@ -410,6 +414,13 @@ impl History {
     pub fn find_drop(&self) -> Option<&Exchange> {
         let mut exchanges = self.exchanges.iter();
         exchanges.find(|exchange| exchange.reply == Reply::Dropped)
+    }
+
+    /// Whether a fault during `exchange` permits a result that is over 1 s stale.
+    pub fn permits_staleness(&self, exchange: &Exchange) -> bool {
+        self.list_faults(exchange.start, exchange.end).any(|fault| {
+            !fault.impaired_nodes.is_empty() && !fault.healthy_query_nodes.contains(&exchange.node)
+        })
     }
 
     /// Whether the node of `exchange` was impaired at any time during it.

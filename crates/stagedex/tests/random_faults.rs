@@ -251,6 +251,15 @@ fn get_bucket_options(cluster: &LocalCluster) -> BucketOptions {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_through_random_faults() {
+    check_random_faults(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_for_nulls_and_every_format() {
+    check_random_faults(true).await;
+}
+
+async fn check_random_faults(is_extended: bool) {
     let seed = std::env::var("STAGEDEX_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
     let directory = tempfile::tempdir().unwrap().keep();
     println!("seed {seed}, history and logs in {}", directory.display());
@@ -278,6 +287,7 @@ async fn promises_hold_through_random_faults() {
         api_key: None,
         table: "items".to_owned(),
         auto_index: true,
+        is_extended,
         seed: seed.try_into().unwrap(),
         initial_row_count: 5000,
         queries_per_second: 40,

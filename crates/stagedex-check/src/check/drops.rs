@@ -20,11 +20,10 @@ pub(super) fn exclude_results_of_predecessor<'a>(
         MAX_BOUNDED_STALENESS_MS..=history.timers.pin_ttl_ms / 2 + ROUNDING_MS;
     let is_excluded = |exchange: &Exchange| match (&exchange.request, &exchange.reply) {
         (Request::Query(query), Reply::Rows(result)) => {
-            let mut faults = history.list_faults(exchange.start, exchange.end);
             query.consistency == Consistency::Bounded
                 && permitted_staleness_ms.contains(&result.staleness_ms)
                 && exchange.start <= creation.start + result.staleness_ms
-                && faults.any(|fault| !fault.impaired_nodes.is_empty())
+                && history.permits_staleness(exchange)
         }
         _ => false,
     };

@@ -44,10 +44,8 @@ fn check_staleness(
     let superseded_time = model.get_visible_time(version + 1).unwrap_or(Time::MAX);
     let actual_ms = exchange.start.saturating_sub(superseded_time);
     report.raise_statistic("max staleness_ms", reported_ms);
-    // A coordinator may forward the query to any node, so any node's impairment counts.
-    let mut faults = history.list_faults(exchange.start, exchange.end);
     let max_reported_ms = (history.timers.pin_ttl_ms / 2).max(MAX_BOUNDED_STALENESS_MS);
-    let limit_ms = match faults.any(|fault| !fault.impaired_nodes.is_empty()) {
+    let limit_ms = match history.permits_staleness(exchange) {
         true => max_reported_ms,
         false => MAX_BOUNDED_STALENESS_MS,
     };

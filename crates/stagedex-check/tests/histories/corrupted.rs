@@ -423,3 +423,15 @@ fn an_outage_that_is_recorded_for_each_node_is_one_outage() {
     let promises = fixture.list_violated_promises();
     assert_eq!(promises, [Promise::OutageAvailability]);
 }
+
+#[test]
+fn a_healthy_query_node_is_fresh_while_another_is_impaired() {
+    for (is_query_node, expected) in [(false, &[][..]), (true, &[Promise::Freshness])] {
+        let mut fixture = Fixture::new()
+            .with_reply(BOUNDED_SCAN, create_scan_result(4))
+            .with_result(BOUNDED_SCAN, |result| result.staleness_ms = 2000);
+        let fault = fixture.add_fault(BOUNDED_SCAN, "http://other");
+        fault.healthy_query_nodes = Vec::from_iter(is_query_node.then(|| NODE.to_owned()));
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}
