@@ -27,6 +27,7 @@ mod file;
 mod hedge;
 mod listing;
 mod options;
+mod placement;
 mod probe;
 mod record;
 mod request;

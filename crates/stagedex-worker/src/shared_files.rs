@@ -19,17 +19,6 @@ pub(crate) fn is_shared_file(path: &str) -> bool {
     (SHARED_FILE_SUFFIXES.iter()).any(|suffix| path.ends_with(suffix))
 }
 
-/// A stripe belongs to the transaction and attempt of its file, but no output lists it, so cleanup
-/// removes it once the build has ended.
-fn get_stripe_path(layout: &TableLayout, path: &str, index: u64) -> String {
-    match layout.parse_path(path) {
-        Some(TableObject::File(transaction, name)) => {
-            layout.get_file_path(transaction, &format!("{name}-stripe-{index}"))
-        }
-        _ => format!("{path}-stripe-{index}"),
-    }
-}
-
 pub(crate) struct SharedFiles {
     store: Store,
     contents: Cache<Arc<str>, Bytes>,
@@ -48,6 +37,18 @@ impl SharedFiles {
         Self { store, contents }
     }
 
+    /// A stripe belongs to the transaction and attempt of its file, but no output lists it, so
+    /// cleanup removes it once the build has ended.
+    fn get_stripe_path(&self, layout: &TableLayout, path: &str, index: u64) -> String {
+        let create_path = |prefix: &str| match layout.parse_path(path) {
+            Some(TableObject::File(transaction, name)) => {
+                layout.get_file_path(transaction, &format!("{name}-{prefix}stripe-{index}"))
+            }
+            _ => format!("{path}-{prefix}stripe-{index}"),
+        };
+        self.store.choose_path(path, index, create_path)
+    }
+
     pub fn get_cached_file(&self, file: &FileRef) -> Option<Bytes> {
         self.contents.get(&file.path)
     }
@@ -64,7 +65,7 @@ impl SharedFiles {
         layout: &TableLayout,
         file: &FileRef,
     ) -> Result<Bytes> {
-        let get_path = |index| get_stripe_path(layout, &file.path, index);
+        let get_path = |index| self.get_stripe_path(layout, &file.path, index);
         let read = || runtime.block_on(self.store.read_striped_file(file, get_path));
         let content = self.contents.try_get_with(file.path.clone(), read);
         content.map_err(Arc::unwrap_or_clone)
@@ -72,7 +73,7 @@ impl SharedFiles {
 
     pub async fn upload_file(&self, layout: &TableLayout, encoded: EncodedFile) -> Result<FileRef> {
         let path = encoded.file.path.clone();
-        let get_path = |index| get_stripe_path(layout, &path, index);
+        let get_path = |index| self.get_stripe_path(layout, &path, index);
         self.store.upload_striped_file(encoded, get_path).await
     }
 }

@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 use stagedex_index::{KeyColumn, KeyColumnBuilder};
 use stagedex_rows::{FragmentEncoder, Input, InputPart};
-use stagedex_storage::EncodedFile;
-use stagedex_table::NewFragment;
+use stagedex_storage::{EncodedFile, Store};
+use stagedex_table::{NewFragment, TransactionId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::key_set::KeyBudget;
@@ -98,9 +98,11 @@ impl WriteTransaction<'_> {
     }
 
     /// Returns the fragments that hold the rows of `input`, in the order of those rows.
+    /// `input_index` numbers the inputs of a transaction, to spread them over the endpoints.
     pub async fn upload_input(
         &self,
         input: &Input,
+        input_index: u32,
         schema: &Arc<Schema>,
         key_budget: Option<KeyBudget>,
     ) -> Result<Vec<UploadedFragment>> {
@@ -111,16 +113,20 @@ impl WriteTransaction<'_> {
         let part_bytes = compute_part_bytes(options.fragment_bytes);
         let parts =
             (self.writer.slots).inspect_input(input, move |input| input.split_parts(part_bytes));
-        let uploads = stream::iter(parts.await?).map(|part| {
-            self.upload_part(PartEncoder {
-                input: input.clone(),
-                part,
-                schema: schema.clone(),
-                path_prefix: self.create_unique_path("data"),
-                fragment_bytes: options.fragment_bytes,
-                key_budget: key_budget.clone(),
-            })
-        });
+        let uploads =
+            stream::iter((u64::from(input_index)..).zip(parts.await?)).map(|(ordinal, part)| {
+                self.upload_part(PartEncoder {
+                    input: input.clone(),
+                    part,
+                    schema: schema.clone(),
+                    path_prefix: self.create_unique_path("data"),
+                    store: self.writer.store.clone(),
+                    transaction: self.id(),
+                    ordinal,
+                    fragment_bytes: options.fragment_bytes,
+                    key_budget: key_budget.clone(),
+                })
+            });
         uploads.buffered(options.parallelism).try_concat().await
     }
 
@@ -148,11 +154,21 @@ struct PartEncoder {
     part: InputPart,
     schema: Arc<Schema>,
     path_prefix: String,
+    store: Store,
+    transaction: TransactionId,
+    ordinal: u64,
     fragment_bytes: u64,
     key_budget: Option<KeyBudget>,
 }
 
 impl PartEncoder {
+    fn choose_path(&self, fragment_index: usize) -> String {
+        let series = format!("{}.{fragment_index}", self.transaction);
+        let create_path =
+            |prefix: &str| format!("{}.{prefix}{fragment_index}.parquet", self.path_prefix);
+        self.store.choose_path(&series, self.ordinal, create_path)
+    }
+
     fn encode_fragments(
         &self,
         uploads: &mpsc::Sender<EncodedFile>,
@@ -178,7 +194,7 @@ impl PartEncoder {
             }
             // Waiting before `finish` keeps a third complete file out of memory.
             let slot = futures::executor::block_on(uploads.reserve()).map_err(|_| cancelled())?;
-            let path = format!("{}.{}.parquet", self.path_prefix, fragments.len());
+            let path = self.choose_path(fragments.len());
             let (file, fragment) = finish_fragment(encoder, &path)?;
             slot.send(file);
             fragments.push(UploadedFragment {

@@ -218,7 +218,7 @@ impl WriteTransaction<'_> {
                 schema => self.propose_record(&schema_path, schema).await?,
             },
         };
-        let uploaded = self.upload_input(input, &schema, None).await?;
+        let uploaded = self.upload_input(input, part_index, &schema, None).await?;
         let fragments: Vec<_> = uploaded.into_iter().map(|new| new.fragment).collect();
         let summary = PartSummary {
             fingerprint: input.fingerprint() as u64,

@@ -209,7 +209,7 @@ impl WriteTransaction<'_> {
 
     async fn commit_input(&self, input: &Input, fingerprint: Fingerprint) -> Result<Outcome> {
         let schema = self.choose_schema(input).await?;
-        let uploaded = self.upload_input(input, &schema, None).await?;
+        let uploaded = self.upload_input(input, 0, &schema, None).await?;
         let rows = NewRows {
             schema: Schema::clone(&schema),
             fragments: uploaded.into_iter().map(|new| new.fragment).collect(),
@@ -227,7 +227,7 @@ impl WriteTransaction<'_> {
     async fn commit_upsert(&self, input: &Input, fingerprint: Fingerprint) -> Result<Outcome> {
         let schema = self.choose_schema(input).await?;
         let budget = KeyBudget::new(self.writer.options.max_upsert_key_bytes);
-        let uploaded = self.upload_input(input, &schema, Some(budget)).await?;
+        let uploaded = self.upload_input(input, 0, &schema, Some(budget)).await?;
         let (fragments, keys) = uploaded
             .into_iter()
             .map(|new| (new.fragment, new.keys))
