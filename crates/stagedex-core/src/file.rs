@@ -57,6 +57,12 @@ pub trait FileSource: Send + Sync {
     /// Returns one buffer for each request. The requests are fetched concurrently.
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>>;
 
+    /// Like [`Self::read_ranges`], for content that has checksums of its own: the buffers may be
+    /// corrupt and unaligned. A range of an intermediate file then costs one request of its length.
+    fn read_unverified_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
+        self.read_ranges(requests)
+    }
+
     fn read_range(&self, file: &FileRef, range: Range<u64>) -> Result<Bytes> {
         Ok(self.read_ranges(&[(file, range)])?.swap_remove(0))
     }

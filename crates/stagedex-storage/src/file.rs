@@ -1,10 +1,11 @@
 //! Writes and verified reads of immutable files.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use stagedex_core::{Error, ErrorKind, FileRef, FileSource, RangeRequest, Result};
 use tokio::runtime::Handle;
@@ -138,6 +139,36 @@ impl Store {
             }
         }
         Ok(buffers)
+    }
+
+    /// The asynchronous form of [`FileSource::read_unverified_ranges`].
+    pub async fn read_unverified_ranges(
+        &self,
+        requests: &[RangeRequest<'_>],
+    ) -> Result<Vec<Bytes>> {
+        let mut reads: Vec<BoxFuture<'_, _>> = (requests.iter().enumerate())
+            .map(|(index, (file, range))| {
+                let read = self.read_unverified_range(file, range.clone());
+                read.map_ok(move |content| (index, content)).boxed()
+            })
+            .collect();
+        // The readers of an exchange start together, and must not all ask the same endpoints first.
+        let random = self.environment().generate_random() as usize;
+        reads.rotate_left(random.checked_rem(requests.len()).unwrap_or(0));
+        let reads = stream::iter(reads).buffer_unordered(self.read_goal.get_max_concurrent_count());
+        let contents: BTreeMap<_, _> = reads.try_collect().await?;
+        Ok(contents.into_values().collect())
+    }
+
+    async fn read_unverified_range(&self, file: &FileRef, range: Range<u64>) -> Result<Bytes> {
+        file.check_range(&range)?;
+        let table_range = ChecksumTable::get_object_range(file)?;
+        if range.is_empty() || range.start < table_range.start {
+            return self.read_range(file, range).await;
+        }
+        let shift = table_range.end - table_range.start;
+        let content = self.download_range(file, range.start + shift..range.end + shift);
+        Ok(content.await?.into_bytes())
     }
 
     /// Returns the object's bytes, checksum table included, in an aligned buffer. Only the size is

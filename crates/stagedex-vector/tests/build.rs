@@ -50,7 +50,7 @@ fn merge_rounds_keep_every_live_row_once() {
     let options = BuildOptions {
         task_row_count: Some(300),
         task_memory_bytes: 256 << 10,
-        min_read_bytes: 8 << 10,
+        min_read_bytes: 64 << 10,
         ..BuildOptions::new(Metric::L2)
     };
     let graph = plan_graph(&table, options);

@@ -1,19 +1,21 @@
 //! Intermediate files that consist of numbered sections, one for each consumer.
 //!
 //! A file starts with the offsets of its sections, so that no task output and no coordinator holds
-//! an offset for each pair of producer and consumer.
+//! an offset for each pair of producer and consumer. Files of rows with few sections instead have a
+//! [`SectionIndex`] in their task's output.
 
 use std::ops::Range;
 
 use bytemuck::pod_collect_to_vec;
 use bytes::Bytes;
-use stagedex_core::{Result, TaskOutput};
+use stagedex_core::{Error, FileRef, Result, RowChecksum, TaskOutput, codec, split_by_bytes};
 
+use super::section_index::{MAX_INDEXED_SECTION_COUNT, SectionIndex};
 use super::step::{Step, convert_to_bytes};
 
 const OFFSET_BYTES: u64 = size_of::<u64>() as u64;
-/// Bounds the memory of offsets and the number of concurrent reads.
-const MAX_BATCH_FILE_COUNT: usize = 256;
+/// Bounds the memory of the blocks that are read for offsets.
+const MAX_OFFSET_READ_COUNT: usize = 256;
 
 /// For each section, the buffers whose concatenation is its content.
 pub type Sections = Vec<Vec<Bytes>>;
@@ -40,81 +42,173 @@ pub fn encode_sections(sections: Sections) -> Vec<Bytes> {
         .collect()
 }
 
-/// Reads `sections` of every input file, and passes them to `visit` in batches of at most
-/// `batch_bytes`, or of one file's share if that is larger.
+/// Writes the exchange files of a shuffle or merge task.
+#[derive(Default)]
+pub struct RowFileWriter {
+    files: Vec<FileRef>,
+    /// One for each file, or none if the files have too many sections.
+    indexes: Vec<SectionIndex>,
+}
+
+impl RowFileWriter {
+    /// All files of a task have the same number of `sections`.
+    pub fn write_file(&mut self, step: Step<'_>, stage: &str, sections: Sections) -> Result<()> {
+        let chunks = if sections.len() <= MAX_INDEXED_SECTION_COUNT {
+            let (index, chunks) = SectionIndex::encode(sections);
+            self.indexes.push(index);
+            chunks
+        } else {
+            encode_sections(sections)
+        };
+        let name = format!("{stage}-{}", self.files.len());
+        let file = step.context.write_intermediate_file(&name, chunks)?;
+        self.files.push(file);
+        Ok(())
+    }
+
+    pub fn into_output(self, rows: RowChecksum) -> TaskOutput {
+        TaskOutput {
+            files: self.files,
+            metadata: match self.indexes.is_empty() {
+                true => Bytes::new(),
+                false => codec::encode(&self.indexes),
+            },
+            rows,
+        }
+    }
+}
+
+/// The sections that a task reads from one file.
+struct FilePart<'a> {
+    file: &'a FileRef,
+    /// The start of each section, and then the end of the last.
+    offsets: Vec<u64>,
+    index: Option<SectionIndex>,
+}
+
+impl FilePart<'_> {
+    fn get_range(&self) -> Range<u64> {
+        self.offsets[0]..self.offsets[self.offsets.len() - 1]
+    }
+
+    /// Returns the content of each section, or `None` if one fails its checksum.
+    fn split_sections(&self, first_section: u32, mut bytes: Bytes) -> Option<Vec<Bytes>> {
+        let split_section = |(section, ends): (u32, &[u64])| {
+            let content = bytes.split_to((ends[1] - ends[0]) as usize);
+            match &self.index {
+                Some(index) => index.verify_section(section, content),
+                None => Some(content),
+            }
+        };
+        let sections = (first_section..).zip(self.offsets.windows(2));
+        sections.map(split_section).collect()
+    }
+}
+
+/// Reads the offsets of `sections` from the start of each of `files`.
+fn read_offsets<'a>(
+    step: Step<'_>,
+    files: &[&'a FileRef],
+    sections: &Range<u32>,
+) -> Result<Vec<FilePart<'a>>> {
+    let range =
+        u64::from(sections.start) * OFFSET_BYTES..(u64::from(sections.end) + 1) * OFFSET_BYTES;
+    let mut parts = Vec::new();
+    for files in files.chunks(MAX_OFFSET_READ_COUNT) {
+        let requests: Vec<_> = files.iter().map(|&file| (file, range.clone())).collect();
+        let offsets = step.context.files().read_ranges(&requests)?;
+        parts.extend(files.iter().zip(offsets).map(|(file, offsets)| FilePart {
+            file,
+            offsets: pod_collect_to_vec(&offsets),
+            index: None,
+        }));
+    }
+    Ok(parts)
+}
+
+/// Reads `sections` of every input file, which [`encode_sections`] encoded. Passes them to `visit`
+/// in batches of at most `batch_bytes`, or of one file's share if that is larger.
 pub fn read_sections(
     step: Step<'_>,
+    sections: Range<u32>,
+    batch_bytes: u64,
+    visit: impl FnMut(Sections) -> Result<()>,
+) -> Result<()> {
+    let files: Vec<_> = step.inputs.iter().flat_map(|input| &input.files).collect();
+    let parts = read_offsets(step, &files, &sections)?;
+    visit_parts(step, parts, sections, batch_bytes, visit)
+}
+
+/// Like [`read_sections`], for the files of [`RowFileWriter`].
+pub fn read_row_sections(
+    step: Step<'_>,
+    sections: Range<u32>,
+    visit: impl FnMut(Sections) -> Result<()>,
+) -> Result<()> {
+    let (unindexed, indexed): (Vec<_>, Vec<_>) =
+        (step.inputs.iter()).partition(|input| input.metadata.is_empty());
+    let files: Vec<_> = unindexed.iter().flat_map(|input| &input.files).collect();
+    let mut parts = read_offsets(step, &files, &sections)?;
+    for input in indexed {
+        let indexes: Vec<SectionIndex> = codec::decode(&input.metadata)?;
+        parts.extend(
+            input
+                .files
+                .iter()
+                .zip(indexes)
+                .map(|(file, index)| FilePart {
+                    file,
+                    offsets: index.list_offsets(sections.clone()),
+                    index: Some(index),
+                }),
+        );
+    }
+    visit_parts(step, parts, sections, step.plan.batch_bytes, visit)
+}
+
+fn visit_parts(
+    step: Step<'_>,
+    mut parts: Vec<FilePart<'_>>,
     sections: Range<u32>,
     batch_bytes: u64,
     mut visit: impl FnMut(Sections) -> Result<()>,
 ) -> Result<()> {
     let source = step.context.files();
-    let offset_range =
-        u64::from(sections.start) * OFFSET_BYTES..(u64::from(sections.end) + 1) * OFFSET_BYTES;
-    let files: Vec<_> = step.inputs.iter().flat_map(|input| &input.files).collect();
-    let (mut batch, mut buffered_bytes) = (vec![Vec::new(); sections.len()], 0);
-    for files in files.chunks(MAX_BATCH_FILE_COUNT) {
-        let requests: Vec<_> = files
-            .iter()
-            .map(|&file| (file, offset_range.clone()))
-            .collect();
-        let offsets = source
-            .read_ranges(&requests)?
-            .into_iter()
-            .map(|bytes| pod_collect_to_vec::<u8, u64>(&bytes));
-        let parts = files
-            .iter()
-            .zip(offsets)
-            .map(|(&file, offsets)| (file, offsets[0]..offsets[sections.len()], offsets));
-        let mut parts = parts.filter(|(_, range, _)| !range.is_empty()).peekable();
-        while parts.peek().is_some() {
-            step.context.report_progress()?;
-            let mut reserve_bytes = |range: &Range<u64>| {
-                let fits =
-                    buffered_bytes == 0 || buffered_bytes + range.end - range.start <= batch_bytes;
-                buffered_bytes += if fits { range.end - range.start } else { 0 };
-                fits
-            };
-            let taken: Vec<_> =
-                std::iter::from_fn(|| parts.next_if(|(_, range, _)| reserve_bytes(range)))
-                    .collect();
-            let requests: Vec<_> = taken
-                .iter()
-                .map(|(file, range, _)| (*file, range.clone()))
-                .collect();
-            for (mut content, (_, _, offsets)) in
-                source.read_ranges(&requests)?.into_iter().zip(&taken)
-            {
-                for (buffers, ends) in batch.iter_mut().zip(offsets.windows(2)) {
-                    buffers.extend(
-                        (ends[1] > ends[0]).then(|| content.split_to((ends[1] - ends[0]) as usize)),
-                    );
+    let count_bytes = |part: &FilePart<'_>| part.get_range().end - part.get_range().start;
+    parts.retain(|part| count_bytes(part) > 0);
+    for parts in split_by_bytes(&parts, batch_bytes, count_bytes) {
+        step.context.report_progress()?;
+        let requests: Vec<_> = (parts.iter().map(|part| (part.file, part.get_range()))).collect();
+        let contents = match parts.iter().all(|part| part.index.is_some()) {
+            true => source.read_unverified_ranges(&requests)?,
+            false => source.read_ranges(&requests)?,
+        };
+        let mut batch = vec![Vec::new(); sections.len()];
+        for (part, bytes) in parts.iter().zip(contents) {
+            let contents = match part.split_sections(sections.start, bytes) {
+                Some(contents) => contents,
+                // The file's own checksums tell damage in transit from damage in the store.
+                None => {
+                    let bytes = source.read_range(part.file, part.get_range())?;
+                    let contents = part.split_sections(sections.start, bytes);
+                    let cause = "a section fails its checksum";
+                    contents.ok_or_else(|| Error::damaged_file(&part.file.path, cause))?
                 }
-            }
-            if parts.peek().is_some() {
-                visit(std::mem::replace(
-                    &mut batch,
-                    vec![Vec::new(); sections.len()],
-                ))?;
-                buffered_bytes = 0;
+            };
+            for (buffers, content) in batch.iter_mut().zip(contents) {
+                buffers.extend((!content.is_empty()).then_some(content));
             }
         }
+        visit(batch)?;
     }
-    if buffered_bytes > 0 {
-        visit(batch)
-    } else {
-        Ok(())
-    }
+    Ok(())
 }
 
 /// Concatenates each of `sections` over the inputs.
 pub fn merge_sections(step: Step<'_>, sections: Range<u32>) -> Result<TaskOutput> {
-    let mut output = TaskOutput::default();
-    read_sections(step, sections, step.plan.batch_bytes, |batch| {
-        let name = format!("merge-{}", output.files.len());
-        let file = (step.context).write_intermediate_file(&name, encode_sections(batch))?;
-        output.files.push(file);
-        Ok(())
+    let mut writer = RowFileWriter::default();
+    read_row_sections(step, sections, |batch| {
+        writer.write_file(step, "merge", batch)
     })?;
-    Ok(output)
+    Ok(writer.into_output(RowChecksum::default()))
 }

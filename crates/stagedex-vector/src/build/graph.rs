@@ -7,6 +7,7 @@ use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
 use super::known_query::estimate_router_bytes;
 use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_TASK_BYTES, Plan, QUERY_COUNT, get_encoded_bytes};
+use super::section_index::MAX_INDEXED_SECTION_COUNT;
 use super::step::{TaskKind, TaskParameters};
 
 const STAGE_NAMES: [&str; 6] = [
@@ -25,6 +26,10 @@ const MIN_SECTION_BYTES: u64 = 64 << 10;
 /// A task with no more inputs than this reads them directly, however small they are. At 80 inputs,
 /// another merge round was slower than the small reads (`journal/fleet-scaling.md`).
 const MAX_DIRECT_INPUT_COUNT: u64 = 128;
+/// The same for inputs with a section index, each of which costs one request and no extra bytes.
+const MAX_INDEXED_INPUT_COUNT: u64 = 1024;
+/// Such a read may be this many times smaller than `min_read_bytes`, which bounds the requests.
+const INDEXED_READ_DIVISOR: u64 = 128;
 const MAX_REPORT_COUNT: u64 = 256;
 /// Row batches, read buffers and other memory that does not depend on the plan.
 const FIXED_MEMORY_BYTES: u64 = 16 << 20;
@@ -299,8 +304,13 @@ impl GraphBuilder<'_> {
         );
         let bucket_bytes = self.plan.total_bytes / u64::from(self.plan.bucket_count);
         let min_read_bytes = self.request.min_read_bytes.max(1);
+        let read_bytes = bucket_bytes / producer_count.max(1);
+        let is_indexed = section_count <= MAX_INDEXED_SECTION_COUNT as u64;
         if producer_count <= MAX_DIRECT_INPUT_COUNT
-            || bucket_bytes / producer_count >= min_read_bytes
+            || read_bytes >= min_read_bytes
+            || is_indexed
+                && producer_count <= MAX_INDEXED_INPUT_COUNT
+                && read_bytes >= min_read_bytes / INDEXED_READ_DIVISOR
         {
             return vec![exchange];
         }

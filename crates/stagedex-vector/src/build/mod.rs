@@ -12,6 +12,7 @@ mod plan_sizes;
 mod record;
 mod report;
 mod sample;
+mod section_index;
 mod shuffle;
 mod single_task;
 mod step;

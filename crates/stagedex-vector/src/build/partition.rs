@@ -4,7 +4,7 @@ use bytes::Bytes;
 use stagedex_core::{Result, RowAddress, TaskOutput};
 use stagedex_index::KeyColumnBuilder;
 
-use super::exchange::read_sections;
+use super::exchange::read_row_sections;
 use super::record::{Chunk, get_record_bytes, read_header, split_codes};
 use super::report::{Report, find_neighbors};
 use super::step::{PARTITION_FILE_PREFIX, Step};
@@ -42,42 +42,37 @@ pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
     let (mut output, mut report) = (TaskOutput::default(), Report::default());
     // A bucket far above its expected size arrives in several batches. Its partitions then have one
     // list in each, which keeps memory bounded whatever the skew.
-    read_sections(
-        step,
-        section..section + 1,
-        step.plan.batch_bytes,
-        |mut sections| {
-            let contents = sections.swap_remove(0);
-            let file_count = contents
+    read_row_sections(step, section..section + 1, |mut sections| {
+        let contents = sections.swap_remove(0);
+        let file_count = contents
+            .iter()
+            .map(Bytes::len)
+            .sum::<usize>()
+            .div_ceil(MAX_FILE_BYTES);
+        let batch = Batch::parse(contents, step.plan.padded_dimension())?;
+        let mut positions = batch.sort_rows();
+        let file_row_count = positions.len().div_ceil(file_count);
+        for positions in positions.chunks_mut(file_row_count) {
+            let (file, lists) = batch.encode_file(step, positions)?;
+            output.rows += file
+                .details()
                 .iter()
-                .map(Bytes::len)
-                .sum::<usize>()
-                .div_ceil(MAX_FILE_BYTES);
-            let batch = Batch::parse(contents, step.plan.padded_dimension())?;
-            let mut positions = batch.sort_rows();
-            let file_row_count = positions.len().div_ceil(file_count);
-            for positions in positions.chunks_mut(file_row_count) {
-                let (file, lists) = batch.encode_file(step, positions)?;
-                output.rows += file
-                    .details()
-                    .iter()
-                    .map(|row| RowAddress(row.address))
-                    .collect();
-                let neighbors = match &model {
-                    Some(model) => find_neighbors(step, model, &queries, &file, &lists)?,
-                    None => Vec::new(),
-                };
-                let name = format!("{PARTITION_FILE_PREFIX}{}", report.files.len());
-                let files = vec![step.context.write_file(&name, file.to_chunks())?];
-                report.append(Report {
-                    files,
-                    lists,
-                    neighbors,
-                });
-            }
-            Ok(())
-        },
-    )?;
+                .map(|row| RowAddress(row.address))
+                .collect();
+            let neighbors = match &model {
+                Some(model) => find_neighbors(step, model, &queries, &file, &lists)?,
+                None => Vec::new(),
+            };
+            let name = format!("{PARTITION_FILE_PREFIX}{}", report.files.len());
+            let files = vec![step.context.write_file(&name, file.to_chunks())?];
+            report.append(Report {
+                files,
+                lists,
+                neighbors,
+            });
+        }
+        Ok(())
+    })?;
     output.files.push(report.write(step)?);
     output.files.extend(report.files);
     Ok(output)

@@ -4,7 +4,7 @@ use stagedex_core::{Result, RowAddress, RowChecksum, TaskOutput};
 use stagedex_index::{KeyColumnBuilder, RowBatch};
 
 use super::assign::Assigner;
-use super::exchange::encode_sections;
+use super::exchange::RowFileWriter;
 use super::record::{Chunk, RecordEncoder, get_record_bytes};
 use super::step::Step;
 use crate::matrix::Matrix;
@@ -84,7 +84,9 @@ struct Shuffler<'a> {
     buffered_bytes: u64,
     block: Block,
     block_row_count: usize,
-    output: TaskOutput,
+    writer: RowFileWriter,
+    /// The rows without a vector.
+    excluded_rows: RowChecksum,
 }
 
 pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
@@ -103,7 +105,8 @@ pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
         buffered_bytes: 0,
         block: Block::default(),
         block_row_count: get_block_row_count(model),
-        output: TaskOutput::default(),
+        writer: RowFileWriter::default(),
+        excluded_rows: RowChecksum::default(),
     };
     let value_count = shuffler.block_row_count.min(row_count) * plan.padded_dimension();
     shuffler.block.vectors.reserve_exact(value_count);
@@ -115,7 +118,7 @@ pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
         })?;
     shuffler.encode_block()?;
     shuffler.flush_buckets()?;
-    Ok(shuffler.output)
+    Ok(shuffler.writer.into_output(shuffler.excluded_rows))
 }
 
 impl Shuffler<'_> {
@@ -128,7 +131,7 @@ impl Shuffler<'_> {
         self.buffered_bytes += keys.as_bytes().len() as u64;
         for (row, &address) in batch.addresses.iter().enumerate() {
             let Some(vector) = column.get_vector(row) else {
-                self.output.rows += address.into();
+                self.excluded_rows += address.into();
                 continue;
             };
             let block = &mut self.block;
@@ -194,11 +197,7 @@ impl Shuffler<'_> {
                 .into_buffers(),
             },
         );
-        let name = format!("shuffle-{}", self.output.files.len());
-        let chunks = encode_sections(sections.collect());
-        let file = self.step.context.write_intermediate_file(&name, chunks)?;
-        self.output.files.push(file);
-        Ok(())
+        (self.writer).write_file(self.step, "shuffle", sections.collect())
     }
 }
 
