@@ -37,8 +37,8 @@ pub use leader_lease::{LeaderRecord, read_leader};
 pub use log::LogRecord;
 pub use planning::SegmentPlanner;
 pub use protocol::{
-    AttemptId, BuildScope, Connection, ConnectionToLeader, ConnectionToWorker, LeaderMessage,
-    Lease, LeaseId, TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
+    AttemptId, AttemptProgress, BuildScope, Connection, ConnectionToLeader, ConnectionToWorker,
+    LeaderMessage, Lease, LeaseId, TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
 };
 pub use reachability::ReachabilityReporter;
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};

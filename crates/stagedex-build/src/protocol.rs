@@ -152,12 +152,22 @@ pub struct WorkerDescription {
     pub capacity: WorkerCapacity,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptProgress {
+    /// Grows while the attempt advances.
+    pub counter: u64,
+    /// Whether the attempt has a read of its inputs in flight.
+    pub is_reading: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerMessage {
     /// The first message of a connection.
     Register(WorkerDescription),
-    /// Renews all of the worker's leases, and gives the progress counter of each.
-    Heartbeat { progress: Vec<(LeaseId, u64)> },
+    /// Renews all of the worker's leases, and gives the progress of each.
+    Heartbeat {
+        progress: Vec<(LeaseId, AttemptProgress)>,
+    },
     /// Sent once for each lease, also for a cancelled one, and frees its slot.
     Finish {
         lease: LeaseId,

@@ -15,8 +15,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader_lease::get_poll_interval;
 use crate::{
-    ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId, ReachabilityReporter,
-    WorkerCapacity, WorkerDescription, WorkerMessage, read_leader,
+    AttemptProgress, ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId,
+    ReachabilityReporter, WorkerCapacity, WorkerDescription, WorkerMessage, read_leader,
 };
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -49,6 +49,8 @@ pub trait TaskExecutor: Send + Sync + 'static {
 #[derive(Debug, Default)]
 pub struct AttemptControl {
     progress: AtomicU64,
+    /// Each read in flight holds a clone.
+    read_token: Arc<()>,
     cancellation: CancellationToken,
 }
 
@@ -61,6 +63,19 @@ impl AttemptControl {
 
     pub fn record_progress(&self) {
         self.progress.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// The attempt counts as reading until the result is dropped.
+    #[must_use]
+    pub fn track_read(&self) -> Arc<()> {
+        self.read_token.clone()
+    }
+
+    pub fn get_progress(&self) -> AttemptProgress {
+        AttemptProgress {
+            counter: self.progress.load(Ordering::Relaxed),
+            is_reading: Arc::strong_count(&self.read_token) > 1,
+        }
     }
 
     /// Fails with `Cancelled` if the attempt was cancelled.
@@ -281,10 +296,10 @@ impl RunningAttempts {
         }
     }
 
-    fn collect_progress(&self) -> Vec<(LeaseId, u64)> {
+    fn collect_progress(&self) -> Vec<(LeaseId, AttemptProgress)> {
         let controls = self.controls.iter();
         controls
-            .map(|(&lease, (control, _))| (lease, control.progress.load(Ordering::Relaxed)))
+            .map(|(&lease, (control, _))| (lease, control.get_progress()))
             .collect()
     }
 }

@@ -10,8 +10,8 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use stagedex_build::scheduler::{BuildKey, Effect, NewBuild, Scheduler, WorkerId};
 use stagedex_build::{
-    AttemptCounters, AttemptId, BuildScope, JobPlan, LeaderMessage, Lease, LogEntry, LoggedBuild,
-    WorkerCapacity, WorkerDescription, WorkerMessage, format_held_path,
+    AttemptCounters, AttemptId, AttemptProgress, BuildScope, JobPlan, LeaderMessage, Lease,
+    LogEntry, LoggedBuild, WorkerCapacity, WorkerDescription, WorkerMessage, format_held_path,
 };
 use stagedex_core::{
     Error, ErrorKind, IndexKind, IndexSpec, MemoryFiles, Result, Schema, Stage, TaskGraph,
@@ -228,6 +228,26 @@ fn conflicting_build_gets_a_tenth_of_the_threads_until_the_earlier_build_ends() 
         harness.scheduler.remove_build(harness.now, earlier_key);
         harness.collect_leases();
         assert_eq!(harness.leases.len() - 1, 100);
+    }
+}
+
+#[test]
+fn attempts_that_wait_for_reads_get_fewer_backups() {
+    for (is_reading, expected_count) in [(false, 50), (true, 10)] {
+        let mut harness = Harness::new(&[MEMORY_BYTES; 500], vec![create_task(0, 0..0, 1); 100]);
+        for _ in 0..40 {
+            for (worker, lease) in &harness.leases {
+                let progress = AttemptProgress {
+                    counter: 0,
+                    is_reading,
+                };
+                let progress = vec![(lease.attempt.lease, progress)];
+                let heartbeat = WorkerMessage::Heartbeat { progress };
+                (harness.scheduler).handle_message(harness.now, *worker, heartbeat);
+            }
+            harness.advance_time(1);
+        }
+        assert_eq!(harness.leases.len() - 100, expected_count);
     }
 }
 

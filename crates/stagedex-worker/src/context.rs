@@ -75,10 +75,13 @@ impl AttemptFiles {
 
     pub fn get_file_path(&self, lease: &Lease, name: &str) -> String {
         // A path is written only once, and an earlier run may have used this name.
-        match self.memory.get_restart_count() {
-            0 => lease.get_file_path(name),
-            count => lease.get_file_path(&format!("restart{count}-{name}")),
-        }
+        let name = match self.memory.get_restart_count() {
+            0 => name.to_owned(),
+            count => format!("restart{count}-{name}"),
+        };
+        // The attempts of a stage have mostly consecutive leases, and equal file names.
+        let create_path = |prefix: &str| lease.get_file_path(&format!("{prefix}{name}"));
+        (self.store).choose_path(&name, lease.attempt.lease, create_path)
     }
 
     /// Most tasks end with a write, so the permit is taken again only by the next read or report.
@@ -151,7 +154,17 @@ impl AttemptFiles {
             return Ok(content);
         }
         self.release_permit();
+        let read = self.control.track_read();
         let content = shared_files.read_file(&self.resources.runtime, &self.layout, file)?;
+        drop(read);
+        self.resume_computing().map(|()| content)
+    }
+
+    fn wait_for_read<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let content = self.block_on(async {
+            let _read = self.control.track_read();
+            request.await
+        })?;
         self.resume_computing().map(|()| content)
     }
 }
@@ -164,8 +177,15 @@ impl FileSource for AttemptFiles {
         {
             return Ok(vec![self.read_shared_file(file)?]);
         }
-        let buffers = self.block_on(self.fetch_ranges(requests))?;
-        self.resume_computing().map(|()| buffers)
+        self.wait_for_read(self.fetch_ranges(requests))
+    }
+
+    fn read_unverified_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
+        let is_held = |(file, _): &RangeRequest<'_>| get_holder_url(&file.path).is_some();
+        match requests.iter().any(is_held) {
+            true => self.read_ranges(requests),
+            false => self.wait_for_read(self.store.read_unverified_ranges(requests)),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use super::fleet::{Demand, Liveness, Placement, Vacancy};
 use super::{
     Attempt, DEFERRED_PRIORITY, Effect, PRIORITY_COUNT, Scheduler, StartedTask, TaskKey, WorkerId,
 };
-use crate::{AttemptId, LeaderMessage, Lease, LeaseId};
+use crate::{AttemptId, AttemptProgress, LeaderMessage, Lease, LeaseId};
 
 /// An attempt is slow once it has taken twice the mean of its stage plus this margin.
 const SLOW_ATTEMPT_MARGIN: Duration = Duration::from_millis(250);
@@ -21,6 +21,10 @@ const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 3;
 /// fleet's threads, or `MIN_SPECULATION_LIMIT`, because it adds to the load of the store.
 const SPECULATION_THREAD_DIVISOR: u64 = 10;
 const MIN_SPECULATION_LIMIT: u64 = 4;
+
+/// A backup repeats its task's reads, so it doubles the queue of a slow store, and helps only if
+/// the worker is at fault. An attempt that is reading gets one only below this smaller fraction.
+const READ_BACKUP_THREAD_DIVISOR: u64 = 50;
 
 impl Scheduler {
     /// Queues the task, if its job still exists. Dispatch decides whether it needs a lease.
@@ -73,7 +77,8 @@ impl Scheduler {
         {
             return None;
         }
-        if build.is_deferred && self.deferred_attempt_count >= self.get_speculation_limit() {
+        let deferred_limit = self.get_speculation_limit(SPECULATION_THREAD_DIVISOR);
+        if build.is_deferred && self.deferred_attempt_count >= deferred_limit {
             return Some(Placement::NoVacancy);
         }
         let memory_bytes = job.graph.tasks[key.task.task as usize].memory_bytes;
@@ -103,8 +108,8 @@ impl Scheduler {
         }))
     }
 
-    fn get_speculation_limit(&self) -> u64 {
-        MIN_SPECULATION_LIMIT.max(self.fleet.count_threads() / SPECULATION_THREAD_DIVISOR)
+    fn get_speculation_limit(&self, thread_divisor: u64) -> u64 {
+        MIN_SPECULATION_LIMIT.max(self.fleet.count_threads() / thread_divisor)
     }
 
     fn is_responsive(&self, worker: WorkerId) -> bool {
@@ -152,7 +157,7 @@ impl Scheduler {
             priority,
             memory_bytes: lease.assignment.task.memory_bytes,
             started_at: self.now,
-            progress: 0,
+            progress: AttemptProgress::default(),
             progressed_at: self.now,
             is_revoked: false,
         };
@@ -164,7 +169,8 @@ impl Scheduler {
 
     /// Starts a backup of each task whose attempts are all slow or stalled, if there is room.
     pub(super) fn dispatch_backups(&mut self) {
-        let limit = self.get_speculation_limit();
+        let limit = self.get_speculation_limit(SPECULATION_THREAD_DIVISOR);
+        let read_limit = self.get_speculation_limit(READ_BACKUP_THREAD_DIVISOR);
         let tasks = self
             .builds
             .values()
@@ -179,6 +185,9 @@ impl Scheduler {
                 return;
             }
             let attempt = &self.attempts[&lease];
+            if attempt.progress.is_reading && backup_count as u64 >= read_limit {
+                continue;
+            }
             if let Some(Placement::Found(worker)) = self.place_backup(attempt) {
                 self.grant_lease(attempt.get_task_key(), attempt.priority, worker);
                 backup_count += 1;

@@ -78,9 +78,11 @@ impl Scheduler {
             WorkerMessage::Register(_) => {}
             WorkerMessage::Heartbeat { progress } => {
                 for (lease, progress) in progress {
-                    let attempt = self.attempts.get_mut(&lease);
-                    if let Some(attempt) = attempt.filter(|attempt| attempt.progress < progress) {
-                        (attempt.progress, attempt.progressed_at) = (progress, now);
+                    if let Some(attempt) = self.attempts.get_mut(&lease) {
+                        if attempt.progress.counter < progress.counter {
+                            attempt.progressed_at = now;
+                        }
+                        attempt.progress = progress;
                     }
                 }
             }

@@ -21,8 +21,8 @@ use stagedex_core::Error;
 
 use self::fleet::Fleet;
 use crate::{
-    AttemptCounters, AttemptId, AttemptRecord, AttemptTotals, BuildProgress, BuildScope,
-    LeaderMessage, LeaseId, LogEntry, LoggedBuild, TaskId,
+    AttemptCounters, AttemptId, AttemptProgress, AttemptRecord, AttemptTotals, BuildProgress,
+    BuildScope, LeaderMessage, LeaseId, LogEntry, LoggedBuild, TaskId,
 };
 
 pub use self::builds::NewBuild;
@@ -115,7 +115,7 @@ struct Attempt {
     priority: usize,
     memory_bytes: u64,
     started_at: Duration,
-    progress: u64,
+    progress: AttemptProgress,
     progressed_at: Duration,
     /// Whether the lease ended, although the worker has not yet finished the attempt.
     is_revoked: bool,
