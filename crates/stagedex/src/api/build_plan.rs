@@ -24,6 +24,10 @@ pub struct Fleet {
     /// is a table that is not being queried.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub query_node_count: Option<NonZero<u32>>,
+    /// The rows that are appended during the build, which indexes them before it commits. The
+    /// default is none.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub appended_row_count: Option<NonZero<u64>>,
 }
 
 /// Task counts and memory are the planner's own. Traffic and times are estimates.

@@ -25,6 +25,9 @@ pub(super) struct PlanArgs {
     /// The query nodes that --dry-run assumes load the indexes before the commit [default: none]
     #[arg(long, value_name = "N", requires = "dry_run")]
     query_nodes: Option<NonZero<u32>>,
+    /// The rows that --dry-run assumes are appended during the build [default: none]
+    #[arg(long, value_name = "N", requires = "dry_run")]
+    appended_rows: Option<NonZero<u64>>,
 }
 
 impl PlanArgs {
@@ -34,6 +37,7 @@ impl PlanArgs {
             thread_memory_bytes: self.thread_memory,
             store_bytes_per_second: self.store_throughput,
             query_node_count: self.query_nodes,
+            appended_row_count: self.appended_rows,
         }
     }
 }
