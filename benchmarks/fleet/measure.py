@@ -43,6 +43,7 @@ def add_commands(add_parser: AddParser) -> None:
     parser.add_argument("--worker-hosts", type=parse_list, required=True, help="one worker each")
     parser.add_argument("--store-hosts", type=parse_list, default=[], help="to count requests")
     parser.add_argument("--store-throughput", type=int, help="bytes a second, for the estimate")
+    parser.add_argument("--appended-row-count", type=int, help="by `append`, for the estimate")
     parser.add_argument(
         "--competing-build-delay", type=float, help="seconds until a second, equal build"
     )
@@ -142,6 +143,7 @@ def measure_build(arguments: argparse.Namespace) -> None:
     fleet = {
         "store_bytes_per_second": arguments.store_throughput,
         "query_node_count": len(arguments.query_hosts) or None,
+        "appended_row_count": arguments.appended_row_count,
     }
     estimate = send_request(builds_url, request | {"dry_run": True, "fleet": fleet})
     monitor = TrafficMonitor(arguments)

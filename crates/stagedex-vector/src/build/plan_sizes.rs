@@ -3,6 +3,7 @@
 use stagedex_core::{Result, TaskGraph, codec};
 
 use super::plan::Plan;
+use super::section_index::MAX_INDEXED_SECTION_COUNT;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlanSizes {
@@ -13,6 +14,8 @@ pub struct PlanSizes {
     pub partition_count: u64,
     /// The number of tasks that write partitions.
     pub bucket_count: u64,
+    /// Whether a section of a shuffle file costs one request and no further bytes.
+    pub is_shuffle_indexed: bool,
     pub sample_row_count: u64,
     pub top_level_row_count: u64,
     pub held_out_row_count: u64,
@@ -27,6 +30,7 @@ impl PlanSizes {
             encoded_bytes: plan.total_bytes,
             partition_count: plan.partition_count as u64,
             bucket_count: plan.bucket_count.into(),
+            is_shuffle_indexed: plan.bucket_count as usize <= MAX_INDEXED_SECTION_COUNT,
             sample_row_count: plan.sample_row_count,
             top_level_row_count: plan.top_level_row_count,
             held_out_row_count: plan.held_out_row_count,

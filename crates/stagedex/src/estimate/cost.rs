@@ -30,13 +30,13 @@ const TEXT_NANOSECONDS: f64 = 5.8;
 const SCALAR_NANOSECONDS: f64 = 8.0;
 /// CPU nanoseconds for each byte of a vector, to encode it and to compare it with one centroid.
 const ENCODING_NANOSECONDS: f64 = 1.0;
-const COMPARISON_NANOSECONDS: f64 = 0.005;
-/// A row is compared with the top level and with six groups, each of `sqrt(partition_count)`.
-const COMPARED_GROUP_COUNT: u64 = 7;
+const COMPARISON_NANOSECONDS: f64 = 0.0035;
+/// A row is compared with the top level and with about five groups, each of `sqrt(partition_count)`.
+const COMPARED_GROUP_COUNT: u64 = 6;
 /// CPU nanoseconds for each byte of encoded rows.
 const PARTITION_NANOSECONDS: f64 = 3.0;
 /// CPU nanoseconds for each byte of the sample, in the two passes over it.
-const TRAINING_NANOSECONDS: f64 = 10.0;
+const TRAINING_NANOSECONDS: f64 = 8.0;
 /// CPU nanoseconds for each byte of the sample from which one task trains the top level.
 const TOP_LEVEL_NANOSECONDS: f64 = 30.0;
 
@@ -176,11 +176,14 @@ impl CostModel {
                 let bucket_count =
                     (MAX_MERGED_BUCKET_COUNT * level.task_count).min(sizes.bucket_count);
                 let bytes = sizes.encoded_bytes / sizes.bucket_count * bucket_count;
-                cost.add_exchange(level, bytes, bytes);
+                match sizes.is_shuffle_indexed {
+                    true => cost.add_indexed_exchange(level, bytes),
+                    false => cost.add_exchange(level, bytes, bytes),
+                }
             }
             "partition" => {
                 let bytes = sizes.encoded_bytes / sizes.bucket_count * level.task_count;
-                cost.add_exchange(level, bytes, bytes);
+                cost.add_indexed_exchange(level, bytes);
                 cost.add_computation(bytes, PARTITION_NANOSECONDS);
             }
             _ => cost.add_exchange(level, model_bytes, 0),
@@ -207,6 +210,13 @@ impl CostModel {
 impl Cost {
     fn add_computation(&mut self, count: u64, nanoseconds_each: f64) {
         self.cpu_seconds += count as f64 * nanoseconds_each / 1e9;
+    }
+
+    /// Adds one exact read of each input, and a write of the same `bytes`.
+    fn add_indexed_exchange(&mut self, level: &Level, bytes: u64) {
+        self.traffic.read_bytes += bytes;
+        self.traffic.written_bytes += bytes;
+        self.traffic.read_request_count += level.input_count;
     }
 
     /// Adds reads of the outputs of earlier tasks: of each one's offsets, and then of its rows.

@@ -28,7 +28,14 @@ const COMMIT_SECONDS: f64 = 0.2;
 /// The standard deviation of the durations of a stage's tasks, relative to their mean.
 const TASK_DURATION_SPREAD: f64 = 0.25;
 /// The bytes that one query node loads in a second while it answers queries.
-const QUERY_NODE_BYTES_PER_SECOND: f64 = 100e6;
+const QUERY_NODE_BYTES_PER_SECOND: f64 = 190e6;
+/// What a query node of 32 GiB holds of one version, if the tier has room for two replicas.
+const QUERY_NODE_SHARE_BYTES: f64 = 4e9;
+const MIN_QUERY_REPLICA_COUNT: f64 = 2.0;
+/// The fraction of the tasks' time that passes before query nodes have final files to load.
+const LOAD_START_FRACTION: f64 = 0.6;
+/// A catch-up round is a chain of few, small tasks. That of a vector index has four steps.
+const CATCH_UP_SECONDS: f64 = 3.5;
 
 /// The machines that an estimate is for.
 #[derive(Clone, Copy)]
@@ -37,6 +44,7 @@ struct Resources {
     worker_count: u64,
     store_bytes_per_second: Option<NonZero<u64>>,
     query_node_count: Option<NonZero<u32>>,
+    appended_row_count: Option<NonZero<u64>>,
 }
 
 pub(crate) async fn plan_build(
@@ -57,6 +65,7 @@ pub(crate) async fn plan_build(
         worker_count,
         store_bytes_per_second: fleet.store_bytes_per_second,
         query_node_count: fleet.query_node_count,
+        appended_row_count: fleet.appended_row_count,
     };
     estimate_build(&jobs, resources)
 }
@@ -117,22 +126,38 @@ fn estimate_build(jobs: &[JobPlan], resources: Resources) -> Result<BuildPlan> {
         stages.extend(job_stages.into_iter().filter(|stage| stage.task_count > 0));
     }
     let task_seconds = slowest_index_seconds.max(saturated_seconds + longest_tail_seconds);
-    let load_seconds = resources.query_node_count.map_or(0.0, |count| {
-        index_bytes as f64 / f64::from(count.get()) / QUERY_NODE_BYTES_PER_SECOND
+    let loaded_seconds = resources.query_node_count.map_or(0.0, |count| {
+        let load_seconds = estimate_load(index_bytes as f64, count, store_bytes_per_second);
+        LOAD_START_FRACTION * task_seconds + load_seconds
+    });
+    let fragments = jobs.iter().take(1).flat_map(|job| &job.fragments);
+    let row_count: u64 = fragments.map(|fragment| fragment.count_live_rows()).sum();
+    let catch_up_seconds = resources.appended_row_count.map_or(0.0, |count| {
+        CATCH_UP_SECONDS + saturated_seconds * count.get() as f64 / row_count.max(1) as f64
     });
     let mut traffic = StoreTraffic::default();
     stages.iter().for_each(|stage| traffic += stage.traffic);
-    let fragments = jobs.iter().take(1).flat_map(|job| &job.fragments);
     Ok(BuildPlan {
-        row_count: fragments.map(|fragment| fragment.count_live_rows()).sum(),
+        row_count,
         thread_count: fleet.parallelism,
         task_memory_limit_bytes: fleet.task_memory_bytes,
         task_count: stages.iter().map(|stage| stage.task_count).sum(),
         traffic,
         cpu_seconds: stages.iter().map(|stage| stage.cpu_seconds).sum(),
-        estimated_seconds: task_seconds + load_seconds + COMMIT_SECONDS,
+        estimated_seconds: combine_limits(task_seconds + catch_up_seconds, loaded_seconds)
+            + COMMIT_SECONDS,
         stages,
     })
+}
+
+/// Returns the time that the query nodes take to load their shares of the new indexes.
+fn estimate_load(index_bytes: f64, node_count: NonZero<u32>, store_bytes_per_second: f64) -> f64 {
+    let node_count = f64::from(node_count.get());
+    let node_bytes = (MIN_QUERY_REPLICA_COUNT * index_bytes / node_count)
+        .max(QUERY_NODE_SHARE_BYTES)
+        .min(index_bytes);
+    let store_seconds = node_count * node_bytes / store_bytes_per_second;
+    combine_limits(node_bytes / QUERY_NODE_BYTES_PER_SECOND, store_seconds)
 }
 
 /// Returns how much later than the mean the last of `task_count` concurrent tasks ends. The maximum
@@ -141,9 +166,9 @@ fn estimate_tail(task_seconds: f64, task_count: u64) -> f64 {
     task_seconds * TASK_DURATION_SPREAD * (2.0 * (task_count as f64).ln()).sqrt()
 }
 
-/// A smooth maximum: workers and a store that are both near their limits also wait for each other.
-fn combine_limits(worker_seconds: f64, store_seconds: f64) -> f64 {
-    (worker_seconds.powi(3) + store_seconds.powi(3)).cbrt()
+/// A smooth maximum: two resources that are both near their limits also wait for each other.
+fn combine_limits(first_seconds: f64, second_seconds: f64) -> f64 {
+    (first_seconds.powi(3) + second_seconds.powi(3)).cbrt()
 }
 
 fn count_bytes(traffic: &StoreTraffic) -> f64 {

@@ -30,6 +30,7 @@ struct Case {
     thread_count: u32,
     worker_count: u64,
     query_node_count: Option<NonZero<u32>>,
+    appended_row_count: Option<NonZero<u64>>,
     store_bytes_per_second: Option<NonZero<u64>>,
     task_row_count: Option<u64>,
 }
@@ -40,6 +41,7 @@ const PRODUCTION: Case = Case {
     thread_count: 3200,
     worker_count: 400,
     query_node_count: None,
+    appended_row_count: None,
     store_bytes_per_second: None,
     task_row_count: None,
 };
@@ -113,6 +115,7 @@ fn plan_case(case: Case) -> BuildPlan {
         worker_count: case.worker_count.min(case.thread_count.into()),
         store_bytes_per_second: case.store_bytes_per_second,
         query_node_count: case.query_node_count,
+        appended_row_count: case.appended_row_count,
     };
     let plan = estimate_build(&jobs, resources).unwrap();
     let planned_task_count: usize = jobs.iter().map(|job| job.graph.tasks.len()).sum();
@@ -162,6 +165,12 @@ fn estimate_respects_the_fleet_and_the_store() {
     let total_bytes = slow_store.traffic.read_bytes + slow_store.traffic.written_bytes;
     assert!(slow_store.estimated_seconds > total_bytes as f64 / 1e6);
 
+    let doubled_table = plan_case(Case {
+        appended_row_count: NonZero::new(case.row_count),
+        ..case
+    });
+    assert!(doubled_table.estimated_seconds > 1.9 * small_fleet.estimated_seconds);
+
     let estimate_with_query_nodes = |count| {
         let query_node_count = NonZero::new(count);
         plan_case(Case {
@@ -179,11 +188,13 @@ fn estimate_respects_the_fleet_and_the_store() {
 
 /// These are the fleets of `docs/scaling.md`.
 #[test]
-fn hundreds_of_workers_need_at_most_one_merge_round() {
+fn only_small_tasks_need_a_merge_round() {
     for (thread_count, row_count, task_row_count) in [
         (16, 10_000_000, None),
         (64, 40_000_000, None),
         (200, 125_000_000, None),
+        (200, 50_000_000, None),
+        (200, 50_000_000, Some(7500)),
         (950, 50_000_000, Some(7500)),
     ] {
         let plan = plan_case(Case {
@@ -199,7 +210,8 @@ fn hundreds_of_workers_need_at_most_one_merge_round() {
             let stage = plan.stages.iter().find(|stage| stage.name == name);
             stage.map_or(0, |stage| stage.traffic.written_bytes)
         };
-        assert!(get_written_bytes("merge") <= get_written_bytes("shuffle"));
+        let round_count = u64::from(task_row_count.is_some());
+        assert!(get_written_bytes("merge") <= round_count * get_written_bytes("shuffle"));
     }
 }
 
