@@ -3,7 +3,7 @@
 use wide::i32x8;
 
 use super::bit_packing::{BLOCK_LENGTH, unpack_block, unpack_documents, unpack_value};
-use super::posting_list::{PostingList, ScoreBound};
+use super::posting_list::{BLOCK_PREFETCH_BYTES, PostingList, ScoreBound};
 use crate::memory::prefetch_bytes;
 
 /// The most bits of a frequency, such that adding 1 cannot overflow.
@@ -17,9 +17,6 @@ const GROUP_LENGTH: usize = 16;
 
 /// Fills the unused documents of a short block. SSE2 compares only signed integers.
 const UNUSED_DOCUMENT: u32 = i32::MAX as u32;
-
-/// About the size of a block without its positions.
-const PREFETCH_BYTES: usize = 320;
 
 /// One document of a list.
 #[derive(Clone, Copy)]
@@ -119,7 +116,7 @@ impl<'a> PostingCursor<'a> {
             None => 0,
         };
         if let Some(next) = entries.get(self.block_index + 1) {
-            prefetch_bytes(self.list.blocks, next.offset(), PREFETCH_BYTES);
+            prefetch_bytes(self.list.blocks, next.offset(), BLOCK_PREFETCH_BYTES);
         }
         let remaining = self.list.document_frequency as usize - self.block_index * BLOCK_LENGTH;
         let documents = &mut self.documents[..remaining.min(BLOCK_LENGTH)];

@@ -3,6 +3,11 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::bit_packing::{BLOCK_LENGTH, PADDING_BYTES};
+use crate::memory::prefetch_bytes;
+
+/// About the size of a block without its positions.
+pub const BLOCK_PREFETCH_BYTES: usize = 320;
+const SKIP_PREFETCH_BYTES: usize = 512;
 
 /// Bounds the BM25 score of some postings for every average length, because it holds the inputs
 /// of the score and not a score.
@@ -92,6 +97,13 @@ impl<'a> PostingList<'a> {
             output.extend_from_slice(bytemuck::cast_slice(self.skip_entries));
         }
         output.extend_from_slice(self.blocks);
+    }
+
+    /// Starts the cache misses of a cursor's first steps.
+    pub fn prefetch_start(&self) {
+        let skip_table: &[u8] = bytemuck::cast_slice(self.skip_entries);
+        prefetch_bytes(skip_table, 0, skip_table.len().min(SKIP_PREFETCH_BYTES));
+        prefetch_bytes(self.blocks, 0, BLOCK_PREFETCH_BYTES);
     }
 
     /// Whether the list at the start of `input` is that of `term`.

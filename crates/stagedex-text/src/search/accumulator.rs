@@ -4,14 +4,29 @@
 
 use super::candidates::Candidate;
 
-/// The most documents of a window.
-pub const WINDOW_LENGTH: u32 = 1 << 15;
-/// The minimum score in the integer unit of the sums.
-const MIN_SUM: u16 = 256;
+/// The most documents of a window. Their sums fit in the L1 cache.
+pub const WINDOW_LENGTH: u32 = 1 << 14;
+/// The minimum score in the integer unit of the sums. A smaller sum plus a weight fits in a `u8`.
+const MIN_SUM: u8 = 128;
 
-/// A score, rounded up to the unit of the sums.
+/// Rounds scores up to the unit of the sums.
 #[derive(Clone, Copy)]
-pub struct Weight(u16);
+pub struct WeightScale(f64);
+
+impl WeightScale {
+    /// `min_score` must be positive.
+    pub fn new(min_score: f64) -> Self {
+        Self(f64::from(MIN_SUM) / min_score)
+    }
+
+    #[inline]
+    pub fn compute_weight(self, score: f64) -> Weight {
+        Weight(((score * self.0) as u8).min(MIN_SUM - 1) + 1)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Weight(u8);
 
 impl Weight {
     /// Whether a document needs no other posting to become a candidate.
@@ -22,57 +37,32 @@ impl Weight {
 
 #[derive(Default)]
 pub struct BoundAccumulator {
-    /// Indexed by document, modulo the length. A value below `zero` is of an earlier window.
-    sums: Vec<u16>,
-    /// It rises for each window, which saves clearing `sums`.
-    zero: u16,
-    units_per_score: f64,
+    /// Indexed by document, modulo the length.
+    sums: Vec<u8>,
     candidates: Vec<Candidate>,
 }
 
 impl BoundAccumulator {
-    /// `min_score` must be positive.
-    pub fn start_window(&mut self, min_score: f64) {
-        self.zero += MIN_SUM;
-        if self.sums.is_empty() || self.zero > u16::MAX - 2 * MIN_SUM {
-            self.sums.clear();
-            self.sums.resize(WINDOW_LENGTH as usize, 0);
-            self.zero = 0;
-        }
-        self.units_per_score = f64::from(MIN_SUM) / min_score;
+    pub fn start_window(&mut self) {
+        self.sums.clear();
+        self.sums.resize(WINDOW_LENGTH as usize, 0);
         self.candidates.clear();
     }
 
-    #[inline]
-    pub fn compute_weight(&self, score: f64) -> Weight {
-        Weight(((score * self.units_per_score) as u16).min(MIN_SUM - 1) + 1)
-    }
-
-    /// Adds the weight that `get_weight` returns for each of `postings` to the posting's document.
-    #[inline]
-    pub fn add_postings<P>(
-        &mut self,
-        postings: impl Iterator<Item = P>,
-        get_weight: impl Fn(&Self, P) -> (u32, Weight),
-    ) {
-        let mut sums = std::mem::take(&mut self.sums);
-        let (window, zero) = (&mut sums[..WINDOW_LENGTH as usize], self.zero);
-        for posting in postings {
-            let (document, Weight(weight)) = get_weight(self, posting);
-            let sum = &mut window[(document % WINDOW_LENGTH) as usize];
-            *sum = (*sum).max(zero) + weight;
-            if *sum >= zero + MIN_SUM {
-                *sum = zero;
-                self.add_candidate(document);
+    /// Adds a weight to each of some documents. Inlined, its loop would lack registers.
+    #[inline(never)]
+    pub fn add_weights(&mut self, weights: impl Iterator<Item = (u32, Weight)>) {
+        let sums = &mut self.sums[..WINDOW_LENGTH as usize];
+        for (document, Weight(weight)) in weights {
+            let sum = &mut sums[(document % WINDOW_LENGTH) as usize];
+            *sum += weight;
+            if *sum >= MIN_SUM {
+                std::hint::cold_path();
+                *sum = 0;
+                let score = 0.0;
+                self.candidates.push(Candidate { document, score });
             }
         }
-        self.sums = sums;
-    }
-
-    #[cold]
-    fn add_candidate(&mut self, document: u32) {
-        let score = 0.0;
-        self.candidates.push(Candidate { document, score });
     }
 
     /// Returns the window's candidates in ascending order, each with a score of 0.
@@ -93,27 +83,25 @@ mod tests {
     fn candidates_are_the_documents_whose_sum_nearly_reaches_the_minimum() {
         let (random, mut accumulator) =
             (&mut StdRng::seed_from_u64(1), BoundAccumulator::default());
-        // Enough windows for `zero` to start again twice.
-        for _ in 0..600 {
+        for _ in 0..100 {
             let (start, min_score) = (
                 random.random_range(0..3) * WINDOW_LENGTH,
                 random.random_range(1.0..9.0),
             );
-            accumulator.start_window(min_score);
+            accumulator.start_window();
             let mut sums = [0.0; 50];
             for _ in 0..100 {
                 let (index, score) = (random.random_range(0..50), random.random_range(0.5..3.0));
                 sums[index as usize] += score;
-                let get_weight =
-                    |sums: &BoundAccumulator, ()| (start + index, sums.compute_weight(score));
-                accumulator.add_postings(std::iter::once(()), get_weight);
+                let weight = WeightScale::new(min_score).compute_weight(score);
+                accumulator.add_weights(std::iter::once((start + index, weight)));
             }
             let documents = Vec::from_iter(accumulator.finish_window().iter().map(|c| c.document));
             assert!(documents.is_sorted_by(|left, right| left < right));
             for (document, sum) in (start..).zip(sums) {
                 let is_candidate = documents.contains(&document);
                 assert!(is_candidate || sum < min_score);
-                assert!(!is_candidate || sum > 0.95 * min_score);
+                assert!(!is_candidate || sum > 0.9 * min_score);
             }
         }
     }

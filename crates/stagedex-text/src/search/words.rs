@@ -15,12 +15,12 @@ use std::ops::Range;
 use stagedex_core::Result;
 
 use super::TextQuery;
-use super::accumulator::{BoundAccumulator, WINDOW_LENGTH};
+use super::accumulator::{BoundAccumulator, WINDOW_LENGTH, WeightScale};
 use super::bm25::{ColumnWeights, Scorer};
 use super::candidates::{Candidate, CandidateUnion, retain_candidates};
 use super::collector::HitCollector;
 use crate::TextPart;
-use crate::format::posting_cursor::{Posting, PostingCursor};
+use crate::format::posting_cursor::PostingCursor;
 use crate::format::posting_list::PostingList;
 
 /// A window is sized for about this many essential postings, which fit in the L1 or L2 cache.
@@ -35,7 +35,7 @@ const MERGE_COST: f64 = 16.0;
 const BOUND_COST: f64 = 1.5;
 const SCORE_COST: f64 = 4.0;
 const PROBE_COST: f64 = 250.0;
-const WINDOW_COST: f64 = 40.0;
+const WINDOW_COST: f64 = 120.0;
 /// Estimating the cost of the sums takes cubic time.
 const MAX_SUMMED_CLAUSE_COUNT: usize = 24;
 
@@ -75,9 +75,10 @@ pub fn search_part<'a>(
         let (end, candidates, probed_count);
         if let Some(first) = first_summed {
             (end, probed_count) = (start + WINDOW_LENGTH, clauses.len());
-            accumulator.start_window(min_score - sum_max_scores(&clauses[..first]));
+            let scale = WeightScale::new(min_score - sum_max_scores(&clauses[..first]));
+            accumulator.start_window();
             for clause in &mut clauses[first..] {
-                clause.add_bounds(start..end, row_count, accumulator);
+                clause.add_bounds(start..end, row_count, scale, accumulator);
             }
             candidates = accumulator.finish_window();
         } else {
@@ -180,7 +181,13 @@ impl Clause<'_> {
     }
 
     /// Adds the bound of each posting in `window`, or its score where the bound would suffice.
-    fn add_bounds(&mut self, window: Range<u32>, row_count: u32, sums: &mut BoundAccumulator) {
+    fn add_bounds(
+        &mut self,
+        window: Range<u32>,
+        row_count: u32,
+        scale: WeightScale,
+        sums: &mut BoundAccumulator,
+    ) {
         let create_cursor = || Box::new(PostingCursor::new(self.list, row_count));
         let (cursor, scorer) = (
             self.summing_cursor.get_or_insert_with(create_cursor),
@@ -191,20 +198,16 @@ impl Clause<'_> {
             && let Some(block_end) = cursor.seek_block(target)
             && cursor.seek_document(target).is_some()
         {
-            let weight = sums.compute_weight(scorer.compute_max_score(cursor.get_block_bound()));
+            let weight = scale.compute_weight(scorer.compute_max_score(cursor.get_block_bound()));
             if weight.is_sufficient() {
-                sums.add_postings(
-                    cursor.read_postings(window.end),
-                    |sums, posting: Posting| {
-                        (
-                            posting.document,
-                            sums.compute_weight(scorer.score_posting(posting)),
-                        )
-                    },
+                let postings = cursor.read_postings(window.end);
+                sums.add_weights(
+                    postings
+                        .map(|it| (it.document, scale.compute_weight(scorer.score_posting(it)))),
                 );
             } else {
                 let documents = cursor.get_documents(window.end).iter();
-                sums.add_postings(documents, |_, &document| (document, weight));
+                sums.add_weights(documents.map(|&document| (document, weight)));
             }
             target = block_end;
         }
@@ -230,6 +233,7 @@ fn create_clauses<'a>(
         let column = part.find_column(name)?;
         for (term_index, term) in query.terms.iter().enumerate() {
             if let Some(list) = part.find_list(column, term)? {
+                list.prefetch_start();
                 let scorer = weights.create_term_scorer(term_index);
                 lists.push((scorer.compute_max_score(list.bound), list, scorer));
             }
