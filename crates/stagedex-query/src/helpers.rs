@@ -75,7 +75,7 @@ impl Node {
             let busy_count: usize = lanes.map(|lane| lane.count_busy_jobs()).iter().sum();
             self.options.thread_count as isize - busy_count as isize
         };
-        match is_low_priority_thread() {
+        match items.len() < 2 || is_low_priority_thread() {
             true => Ok(vec![process(&mut items.iter())?]),
             false => share_items(&self.helper_lane, &count_idle_cores, items, process),
         }

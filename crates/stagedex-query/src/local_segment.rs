@@ -162,9 +162,19 @@ impl Context<'_> {
         uncovered: &UncoveredFragments,
         group: &FragmentGroup,
     ) -> Result<Arc<LocalSegment>> {
+        self.get_local_segment_with(uncovered, group, self.node.options.thread_count)
+    }
+
+    /// Like [`Self::get_local_segment`], with at most `thread_count` threads.
+    pub fn get_local_segment_with(
+        &self,
+        uncovered: &UncoveredFragments,
+        group: &FragmentGroup,
+        thread_count: usize,
+    ) -> Result<Arc<LocalSegment>> {
         self.node.cache.get_object(group.key, || {
             let files = MemoryFiles::default();
-            let segment = self.build_segment(uncovered, group, &files)?;
+            let segment = self.build_segment(uncovered, group, thread_count as u64, &files)?;
             files.retain(&segment.files);
             let own_files = segment
                 .files
@@ -199,9 +209,9 @@ impl Context<'_> {
         &self,
         uncovered: &UncoveredFragments,
         group: &FragmentGroup,
+        thread_count: u64,
         memory: &MemoryFiles,
     ) -> Result<Segment> {
-        let thread_count = self.node.options.thread_count as u64;
         let copy_fragment = |fragment: &Arc<Fragment>| {
             Arc::new(Fragment {
                 id: fragment.id - group.id_offset,

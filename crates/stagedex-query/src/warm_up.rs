@@ -21,16 +21,18 @@ impl Context<'_> {
     pub fn warm_up_version(&self) -> Result<()> {
         // All indexes start at once, so that a query finds its groups in progress and waits.
         (self.node.bulk).for_each(&self.snapshot.indexes, usize::MAX, |view| {
-            self.build_groups(&view.uncovered, self.find_cover(&view.uncovered).missing)
+            let groups = self.find_cover(&view.uncovered).missing;
+            self.build_groups(&view.uncovered, groups, self.node.options.thread_count)
         })?;
         self.load_primary_replicas()
     }
 
-    /// Replaces several small in-memory segments with one for their parent group.
+    /// Replaces several small in-memory segments with one for their parent group. No query waits for
+    /// this, so it takes one core.
     pub fn merge_local_segments(&self) -> Result<()> {
         let mut views = self.snapshot.indexes.iter();
         views.try_for_each(|view| {
-            self.build_groups(&view.uncovered, view.uncovered.roots.iter().collect())
+            self.build_groups(&view.uncovered, view.uncovered.roots.iter().collect(), 1)
         })
     }
 
@@ -41,7 +43,11 @@ impl Context<'_> {
         (self.get_files(Admission::IfIdleSpace)).read_ranges(&Vec::from_iter(files))?;
         (self.node.bulk).for_each(&self.snapshot.indexes, usize::MAX, |view| {
             let groups = (view.uncovered).group_new_fragments(&self.snapshot.version, fragments);
-            self.build_groups(&groups, groups.roots.iter().collect())
+            self.build_groups(
+                &groups,
+                groups.roots.iter().collect(),
+                self.node.options.thread_count,
+            )
         })
     }
 
@@ -49,6 +55,7 @@ impl Context<'_> {
         &self,
         uncovered: &UncoveredFragments,
         mut groups: Vec<&FragmentGroup>,
+        thread_count: usize,
     ) -> Result<()> {
         // Segments beyond the budget would only evict each other.
         let mut total_bytes = 0;
@@ -69,8 +76,9 @@ impl Context<'_> {
                     .find_object::<LocalSegment>(group.key)
                     .is_none()
         });
-        (self.node.bulk).for_each(&groups, usize::MAX, |group| {
-            self.get_local_segment(uncovered, group).map(drop)
+        (self.node.bulk).for_each(&groups, thread_count, |group| {
+            self.get_local_segment_with(uncovered, group, thread_count)
+                .map(drop)
         })
     }
 }

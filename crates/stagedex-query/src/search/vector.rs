@@ -30,6 +30,11 @@ struct NearestHits {
 }
 
 impl NearestHits {
+    fn new(query: VectorQuery) -> Self {
+        let result = SearchResult::default();
+        Self { query, result }
+    }
+
     fn add_result(&mut self, other: SearchResult) {
         let SearchResult {
             hits,
@@ -41,7 +46,9 @@ impl NearestHits {
         *has_imprecise_distance |= other.has_imprecise_distance;
         hits.extend(other.hits);
         keep_best_hits(hits, Order::AscendingValue, self.query.limit);
-        self.query.max_distance = hits.get(self.query.limit - 1).map(|hit| hit.value);
+        if let Some(last) = hits.get(self.query.limit - 1) {
+            self.query.max_distance = Some(last.value);
+        }
     }
 }
 
@@ -131,19 +138,23 @@ impl Context<'_> {
         query: VectorQuery,
         rows: &SelectedRows<'_>,
     ) -> Result<SearchResult> {
-        let mut nearest = NearestHits {
-            query,
-            result: SearchResult::default(),
-        };
+        let mut nearest = NearestHits::new(query);
         for (index_position, view, opened) in &segments.committed {
             let search = self.search_segment(*index_position, view, opened, &nearest.query, rows);
             let result = search.await?;
             nearest.add_result(result);
         }
-        for (group, local) in &segments.local.built {
-            let rows = RelativeRows::new(group, &*rows.mask);
-            nearest.add_result(local.search_vectors(&nearest.query, &rows)?);
-        }
+        let results = self.node.share_items(&segments.local.built, |locals| {
+            let mut nearest = NearestHits::new(nearest.query.clone());
+            for (group, local) in locals {
+                let rows = RelativeRows::new(group, &*rows.mask);
+                nearest.add_result(local.search_vectors(&nearest.query, &rows)?);
+            }
+            Ok(nearest.result)
+        })?;
+        results
+            .into_iter()
+            .for_each(|result| nearest.add_result(result));
         Ok(nearest.result)
     }
 
