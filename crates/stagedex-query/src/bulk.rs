@@ -6,16 +6,17 @@
 use std::cell::Cell;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result};
 use tokio::sync::Semaphore;
 
+use crate::bulk_admission::BulkAdmission;
 use crate::compute::{is_low_priority_thread, lower_thread_priority, release_slot_during};
 
 pub(crate) struct BulkExecutor {
-    /// One permit for each query that may compute in bulk at once.
-    admissions: Semaphore,
+    admission: BulkAdmission,
     /// One permit for each thread beyond a computation's first.
     helpers: Semaphore,
 }
@@ -23,7 +24,7 @@ pub(crate) struct BulkExecutor {
 impl BulkExecutor {
     pub fn new(thread_count: usize, max_query_count: usize) -> Self {
         Self {
-            admissions: Semaphore::new(max_query_count),
+            admission: BulkAdmission::new(max_query_count),
             helpers: Semaphore::new(thread_count - 1),
         }
     }
@@ -33,13 +34,13 @@ impl BulkExecutor {
         if is_low_priority_thread() {
             return operation();
         }
-        let _permit = self.admissions.try_acquire().map_err(|_| {
+        let permit = self.admission.try_admit(Instant::now()).ok_or_else(|| {
             Error::new(
                 ErrorKind::Overloaded,
                 "too many scans and large queries are running",
             )
         })?;
-        release_slot_during(|| {
+        let result = release_slot_during(|| {
             std::thread::scope(|scope| {
                 let thread = create_thread_builder().spawn_scoped(scope, || {
                     lower_thread_priority();
@@ -50,7 +51,14 @@ impl BulkExecutor {
                     .join()
                     .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
             })
-        })
+        });
+        if result
+            .as_ref()
+            .is_err_and(|error| error.kind == ErrorKind::Cancelled)
+        {
+            permit.record_cancellation(Instant::now());
+        }
+        result
     }
 
     /// Runs `operation` like [`Self::run`] if `is_long`, and otherwise on the calling thread.

@@ -14,6 +14,7 @@
 
 mod api;
 mod bulk;
+mod bulk_admission;
 mod cache;
 mod cluster;
 mod column_prefetch;
