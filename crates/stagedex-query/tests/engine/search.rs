@@ -116,6 +116,45 @@ async fn dot_table_matches_brute_force() {
     check_table_through_its_life(Metric::Dot).await;
 }
 
+/// The table is large enough for the index to beat an exact scan of the matches.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn selective_filter_keeps_recall_with_preselected_rows() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..100_000), 30_000).await;
+    let (transaction, indexes) = fixture.prepare_build(create_all_specs(Metric::L2), 3).await;
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    fixture.delete(|row| row.id % 7 == 0).await;
+    // This starts the warm-up, which computes the buckets.
+    fixture.query(json!({})).await;
+    let random = &mut StdRng::seed_from_u64(1);
+    let filters: [TestFilter; 3] = [
+        (Some("category = 0"), |row| row.category == 0),
+        (Some("category IN (40, 42)"), |row| {
+            [40, 42].contains(&row.category)
+        }),
+        (Some("category > 96"), |row| row.category > 96),
+    ];
+    for (filter, matches) in filters {
+        let mut recall = 0.0;
+        for _ in 0..20 {
+            let vector = generate_vector(random);
+            let expected = fixture.rank_vectors(&vector, Metric::L2, matches);
+            let actual = decode_ranking(
+                &fixture
+                    .query(json!({"vector": vector, "filter": filter}))
+                    .await,
+            );
+            assert!(
+                actual
+                    .iter()
+                    .all(|hit| expected.iter().any(|row| row.0 == hit.0))
+            );
+            recall += compute_recall(&actual, &expected, 10) / 20.0;
+        }
+        assert!(recall >= 0.95, "recall is {recall} with {filter:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cache_smaller_than_the_files_gives_the_same_answers() {
     let mut fixture = Fixture::new().await;
