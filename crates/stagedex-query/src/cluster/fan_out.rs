@@ -231,7 +231,7 @@ impl FanOut {
             SLOW_REQUEST_TIMEOUT + SLOW_ROW_TIMEOUT.mul_f64(count_rows(&shard.items) as f64);
         let request = codec::encode(&PeerRequest::Shard(shard));
         let mut call = pin!(peer.send_request(&*self.transport, request));
-        let environment = node.environment();
+        let (environment, start_time) = (node.environment(), node.environment().now());
         let silence = async {
             peer.wait_until_silent(environment, &*self.transport).await;
             while self.is_waiting_for(peer) {
@@ -253,6 +253,7 @@ impl FanOut {
             silence = environment.timeout(slow_timeout, silence) => (None, silence.is_some()),
             () = store_loss => (None, false),
         };
+        peer.record_response_time(environment.now() - start_time);
         let try_other_owners = || {
             let mut history = history.clone();
             // A silent peer is avoided anyway, until it answers again.

@@ -183,7 +183,7 @@ async fn run_pings(node: Weak<Node>) {
         && let Some(cluster) = &node.cluster
     {
         let placement = cluster.get_placement();
-        (placement.peers.iter()).for_each(|peer| peer.cold_files.write().clear());
+        (placement.peers.iter()).for_each(|peer| peer.expire_observations());
         let suspects = placement.peers.iter().filter(|peer| peer.is_suspect());
         let pings = join_all(suspects.map(|peer| peer.ping(&*cluster.options.transport)));
         node.environment().timeout(PING_INTERVAL, pings).await;

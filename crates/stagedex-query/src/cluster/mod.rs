@@ -46,6 +46,11 @@ const SMALL_COLUMN_DIVISOR: u64 = 16;
 /// A node in replica sets holds about this fraction of its memory of one version. A larger share
 /// would narrow the fan-out, but a commit waits until every node has loaded its share.
 const VERSION_SHARE_DIVISOR: u64 = 4;
+/// An index is whole on each node if it takes at most this share of the memory, and less among more
+/// than two sharded indexes. Its searches then need no round trip.
+const MAX_WHOLE_INDEX_PERCENT: u64 = 30;
+/// A tier of this size also shards a version that fits in memory but leaves no room for its rebuild.
+const MIN_LARGE_TIER_NODE_COUNT: usize = 8;
 
 pub(crate) struct Cluster {
     options: ClusterOptions,
@@ -81,10 +86,13 @@ impl Node {
     /// searched on the nodes that own its files.
     pub fn is_sharded(&self, index_bytes: u64, segment_bytes: u64) -> bool {
         let memory_bytes = self.cache.memory_capacity_bytes();
-        index_bytes > memory_bytes / 8 * 7
-            && segment_bytes > memory_bytes / SMALL_SEGMENT_DIVISOR
-            && (self.cluster.as_ref())
-                .is_some_and(|cluster| !cluster.placement.read().peers.is_empty())
+        let is_too_large = |cluster: &Cluster| match cluster.placement.read().peers.len() + 1 {
+            1 => false,
+            MIN_LARGE_TIER_NODE_COUNT.. => index_bytes > memory_bytes / 2,
+            _ => index_bytes > memory_bytes / 8 * 7,
+        };
+        segment_bytes > memory_bytes / SMALL_SEGMENT_DIVISOR
+            && self.cluster.as_ref().is_some_and(is_too_large)
     }
 
     /// Whether this node can cache `column_bytes` of rows beside the indexes.
@@ -100,9 +108,15 @@ impl Node {
         kinds: impl Iterator<Item = &'k IndexKind>,
     ) -> usize {
         let sharded_kinds = kinds.filter(|kind| !matches!(kind, IndexKind::Scalar { .. }));
-        let share_bytes = self.cache.memory_capacity_bytes() / VERSION_SHARE_DIVISOR;
-        let shard_bytes = share_bytes / sharded_kinds.count().max(1) as u64;
-        size_bytes.div_ceil(shard_bytes.max(1)).max(1) as usize
+        let (memory_bytes, index_count) = (
+            self.cache.memory_capacity_bytes(),
+            sharded_kinds.count() as u64,
+        );
+        if size_bytes <= memory_bytes / 100 * MAX_WHOLE_INDEX_PERCENT * 2 / index_count.max(2) {
+            return 1;
+        }
+        let shard_bytes = memory_bytes / VERSION_SHARE_DIVISOR / index_count.max(1);
+        size_bytes.div_ceil(shard_bytes.max(1)) as usize
     }
 }
 

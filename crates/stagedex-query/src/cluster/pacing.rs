@@ -19,7 +19,7 @@ const UNPACED_STEP_BYTES: u64 = 4 << 20;
 const MAX_IDLE_ROUND_TRIP: Duration = Duration::from_millis(1);
 const PING_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit that has waited this long for a node lifts the limit, so as not to reach its timeout.
-const MAX_PACED_COMMIT_WAIT: Duration = Duration::from_secs(20);
+const MAX_PACED_COMMIT_WAIT: Duration = Duration::from_secs(35);
 
 /// Times on the node's clock.
 #[derive(Default)]

@@ -21,6 +21,12 @@ const PING_TIMEOUT: Duration = Duration::from_millis(30);
 /// and would evict the files of this node.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
+/// A response contributes one part in this many to the mean response time.
+const MEAN_WEIGHT_DIVISOR: u64 = 8;
+/// Limits the effect of one long query on the mean.
+const MAX_SAMPLE_RATIO: u64 = 4;
+const MIN_MEAN_MICROSECONDS: u64 = 500;
+
 /// A query node, and whether it answers.
 pub struct Peer {
     pub url: String,
@@ -31,6 +37,8 @@ pub struct Peer {
     /// As the peer's last answer reported.
     is_store_unreachable: AtomicBool,
     response_count: AtomicU64,
+    /// A moving average of the response time.
+    mean_microseconds: AtomicU64,
     /// Each unanswered request holds a clone.
     pending_requests: Arc<()>,
     /// The checksums of the files that the peer lately did not have in memory.
@@ -45,6 +53,7 @@ impl Peer {
             grace_end: Mutex::default(),
             is_store_unreachable: AtomicBool::new(false),
             response_count: AtomicU64::new(0),
+            mean_microseconds: AtomicU64::new(MIN_MEAN_MICROSECONDS),
             pending_requests: Arc::default(),
             cold_files: RwLock::default(),
         }
@@ -58,8 +67,25 @@ impl Peer {
         self.is_store_unreachable.load(Relaxed)
     }
 
-    pub(super) fn count_pending_requests(&self) -> usize {
-        Arc::strong_count(&self.pending_requests) - 1
+    /// Returns the mean response time, for each unanswered request and for one more.
+    pub(super) fn estimate_delay_microseconds(&self) -> u64 {
+        self.mean_microseconds.load(Relaxed) * Arc::strong_count(&self.pending_requests) as u64
+    }
+
+    /// Concurrent calls may lose a sample.
+    pub(super) fn record_response_time(&self, time: Duration) {
+        let mean = self.mean_microseconds.load(Relaxed);
+        let sample = (time.as_micros() as u64).min(mean * MAX_SAMPLE_RATIO);
+        let mean = (mean * (MEAN_WEIGHT_DIVISOR - 1) + sample) / MEAN_WEIGHT_DIVISOR;
+        (self.mean_microseconds).store(mean.max(MIN_MEAN_MICROSECONDS), Relaxed);
+    }
+
+    /// Makes queries try again what they avoid: the files that the peer lacked, and a slow peer.
+    pub(super) fn expire_observations(&self) {
+        self.cold_files.write().clear();
+        self.record_response_time(Duration::from_micros(
+            self.mean_microseconds.load(Relaxed) / 2,
+        ));
     }
 
     /// Whether the peer is being avoided, but is worth waiting for if no other node has its files.

@@ -146,7 +146,7 @@ impl Placement {
         Owners::from_ranking(&ranking)
     }
 
-    fn get_index(&self, owner: Owner) -> usize {
+    pub(super) fn get_index(&self, owner: Owner) -> usize {
         match owner {
             Owner::Peer(index) => index as usize,
             Owner::Local => self.peers.len(),

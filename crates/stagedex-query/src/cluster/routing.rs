@@ -86,16 +86,16 @@ impl Placement {
         set_count.min(self.seeds.len() / 2).max(1)
     }
 
-    /// Ranks this node first, and then the peers that owe it the fewest answers. A slow or stalled
-    /// replica therefore gets few requests. `random_seed` breaks ties.
+    /// Ranks this node first, and then the peers that should answer soonest. A random factor of 1
+    /// to 1.25, from `random_seed`, spreads the requests over similar peers.
     fn rank_replicas(&self, nodes: &[Owner], random_seed: u64) -> Owners {
         let mut ranking = nodes.to_vec();
         ranking.sort_by_cached_key(|owner| match *owner {
             Owner::Local => None,
-            Owner::Peer(index) => Some((
-                self.peers[index as usize].count_pending_requests(),
-                xxh3_64_with_seed(&index.to_le_bytes(), random_seed),
-            )),
+            Owner::Peer(index) => {
+                let percent = 100 + xxh3_64_with_seed(&index.to_le_bytes(), random_seed) % 25;
+                Some(self.peers[index as usize].estimate_delay_microseconds() * percent)
+            }
         });
         Owners::from_ranking(&ranking)
     }
@@ -176,5 +176,32 @@ impl Context<'_> {
             set_owners: (sets.map(|nodes| placement.rank_replicas(nodes, random_seed))).collect(),
             placement: placed,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Peer;
+
+    #[test]
+    fn slow_replica_is_avoided_until_its_response_times_expire() {
+        let peers = ["b", "c", "d"].map(|url| Arc::new(Peer::new(url)));
+        let placement = Placement::new("a", peers.to_vec());
+        let count_choices = || {
+            let (mut counts, nodes) = ([0; 3], [0, 1, 2].map(Owner::Peer));
+            for seed in 0..300 {
+                counts[placement.get_index(placement.rank_replicas(&nodes, seed).0[0])] += 1;
+            }
+            counts
+        };
+        for (peer, milliseconds) in peers.iter().zip([2, 2, 5]) {
+            (0..50).for_each(|_| peer.record_response_time(Duration::from_millis(milliseconds)));
+        }
+        assert!(matches!(count_choices(), [100..200, 100..200, 0]));
+        (0..15).for_each(|_| peers[2].expire_observations());
+        assert!(count_choices()[2] > 0);
     }
 }

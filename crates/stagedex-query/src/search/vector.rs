@@ -172,6 +172,7 @@ impl Context<'_> {
             .is_sharded(self.snapshot.index_bytes, view.size_bytes);
         let mut search = opened.start_search(query, estimate_selectivity(&rows.mask, opened))?;
         let mut positions = None;
+        let is_remote = self.count_searching_nodes(&self.snapshot.indexes[index_position]) > 1;
         loop {
             let mut probes = search.plan_round();
             if probes.is_empty() {
@@ -185,6 +186,9 @@ impl Context<'_> {
                 && (is_sharded || probes.last().is_some_and(is_cold))
             {
                 probes.extend(search.plan_round());
+                if is_sharded && is_remote {
+                    probes.extend(search.plan_round());
+                }
             }
             if !is_sharded {
                 if positions.is_none() {

@@ -27,7 +27,7 @@ use crate::transport::{NodeClient, QueryForwarder, create_leader_routes, create_
 
 /// A commit waits this long for the query nodes to load its files, and longer for large ones. Queries
 /// read the files that are missing after it from the store.
-const MIN_PREFETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_PREFETCH_TIMEOUT: Duration = Duration::from_secs(40);
 /// A tier that holds terabytes has dozens of nodes, each of which loads about 1 GB a second.
 const PREFETCH_BYTES_PER_SECOND: u64 = 10_000_000_000;
 const MAX_PREFETCH_TIMEOUT: Duration = Duration::from_mins(10);
