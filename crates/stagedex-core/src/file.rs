@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, copy_aligned};
 
 /// The storage format version that this release writes into every file.
 pub const FORMAT_VERSION: u16 = 1;
@@ -70,18 +70,6 @@ pub trait FileSource: Send + Sync {
     fn read_file(&self, file: &FileRef) -> Result<Bytes> {
         self.read_range(file, 0..file.content_length)
     }
-}
-
-/// Concatenates `chunks` into a buffer that starts at a multiple of [`BUFFER_ALIGNMENT`].
-pub fn copy_aligned(chunks: &[Bytes]) -> Bytes {
-    let length: usize = chunks.iter().map(Bytes::len).sum();
-    let mut buffer = Vec::<u8>::with_capacity(length + BUFFER_ALIGNMENT);
-    let padding = buffer.as_ptr().align_offset(BUFFER_ALIGNMENT);
-    buffer.resize(padding, 0);
-    for chunk in chunks {
-        buffer.extend_from_slice(chunk);
-    }
-    Bytes::from(buffer).slice(padding..)
 }
 
 /// Splits `items` into consecutive non-empty chunks of at most `max_bytes`, or of one item.

@@ -1,5 +1,6 @@
 //! Errors, identifiers and metadata types that every Stagedex crate shares.
 
+mod aligned_buffer;
 pub mod codec;
 mod environment;
 mod error;
@@ -10,10 +11,11 @@ mod row;
 mod schema;
 mod task;
 
+pub use aligned_buffer::{AlignedBuffer, copy_aligned};
 pub use environment::{Environment, SharedEnvironment, SystemEnvironment};
 pub use error::{Error, ErrorKind, Result};
 pub use file::{
-    BUFFER_ALIGNMENT, FORMAT_VERSION, FileRef, FileSource, MemoryFiles, RangeRequest, copy_aligned,
+    BUFFER_ALIGNMENT, FORMAT_VERSION, FileRef, FileSource, MemoryFiles, RangeRequest,
     split_by_bytes,
 };
 pub use fragment::{DeletionFile, Fragment, FragmentId, FragmentSlice, RowSpace};

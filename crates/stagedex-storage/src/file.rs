@@ -7,11 +7,10 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
-use stagedex_core::{Error, ErrorKind, FileRef, FileSource, RangeRequest, Result};
+use stagedex_core::{AlignedBuffer, Error, ErrorKind, FileRef, FileSource, RangeRequest, Result};
 use tokio::runtime::Handle;
 
 use crate::checksum::check_object_size;
-use crate::request::AlignedBuffer;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT};
 use crate::store::MAX_LOW_LATENCY_READS;
 use crate::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, Store};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
-use stagedex_core::{BUFFER_ALIGNMENT, Error, ErrorKind, Result};
+use stagedex_core::{AlignedBuffer, Error, ErrorKind, Result};
 
 use crate::file::ReadGoal;
 use crate::hedge::{ReadProgress, hedge_read};
@@ -15,33 +15,6 @@ use crate::{MAX_OBJECT_SIZE, Store};
 
 /// An upload reports no progress, so its timeout assumes at least this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
-
-/// A response body that starts at a multiple of [`BUFFER_ALIGNMENT`].
-pub(crate) struct AlignedBuffer {
-    buffer: Vec<u8>,
-    padding: usize,
-}
-
-impl AlignedBuffer {
-    fn with_capacity(capacity: usize) -> Self {
-        let mut buffer = Vec::<u8>::with_capacity(capacity + BUFFER_ALIGNMENT);
-        let padding = buffer.as_ptr().align_offset(BUFFER_ALIGNMENT);
-        buffer.resize(padding, 0);
-        Self { buffer, padding }
-    }
-
-    /// Removes `length` bytes at `offset` and returns them.
-    pub fn remove(&mut self, offset: usize, length: usize) -> Bytes {
-        let start = self.padding + offset;
-        let removed = Bytes::copy_from_slice(&self.buffer[start..start + length]);
-        self.buffer.drain(start..start + length);
-        removed
-    }
-
-    pub fn into_bytes(self) -> Bytes {
-        Bytes::from(self.buffer).slice(self.padding..)
-    }
-}
 
 impl Store {
     /// Sends one GET and waits for the response's headers.
@@ -77,9 +50,9 @@ impl Store {
             while let Some(chunk) = self.await_response(timeout, chunks.try_next()).await? {
                 progress.advance();
                 self.counters.read_bytes.add(chunk.len());
-                body.buffer.extend_from_slice(&chunk);
+                body.extend_from_slice(&chunk);
             }
-            let received_length = (body.buffer.len() - body.padding) as u64;
+            let received_length = body.len() as u64;
             if received_length != length {
                 let message = format!("received {received_length} of {length} bytes");
                 return Err(Failure::Transient(message));

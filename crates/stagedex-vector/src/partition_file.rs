@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
 use bytes::Bytes;
-use stagedex_core::{BUFFER_ALIGNMENT, Error, FileRef, FileSource, Result};
+use stagedex_core::{AlignedBuffer, BUFFER_ALIGNMENT, Error, FileRef, FileSource, Result};
 use stagedex_index::KeyColumn;
 
 use crate::kernels::{BLOCK_ROW_COUNT, get_block_bytes, get_block_range, write_block_row};
@@ -137,9 +137,7 @@ impl PartitionFile {
 pub(crate) struct PartitionFileWriter {
     layout: Layout,
     sections: [Range<usize>; 3],
-    buffer: Vec<u8>,
-    /// The aligned position in `buffer` at which the file starts.
-    start: usize,
+    buffer: AlignedBuffer,
 }
 
 impl PartitionFileWriter {
@@ -149,14 +147,12 @@ impl PartitionFileWriter {
             padded_dimension: padded_dimension as u32,
         };
         let sections = layout.get_sections();
-        let mut buffer = vec![0; sections[2].end + BUFFER_ALIGNMENT];
-        let start = buffer.as_ptr().align_offset(BUFFER_ALIGNMENT);
-        buffer[start..][..size_of::<Layout>()].copy_from_slice(bytes_of(&layout));
+        let mut buffer = AlignedBuffer::new_zeroed(sections[2].end);
+        buffer[..size_of::<Layout>()].copy_from_slice(bytes_of(&layout));
         Self {
             layout,
             sections,
             buffer,
-            start,
         }
     }
 
@@ -169,7 +165,7 @@ impl PartitionFileWriter {
         residual: &[u8],
         details: &RowDetails,
     ) {
-        let body = &mut self.buffer[self.start..];
+        let body = &mut *self.buffer;
         write_block_row(&mut body[self.sections[0].clone()], row, code, scale, bias);
         for (section, bytes) in self.sections[1..].iter().zip([residual, bytes_of(details)]) {
             body[section.start + row * bytes.len()..][..bytes.len()].copy_from_slice(bytes);
@@ -177,7 +173,7 @@ impl PartitionFileWriter {
     }
 
     pub fn finish(self, keys: KeyColumn) -> PartitionFile {
-        let body = Bytes::from(self.buffer).slice(self.start..self.start + self.sections[2].end);
+        let body = self.buffer.into_bytes();
         PartitionFile {
             layout: self.layout,
             sections: self.sections,

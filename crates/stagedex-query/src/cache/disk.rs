@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use stagedex_core::{BUFFER_ALIGNMENT, Error, FileRef, Result};
+use stagedex_core::{AlignedBuffer, Error, FileRef, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::get_file_key;
@@ -65,18 +65,15 @@ impl DiskCache {
     pub fn read_blocks(&self, file: &FileRef, bytes: &Range<u64>) -> Option<Bytes> {
         let key = get_file_key(file);
         let (local_file, checksums) = self.open_blocks(key, bytes)?;
-        let length = (bytes.end - bytes.start) as usize;
-        let mut buffer = vec![0; length + BUFFER_ALIGNMENT];
-        let padding = buffer.as_ptr().align_offset(BUFFER_ALIGNMENT);
-        let content = &mut buffer[padding..padding + length];
+        let mut content = AlignedBuffer::new_zeroed((bytes.end - bytes.start) as usize);
         let offset = get_content_offset(file) + bytes.start;
-        let is_intact = local_file.read_exact_at(content, offset).is_ok()
-            && compute_checksums(key, bytes, content).eq(checksums);
+        let is_intact = local_file.read_exact_at(&mut content, offset).is_ok()
+            && compute_checksums(key, bytes, &content).eq(checksums);
         if !is_intact {
             tracing::warn!(path = %file.path, "a damaged cache entry is fetched again");
             self.damaged_read_count.fetch_add(1, Relaxed);
         }
-        is_intact.then(|| Bytes::from(buffer).slice(padding..padding + length))
+        is_intact.then(|| content.into_bytes())
     }
 
     /// Writes `content`, the whole blocks at `bytes`, in the background.
