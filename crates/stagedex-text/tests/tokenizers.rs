@@ -74,3 +74,12 @@ fn chinese_matches_words_and_the_words_inside_compounds() {
     assert_eq!(find_rows("chinese", &texts, Phrase, "北京大学"), [0]);
     assert_eq!(find_rows("chinese", &texts, Phrase, "iphone 手机"), [0]);
 }
+
+#[test]
+fn phrase_does_not_match_across_a_removed_long_token() {
+    let separated = format!("red {} hat", "y".repeat(256));
+    for tokenizer in ["default", "whitespace", "english", "ngram3", "chinese"] {
+        let rows = find_rows(tokenizer, &[&separated, "red hat"], Phrase, "red hat");
+        assert_eq!(rows, [1], "{tokenizer}");
+    }
+}

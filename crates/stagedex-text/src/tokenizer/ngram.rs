@@ -20,7 +20,7 @@ impl Tokenizer for WordNgramTokenizer {
     type TokenStream<'a> = PreTokenizedStream;
 
     fn token_stream<'a>(&'a mut self, text: &'a str) -> PreTokenizedStream {
-        let (mut tokens, mut position) = (Vec::new(), 0);
+        let (mut tokens, mut ngram_count) = (Vec::new(), 0);
         for word in collect_tokens(text) {
             let mut ngrams = Vec::new();
             (self.0.token_stream(&word.text)).process(&mut |ngram| ngrams.push(ngram.text.clone()));
@@ -28,15 +28,16 @@ impl Tokenizer for WordNgramTokenizer {
                 ngrams.push(word.text);
             }
             for text in ngrams {
+                // Each word adds a gap, which keeps the n-grams of one query word from matching
+                // across two words. So does a word that was removed for its length.
+                let position = ngram_count + word.position;
                 tokens.push(Token {
                     text,
                     position,
                     ..word
                 });
-                position += 1;
+                ngram_count += 1;
             }
-            // The gap keeps the n-grams of one query word from matching across two words.
-            position += 1;
         }
         create_stream(tokens)
     }
