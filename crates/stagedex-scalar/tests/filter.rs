@@ -93,6 +93,24 @@ fn text_literals_stay_text() {
 }
 
 #[test]
+fn empty_list_contains_no_value() {
+    let select = |filter| select_offsets(Int64Array::from(vec![Some(1), None]), filter);
+    assert_eq!(select("c IN ( )"), Ok(vec![]));
+    assert_eq!(select("c NOT IN ()"), Ok(vec![0, 1]));
+    assert_eq!(select("NOT (c IN ()) AND c = 1"), Ok(vec![0]));
+}
+
+#[test]
+fn name_of_a_sql_function_is_a_column() {
+    for name in ["user", "current_date"] {
+        let filter = format!("{name} = 1");
+        let error = select_offsets(Int64Array::from(vec![1]), &filter).unwrap_err();
+        let expected = format!("column {name:?} does not exist");
+        assert!(error.message.contains(&expected), "{error}");
+    }
+}
+
+#[test]
 fn invalid_filters_name_the_cause() {
     let long_chain = vec!["c = 1"; 5000].join(" OR ");
     let deep_nesting = format!("{}c = 1{}", "(".repeat(500), ")".repeat(500));

@@ -8,6 +8,7 @@ use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
 use super::literal::{EqualRange, Literal, parse_number};
+use super::tokens::is_empty_list;
 use super::{Filter, Pattern, Predicate, Test};
 use crate::value::{Domain, ValueSet};
 
@@ -170,6 +171,9 @@ impl Converter<'_> {
         is_negated: bool,
     ) -> Result<Predicate> {
         let column = self.resolve_column(operand)?;
+        if is_empty_list(list) {
+            return Ok(combine(is_negated, Vec::new()));
+        }
         let convert = |item| column.find_equal_range(&Literal::from_expression(item)?);
         let ranges: Vec<_> = list.iter().map(convert).collect::<Result<_>>()?;
         if is_negated && ranges.contains(&None) {

@@ -1,9 +1,10 @@
 //! Turns filter text into a syntax tree of bounded size and depth.
 
-use sqlparser::ast::Expr;
+use sqlparser::ast::{Expr, Value};
 use sqlparser::dialect::GenericDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use stagedex_core::{Error, Result};
 
 const MAX_FILTER_BYTES: usize = 512 * 1024;
@@ -11,6 +12,20 @@ const MAX_NESTING_DEPTH: usize = 64;
 /// The parser's recursion limit does not bound a chain such as `a OR b OR c`, whose tree is as
 /// deep as the chain is long.
 const MAX_OPERATOR_COUNT: usize = 4096;
+/// The one item that stands for none. No text is tokenized to this placeholder.
+const EMPTY_LIST: &str = "()";
+/// SQL calls these without parentheses. Filters have no functions.
+const FUNCTION_KEYWORDS: [Keyword; 9] = [
+    Keyword::CURRENT_CATALOG,
+    Keyword::CURRENT_DATE,
+    Keyword::CURRENT_TIME,
+    Keyword::CURRENT_TIMESTAMP,
+    Keyword::CURRENT_USER,
+    Keyword::LOCALTIME,
+    Keyword::LOCALTIMESTAMP,
+    Keyword::SESSION_USER,
+    Keyword::USER,
+];
 
 pub(super) fn parse_expression(text: &str) -> Result<Expr> {
     if text.len() > MAX_FILTER_BYTES {
@@ -28,11 +43,38 @@ pub(super) fn parse_expression(text: &str) -> Result<Expr> {
     }
     let mut parser = Parser::new(&GenericDialect)
         .with_recursion_limit(MAX_NESTING_DEPTH)
-        .with_tokens_with_locations(tokens);
+        .with_tokens_with_locations(adjust_tokens(tokens));
     let expression = parser.parse_expr().map_err(Error::invalid_input)?;
     let end = parser.expect_token(&Token::EOF);
     end.map_err(Error::invalid_input)?;
     Ok(expression)
+}
+
+/// Makes the parser accept `IN ()`, and take a word such as `user` for a column, not a function.
+fn adjust_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut adjusted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for mut token in tokens {
+        match (&adjusted[..], &mut token.token) {
+            (_, Token::Whitespace(_)) => continue,
+            (_, Token::Word(word)) if FUNCTION_KEYWORDS.contains(&word.keyword) => {
+                word.keyword = Keyword::NoKeyword;
+            }
+            ([.., operator, bracket], Token::RParen)
+                if matches!(&operator.token, Token::Word(word) if word.keyword == Keyword::IN)
+                    && bracket.token == Token::LParen =>
+            {
+                adjusted.push(TokenWithSpan::wrap(Token::Placeholder(EMPTY_LIST.into())));
+            }
+            _ => {}
+        }
+        adjusted.push(token);
+    }
+    adjusted
+}
+
+/// Whether `list` was empty in the filter's text.
+pub(super) fn is_empty_list(list: &[Expr]) -> bool {
+    matches!(list, [Expr::Value(item)] if item.value == Value::Placeholder(EMPTY_LIST.into()))
 }
 
 /// Counts the tokens that are not part of a list of literals.
