@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float32Type, Float64Type};
-use arrow_cast::display::ArrayFormatter;
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_schema::{ArrowError, DataType, Field, FieldRef};
 use serde::Serialize;
@@ -14,11 +14,14 @@ use stagedex_core::{Error, Result};
 
 /// The number of decimal digits that every `f64` preserves.
 const EXACT_DIGIT_COUNT: u8 = 15;
+/// How `arrow_cast` formats a duration that is out of range.
+const INVALID_DURATION: &str = "<invalid>";
 
 /// The JSON text of each row of an array.
 ///
 /// Vectors become arrays of numbers, dates and times ISO 8601 strings, binary values hexadecimal
-/// strings, and decimals of over 15 digits strings. A float that is not finite becomes null.
+/// strings, and decimals of over 15 digits strings. A float that is not finite becomes null, and a
+/// time beyond the calendar the number of its units.
 pub struct JsonColumn {
     text: Vec<u8>,
     /// The start of each row in `text`, and the end of the last.
@@ -60,7 +63,7 @@ pub fn convert_to_json(array: &dyn Array) -> Result<Vec<Value>> {
     (0..array.len()).map(parse).collect()
 }
 
-/// `arrow_json` also writes times as strings, but without escaping the text of one out of range.
+/// `arrow_json` also writes times as strings, but one out of range as the text of an error.
 fn is_string(data_type: &DataType) -> bool {
     match data_type {
         DataType::Decimal64(digits, _)
@@ -91,12 +94,27 @@ impl EncoderFactory for ScalarEncoders {
                 Box::new(SerdeEncoder(|row| values.value(row)))
             }
             data_type if is_string(data_type) => {
-                let formatter = ArrayFormatter::try_new(array, &Default::default())?;
-                Box::new(SerdeEncoder(move |row| formatter.value(row).to_string()))
+                let options = FormatOptions::new().with_display_error(false);
+                let formatter = ArrayFormatter::try_new(array, &options)?;
+                Box::new(SerdeEncoder(move |row| {
+                    match formatter.value(row).try_to_string() {
+                        Ok(text) if text != INVALID_DURATION => Value::String(text),
+                        _ => count_time_units(array, row).into(),
+                    }
+                }))
             }
             _ => return Ok(None),
         };
         Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
+    }
+}
+
+/// Returns the integer that stores `row` of a temporal array.
+fn count_time_units(array: &dyn Array, row: usize) -> i64 {
+    let data = array.to_data();
+    match array.data_type().primitive_width() {
+        Some(4) => data.buffer::<i32>(0)[row].into(),
+        _ => data.buffer::<i64>(0)[row],
     }
 }
 

@@ -1,8 +1,10 @@
 //! Converts an input column to the type of a table's column, without changing any value.
 
+use std::sync::Arc;
+
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float64Type;
-use arrow_array::{Array, ArrayRef, UInt32Array, new_null_array};
+use arrow_array::{Array, ArrayRef, MapArray, UInt32Array, new_null_array};
 use arrow_cast::display::array_value_to_string;
 use arrow_cast::{CastOptions, cast, cast_with_options};
 use arrow_schema::{ArrowError, DataType, Field, FieldRef};
@@ -16,7 +18,8 @@ pub(super) fn is_convertible(source: &DataType, target: &DataType) -> bool {
     use DataType::*;
     match (source, target) {
         (Null, _) => true,
-        (List(source), List(target) | FixedSizeList(target, _)) => {
+        (List(source), List(target) | FixedSizeList(target, _))
+        | (Map(source, _), Map(target, _)) => {
             is_convertible(source.data_type(), target.data_type())
         }
         (Struct(source), Struct(target)) => {
@@ -72,7 +75,8 @@ fn convert_exactly(
         safe: false,
         ..CastOptions::default()
     };
-    let canonical = cast_with_options(&compact_array(array)?, canonical_type, &strict)?;
+    let array = clear_sorted_flag(compact_array(array)?);
+    let canonical = cast_with_options(&array, canonical_type, &strict)?;
     if canonical_type == target {
         return Ok(canonical);
     }
@@ -94,12 +98,15 @@ fn convert_exactly(
 fn fill_null_types(source: &DataType, target: &DataType) -> DataType {
     let fill_field = |(source, target): (&FieldRef, &FieldRef)| {
         let data_type = fill_null_types(source.data_type(), target.data_type());
-        Field::new(source.name(), data_type, true)
+        Field::new(source.name(), data_type, source.is_nullable())
     };
     match (source, target) {
         (DataType::Null, _) => target.clone(),
         (DataType::List(source), DataType::List(target)) => {
             DataType::List(fill_field((source, target)).into())
+        }
+        (DataType::Map(source, _), DataType::Map(target, _)) => {
+            DataType::Map(fill_field((source, target)).into(), false)
         }
         (DataType::Struct(source), DataType::Struct(target)) => {
             DataType::Struct(source.iter().zip(target).map(fill_field).collect())
@@ -118,6 +125,15 @@ fn compact_array(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         &UInt32Array::from_iter_values(0..array.len() as u32),
         None,
     )
+}
+
+/// A cast refuses to change whether a map declares its keys sorted.
+fn clear_sorted_flag(array: ArrayRef) -> ArrayRef {
+    let Some(map) = array.as_map_opt() else {
+        return array;
+    };
+    let (field, offsets, entries, nulls, _) = map.clone().into_parts();
+    Arc::new(MapArray::new(field, offsets, entries, nulls, false))
 }
 
 fn count_infinities(floats: &dyn Array) -> Result<usize, ArrowError> {

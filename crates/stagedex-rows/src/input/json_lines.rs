@@ -7,7 +7,7 @@ use arrow_schema::SchemaRef;
 use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
-use super::json_numbers::{RawEntries, may_be_rounded, parse_again, restore_numbers};
+use super::json_numbers::{RawEntries, needs_text, parse_again, restore_numbers};
 use super::json_parser::parse_object;
 use super::json_values::{check_value, create_array};
 use super::line_chunks::{LineChunk, LineChunkReader, MAX_LINE_BYTES, map_chunks};
@@ -88,7 +88,7 @@ fn parse_batch(chunk: &LineChunk, schema: &Schema, arrow_schema: &SchemaRef) -> 
         for (field, values) in fields.iter().zip(&mut columns) {
             let mut value = row.entries.remove(field.name()).unwrap_or_default();
             let locate_error = |error| row.locate_error(Some(field.name()), error);
-            if may_be_rounded(&value, field.data_type()) {
+            if needs_text(&value, field.data_type()) {
                 let raw_entries = match &raw_entries {
                     Some(entries) => entries,
                     None => {

@@ -4,27 +4,31 @@
 
 use std::collections::BTreeMap;
 
-use arrow_schema::DataType;
+use arrow_schema::{DataType, TimeUnit};
 use bigdecimal::{BigDecimal, ToPrimitive};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
 
-use super::json_values::{get_decimal_scale, get_entry_type, parse_decimal, report_unexpected};
+use super::json_values::{
+    count_nanosecond_digits, get_decimal_scale, get_entry_type, parse_decimal, report_unexpected,
+};
 
 /// Every integer below it is an `f64`.
 const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 pub(super) type RawEntries<'a> = BTreeMap<String, &'a RawValue>;
 
-/// Whether `value` has a number whose rounding would matter in a column of `data_type`.
-pub(super) fn may_be_rounded(value: &Value, data_type: &DataType) -> bool {
+/// Whether `value` has a number whose rounding would matter in a column of `data_type`, or a
+/// duration whose number of seconds is in a string.
+pub(super) fn needs_text(value: &Value, data_type: &DataType) -> bool {
     match (value, data_type) {
         (Value::Number(number), DataType::Float64) => is_large(number),
         (Value::Number(number), _) => number.is_f64() && is_exact_type(data_type),
+        (Value::String(text), DataType::Duration(_)) => text.contains('P'),
         (Value::Array(items), DataType::List(item)) => {
-            (items.iter()).any(|value| may_be_rounded(value, item.data_type()))
+            (items.iter()).any(|value| needs_text(value, item.data_type()))
         }
         // Integers beyond 64 bits look like floats, so a list of them would pass for a vector.
         (Value::Array(items), DataType::FixedSizeList(..)) => {
@@ -32,7 +36,7 @@ pub(super) fn may_be_rounded(value: &Value, data_type: &DataType) -> bool {
             first_float.and_then(Value::as_number).is_some_and(is_large)
         }
         (Value::Object(entries), _) => entries.iter().any(|(name, value)| {
-            get_entry_type(data_type, name).is_some_and(|entry| may_be_rounded(value, entry))
+            get_entry_type(data_type, name).is_some_and(|entry| needs_text(value, entry))
         }),
         _ => false,
     }
@@ -51,14 +55,14 @@ pub(super) fn parse_again<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T> {
     serde_json::from_slice(text).map_err(Error::internal)
 }
 
-/// Replaces each number of `value` that [`may_be_rounded`] by what `raw`, its text, says. Fails if
+/// Replaces each part of `value` that [`needs_text`] by what `raw`, its text, says. Fails if
 /// a column of `data_type` cannot hold that.
 pub(super) fn restore_numbers(
     value: &mut Value,
     raw: &RawValue,
     data_type: &DataType,
 ) -> Result<()> {
-    if !may_be_rounded(value, data_type) {
+    if !needs_text(value, data_type) {
         return Ok(());
     }
     let text = raw.get();
@@ -98,12 +102,33 @@ pub(super) fn restore_numbers(
     }
 }
 
+/// Parses a duration as results spell it, `PT1.5S`, `-PT2S` or `P0D`, into a number of `unit`.
+fn parse_duration(text: &str, unit: TimeUnit) -> Option<BigDecimal> {
+    let scale = 9 - count_nanosecond_digits(unit);
+    let (sign, text) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
+    let seconds = match text {
+        "P0D" => "0",
+        _ => text.strip_prefix("PT")?.strip_suffix('S')?,
+    };
+    let is_plain = seconds
+        .bytes()
+        .all(|byte| byte.is_ascii_digit() || byte == b'.');
+    let seconds = parse_decimal(seconds, scale as i8).filter(|_| is_plain)?;
+    Some(seconds * (sign * 10i64.pow(scale)))
+}
+
 /// Returns a decimal as a string, and any other number as a 64-bit integer.
 fn convert_exactly(text: &str, data_type: &DataType) -> Option<Value> {
     if let Some(scale) = get_decimal_scale(data_type) {
         return Some(parse_decimal(text, scale)?.to_plain_string().into());
     }
-    Number::from_i128(parse_decimal(text, 0)?.to_i128()?).map(Value::Number)
+    let number = match data_type {
+        DataType::Duration(unit) if text.starts_with('"') => {
+            parse_duration(text.trim_matches('"'), *unit)
+        }
+        _ => parse_decimal(text, 0),
+    };
+    Number::from_i128(number?.to_i128()?).map(Value::Number)
 }
 
 /// Whether `text` is a float, which may be rounded, or an integer that `value` preserves. JavaScript

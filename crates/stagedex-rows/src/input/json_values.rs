@@ -129,13 +129,17 @@ fn is_valid_text(text: &str, data_type: &DataType) -> bool {
 }
 
 fn is_whole_units(nanoseconds: i64, unit: TimeUnit) -> bool {
-    let digit_count = match unit {
+    nanoseconds % 10i64.pow(count_nanosecond_digits(unit)) == 0
+}
+
+/// Returns the decimal logarithm of the nanoseconds in `unit`.
+pub(super) fn count_nanosecond_digits(unit: TimeUnit) -> u32 {
+    match unit {
         TimeUnit::Second => 9,
         TimeUnit::Millisecond => 6,
         TimeUnit::Microsecond => 3,
         TimeUnit::Nanosecond => 0,
-    };
-    nanoseconds % 10i64.pow(digit_count) == 0
+    }
 }
 
 pub(super) fn get_decimal_scale(data_type: &DataType) -> Option<i8> {

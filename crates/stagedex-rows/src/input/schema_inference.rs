@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use arrow_array::{Array, new_empty_array};
 use arrow_schema::{DataType, Field, Fields};
+use parquet::arrow::ArrowSchemaConverter;
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 
 use super::vectors::ListRows;
@@ -103,11 +104,13 @@ pub(super) fn create_column_type(name: &str, data_type: &DataType) -> Result<Col
     if canonical == DataType::Utf8View {
         return Ok(ColumnType::Text);
     }
-    // A manifest stores the type as text, and a query returns its values as JSON.
+    // A manifest stores the type as text, a fragment its values as Parquet, and a query as JSON.
+    let arrow_schema = arrow_schema::Schema::new(vec![Field::new(name, canonical.clone(), true)]);
     let notation = canonical.to_string();
     if notation
         .parse::<DataType>()
         .is_ok_and(|parsed| parsed == canonical)
+        && ArrowSchemaConverter::new().convert(&arrow_schema).is_ok()
         && convert_to_json(&new_empty_array(&canonical)).is_ok()
     {
         return Ok(ColumnType::Arrow(notation));

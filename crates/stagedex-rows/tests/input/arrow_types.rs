@@ -308,9 +308,40 @@ fn wide_decimals_are_json_strings_at_any_depth() {
 }
 
 #[test]
-fn a_timestamp_beyond_the_calendar_is_valid_json() {
+fn a_time_beyond_the_calendar_is_the_number_of_its_units() {
     let times = TimestampSecondArray::from(vec![0, i64::MAX]).with_timezone("UTC");
     let values = convert_to_json(&times).unwrap();
     assert_eq!(values[0], "1970-01-01T00:00:00Z");
-    assert!(values[1].as_str().unwrap().contains(&i64::MAX.to_string()));
+    assert_eq!(values[1], i64::MAX);
+    let dates = Date32Array::from(vec![0, i32::MAX]).slice(1, 1);
+    assert_eq!(convert_to_json(&dates), Ok(vec![json!(i32::MAX)]));
+    let durations = DurationSecondArray::from(vec![i64::MAX]);
+    assert_eq!(convert_to_json(&durations), Ok(vec![json!(i64::MAX)]));
+}
+
+fn create_stream_input(column: impl Array + 'static) -> Input {
+    let batch = create_batch([("id", create_ids(1)), ("value", Arc::new(column))]);
+    create_input(InputFormat::ArrowStream, encode_stream(&batch))
+}
+
+#[test]
+fn a_type_that_parquet_cannot_store_is_an_input_error() {
+    let hundreds = Decimal128Array::from(vec![1]).with_precision_and_scale(5, -2);
+    let input = create_stream_input(hundreds.unwrap());
+    assert_refused(load_first(&input), "is not supported");
+}
+
+#[test]
+fn maps_convert_their_values_and_may_be_sorted() {
+    let create_map = |values: &dyn Array, is_sorted| {
+        let map = MapArray::new_from_strings(["a"].into_iter(), values, &[0, 1]).unwrap();
+        let (field, offsets, entries, nulls, _) = map.into_parts();
+        create_stream_input(MapArray::new(field, offsets, entries, nulls, is_sorted))
+    };
+    let expected = json!([{"id": 0, "value": {"a": 1}}]);
+    let (schema, rows) = load_first(&create_map(&Int8Array::from(vec![1]), true)).unwrap();
+    assert_eq!(rows, expected);
+    let load_wide = |value| load_rows(&create_map(&Int64Array::from(vec![value]), false), &schema);
+    assert_eq!(load_wide(1), Ok(expected));
+    assert_refused(load_wide(300), "cannot be stored exactly");
 }

@@ -154,6 +154,18 @@ fn load_value(column_type: &ColumnType, value: &str) -> stagedex_core::Result<Va
 }
 
 #[test]
+fn durations_of_results_load_again() {
+    let milliseconds = arrow_type("Duration(ms)");
+    for text in ["PT1.5S", "-PT86400S", "P0D"] {
+        let value = json!(text);
+        assert_eq!(load_value(&milliseconds, &value.to_string()), Ok(value));
+    }
+    for text in [r#""PT0.0005S""#, r#""PT1M""#, r#""PT1e9S""#] {
+        assert_refused(load_value(&milliseconds, text), "Duration(ms)");
+    }
+}
+
+#[test]
 fn nested_object_that_repeats_a_name_is_refused() {
     let input = create_json(r#"{"id": 1, "sizes": [{"w": 1, "h": 2, "w": 3}]}"#);
     assert_refused(load_first(&input), "the name occurs twice in the object");
