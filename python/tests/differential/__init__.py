@@ -1,0 +1,1 @@
+"""Random tables, operations and queries, and the oracles that predict their results."""

@@ -1,0 +1,59 @@
+"""Assertions on the rows of a query's result."""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+
+def check_values(actual: pa.Table, expected: pa.RecordBatch) -> None:
+    for name, expected_column in zip(expected.schema.names, expected.columns, strict=True):
+        # Parquet input has no unit of seconds, so the stored type may have a finer one.
+        column = actual[name].combine_chunks().cast(expected_column.type)
+        if not column.equals(expected_column):  # `equals` is also false for equal NaNs.
+            for index, (value, expected_value) in enumerate(
+                zip(column, expected_column, strict=True)
+            ):
+                is_equal = value.equals(expected_value) or str(value) == str(expected_value)
+                assert is_equal, f"row {index} of {name} is {value}, expected {expected_value}"
+
+
+def check_json_values(actual: list[dict[str, Any]], expected: pa.RecordBatch) -> None:
+    """Compare the columns whose JSON form is unambiguous, and the nulls of the others."""
+    for name, expected_column in zip(expected.schema.names, expected.columns, strict=True):
+        values, data_type = [row.get(name) for row in actual], expected_column.type
+        is_plain = pa.types.is_integer(data_type) or data_type in (pa.bool_(), pa.string())
+        if is_plain or name == "embedding":
+            assert pa.array(values, data_type).equals(expected_column), name
+        elif not pa.types.is_floating(data_type):
+            assert [value is None for value in values] == expected_column.is_null().to_pylist(), (
+                name
+            )
+
+
+def check_membership(serials: np.ndarray, is_match: np.ndarray, limit: int) -> None:
+    assert len(np.unique(serials)) == len(serials), "a row is returned twice"
+    assert is_match[serials].all(), f"rows {serials[~is_match[serials]]} do not match"
+    expected_count = min(limit, is_match.sum())
+    assert len(serials) == expected_count, f"{len(serials)} rows, expected {expected_count}"
+
+
+def check_order(costs: np.ndarray, keys: pa.Array) -> None:
+    """Check that rows ascend by `costs`, and then by `keys`."""
+    pairs = list(zip(costs.tolist(), keys.to_pylist(), strict=True))
+    assert pairs == sorted(pairs), "rows are not ordered by rank and key"
+
+
+def check_costs(actual: np.ndarray, expected: np.ndarray, tolerances: np.ndarray) -> None:
+    wrong = np.flatnonzero(~(np.abs(actual - expected) <= tolerances))
+    assert not len(wrong), f"rows {wrong} have {actual[wrong]}, expected {expected[wrong]}"
+
+
+def compute_recall(
+    serials: np.ndarray, is_match: np.ndarray, costs: np.ndarray, errors: np.ndarray
+) -> float:
+    """Return the fraction of `serials` that belong to the best matches, within `errors`."""
+    if not len(serials):
+        return 1.0
+    max_cost = np.sort((costs + errors)[is_match])[len(serials) - 1]
+    return float(np.mean((costs - errors)[serials] <= max_cost))

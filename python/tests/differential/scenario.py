@@ -1,0 +1,141 @@
+"""A random sequence of operations on one table, with checks after each."""
+
+from typing import Any
+
+import numpy as np
+import stagedex
+from numpy.random import Generator
+
+from .api import TableApi
+from .columns import SCALAR_TYPES
+from .filters import generate_predicate
+from .formats import encode_rows, respell_rows
+from .model import TEXT_COLUMNS, TableModel, Version
+from .queries import QueryCheck
+from .sampling import choose_count, choose_item, choose_subset, convert_to_mask
+from .texts import TOKENIZERS
+from .vectors import METRICS
+
+STEP_COUNT = 8
+QUERY_ROUND_COUNT = 3
+MAX_VECTOR_VALUES_PER_ROW = 32
+MAX_TASK_COUNT = 40
+MIN_MEAN_RECALL = 0.85
+MIN_RECALL_SAMPLE_COUNT = 5
+
+
+class Scenario:
+    def __init__(
+        self, random: Generator, table: stagedex.Table, api: TableApi, max_row_count: int
+    ) -> None:
+        self.random, self.table, self.api = random, table, api
+        self.model = TableModel(random)
+        dimension = max(self.model.vectors.dimension, MAX_VECTOR_VALUES_PER_ROW)
+        self.max_row_count = max(1, max_row_count * MAX_VECTOR_VALUES_PER_ROW // dimension)
+        self.recalls: list[float] = []
+        print(self.model.vectors, self.model.key_type, self.model.scalar_types)
+
+    def run_steps(self) -> None:
+        operations = [self.write_rows, self.build_indexes] * 3 + [self.delete_rows] * 2
+        operations += [self.write_rows, self.restore_version]
+        for step in range(STEP_COUNT):
+            operation = choose_item(self.random, operations) if step else self.write_rows
+            operation()
+            self.check_version(max(self.model.versions))
+        self.check_version(self.choose_version_number())
+        if len(self.recalls) >= MIN_RECALL_SAMPLE_COUNT:
+            assert np.mean(self.recalls) >= MIN_MEAN_RECALL, f"recalls are {self.recalls}"
+
+    def choose_version_number(self) -> int:
+        """Return a version that has a schema."""
+        return choose_item(self.random, sorted(self.model.versions)[1:])
+
+    def write_rows(self) -> None:
+        random, first_serial = self.random, len(self.model.rows)
+        row_count = max(choose_count(random, self.max_row_count) for _ in range(2))
+        rows = self.model.generate_rows(random, row_count, first_serial)
+        is_upsert = random.random() < 0.3
+        print(f"writing {row_count} rows, is_upsert={is_upsert}")
+        if random.random() < 0.2:
+            write = self.table.upsert if is_upsert else self.table.add
+            response = write(respell_rows(random, rows))
+        else:
+            media_type, body = encode_rows(random, rows, has_schema=first_serial > 0)
+            response = self.api.post_rows("/upsert" if is_upsert else "/append", media_type, body)
+        version, stored_row_count = self.model.write_rows(rows, is_upsert)
+        assert response["row_count"] == stored_row_count
+        self.model.versions[response["version"]] = version
+
+    def delete_rows(self) -> None:
+        predicate = generate_predicate(self.random, self.model.rows)
+        response = self.api.post_json("/delete", {"filter": predicate.sql})
+        old_version = self.model.get_latest_version()
+        version = old_version.delete_rows(convert_to_mask(predicate.values))
+        assert response["row_count"] == len(old_version.live_serials) - len(version.live_serials)
+        self.model.versions[response["version"]] = version
+
+    def restore_version(self) -> None:
+        number = self.choose_version_number()
+        response = self.api.post_json("/restore", {"version": number})
+        self.model.versions[response["version"]] = self.model.versions[number]
+
+    def choose_indexes(self) -> list[dict[str, Any]]:
+        random = self.random
+        vector_index = stagedex.VectorIndex(
+            "embedding",
+            name="vector",
+            metric=choose_item(random, METRICS),
+            partition_count=choose_item(random, [None, None, choose_count(random, 2048)]),
+            quantizer=choose_item(random, [None, "pq", "rabitq"]),
+        )
+        text_index = stagedex.TextIndex(
+            choose_subset(random, TEXT_COLUMNS, min_count=1),
+            name="text",
+            tokenizer=choose_item(random, TOKENIZERS),
+            positions=random.random() < 0.8,
+        )
+        scalar_indexes = [
+            stagedex.ScalarIndex(field.name)
+            for field in self.model.rows.schema
+            if field.type in SCALAR_TYPES
+        ]
+        indexes = [index for index in (vector_index, text_index) if random.random() < 0.8]
+        indexes += choose_subset(random, scalar_indexes, min_count=0 if indexes else 1)
+        return [index.to_dict() for index in indexes]
+
+    def build_indexes(self) -> None:
+        indexes = self.choose_indexes()
+        fields: dict[str, Any] = {}
+        if self.random.random() < 0.6:
+            row_count = len(self.model.rows)
+            task_row_count = choose_count(self.random, row_count)
+            fields["task_row_count"] = max(task_row_count, row_count // MAX_TASK_COUNT)
+        build = self.api.post_json("/builds", {**fields, "indexes": indexes})
+        has_concurrent_write = self.random.random() < 0.3
+        if has_concurrent_write:
+            choose_item(self.random, [self.write_rows, self.delete_rows])()
+        status = self.table.get_build(build["build_id"]).wait(timeout=300)
+        new_indexes = {index["name"]: index for index in indexes}
+        has_new_statistics = "text" in new_indexes and not has_concurrent_write
+        self.model.record_build(status["committed_version"], new_indexes, has_new_statistics)
+
+    def check_version(self, number: int) -> None:
+        self.check_description(number, self.model.versions[number])
+        for _ in range(QUERY_ROUND_COUNT):
+            check = QueryCheck(self.random, self.api, self.model, number)
+            check.check_key_order()
+            check.check_text()
+            if (recall := check.check_vector()) is not None:
+                self.recalls.append(recall)
+        check.check_hybrid()
+        verification = self.api.post_json("/verify", {"version": number})
+        assert verification["ok"], verification["errors"]
+
+    def check_description(self, number: int, version: Version) -> None:
+        description = self.api.get_json(f"?version={number}")
+        assert description["row_count"] == len(version.live_serials)
+        row_counts = {
+            index["name"]: index["indexed_row_count"] + index["unindexed_row_count"]
+            for index in description["indexes"]
+        }
+        assert row_counts == dict.fromkeys(version.indexes, len(version.live_serials))

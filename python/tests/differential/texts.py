@@ -1,0 +1,128 @@
+"""Text columns, and their BM25 scores by NumPy."""
+
+import itertools
+import unicodedata
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.random import Generator
+
+from .sampling import choose_count, choose_indices, choose_item, choose_null_mask
+
+TOKENIZERS = ["default", "default", "default", "whitespace", "ngram3"]
+SPECIAL_WORDS = [
+    *["Red", "RED", "red,", "it's", "a-b", "x_y", "3.14", "...", "😀", "caf\u00e9", "cafe\u0301"],
+    *["Straße", "Привет", "हिन्दी", "한국어", "日本語", "abc日かなdef", "a\u00a0b", "w1\tw0\n"],
+    *["seven77", "eight888", "fifteen_letters", "sixteen0letters0", "sixteen0letters01"],
+    *["y" * 255, "y" * 256, "é" * 128],
+]
+WORDS = ["w0", "w1", "w2", *SPECIAL_WORDS, *(f"w{index}" for index in range(3, 50_000))]
+WORD_ARRAY = pa.array(WORDS)
+MAX_TOKEN_BYTES = 255
+K1, B = 1.2, 0.75
+# The lengths that tantivy's one-byte encoding represents.
+ENCODED_LENGTHS = np.array(
+    [*range(32), *(24 + (mantissa << shift) for shift in range(28) for mantissa in range(8, 16))]
+)
+
+
+def generate_text_column(random: Generator, row_count: int) -> pa.Array:
+    max_length = choose_item(random, [1, 3, 10, 10, 60, 300])
+    lengths = random.integers(min(max_length, 1 + 400_000 // row_count) + 1, size=row_count)
+    if random.random() < 0.2:
+        lengths[random.integers(row_count)] = choose_count(random, 70_000)
+    mask = choose_null_mask(random, row_count)
+    offsets = np.concatenate([[0], np.cumsum(lengths * ~mask)])
+    word_count = choose_item(random, [2, 3, 100, 1000, len(WORDS)])
+    words = WORD_ARRAY.take(choose_indices(random, word_count, offsets[-1]))
+    return pc.binary_join(pa.ListArray.from_arrays(offsets, words, mask=pa.array(mask)), " ")
+
+
+def generate_query_text(random: Generator, column: pa.Array) -> str:
+    """Return consecutive words of a row of `column`, or random words."""
+    word_count = choose_item(random, [1, 1, 2, 2, 3, 5, 12])
+    words = (column[random.integers(len(column))].as_py() or "").split(" ")
+    if random.random() < 0.4:
+        words = [WORDS[choose_count(random, 200) - 1] for _ in range(word_count)]
+    start = random.integers(len(words))
+    return " ".join(words[start : start + word_count])[:900]
+
+
+def classify_character(indexed_character: tuple[int, str]) -> int | None:
+    """Return a value that is equal for adjacent characters of a token, or None for a separator."""
+    index, character = indexed_character
+    if unicodedata.name(character, "").startswith(("CJK", "HIRAGANA", "KATAKANA")):
+        return index
+    return -1 if unicodedata.category(character)[0] in "LNM" else None
+
+
+def tokenize_text(text: str, tokenizer: str) -> list[str | None]:
+    """Return the token at each position. A removed token is None."""
+    if tokenizer == "whitespace":
+        tokens = [token.decode() for token in text.encode().split()]
+    else:
+        characters = enumerate(unicodedata.normalize("NFC", text))
+        tokens = [
+            "".join(character for _, character in group).lower()
+            for group_id, group in itertools.groupby(characters, classify_character)
+            if group_id is not None
+        ]
+    kept_tokens = [token if len(token.encode()) <= MAX_TOKEN_BYTES else None for token in tokens]
+    if tokenizer != "ngram3":
+        return kept_tokens
+    return [
+        token and token[start : start + 3]
+        for token in kept_tokens
+        for start in range(max(1, len(token or "") - 2))
+    ]
+
+
+class TokenizedColumn:
+    """All tokens of a column in order, with the row of each."""
+
+    def __init__(self, column: pa.Array, tokenizer: str) -> None:
+        word_lists = pc.ascii_split_whitespace(column.fill_null(""))
+        words = word_lists.flatten().dictionary_encode()
+        self.token_ids: dict[str | None, int] = {None: 0}
+        id_lists = [
+            [
+                self.token_ids.setdefault(token, len(self.token_ids))
+                for token in tokenize_text(word, tokenizer)
+            ]
+            for word in words.dictionary.to_pylist()
+        ]
+        token_lists = pa.array(id_lists, pa.list_(pa.int32())).take(words.indices)
+        word_rows = pc.list_parent_indices(word_lists).to_numpy()
+        self.tokens = token_lists.flatten().to_numpy()
+        self.rows = word_rows[pc.list_parent_indices(token_lists).to_numpy()]
+        self.lengths = np.bincount(self.rows[self.tokens != 0], minlength=len(column))
+
+    def count_occurrences(self, phrase: list[str | None]) -> np.ndarray:
+        """Return the frequency of `phrase` in each row. None matches any token."""
+        (first_offset, first_id), *other_tokens = [
+            (offset, self.token_ids.get(token, -1)) for offset, token in enumerate(phrase) if token
+        ]
+        starts = np.flatnonzero(self.tokens == first_id)
+        for offset, token_id in other_tokens:
+            starts = starts[starts + offset - first_offset < len(self.tokens)]
+            ends = starts + offset - first_offset
+            starts = starts[
+                (self.tokens[ends] == token_id) & (self.rows[ends] == self.rows[starts])
+            ]
+        return np.bincount(self.rows[starts], minlength=len(self.lengths))
+
+    def compute_scores(self, phrase: list[str | None], is_live: np.ndarray) -> np.ndarray:
+        """Return each row's score for `phrase`, with the statistics of the live rows."""
+        if not any(phrase) or not self.lengths[is_live].any():
+            return np.zeros(len(is_live))
+        row_counts = {
+            token: np.count_nonzero(self.count_occurrences([token])[is_live])
+            for token in set(phrase) - {None}
+        }
+        counts = np.array([row_counts[token] for token in phrase if token])
+        weight = np.log1p((is_live.sum() - counts + 0.5) / (counts + 0.5)).sum()
+        lengths = ENCODED_LENGTHS[np.searchsorted(ENCODED_LENGTHS, self.lengths, "right") - 1]
+        norms = K1 * (1 - B + B * lengths / self.lengths[is_live].mean())
+        frequencies = self.count_occurrences(phrase)
+        return weight * (K1 + 1) * frequencies / (frequencies + norms)

@@ -1,0 +1,38 @@
+"""Random operations and queries, compared with independent oracles.
+
+`STAGEDEX_TEST_SEEDS=START:END` selects the seeds, and `STAGEDEX_TEST_MAX_ROW_COUNT` the size of the
+largest write. A scenario depends on both. `STAGEDEX_TEST_CLUSTER_FLAGS` adds flags of `stagedex up`.
+"""
+
+import os
+
+import numpy as np
+import pytest
+from cluster import start_cluster
+from differential.api import TableApi
+from differential.scenario import Scenario
+
+SEEDS = range(*map(int, os.environ.get("STAGEDEX_TEST_SEEDS", "0:20").split(":")))
+MAX_ROW_COUNT = int(os.environ.get("STAGEDEX_TEST_MAX_ROW_COUNT", "4097"))
+CLUSTER_FLAGS = os.environ.get("STAGEDEX_TEST_CLUSTER_FLAGS", "").split()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    flags = ["--query-nodes=2", "--cleanup-interval=2s", "--pin-ttl=10s", *CLUSTER_FLAGS]
+    with start_cluster(tmp_path_factory.mktemp("differential"), *flags) as cluster:
+        yield cluster
+        for log_path in (cluster.directory / "logs").iterdir():
+            assert "panicked" not in log_path.read_text(), log_path
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_results_equal_those_of_the_oracles(cluster, connection, seed):
+    random = np.random.default_rng(seed)
+    table = connection.create_table(f"seed-{seed}", auto_index=random.random() < 0.5)
+    try:
+        Scenario(
+            random, table, TableApi(cluster.list_urls()[0], table.name), MAX_ROW_COUNT
+        ).run_steps()
+    finally:
+        connection.drop_table(table.name)
