@@ -153,6 +153,22 @@ def test_results_keep_types_and_values(table):
     assert table.search().select(list(nested)).to_arrow().drop_columns("id").to_pydict() == nested
 
 
+def test_nested_strings_and_binary_values_are_not_returned_as_views(table):
+    rows = pa.table(
+        {
+            "id": [1, 2],
+            "digest": [b"a", None],
+            "tags": [["red", "a string that exceeds a view's inline bytes"], None],
+            "size": [{"units": [b"cm"]}, None],
+            "labels": pa.array([[("a", "b")], None], pa.map_(pa.string(), pa.string())),
+        }
+    )
+    table.add(rows)
+    query = table.search().select(rows.column_names)
+    assert query.to_arrow() == rows
+    assert list(query.to_pandas()["tags"][0]) == rows["tags"][0].as_py()
+
+
 @pytest.mark.parametrize("key_type", [pa.int8(), pa.uint32(), pa.string()])
 def test_key_keeps_its_type(table, key_type):
     rows = pa.table({"id": pa.array([1, 2]).cast(key_type)})

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, RecordBatch, StringArray, UInt64Array};
 use arrow_ipc::writer::StreamWriter;
-use arrow_schema::{ArrowError, DataType, Schema};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, Schema};
 use bytes::Bytes;
 use stagedex_core::{Error, Key, Result};
 use stagedex_index::{Hit, get_arrow_type};
@@ -33,7 +33,8 @@ impl Context<'_> {
                 columns.push((name, Arc::new(values)));
             }
             for (name, array) in plan.columns.iter().zip(arrays) {
-                columns.push((name, replace_string_view(array)?));
+                let array = arrow_cast::cast(&array, &replace_views(array.data_type()));
+                columns.push((name, array.map_err(Error::internal)?));
             }
             let columns = columns.into_iter().map(|(name, array)| (name, array, true));
             RecordBatch::try_from_iter_with_nullable(columns).map_err(Error::internal)
@@ -75,10 +76,18 @@ fn create_key_array(hits: &[Hit], key_type: &DataType) -> Result<ArrayRef> {
     arrow_cast::cast(&integers, key_type).map_err(Error::internal)
 }
 
-/// Many readers' functions do not support string views.
-fn replace_string_view(array: ArrayRef) -> Result<ArrayRef> {
-    match array.data_type() {
-        DataType::Utf8View => arrow_cast::cast(&array, &DataType::Utf8).map_err(Error::internal),
-        _ => Ok(array),
+/// Many readers' functions do not support views, at any depth.
+fn replace_views(data_type: &DataType) -> DataType {
+    let convert_field = |field: &FieldRef| {
+        let data_type = replace_views(field.data_type());
+        Arc::new(Field::clone(field).with_data_type(data_type))
+    };
+    match data_type {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        DataType::List(item) => DataType::List(convert_field(item)),
+        DataType::Map(entries, is_sorted) => DataType::Map(convert_field(entries), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(convert_field).collect()),
+        _ => data_type.clone(),
     }
 }
