@@ -20,9 +20,9 @@ fn is_fully_covered(manifest: &Manifest) -> bool {
 #[test]
 fn build_catches_up_with_the_same_model() {
     run_scenario(SMALL, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster.wait_for_stage("shuffle").await;
-        cluster.append(150).await;
+        cluster.append_fragment(150).await;
         let status = cluster.expect_commit(&build_id).await;
         assert_eq!(
             (status.stages[0].task_count, status.stages[1].task_count),
@@ -35,7 +35,7 @@ fn build_catches_up_with_the_same_model() {
 #[test]
 fn steady_appends_do_not_keep_a_build_from_committing() {
     run_scenario(SMALL, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         while cluster
             .load_latest_manifest(TABLE)
             .await
@@ -43,7 +43,7 @@ fn steady_appends_do_not_keep_a_build_from_committing() {
             .indexes
             .is_empty()
         {
-            cluster.append(10).await;
+            cluster.append_fragment(10).await;
             cluster.sleep(Duration::from_millis(300)).await;
         }
         cluster.expect_commit(&build_id).await;
@@ -57,11 +57,11 @@ fn steady_appends_do_not_keep_a_build_from_committing() {
 #[test]
 fn auto_index_covers_appends_merges_segments_and_then_rests() {
     run_scenario(AUTO_INDEXED, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster.expect_commit(&build_id).await;
         for _ in 0..10 {
-            cluster.append(20).await;
-            cluster.append(30).await;
+            cluster.append_fragment(20).await;
+            cluster.append_fragment(30).await;
             cluster.sleep(LEASE_TIMEOUT).await;
             let manifest = cluster.verify_latest().await;
             assert!(is_fully_covered(&manifest));
@@ -87,8 +87,8 @@ fn auto_index_runs_before_a_rebuild_and_does_not_refuse_it() {
         },
         async |cluster| {
             cluster.time_build().await;
-            let rebuild_id = cluster.submit().await;
-            cluster.append(50).await;
+            let rebuild_id = cluster.submit_default_build().await;
+            cluster.append_fragment(50).await;
             cluster.sleep(LEASE_TIMEOUT).await;
             let manifest = cluster.load_latest_manifest(TABLE).await.unwrap();
             assert!(is_fully_covered(&manifest));
@@ -103,7 +103,7 @@ fn auto_index_survives_failover_restore_and_rebuild() {
     for event in ["failover", "restore", "rebuild"] {
         run_scenario(AUTO_INDEXED, async |cluster| {
             cluster.time_build().await;
-            cluster.append(50).await;
+            cluster.append_fragment(50).await;
             let attempt_count = cluster.script.list_attempts().len();
             cluster
                 .script
@@ -119,7 +119,7 @@ fn auto_index_survives_failover_restore_and_rebuild() {
                 }
                 _ => drop(
                     cluster
-                        .expect_state(&cluster.submit().await, BuildState::Committed)
+                        .expect_state(&cluster.submit_default_build().await, BuildState::Committed)
                         .await,
                 ),
             }

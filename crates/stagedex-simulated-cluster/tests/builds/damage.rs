@@ -19,7 +19,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn damaged_intermediate_file_is_recomputed_with_its_dependents() {
     for is_corrupt in [true, false] {
         run_scenario(SMALL, async |cluster| {
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             // Some partition tasks have then already read the file.
             cluster
                 .wait_until(|| cluster.find_files("j0-t9-g0").pop())
@@ -46,10 +46,10 @@ fn damaged_intermediate_file_is_recomputed_with_its_dependents() {
 #[test]
 fn final_file_that_is_lost_before_the_seal_is_recomputed() {
     run_scenario(SMALL, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster.wait_for_stage("partition").await;
         // The catch-up round reuses the model, so it must be planned again.
-        cluster.append(150).await;
+        cluster.append_fragment(150).await;
         cluster
             .wait_until(|| cluster.find_files("j2-t2-").pop())
             .await;
@@ -116,7 +116,7 @@ fn file_that_is_always_lost_fails_the_build() {
             }
         });
         let status = cluster
-            .expect_state(&cluster.submit().await, BuildState::Failed)
+            .expect_state(&cluster.submit_default_build().await, BuildState::Failed)
             .await;
         assert!(status.error.unwrap().contains("-model"));
     });
@@ -128,7 +128,7 @@ fn damaged_table_data_fails_the_build_and_names_the_file() {
         let path = cluster.find_files("rows").remove(0);
         cluster.simulation.object_store().corrupt_object(&path);
         let status = cluster
-            .expect_state(&cluster.submit().await, BuildState::Failed)
+            .expect_state(&cluster.submit_default_build().await, BuildState::Failed)
             .await;
         assert!(status.error.unwrap().contains(&path));
     });
@@ -141,7 +141,7 @@ fn row_checksum_refuses_one_lost_and_one_duplicated_row() {
             .script
             .add_callback(|attempt, behavior| behavior.duplicates_row = attempt.stage == "scan");
         let status = cluster
-            .expect_state(&cluster.submit().await, BuildState::Failed)
+            .expect_state(&cluster.submit_default_build().await, BuildState::Failed)
             .await;
         assert!(
             status
@@ -229,7 +229,7 @@ fn sealed_build_is_never_invalidated() {
                 .iter()
                 .any(|entry| matches!(entry, LogEntry::Invalidate(_)))
         });
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         commit.wait_until_matched().await;
         let model = cluster.find_files("-model").remove(0);
         store.remove_object(&model);

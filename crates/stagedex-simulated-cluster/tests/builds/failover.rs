@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 type LeaderFault = fn(&CoordinatorNode);
 
-/// Returns how much longer a build takes if `fault` strikes its leader during `stage`.
+/// Returns how much longer a build takes if `fault` is applied to its leader during `stage`.
 fn measure_delay(
     seed: u64,
     stage: &str,
@@ -19,11 +19,11 @@ fn measure_delay(
 ) -> Duration {
     let fault_free_time = run_once(seed, SMALL, Fixture::time_build);
     let time = run_once(seed, SMALL, async |cluster| {
-        let strike = async {
+        let inject_fault = async {
             cluster.wait_for_stage(stage).await;
             fault(cluster, cluster.wait_for_leader().await).await;
         };
-        tokio::join!(biased; cluster.time_build(), strike).0
+        tokio::join!(biased; cluster.time_build(), inject_fault).0
     });
     time.saturating_sub(fault_free_time)
 }
@@ -118,7 +118,7 @@ fn clean_stop_and_restart_need_no_timeout() {
 #[test]
 fn successor_repeats_no_accepted_task() {
     run_scenario(SMALL, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster.wait_for_stage("partition").await;
         cluster.wait_for_leader().await.node.kill();
         cluster.sleep(Duration::from_secs(1)).await;
@@ -153,7 +153,7 @@ fn successor_plans_a_build_whose_plan_was_not_logged() {
             .add_rule(Fault::HoldRequest, |request| {
                 matches!(decode_entries(request)[..], [LogEntry::Plan(_)])
             });
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         plan.wait_until_matched().await;
         cluster.wait_for_leader().await.node.kill();
         cluster.wait_for_stage("shuffle").await;
@@ -175,7 +175,7 @@ fn paused_leader_cannot_lower_the_epoch_or_extend_the_log() {
             cluster.simulation.object_store(),
             cluster.wait_for_leader().await,
         );
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster.wait_for_stage("partition").await;
         let old_id = old_leader.node.id();
         let writes = store.add_persistent_rule(Fault::HoldRequest, move |request| {
@@ -214,12 +214,12 @@ fn delayed_commit_of_old_leader_has_no_second_effect() {
             .simulation
             .object_store()
             .add_rule(Fault::HoldRequest, is_commit_swap);
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         commit.wait_until_matched().await;
         cluster.wait_for_leader().await.node.kill();
         let attempt_count = cluster.script.list_attempts().len();
         let status = cluster.expect_commit(&build_id).await;
-        cluster.append(10).await;
+        cluster.append_fragment(10).await;
         commit.release();
         cluster.sleep(LEASE_TIMEOUT).await;
         assert_eq!(
@@ -235,7 +235,7 @@ fn delayed_commit_of_old_leader_has_no_second_effect() {
 fn lost_lease_record_does_not_stop_the_cluster() {
     run_scenario(SMALL, async |cluster| {
         cluster.wait_for_leader().await.node.kill();
-        cluster.append(10).await;
+        cluster.append_fragment(10).await;
         cluster.wait_for_leader().await.node.kill();
         assert!(
             cluster
@@ -260,7 +260,7 @@ fn build_commits_under_random_faults() {
                 reset_probability: 0.002,
                 ..NetworkFaults::default()
             });
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             for _ in 0..8 {
                 cluster
                     .sleep(simulation.draw_range(Duration::ZERO..LEASE_TIMEOUT / 2))

@@ -59,7 +59,7 @@ pub fn run_once<T>(seed: u64, shape: Shape, scenario: impl AsyncFnOnce(&Fixture)
         for _ in 0..shape.worker_count {
             fixture.add_worker();
         }
-        fixture.append(shape.row_count).await;
+        fixture.append_fragment(shape.row_count).await;
         fixture
             .sleep(simulation.draw_range(Duration::from_secs(1)..LEASE_TIMEOUT))
             .await;
@@ -72,13 +72,13 @@ impl Fixture {
         self.simulation.sleep(duration).await;
     }
 
-    pub async fn append(&self, row_count: u32) {
+    pub async fn append_fragment(&self, row_count: u32) {
         let node = self.simulation.test_node();
         self.append_rows(&node, TABLE, row_count).await.unwrap();
     }
 
     /// Submits a build of `INDEXES` and returns its id.
-    pub async fn submit(&self) -> String {
+    pub async fn submit_default_build(&self) -> String {
         self.submit_build(TABLE, &INDEXES).await.unwrap().build_id
     }
 
@@ -109,7 +109,7 @@ impl Fixture {
     /// Runs a build to its commit, and returns the time from submission until then.
     pub async fn time_build(&self) -> Duration {
         let submitted_at = self.simulation.now();
-        let build_id = self.submit().await;
+        let build_id = self.submit_default_build().await;
         self.expect_state(&build_id, BuildState::Committed).await;
         let elapsed = self.simulation.now() - submitted_at;
         self.expect_commit(&build_id).await;

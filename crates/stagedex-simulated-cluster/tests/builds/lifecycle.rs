@@ -38,7 +38,7 @@ async fn retry_build(cluster: &Fixture, build_id: &str) -> Result<BuildStatus> {
 #[test]
 fn build_commits_all_indexes_in_one_version() {
     run_scenario(SMALL, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         let status = cluster.expect_commit(&build_id).await;
         assert_eq!(
             (status.base_version, status.committed_version),
@@ -78,7 +78,7 @@ fn build_commits_all_indexes_in_one_version() {
 fn seed_replays_identically() {
     let run = || {
         run_once(1, SMALL, async |cluster| {
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             cluster
                 .wait_for_stage("shuffle")
                 .await
@@ -113,7 +113,7 @@ fn build_waits_for_its_first_worker() {
             ..SMALL
         },
         async |cluster| {
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             cluster.sleep(PAUSE).await;
             cluster.add_worker();
             cluster.expect_commit(&build_id).await;
@@ -202,7 +202,7 @@ fn one_of_eight_racing_builds_commits() {
                 let fixture = Fixture(cluster.0.clone());
                 cluster
                     .simulation
-                    .spawn(async move { fixture.submit().await })
+                    .spawn(async move { fixture.submit_default_build().await })
             };
             let mut statuses = Vec::new();
             for submission in (0..8).map(submit).collect::<Vec<_>>() {
@@ -242,7 +242,7 @@ fn builds_of_other_indexes_both_commit() {
 #[test]
 fn aborted_build_frees_workers_and_can_be_retried() {
     run_scenario(SMALL, async |cluster| {
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster.wait_for_stage("partition").await;
         assert_eq!(
             retry_build(cluster, &build_id).await.unwrap_err().kind,
@@ -291,7 +291,7 @@ fn abort_that_races_commit_returns_the_winner() {
             let seal = store.add_rule(Fault::Delay(Duration::ZERO), |request| {
                 decode_entries(request).contains(&LogEntry::Seal)
             });
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             seal.wait_until_matched().await;
             cluster.sleep(Duration::from_millis(delay_ms)).await;
             let state = cluster.abort_build(TABLE, &build_id).await.unwrap().state;
@@ -326,14 +326,14 @@ fn commit_with_lost_response_is_committed_once() {
 fn restore_and_drop_end_a_running_build() {
     run_scenario(SMALL, async |cluster| {
         let client = cluster.create_client(&cluster.simulation.test_node());
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         client.restore_table(TABLE, 2, None).await.unwrap();
         let status = cluster.expect_state(&build_id, BuildState::Conflict).await;
         assert!(
             status.attempt_count < 27,
             "the conflict must end the build early"
         );
-        cluster.submit().await;
+        cluster.submit_default_build().await;
         client.drop_table(TABLE, None).await.unwrap();
         cluster.sleep(Duration::from_millis(1)).await;
         let workers = cluster
@@ -381,7 +381,7 @@ fn commit_waits_for_its_hook_until_the_timeout() {
             entry.node.kill();
         }
         cluster.add_coordinator();
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         cluster
             .wait_until(|| (hook.indexes.lock().len() == 2).then_some(()))
             .await;
@@ -416,8 +416,8 @@ fn panic_of_planner_fails_the_build() {
         let leader = cluster.wait_for_leader().await.node;
         leader.kill();
         cluster.add_coordinator_at(leader.name());
-        let build_id = cluster.submit().await;
-        cluster.append(10).await;
+        let build_id = cluster.submit_default_build().await;
+        cluster.append_fragment(10).await;
         let status = cluster.expect_state(&build_id, BuildState::Failed).await;
         assert!(status.error.unwrap().contains("panicked"));
     });

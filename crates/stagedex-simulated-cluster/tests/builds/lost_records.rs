@@ -45,7 +45,7 @@ fn damaged_lease_is_replaced_and_fails_no_request() {
         cluster.wait_for_leader().await.node.kill();
         cluster.sleep(LEASE_TIMEOUT / 10).await;
         assert!(cluster.simulation.object_store().corrupt_object(LEASE_PATH));
-        cluster.append(10).await;
+        cluster.append_fragment(10).await;
         cluster.time_build().await;
     });
 }
@@ -56,7 +56,7 @@ fn lost_or_damaged_log_record_fails_only_its_build() {
     for (is_lost, successor_dies) in [(false, false), (true, false), (true, true)] {
         run_scenario(SMALL, async |cluster| {
             let store = cluster.simulation.object_store();
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             cluster.wait_for_stage("partition").await;
             cluster.wait_for_leader().await.node.kill();
             let path = store.list_paths(LOG_PREFIX).remove(1);
@@ -88,7 +88,7 @@ fn log_record_that_is_damaged_before_its_read_back_fails_the_build() {
         let write = store.add_rule(Fault::DropResponse, |request| {
             !decode_entries(request).is_empty()
         });
-        let build_id = cluster.submit().await;
+        let build_id = cluster.submit_default_build().await;
         let path = write.wait_until_matched().await.path().to_owned();
         assert!(store.corrupt_object(&path));
         let status = cluster.expect_state(&build_id, BuildState::Failed).await;

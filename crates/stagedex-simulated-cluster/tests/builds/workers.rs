@@ -86,7 +86,7 @@ fn late_output_of_paused_worker_is_rejected_and_swept() {
                     behavior.compute_time = collect_time;
                 }
             });
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             let late_attempt = cluster.wait_for_stage("shuffle").await.id.to_string();
             cluster.sleep(PAUSE + Duration::from_secs(5)).await;
             let late_file = cluster.find_files(&format!("{late_attempt}-")).remove(0);
@@ -125,7 +125,7 @@ fn task_that_fails_everywhere_fails_the_build_with_its_cause() {
                 ..SMALL
             },
             async |cluster| {
-                let build_id = cluster.submit().await;
+                let build_id = cluster.submit_default_build().await;
                 let failing_build = build_id.parse().unwrap();
                 cluster.script.add_callback(move |attempt, behavior| {
                     if attempt.build_id == failing_build && attempt.stage == "partition" {
@@ -185,7 +185,7 @@ fn workers_that_fail_everything_are_sidelined() {
 fn store_outage_does_not_fail_the_build() {
     for has_leader_access in [true, false] {
         run_scenario(SMALL, async |cluster| {
-            let build_id = cluster.submit().await;
+            let build_id = cluster.submit_default_build().await;
             cluster.wait_for_stage("partition").await;
             cluster
                 .simulation

@@ -1,4 +1,4 @@
-//! Faults at random times, and faults that strike a leader as it sends a decisive request.
+//! Faults at random times, and faults of a leader as it sends a decisive request.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ pub async fn inject_faults(world: &Arc<World>) {
     let rate = draw_rate([0.0, 0.002, 0.005, 0.015]);
     for delay in [SECOND / 100, SECOND * 15, PAUSE + SECOND * 10, MINUTE * 12] {
         let world = world.clone();
-        let predicate = move |request: &Request| strike_sender(&world, request, rate / 4.0, delay);
+        let predicate = move |request: &Request| fail_sender(&world, request, rate / 4.0, delay);
         (simulation.object_store()).add_persistent_rule(Fault::Delay(delay), predicate);
     }
     let max_delay = SECOND * simulation.draw_range(6..40);
@@ -80,7 +80,7 @@ fn vary_attempts(world: &Arc<World>) {
 }
 
 /// Returns whether to delay `request` by `delay`. Its sender then also suffers a fault.
-fn strike_sender(world: &Arc<World>, request: &Request, rate: f64, delay: Duration) -> bool {
+fn fail_sender(world: &Arc<World>, request: &Request, rate: f64, delay: Duration) -> bool {
     let rate = match request.operation {
         Operation::Delete => rate * 8.0,
         Operation::Create | Operation::Update | Operation::List if request.path() != LEASE_PATH => {

@@ -12,8 +12,8 @@ use crate::cluster::*;
 #[test]
 fn sweep_leaves_exactly_the_files_of_the_latest_version() {
     run_scenario(async |cluster| {
-        join_all((0..9).map(|_| cluster.append(2))).await;
-        cluster.build("index", &[0, 1]).await;
+        join_all((0..9).map(|_| cluster.append_rows(2))).await;
+        cluster.build_index("index", &[0, 1]).await;
         let refused = cluster.prepare_build("index", &[0]).await;
         let log_path = cluster.layout.get_log_path(refused.transaction, 0);
         cluster
@@ -22,10 +22,13 @@ fn sweep_leaves_exactly_the_files_of_the_latest_version() {
             .put_record(&log_path, &())
             .await
             .unwrap();
-        cluster.build("index", &[0, 1]).await;
-        cluster.commit(refused.clone()).await.unwrap_err();
+        cluster.build_index("index", &[0, 1]).await;
+        cluster
+            .commit_transaction(refused.clone())
+            .await
+            .unwrap_err();
         let merge = cluster.prepare_auto_index("index", &[0, 1, 2]).await;
-        cluster.commit(merge).await.unwrap();
+        cluster.commit_transaction(merge).await.unwrap();
         cluster.prepare_append(1).await;
         cluster.run_cleanup_for(MINUTE * 30).await;
         // A paused worker writes after its build has ended.
@@ -47,7 +50,7 @@ fn sweep_leaves_exactly_the_files_of_the_latest_version() {
 #[test]
 fn dry_run_reports_the_next_pass_and_changes_nothing() {
     run_scenario(async |cluster| {
-        cluster.append(1).await;
+        cluster.append_rows(1).await;
         cluster.replace_rows().await;
         let silent = cluster.prepare_append(1).await.transaction;
         cluster.run_cleanup().await;
@@ -72,9 +75,9 @@ fn dry_run_reports_the_next_pass_and_changes_nothing() {
 #[test]
 fn retention_counts_from_the_next_version_and_survives_restarts() {
     run_scenario(async |cluster| {
-        let version = cluster.append(1).await;
+        let version = cluster.append_rows(1).await;
         cluster.simulation.sleep(HOUR * 24 * 10).await;
-        cluster.append(1).await;
+        cluster.append_rows(1).await;
         for _ in 0..7 {
             let coordinator = cluster.start_leader(Settings::default());
             coordinator.node.shift_wall_clock(1_000_000);
@@ -115,11 +118,11 @@ fn silent_writer_is_aborted_across_restarts_and_a_live_one_is_not() {
                 .any(|p| cluster.layout.is_file_of(p, id))
         );
         assert_eq!(
-            get_error_kind(cluster.commit(silent).await),
+            get_error_kind(cluster.commit_transaction(silent).await),
             ErrorKind::Conflict
         );
-        cluster.commit(live).await.unwrap();
-        cluster.commit(build).await.unwrap();
+        cluster.commit_transaction(live).await.unwrap();
+        cluster.commit_transaction(build).await.unwrap();
     });
 }
 
@@ -128,7 +131,7 @@ fn backward_step_of_the_store_clock_delays_no_orphan_timeout() {
     run_scenario(async |cluster| {
         let store = cluster.simulation.object_store();
         store.set_clock_offset(HOUR * 24);
-        let version = cluster.append(1).await;
+        let version = cluster.append_rows(1).await;
         let silent = cluster.prepare_append(1).await;
         let live = cluster.prepare_append(1).await;
         cluster.replace_rows().await;
@@ -143,9 +146,9 @@ fn backward_step_of_the_store_clock_delays_no_orphan_timeout() {
         cluster.client.keep_alive_during(TABLE, &open, passes).await;
         let open_ids: Vec<_> = cluster.get_head().transactions.into_keys().collect();
         assert_eq!(open_ids, [live.transaction]);
-        let error_kind = get_error_kind(cluster.commit(silent).await);
+        let error_kind = get_error_kind(cluster.commit_transaction(silent).await);
         assert_eq!(error_kind, ErrorKind::Conflict);
-        cluster.commit(live).await.unwrap();
+        cluster.commit_transaction(live).await.unwrap();
         cluster.run_cleanup().await;
         assert!(!cluster.is_retained(version));
     });
@@ -160,8 +163,8 @@ fn backward_step_of_the_store_clock_delays_no_expiry() {
         });
         let store = cluster.simulation.object_store();
         store.set_clock_offset(HOUR * 24);
-        let version = cluster.append(1).await;
-        cluster.append(1).await;
+        let version = cluster.append_rows(1).await;
+        cluster.append_rows(1).await;
         store.set_clock_offset(Duration::ZERO);
         cluster.run_cleanup_for(MINUTE * 55).await;
         assert!(cluster.is_retained(version));
@@ -173,7 +176,7 @@ fn backward_step_of_the_store_clock_delays_no_expiry() {
 #[test]
 fn build_holds_its_base_and_later_versions() {
     run_scenario(async |cluster| {
-        let earlier = cluster.append(1).await;
+        let earlier = cluster.append_rows(1).await;
         let base = cluster.replace_rows().await;
         let build = cluster.prepare_build("index", &[1]).await;
         let later = cluster.replace_rows().await;
@@ -181,7 +184,7 @@ fn build_holds_its_base_and_later_versions() {
         let get_retention = || [earlier, base, later].map(|id| cluster.is_retained(id));
         cluster.run_cleanup_for(HOUR).await;
         assert_eq!(get_retention(), [false, true, true]);
-        cluster.commit(build).await.unwrap();
+        cluster.commit_transaction(build).await.unwrap();
         cluster.run_cleanup().await;
         assert_eq!(get_retention(), [false; 3]);
     });
@@ -190,7 +193,7 @@ fn build_holds_its_base_and_later_versions() {
 #[test]
 fn running_build_declares_its_garbage() {
     run_scenario(async |cluster| {
-        let id = cluster.open(Operation::Build).await.id;
+        let id = cluster.open_transaction(Operation::Build).await.id;
         let paths = ["winner", "loser"].map(|name| cluster.layout.get_file_path(id, name));
         for path in &paths {
             cluster
@@ -211,7 +214,7 @@ fn running_build_declares_its_garbage() {
 #[test]
 fn restore_cannot_revive_what_a_paused_sweeper_marked() {
     run_scenario(async |cluster| {
-        let version = cluster.append(1).await;
+        let version = cluster.append_rows(1).await;
         cluster.replace_rows().await;
         cluster.run_cleanup().await;
         cluster.simulation.sleep(MINUTE * 16).await;
@@ -241,19 +244,19 @@ fn commit_during_a_slow_listing_keeps_its_files() {
             .add_rule(Fault::HoldRequest, |r| r.operation == StoreOperation::List);
         let pass = cluster.get_coordinator().spawn_cleanup(false);
         rule.wait_until_matched().await;
-        cluster.commit(early).await.unwrap();
-        cluster.append(1).await;
+        cluster.commit_transaction(early).await.unwrap();
+        cluster.append_rows(1).await;
         let late = cluster.prepare_append(1).await;
         rule.release();
         assert_eq!(pass.await.unwrap().unwrap().garbage, []);
-        cluster.commit(late).await.unwrap();
+        cluster.commit_transaction(late).await.unwrap();
     });
 }
 
 #[test]
 fn unreadable_manifest_stops_the_pass() {
     run_scenario(async |cluster| {
-        cluster.append(1).await;
+        cluster.append_rows(1).await;
         let manifest = cluster.get_head().latest.unwrap().manifest;
         let path = cluster.layout.get_metadata_path(manifest);
         cluster.replace_rows().await;
@@ -283,7 +286,7 @@ fn objects_of_a_failed_swap_are_swept_from_an_idle_table() {
         let rule =
             (cluster.simulation.object_store()).add_persistent_rule(Fault::Fail, is_head_swap);
         assert_eq!(
-            get_error_kind(cluster.commit(request).await),
+            get_error_kind(cluster.commit_transaction(request).await),
             ErrorKind::Unavailable
         );
         cluster.simulation.sleep(MINUTE * 5).await;

@@ -246,7 +246,7 @@ impl Cluster {
         }
     }
 
-    pub async fn open(&self, operation: Operation) -> Transaction {
+    pub async fn open_transaction(&self, operation: Operation) -> Transaction {
         self.open_request(OpenRequest::new(operation, None)).await
     }
 
@@ -266,7 +266,7 @@ impl Cluster {
         store.write_file(&path, vec![name.into()]).await.unwrap()
     }
 
-    pub async fn commit(&self, request: CommitRequest) -> Result<Committed> {
+    pub async fn commit_transaction(&self, request: CommitRequest) -> Result<Committed> {
         let outcome = self.client.commit_and_close(TABLE, request).await;
         outcome?.to_result()
     }
@@ -276,18 +276,18 @@ impl Cluster {
         request: CommitRequest,
     ) -> simulation::JoinHandle<Result<Committed>> {
         let cluster = self.clone();
-        (self.simulation).spawn(async move { cluster.commit(request).await })
+        (self.simulation).spawn(async move { cluster.commit_transaction(request).await })
     }
 
     pub async fn prepare_append(&self, row_count: u32) -> CommitRequest {
-        let id = self.open(Operation::Append).await.id;
+        let id = self.open_transaction(Operation::Append).await.id;
         let rows = create_rows(self.write_file(id).await, row_count);
         CommitRequest::new(id, Change::Append(rows))
     }
 
-    pub async fn append(&self, row_count: u32) -> VersionId {
+    pub async fn append_rows(&self, row_count: u32) -> VersionId {
         let request = self.prepare_append(row_count).await;
-        self.commit(request).await.unwrap().version
+        self.commit_transaction(request).await.unwrap().version
     }
 
     /// Returns an upsert of one row whose key is that of every row in `version`.
@@ -331,7 +331,7 @@ impl Cluster {
 
     /// Commits a version that shares no file with earlier ones.
     pub async fn replace_rows(&self) -> VersionId {
-        self.finish_upsert(&self.open(Operation::Upsert).await)
+        self.finish_upsert(&self.open_transaction(Operation::Upsert).await)
             .await;
         self.get_head().latest.unwrap().id
     }
@@ -345,7 +345,7 @@ impl Cluster {
     }
 
     pub async fn prepare_build(&self, name: &str, fragment_ids: &[u32]) -> CommitRequest {
-        let id = self.open(Operation::Build).await.id;
+        let id = self.open_transaction(Operation::Build).await.id;
         let column = "body".into();
         let index = NewIndex {
             spec: IndexSpec {
@@ -357,14 +357,14 @@ impl Cluster {
         CommitRequest::new(id, Change::Build(vec![index]))
     }
 
-    pub async fn build(&self, name: &str, fragment_ids: &[u32]) -> VersionId {
+    pub async fn build_index(&self, name: &str, fragment_ids: &[u32]) -> VersionId {
         let request = self.prepare_build(name, fragment_ids).await;
-        self.commit(request).await.unwrap().version
+        self.commit_transaction(request).await.unwrap().version
     }
 
     /// Replaces the segments of index `name` that overlap `fragment_ids` by one new segment.
     pub async fn prepare_auto_index(&self, name: &str, fragment_ids: &[u32]) -> CommitRequest {
-        let id = self.open(Operation::AutoIndex).await.id;
+        let id = self.open_transaction(Operation::AutoIndex).await.id;
         let manifest = self.load_latest().await;
         let index = manifest.find_index(name).unwrap();
         let mut segment = self.create_segment(id, fragment_ids).await;

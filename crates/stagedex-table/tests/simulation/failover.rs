@@ -20,7 +20,7 @@ fn swap_with_a_failed_response_commits_once() {
                 .simulation
                 .object_store()
                 .add_rule(fault, is_head_swap);
-            let committed = cluster.commit(request).await.unwrap();
+            let committed = cluster.commit_transaction(request).await.unwrap();
             assert_eq!(
                 (committed.version.number, rule.match_count()),
                 (expected_version, 1)
@@ -34,7 +34,7 @@ fn swap_with_a_failed_response_commits_once() {
 #[test]
 fn unacknowledged_swap_that_pins_replace_commits_once() {
     run_scenario(async |cluster| {
-        cluster.append(1).await;
+        cluster.append_rows(1).await;
         let request = cluster.prepare_append(1).await;
         let rule = (cluster.simulation.object_store()).add_rule(Fault::DropResponse, is_head_swap);
         let commit = cluster.spawn_commit(request);
@@ -88,7 +88,15 @@ fn paused_leader_cannot_lower_the_epoch() {
             last_event,
             Some(LeaderEvent::Deposed { epoch: 2 })
         ));
-        assert_eq!(cluster.commit(request).await.unwrap().version.number, 2);
+        assert_eq!(
+            cluster
+                .commit_transaction(request)
+                .await
+                .unwrap()
+                .version
+                .number,
+            2
+        );
     });
 }
 
@@ -117,7 +125,7 @@ fn objects_of_a_delayed_swap_are_not_swept_and_then_published() {
         // With the create, this fills the head, so the next swap also writes archive chunks.
         let request = cluster.prepare_append(1).await;
         for _ in 0..31 {
-            cluster.append(1).await;
+            cluster.append_rows(1).await;
         }
         let paths = cluster.list_paths();
         let rule = (cluster.simulation.object_store()).add_rule(Fault::HoldRequest, is_head_swap);
@@ -140,10 +148,18 @@ fn leader_recovers_from_a_store_outage() {
     run_scenario(async |cluster| {
         let request = cluster.prepare_append(1).await;
         cluster.simulation.object_store().set_available(false);
-        let result = cluster.commit(request.clone()).await;
+        let result = cluster.commit_transaction(request.clone()).await;
         assert_eq!(get_error_kind(result), ErrorKind::Unavailable);
         cluster.simulation.sleep(MINUTE * 5).await;
         cluster.simulation.object_store().set_available(true);
-        assert_eq!(cluster.commit(request).await.unwrap().version.number, 2);
+        assert_eq!(
+            cluster
+                .commit_transaction(request)
+                .await
+                .unwrap()
+                .version
+                .number,
+            2
+        );
     });
 }

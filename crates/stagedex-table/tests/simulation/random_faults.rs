@@ -65,7 +65,7 @@ impl Workload {
             fingerprint: Some(fingerprint),
             ..CommitRequest::new(id, change)
         };
-        cluster.commit(request).await
+        cluster.commit_transaction(request).await
     }
 
     /// Two writers share each `name`, and so repeat each other's requests.
@@ -93,7 +93,7 @@ impl Workload {
         while self.wait_for_next_step(MINUTE * 4).await {
             let request = self.cluster.prepare_build("index", &[]).await;
             self.wait_for_next_step(MINUTE).await;
-            if let Err(error) = self.cluster.commit(request).await {
+            if let Err(error) = self.cluster.commit_transaction(request).await {
                 assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
             }
         }

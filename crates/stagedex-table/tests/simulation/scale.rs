@@ -21,7 +21,7 @@ fn ten_thousand_appends_keep_the_head_flat() {
     run_seed(1, async |cluster| {
         let mut max_head_bytes = 0;
         for _ in 0..10_000 {
-            cluster.append(1).await;
+            cluster.append_rows(1).await;
             max_head_bytes =
                 max_head_bytes.max(get_size(&cluster, &cluster.layout.get_head_path()));
         }
@@ -48,10 +48,12 @@ fn append_to_two_billion_rows_shares_the_chunks() {
         if let Change::Append(rows) = &mut request.change {
             rows.fragments = vec![rows.fragments[0].clone(); 20_000];
         }
-        cluster.commit(request).await.unwrap();
-        cluster.build("index", &Vec::from_iter(0..20_000)).await;
+        cluster.commit_transaction(request).await.unwrap();
+        cluster
+            .build_index("index", &Vec::from_iter(0..20_000))
+            .await;
         let initial_bytes = sum_metadata_bytes(&cluster);
-        cluster.append(1).await;
+        cluster.append_rows(1).await;
         let append_bytes = sum_metadata_bytes(&cluster) - initial_bytes;
         println!("table: {initial_bytes} bytes; one more append: {append_bytes} bytes");
         assert!(append_bytes < 2048);
@@ -62,7 +64,7 @@ fn append_to_two_billion_rows_shares_the_chunks() {
 #[test]
 fn concurrent_commits_share_swaps() {
     run_seed(1, async |cluster| {
-        join_all((0..500).map(|_| cluster.append(1))).await;
+        join_all((0..500).map(|_| cluster.append_rows(1))).await;
         let head = cluster.get_head();
         println!("500 appends: {} swaps", head.sequence);
         assert_eq!(head.latest.unwrap().id.number, 501);

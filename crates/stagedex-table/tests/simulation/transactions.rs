@@ -76,8 +76,8 @@ fn one_of_concurrent_creates_wins() {
 fn repeated_key_returns_first_result_after_spills_and_a_crash() {
     run_scenario(async |cluster| {
         let request = prepare_keyed_append(&cluster, "key/é", "body").await;
-        let first = cluster.commit(request).await.unwrap();
-        join_all((0..100).map(|_| cluster.append(1))).await;
+        let first = cluster.commit_transaction(request).await.unwrap();
+        join_all((0..100).map(|_| cluster.append_rows(1))).await;
         cluster.run_cleanup_for(HOUR).await;
         cluster.get_coordinator().node.kill();
         cluster.start_leader(create_settings());
@@ -105,10 +105,10 @@ fn retry_does_not_wait_for_a_silent_writer() {
         let silent = prepare_keyed_append(&cluster, "key", "body").await;
         let other_body = prepare_keyed_append(&cluster, "key", "other").await;
         let retry = prepare_keyed_append(&cluster, "key", "body").await;
-        let result = cluster.commit(retry).await.unwrap();
+        let result = cluster.commit_transaction(retry).await.unwrap();
         assert!(cluster.simulation.now() < SECOND * 2);
-        assert_eq!(cluster.commit(silent).await, Ok(result));
-        let refused = cluster.commit(other_body).await;
+        assert_eq!(cluster.commit_transaction(silent).await, Ok(result));
+        let refused = cluster.commit_transaction(other_body).await;
         assert_eq!(get_error_kind(refused), ErrorKind::Conflict);
         assert_eq!(cluster.load_latest().await.count_live_rows(), 5);
     });
@@ -144,7 +144,7 @@ fn abort_that_races_a_commit_returns_the_winner() {
             let request = cluster.prepare_append(1).await;
             let cause = Rejection::Aborted("by the test".into());
             let abort = (cluster.client).abort(TABLE, request.transaction, cause, Bytes::new());
-            let (aborted, committed) = join(abort, cluster.commit(request)).await;
+            let (aborted, committed) = join(abort, cluster.commit_transaction(request)).await;
             assert_eq!(aborted.unwrap().to_result(), committed);
             committed_count += u64::from(committed.is_ok());
         }
@@ -175,8 +175,8 @@ fn delayed_copies_of_a_drop_spare_the_next_incarnation() {
         let created = cluster.client.create_table(TABLE, "id", true, None).await;
         assert_eq!(send(commit.clone()).await, first);
 
-        join_all((0..40).map(|_| cluster.append(1))).await;
-        cluster.append(1).await;
+        join_all((0..40).map(|_| cluster.append_rows(1))).await;
+        cluster.append_rows(1).await;
         cluster.run_cleanup_for(HOUR * 3).await;
         send(open).await.unwrap();
         assert_eq!(get_error_kind(send(commit).await), ErrorKind::Unavailable);
@@ -188,7 +188,7 @@ fn delayed_copies_of_a_drop_spare_the_next_incarnation() {
 #[test]
 fn drop_aborts_builds_and_starts_a_new_incarnation() {
     run_scenario(async |cluster| {
-        let old_version = cluster.append(3).await;
+        let old_version = cluster.append_rows(3).await;
         let build = cluster.prepare_build("index", &[0]).await;
         let coordinator = cluster.get_coordinator();
         coordinator.take_events();
@@ -210,10 +210,10 @@ fn drop_aborts_builds_and_starts_a_new_incarnation() {
         let created = cluster.client.create_table(TABLE, "id", true, None).await;
         assert_eq!(created.unwrap().version.number, 1);
         assert_eq!(
-            get_error_kind(cluster.commit(build).await),
+            get_error_kind(cluster.commit_transaction(build).await),
             ErrorKind::Conflict
         );
-        let new_version = cluster.append(1).await;
+        let new_version = cluster.append_rows(1).await;
         assert_eq!(new_version.number, old_version.number);
         assert_ne!(new_version, old_version);
         assert_eq!(cluster.load_latest().await.fragments[0].id, 1);
@@ -229,8 +229,8 @@ fn build_outcomes_last_a_day() {
             ..cluster.prepare_build("index", &[]).await
         };
         let outcome = cluster.client.commit_and_close(TABLE, request).await;
-        join_all((0..40).map(|_| cluster.append(1))).await;
-        cluster.append(1).await;
+        join_all((0..40).map(|_| cluster.append_rows(1))).await;
+        cluster.append_rows(1).await;
         cluster.run_cleanup_for(HOUR * 23).await;
         let leader = cluster.start_leader(create_settings()).leader;
         let expected = TransactionState::Closed(outcome.unwrap());
