@@ -39,6 +39,22 @@ because the peers ran slower this time, and the ratio at 768 dimensions fell fro
 because they ran faster. The virtual cores waited 19, 169 and 36 s for the host in the baseline runs,
 against 12, 5 and 9 s, so the gain over the baseline may be overstated.
 
+### The 13% did not reproduce
+
+The two figures came from separate runs, not from alternating ones. Later, four binaries took turns on one idle machine
+(CPU family 25), with the data of `10m-64-vector`:
+
+| Commit | Seconds | Median |
+| --- | --- | --: |
+| `5c872e5` | 2.72, 2.93, 2.75, 2.70, 2.68, 2.66 | 2.71 |
+| `4b1a8d5` | 2.80, 2.97, 2.38, 2.52, 2.72, 2.88 | 2.76 |
+| `2a48e67` without the last section of `vector-training.md` | 2.91, 2.66, 2.33, 2.77, 2.60, 2.71 | 2.69 |
+| `2a48e67` | 2.58, 2.31, 2.59, 2.59, 2.42, 2.78 | 2.58 |
+
+The difference is 2%, and one binary varies by up to 25%. The newer code reads and writes the same
+bytes, with 6% fewer requests. A profile suggested more time in `memmove`, but a count of the bytes
+that each caller copied found no new copy. The last row's gain is within the noise too.
+
 ## Text kernels
 
 `cargo bench -p stagedex-text` under `perf`, in microseconds a row. The machine was loaded (CPU

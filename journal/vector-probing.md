@@ -110,3 +110,24 @@ User CPU seconds on a loaded machine, one run each.
 | Gather keys in a loop of their own | `encode_file` 1.08 to 0.50 | not measured |
 
 The first change left the threshold as it was at both sizes, and lowered it by about 1% on the smaller sets. A search went from 368 to 230-310 µs at 10M x 64 (146,000 to 114,000 rows, at recall 0.971 and 0.976), and from 279 to 160-220 at 1M x 768 (28,700 to 16,700 rows). A little over half is the scan, at 13 to 17 GB/s; a quarter is routing. A longer prefetch distance, a smaller first chunk and an earlier prefetch of residuals were each within the noise.
+
+## Rows scanned after drift
+
+**Problem.** With a model that is reused after drift, a search scanned 1.05 and later 1.14 times the rows that Faiss needs. The ratio turned out to depend on the training sample: five values of `--parallelism` gave 1.06 to 1.16 with one binary. That spread covers both figures, so they show no regression.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| Six groups miss the nearest centroid of drifted rows | Assign through all groups | Wrong: 1.10 either way |
+| The 8-bit codes limit recall | Probe every partition | Right: recall is 0.985, against 0.991 without drift, because residuals are longer. Routing must then reach 0.986 for 0.971, while Faiss has exact distances. |
+| The rule ignores the uneven sizes | Offline, a term for the size | 2% at recall 0.986. Squared distances gave 2 to 4%. Either would change the meaning of stored thresholds. |
+| The excess term widens the wrong queries | Other quantiles for `typical_distance_ratio` | Right: 1.10 at 0.75, 1.02 at 0.9 and 1.01 at 0.99 |
+| Reranking drops neighbors | Consider 99.97% of them, not 99.7% | 1 to 2% |
+
+The quantile of 0.99 costs WordNet 3%, so it is not the default. A segment with a reused model calibrates both ways, and takes the new parameters if they scan 3% fewer rows. The ratio is capped, so that filters still widen a search: recall under the three filters is 0.968, 0.981 and 0.988, against 0.972, 0.993 and 0.990.
+
+| `--parallelism` | 1 | 2 | 4 | 8 | 16 |
+| --- | --: | --: | --: | --: | --: |
+| Before | 1.10 | 1.06 | 1.15 | 1.16 | 1.14 |
+| After | 1.08 | 0.97 | 0.99 | 0.97 | 1.00 |
+
+That is parity on average, and still a miss for two samples; the last is 41,897 rows against 41,886. A model of its own should take such a segment to about a third of the rows, but `auto_index` promises to use the committed model.

@@ -2,7 +2,7 @@
 
 **Problem.** One task cannot train 65,536 centroids in time, and exact assignment to them costs 180 core-microseconds a row at 768 dimensions.
 
-**Choice.** About `2 * sqrt(rows)` partitions in about `sqrt(partitions)` groups. Groups are trained independently from 64 sampled rows a partition. A row is compared with the partitions of its 6 nearest groups, by an int8 kernel. Both sides are quantized relative to a point among the centroids, with a step for each vector, so offsets and outliers cost no precision.
+**Choice.** About `2 * sqrt(rows)` partitions in about `sqrt(partitions)` groups. Groups are trained independently from 64 sampled rows a partition. A row is compared with the partitions of its 6 nearest groups (later up to 8; see the last section), by an int8 kernel. Both sides are quantized relative to a point among the centroids, with a step for each vector, so offsets and outliers cost no precision.
 
 Recall@10 at 64 probes, with the rows scanned; 400 queries, one run each:
 
@@ -124,10 +124,78 @@ A shuffle task now collects rows until they have half the size of the int8 centr
 
 With 4,242 centroids of 768 dimensions and 9,486 of 64, the vector crate's profile samples changed by +2% and +5% in one run each on a loaded machine, which does not separate a loss from noise.
 
-**What is left.** Assignment multiplies at least 1.4 million bytes a row, and training half as many in total as 10M rows do. AVX2 needs two multiplications for each 32 of them. None of these was built:
+**What is left.** Assignment multiplies at least 1.4 million bytes a row, and training half as many in total as 10M rows do. AVX2 needs two multiplications for each 32 of them. These were the ideas, before the next section:
 
 | Idea | Estimate |
 | --- | --- |
 | 512 groups, not 256 | 29% fewer products a row, 4 s of a production build. The serial top level would cost four times as much, which is about the same. |
 | Make the centroids the unsigned operand, so that two words share one widening on AVX2 | A kernel 1.33 times as fast, and nothing with VNNI |
 | Keep a centroid tile in the L1 cache for all eight rows on AVX2 | Perhaps 10% of the kernel |
+
+## From 67 to 47 core-microseconds a row
+
+**Problem.** The production shape missed its target of 60. In a profile with AVX2, the int8 kernel had about half of the workers' and the store's samples, and page clearing about 30%. Parquet decoding had none, because vectors are views of the fetched bytes. Rotation and encoding had under 5%.
+
+Commit `2a48e67` alternated with the same commit without the changes below, on 16 idle cores of CPU family 25, with AVX2 and without VNNI. A temporary patch cached the ground truth between runs.
+
+| | Before | After |
+| --- | --- | --- |
+| Core-µs a row | 67.4, 76.6, 59.8 | 47.1, 46.5, 53.8 |
+| Whole build, s | 49.7, 57.3, 44.4 | 35.2, 34.7, 39.4 |
+| `sample` and `train`, s | 19.7, 20.8, 18.4 | 15.0, 13.6, 15.7 |
+| `shuffle`, s | 23.6, 29.7, 21.3 | 15.8, 16.2, 19.0 |
+| Read by `train`, GiB | 18.7 | 15.8 |
+| A worker's peak, GiB | 6.4, 6.0, 6.0 | 5.1, 5.0, 5.0 |
+| Recall@10 | 0.977 | 0.981 |
+
+The first run also paid for the first use of the machine's memory: its store took 145 core-seconds, against 71 to 92 later. The workers alone went from 52.8, 67.2 and 52.3 to 40.0, 39.4 and 46.2.
+
+No idle machine with VNNI was available. For each change's own gain, five builds of `measure_index` shared one core of a loaded machine (family 26) at the same time, once with AVX2 forced. The cells are user CPU seconds for 200k x 768 with 16,384 partitions, as medians of three. Each row includes those above it.
+
+| Change | AVX2: `train` | `shuffle` | VNNI: `train` | `shuffle` |
+| --- | --: | --: | --: | --: |
+| None | 5.73 | 3.23 | 2.45 | 1.78 |
+| Sums in 16 bits, and a prefetch of the next rows | 4.06 | 2.32 | 2.46 | 1.63 |
+| Probing by the border | 4.07 | 2.02 | 2.42 | 1.51 |
+| The changes to training | 4.14 | 2.09 | 2.50 | 1.58 |
+| The flat list of probes | 4.12 | 2.13 | 2.49 | 1.57 |
+
+The last two rows gain nothing here: this sample is small and read from memory, and the flat list matters only for short vectors.
+
+### Sums in 16 bits
+
+AVX2 multiplied twice for 32 products: once for the bytes, and once to widen their sums. Sums that wrap are right as long as the final value fits. One 16-bit lane takes 64 of each 128 values, so by the Cauchy-Schwarz inequality it fits if those values have a norm of at most 181 in both codes. The quantizer now enforces that, and the kernel widens once for 128 values. A centroid's step hardly changes. A row loses about one bit, on every instruction set, so that all of them assign alike. Queries keep their precision and their 32-bit sums. The loop over segments is outside that over rows, which keeps the centroids in the L1 cache.
+
+The earlier idea of sharing one widening between two words would have saved half as much. Without segments the kernel would be simpler, but the rounding error at 768 dimensions would be twice as large.
+
+### Probing by the border
+
+Rules were compared offline on the models of real builds. A cell is the centroids that a row is compared with below the top level, and how often it finds the nearest. `d1` is its distance to the nearest group, and the last four rules take at most 8 groups.
+
+| Rule | 1M x 768, 192 groups | 3M x 64, 96 groups | 200k x 768, 32 groups |
+| --- | --- | --- | --- |
+| 6 groups | 1,580, 94.9% | 721, 97.6% | 369, 96.0% |
+| 4 groups | 1,052, 92.1% | 481, 94.1% | 248, 93.3% |
+| Squared distance under 1.2 times the nearest | 1,199, 95.8% | 394, 95.0% | 262, 96.3% |
+| Bisector within 0.15 `d1` | 1,089, 95.3% | 437, 96.2% | 232, 95.7% |
+| Bisector within 0.2 `d1` | 1,310, 96.0% | 566, 98.4% | 292, 96.9% |
+| Bisector within 0.2 times the distance to the nearest group's best centroid | 1,105, 95.8% | 489, 97.7% | 265, 96.7% |
+
+The choice is the bisector at 0.17 `d1`. The last rule is slightly better, but reads the centroids in two passes. Over five training samples, the rows scanned relative to Faiss were 0.80 to 0.83 against 0.81 to 0.85 before at 1M x 64, 0.67 to 0.70 against 0.66 to 0.72 at 200k x 768, and 0.90 to 1.00 against 0.93 to 1.02 on WordNet.
+
+**A failure.** The first version pushed each row to all 8 groups and truncated again, to avoid a branch. With VNNI at 64 dimensions, that cost all that the kernel had saved. A flat list of probes has less of that cost.
+
+**A test that was too small.** The recall under a far filter fell to 0.946 in a test of 28 queries. With about 500 queries on each of 8 tables it was 0.9765 before and 0.9745 after, at any border ratio. The test now has about 120 queries.
+
+### Training
+
+A task drew its whole share as `f32` before it grouped any row, and its runs of 256 KiB were so close that the reader fetched many of the gaps. It now draws parts of 32 MiB in runs of 1 MiB. Of the remaining 15.8 GiB, 9.0 are the sample and 4.5 its exchange. K-means also adds each row to its cluster while the row is in the cache; that function's profile samples fell from 1,103 to 517.
+
+Not built:
+
+| Idea | Why |
+| --- | --- |
+| Fewer iterations for large models | It would improve this measurement, but training is a fixed cost in production, and every query would pay. |
+| Sums that only moved rows update | An outlier that leaves a cluster would leave its rounding error behind. |
+| Skip rows with a wide margin in some iterations | An estimated 1.5 µs a row |
+| Shortlist in 128 principal components | Perhaps a third of the products, but it needs a second path for isotropic data. |
