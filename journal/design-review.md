@@ -57,17 +57,29 @@ It started from what the first had left with a reason, and found that most of th
 | A repeated build request was refused after a restore or a drop | It gets its first build | The key is looked up only after a refusal, so a valid request costs no more |
 | A write that raced the creation of a table could be read from its dropped predecessor | The delay of 1 s precedes the commit instead of the response | A drop during the delay aborts the creation |
 
-**JSON numbers.** `serde_json`'s `arbitrary_precision` would allocate a string for each element of a vector, in every crate. Instead a line is scanned again only if a column of an exact type got a float, or a `Float64` one of at least 2^53. These are the instructions to infer and decode 10,000 lines, in the dev profile, before the check for repeated names:
+A tester who used only the documents found more, which are fixed too.
 
-| Lines | Before | After |
-| --- | --: | --: |
-| A key, text and 64 floats | 1,389 million | 1,390 million |
-| Five scalar columns | 264 million | 268 million |
-| The first, with keys written as `7.0`, so that every line is scanned again | 1,395 million | 1,910 million |
+| Fault | Now |
+| --- | --- |
+| With n-grams, a phrase matched across a token of over 255 bytes | The token keeps its position |
+| A time beyond the calendar was returned as the text of a cast error | The number of its units |
+| `to_pandas` failed for a list of strings, because only top-level views were replaced | Replaced at any depth |
+| `IN ()`, a column named `user`, a duration as results spell it, a sorted map, and map values of another width were refused | Accepted |
+| A decimal of negative scale was a 503 | 400 |
+
+**JSON numbers.** `serde_json`'s `arbitrary_precision` would allocate a string for each element of a vector, in every crate. Instead a line is scanned again only if a column of an exact type got a float, or a `Float64` one of at least 2^53. These are the instructions to infer and decode 10,000 lines, in millions, counted by Cachegrind in the dev profile. The release profile was not measured.
+
+| Lines | Before | With exact numbers | Also with the check for repeated names |
+| --- | --: | --: | --: |
+| A key, text and 64 floats | 1,389 | 1,390 | 1,442 |
+| Five scalar columns | 264 | 268 | 271 |
+| The first, with keys written as `7.0`, so that every line is scanned again, as it is for decimals | 1,395 | 1,910 | 1,964 |
 
 **pandas.** Unnamed integers are ids in one frame and the row numbers of a filtered frame in the next, and no test of the values tells which. Refusing them would refuse every filtered frame. So the first append decides: if it has the index, the table stores it.
 
-**Structure.** The benchmarks share their flags. The election left the coordinator's file, and the options and process list left that of the local cluster. An unused option of the client is gone, and so is a second read of the head that the delayed creation made needless.
+**Structure.** The benchmarks share their flags, and four crates one aligned buffer. The election left the coordinator's file, and the options and process list left that of the local cluster. An unused option of the client is gone, and so is a second read of the head that the delayed creation made needless.
+
+**Later changes.** The product code that changed after 509ba36 was read for correctness, and no defect was found. The estimate and the benchmark commands were left out.
 
 **Tests.** Every test was searched for a missing assertion, an ignored result and an assertion over a collection that could be empty. The tests of the writer, the worker, text builds, simulated builds, the API and most tests of tables, queries and faults were read. One assertion would also have held if no task had run. No test passed most flags of `query` and `build`; one does now, and they were right. Of 119 pairs that the clone detector reports, 94 are boilerplate, and the others are mostly signatures of trait methods and imports.
 
@@ -80,6 +92,8 @@ It started from what the first had left with a reason, and found that most of th
 | JSON Lines that are cut between two lines load | The format has no end marker. HTTP detects a body that is cut in transit. |
 | Uploads to GCS and Azure have no checksum that the store verifies | `object_store` cannot send one. TLS covers the network. |
 | A large index file that the store damages after acknowledging it can be committed | Only a second read would find it, and the same can happen after the commit |
+| A map whose keys are not strings, or a sorted map inside a list or struct, is refused | JSON results need string keys. The second is rare, and nothing is lost. |
+| A store that resets every connection gets 128 attempts of a request before the first backoff | After a power loss, each pooled connection fails once |
 | Deleted rows stay in their fragments | There is no compaction |
 | Recall is calibrated on the table's rows, so other queries can get less | A build knows no queries |
 | A listener without a certificate is plain HTTP, also beyond loopback | The interface requires it; keys are mandatory there |
