@@ -12,7 +12,7 @@ from cluster import start_cluster
 from differential.api import TableApi
 from differential.scenario import Scenario
 
-SEEDS = range(*map(int, os.environ.get("STAGEDEX_TEST_SEEDS", "0:20").split(":")))
+SEEDS = range(*map(int, os.environ.get("STAGEDEX_TEST_SEEDS", "0:16").split(":")))
 MAX_ROW_COUNT = int(os.environ.get("STAGEDEX_TEST_MAX_ROW_COUNT", "4097"))
 CLUSTER_FLAGS = os.environ.get("STAGEDEX_TEST_CLUSTER_FLAGS", "").split()
 

@@ -52,10 +52,7 @@ def choose_type(random: Generator, depth: int = 0) -> pa.DataType:
     child = choose_type(random, depth + 1)
     if draw < 0.83 or pa.types.is_floating(child):  # A list of floats would be a vector.
         return pa.struct([("first", child), ("second", choose_type(random, depth + 1))])
-    types = [pa.list_(child), pa.large_list(child), pa.list_(child, 2)]
-    # Parquet stores seconds as milliseconds, and the values of a map are not converted.
-    if "[s]" not in str(child):
-        types.append(pa.map_(pa.string(), child))
+    types = [pa.list_(child), pa.large_list(child), pa.list_(child, 2), pa.map_(pa.string(), child)]
     return choose_item(random, types)
 
 

@@ -56,6 +56,8 @@ class QueryCheck:
             )
             table = pa.ipc.open_stream(body).read_all()
             table.validate(full=True)
+            # pyarrow cannot sort view types, or convert lists of them to pandas.
+            assert not any("_view" in str(field.type) for field in table.schema), table.schema
             summary = json.loads(table.schema.metadata[b"stagedex"])
             assert summary["indexes"].keys() == self.version.indexes.keys()
             serials = table["serial"].to_numpy()
