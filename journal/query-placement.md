@@ -112,11 +112,13 @@ commit waits for primaries only, with their segments opened and ranks computed. 
 the switch, one at a time. The gain in build time was not measured alone.
 
 **Wrong guess:** that 16 MiB reads queue ahead of peers' requests. Through a rebuild on four machines,
-p99 was 55 ms with them and 68 ms with reads of 1 MiB, against 20 and 22 ms idle.
+p99 was 55 ms with them and 68 ms with reads of 1 MiB, against 20 and 22 ms idle. A later
+[measurement of the network](query-replica-sets.md#the-network-first) showed that they do.
 
 ## Limits
 
-- There are two groups, so nodes beyond those that hold two copies widen the fan-out.
+- There are two groups, so nodes beyond those that hold two copies widened the fan-out, until
+  [replica sets](query-replica-sets.md) replaced the groups in large tiers.
 - A query's vector segments are searched in sequence.
 - If both replicas need over 25 ms for a new manifest, the work waits for the primary, for up to 2 s.
 - The fan-out runs on threads, so it is not under deterministic simulation.
