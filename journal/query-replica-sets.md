@@ -43,8 +43,8 @@ window of 1 MiB would give 33 MB/s from a store with 30 ms of latency, so we lim
 | Cache term statistics | Not built, again: it would hit always on the benchmark's 1,000 queries. |
 | Statistics of all terms on every node | Not built, since it needs a new file in the index. It would remove 5 of a text query's 12 ms. |
 
-A node's share of a version is a quarter of its cache, in equal parts for each index: 3 sets for the vectors
-and 6 for the text here. A tier without two nodes for each set keeps the two groups. Each placement lists
+A node's share of a version is a quarter of its cache, in equal parts for each index: with 16 GiB, 3 sets for
+the vectors and 6 for the text. A tier without two nodes for each set keeps the two groups. Each placement lists
 the other's owners as a fallback, because one lost node can switch between them.
 
 ## Changes
@@ -54,7 +54,7 @@ the other's owners as a fallback, because one lost node can switch between them.
 | Replica sets | A query on 12 nodes took 5.8 ms of CPU, against 7.7 before. Idle p50 was 15 ms and p99 47. The run of the old version on the same machines timed out in the benchmark's warm-up, so there is no direct comparison. |
 | Loading at 25 MB/s for each core, in steps of 1 MiB | Only the table above. A ping within 1 ms proves that there is no queue, and lifts the limit, so a fast network is not slowed. |
 | A build that an earlier one would end in a conflict announces no files | Not timed. Nodes had loaded the files of both builds. |
-| A small column is loaded whole once queries keep returning it | After 4 minutes of load, the tier still read 10 MB/s of `category` pages, each node on its own. With the change it read nothing after 30 s. |
+| A small column is loaded whole once queries keep returning it | After 4 minutes of load, the tier still read 10 MB/s, by our estimate the `category` pages that each node reads on its own. With the change, two later runs read nothing once warm. |
 | A filtered search sends its later rounds together | With four planned rounds in the second request: p50 from 16.0 to 13.4 ms, p99 from 39 to 36, and 43% more rows scanned. Where the index is local it raised p99 from 20 to 34 ms. We kept three rounds, only across nodes. |
 
 ## Where the time goes
@@ -78,8 +78,29 @@ and an index of up to 30% of the cache is whole on every node.
 | --- | --: | --: | --: | --: |
 | 3 vector and 6 text sets | 3.8 GB | 14 | 32 to 44 | 81; up to 153 in a second of loading |
 | Vectors whole, 6 text sets | 7.4 GB | 5.5, 6.1 | 25.7, 25.7 | Not run |
+| Another cluster of 16 nodes: vectors whole, 5 text sets | 7.7 GB | 4.1 | 20.4 | 39; up to 62 in a second of loading |
 
-About 0.6% of vector queries are reranked from the table's rows, which takes five rounds.
+In the last run, the choice of replicas alternated every 3 s. These are the text queries, timed on their node.
+
+| Choice of a replica, ms: p50 / p90 / p99 | During the build | After it |
+| --- | --- | --- |
+| Fewest unanswered requests | 16.0 / 30.7 / 48.1 | 11.0 / 16.2 / 22.8 |
+| That, times the mean response time | 10.9 / 23.8 / 39.8 | 7.9 / 12.4 / 19.6 |
+
+The builds of these runs had 24 to 32 workers and took 65 to 82 s. The commit waited 2 to 7 s after the last
+task, which says little about a fleet that builds faster than its nodes load. The wait's limit went from
+30 to 40 s, so that 7.7 GB fit in it.
+
+## What is left
+
+The target is met idle, and missed while nodes load.
+
+- A node whose link is slow loads at the same rate as the others, and its own queries pay for it. Slowing it
+  would delay the commit, unless the commit did not wait for every replica. We built neither.
+- The warm-up of a version is not paced, so a node that has just started or changed its set is slow for a while.
+- A text query has two rounds. With one index, 0.5% of vector queries were reranked from the table's rows,
+  which takes five rounds if the vectors are sharded.
+- A query's large vector segments are searched in sequence.
 
 ## A peer that cannot reach the store
 
