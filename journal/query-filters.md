@@ -23,9 +23,6 @@ test is now a cache miss in 40 MB instead of 1.25 MB. `RowMask::contains` went f
 profile. A single node therefore uses ranks only above 1 match in 64 rows, and a sharded search above
 1 in 2,048. Filters with several tests still use bit sets.
 
-Not built: storing the ranks in the order of the partition files. A scan would then skip the rows that
-fail without reading their codes, which are 30% of a filtered query, and without the cache misses.
-
 ## Row positions
 
 A filter that keeps 1% of the rows, far from the query, took 26 ms. Every nearer row is a candidate, so
@@ -45,6 +42,31 @@ The wrong guess was 8 ns for translating a match. It takes about 40, because eac
 On an idle machine, with commits `eb4a4fe` and `5392465` alternating, the correlated 1% went from 25.9,
 22.1 and 23.7 ms to 10.8, 8.7 and 8.6 ms, and the independent 1% from 4.4, 4.5 and 4.3 ms to 4.7, 4.0 and
 3.7 ms. A sharded index has no positions, and the plan's estimate still ignores correlation.
+
+## Buckets in the order of the vector files
+
+On 50M rows in 2,000 fragments we expected text to set the p99 of the mix. Filtered queries did: 15 ms of CPU
+each, against 5 for text. Half of that listed 160,000 to 750,000 matches and translated them to positions, which
+grows with the table, although a search visits only a few thousand of them.
+
+A node now keeps one byte for each row of each partition file: the bucket of the row's value, of 255 with about
+equal sizes. The rows that pass a test are in a range of buckets. A search compares 64 bytes at a time, computes
+the distances of the rows in that range, and tests the exact filter only for those that are near enough. It reads
+no codes and lists no matches. The bytes belong to a file, so shards have them too.
+
+| Option for the byte or bytes | Result |
+| --- | --- |
+| The row's rank, 4 bytes | A test has one range for each part of the scalar index, which SIMD cannot compare. Not built. |
+| Its quantile within its part, 2 bytes | Parts disagree on a value's quantile, by a little for random values and entirely for timestamps. Not built. |
+| **A bucket whose boundaries are values sampled from all parts** | Up to 0.8% of the rows are preselected in vain |
+
+A filtered query went from 15.1 to 4.5 ms in single runs on a loaded machine, in which an unfiltered one took 1.1
+and 1.8 ms; `query-tail-latency.md` has the runs on an idle one. That includes a cheaper mask: one shared object for
+each scalar segment, where each fragment had an allocation and an entry in a tree. Of 4,000 hits, 2 changed, and
+no query's last hit was farther.
+
+Buckets need a filter of one test whose range holds at most a sixteenth of the rows, and a scalar segment that has
+all rows of the vector segment. Other filters use the bit sets and the row positions.
 
 ## The plan's constants
 

@@ -98,3 +98,34 @@ at a load average of 45 to 85 on 32 cores:
 | Before any of this | 12,554; 15,036 | 6,046; 6,407 |
 | Peers are awaited, and new fragments are loaded before their commit | 0; 7,602; 4,365 | 200; 3,704; 2,872 |
 | Segments are awaited too | 0; 0; 0 | 202; 36; 598 |
+
+## Helpers for long searches
+
+A text search of 50M rows takes up to 30 ms on one core, while a node at moderate load has idle ones. A search now
+measures its first 0.5 ms, and offers its remaining parts to up to seven idle cores if each would get 1.5 ms. They
+share the threshold. A helper stops at the next part once queries need its core, so no cost model is needed and a
+saturated node does no extra work.
+
+| Option | Text queries on a loaded machine, one run each |
+| --- | --- |
+| No helpers, before the sums of bounds | p99 31 ms; 4.7 ms of CPU |
+| A Rayon pool, with shares of 0.7 ms | p99 7.9 ms; 7.4 ms of CPU. Its idle threads spin and yield, and its scope waits for helpers that have not started. |
+| **A lane whose threads sleep, and an offer that the search withdraws** | 5.7 ms of CPU, in a run in which vector queries took 1.7 times as long as in the others |
+
+## Large queries that all time out
+
+A query for all rows of hundreds of tiny fragments, with a cache too small for them, makes thousands of store
+requests. Up to 64 such queries were admitted, and shared the store. Each then took longer than its timeout, which
+removed them as fast as they came, so the limit was never reached: no query was refused, and none finished.
+
+A computation that is cancelled after 0.5 s now sets the limit to half of those that run, and the limit grows by one
+each second. We sent 400 such queries in 30 s, each with a timeout of 3 s, to an engine without a cache whose store
+allowed 8 requests at once. One alone took 1.4 s.
+
+| | Answered | Refused | Timed out |
+| --- | --: | --: | --: |
+| A fixed limit | 5 | 0 | 395 |
+| **A limit that follows timeouts** | 118 | 237 | 45 |
+
+37 of the 45 arrived before the first timeout. This was one run each on a single node. Small queries that wait for
+the store are not limited by it, and nothing compacts tiny fragments.
