@@ -38,3 +38,11 @@ Blocks had 256 KiB while index files were fetched whole. They now have 64 KiB; s
 
 - Memory is evicted by whole file, so a hot page keeps its fragment's other loaded blocks.
 - One object that is larger than the cache is held beyond the budget while it is in use.
+
+## An undersized cache under concurrent queries
+
+With half of the documented cache size, a query for all 40,000 rows of a table reads 10 MB alone, but 2 to
+73 MB beside other queries, and some time out ([the check](fault-testing.md)). This is not fixed.
+
+**Wrong guess:** that the misses of a 1 MiB cache wait for each other, since its permits stand for a quarter
+of it. With a floor of 16 MiB for them, the median stayed at 0.7 s in three pairs of runs, and p90 was worse.
