@@ -91,6 +91,13 @@ The builds of these runs had 24 to 32 workers and took 65 to 82 s. The commit wa
 task, which says little about a fleet that builds faster than its nodes load. The wait's limit went from
 30 to 40 s, so that 7.7 GB fit in it.
 
+## Small tiers
+
+They keep the two groups, so we expected no change. On one machine, eight nodes gave 1.68 and 1.72 times the
+rate of four, against 1.51 before; other changes to filters and text came in between. With a paused node and
+queries sent through a coordinator, p99 in the worst second was 105 ms in one run, against 47 to 65 before.
+We did not find the cause. A query can meet the silent node twice, from the coordinator and from its peer.
+
 ## What is left
 
 The target is met idle, and missed while nodes load.
