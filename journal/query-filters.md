@@ -65,6 +65,9 @@ and 1.8 ms; `query-tail-latency.md` has the runs on an idle one. That includes a
 each scalar segment, where each fragment had an allocation and an entry in a tree. Of 4,000 hits, 2 changed, and
 no query's last hit was farther.
 
+On 10M rows and an idle machine, three runs gave 1.6 to 2.0 ms for the independent 1%, and 4.5 to 5.5 ms for the
+correlated 1%, with recalls of 0.997 and 0.990. They did not alternate with the runs of the previous section.
+
 Buckets need a filter of one test whose range holds at most a sixteenth of the rows, and a scalar segment that has
 all rows of the vector segment. Other filters use the bit sets and the row positions.
 
