@@ -100,6 +100,7 @@ No run lost an acknowledged commit or returned a wrong row. Mean recall@10 was a
 | Changes from eb4a4fe to 1494cb5 | No limit, timing or seed changed. Most are renames and new tests. `drop_aborts_builds_and_starts_a_new_incarnation` and `commit_waits_for_its_hook_until_the_timeout` assert the same facts through other calls. The checker's own extension gave the `faults` suites titles of varying length, other rows and more checks. |
 | 2adf898: `release_hold` judges a request together with its repeats | The test was wrong, and failed once under load. A record that is held for over 3 s is sent again, and the copies race when released: with a 4 s hold, the first lost in 2 of 4 runs. A reviewer who did not write the change found it as strict. |
 | c136850: `bounded_reads_survive_an_outage_for_half_of_pin_ttl` lets a read wait 400 ms | Accepted. The old test asserted that no read waits in an outage, which no document promised, and which excludes a fresh result at the outage's end. The arrival times and all other assertions are the same, and a new test demands that freshness. |
+| Other changes from 509ba36 to e2e42ad | No fault test's limit, timing, workload or seed changed; most are renames and new tests. `node_that_cannot_read_the_manifest_answers_a_peer_without_it` now picks the query's request from among others, and asserts the same. Outside the fault tests, b776f65 measures the recall of far filters on four times as many queries, against the same 0.95. |
 
 ## Comparison with the interface
 
@@ -180,11 +181,47 @@ The checker compared 33,682 results, across 421 committed builds, 323 imports, 4
 
 | Reports | What the record shows | Judgement |
 | --- | --- | --- |
-| 779 `IntactFiles`, `DocumentedReply` | A fragment of 1,025 to 4,096 rows with a boolean, list or struct column was "damaged" from its first read, without any fault. | **Bug 4**, in the reader; the stored files were intact. The first run with such columns found it. |
-| 30 `Availability` | While one or two sharded nodes had lost only the store, queries to the healthy ones timed out. | **Bug 5.** They waited for those peers, which still answered pings. Bug 1 had the same form. |
-| 10 `Availability` | Queries with cold caches timed out, although they started up to 7.2 s after the stores were back from a power loss. | **Bug 6.** |
-| 2 `Availability` | A query of 29 words for all 40,000 rows timed out without a fault. | The caches of 1 MiB are half the documented size for that table. On one machine, the query made about 290 store requests for 63 MB. |
+| 779 `IntactFiles`, `DocumentedReply` | A fragment of 1,025 to 4,096 rows with a boolean, list or struct column was "damaged" from its first read, without any fault. | **Bug 4**, fixed by 5e05543 in the reader; the stored files were intact. The first run with such columns found it. |
+| 30 `Availability` | While one or two sharded nodes had lost only the store, queries to the healthy ones timed out. | **Bug 5**, fixed by a8362c1. They waited for those peers, which still answered pings. Bug 1 had the same form. |
+| 10 `Availability` | Queries with cold caches timed out, although they started up to 7.2 s after the stores were back from a power loss. | **Bug 6**, fixed by 097bb14, which hedges stalled store reads. |
+| 2 `Availability` | A query of 29 words for all 40,000 rows timed out without a fault. | **Open**; see [below](#open-large-results-from-a-cache-below-the-documented-size). |
 | 5 `Availability` | A coordinator whose clock was 10 minutes behind refused the query nodes' certificate as not yet valid. | The harness: the certificate was younger than that. It is now valid from 2020. |
 | 18 `Availability` | `verify` of the busiest table took over 7 s; served ones took up to 6.95 s. | The harness: the new rule had taken its timeout from the queries, and no document gives one. It is now 30 s. |
 
-A reviewer accepted the last two changes.
+A reviewer accepted the last two changes. Four processes also printed a panic while they exited on SIGTERM, which 9d53a06 fixes.
+
+## Run 8 on 19 machines: no wrong result, 9 timeouts
+
+The same machines and workload ran on 7e05d73 for 10 minutes, with new seeds, another 18 partitions and 16 power losses, and the added rule that a healthy query node is fresh while others are impaired. 191 of 396 workers held a task. The run used 7.4 core-hours.
+
+The checker compared 34,031 results, across 506 committed builds, 356 imports, 46 drops and 49 damaged files. None was wrong or stale, and the lowest mean recall@10 was 0.976. Bugs 4 to 6 and the panic did not recur, although three of the six query nodes lost the store at once. Four of the five clients had no violation. The fifth had 9 timeouts, so **the run has not passed**.
+
+The slowest `verify` on a healthy node took 19.8 s. A coordinator does not hedge one, which is the likely cause; the record of that request was not kept.
+
+### Open: large results from a cache below the documented size
+
+All 9 are reads of every row of a table of 40,000 rows, on nodes with 1 MiB of memory and disk cache. The documentation gives about 2.1 MiB for that table. Eight are one text query of 29 words, three of them outside any fault.
+
+| Guess | Test, on one machine | Result |
+| --- | --- | --- |
+| The query reads its index again for each word, since one sample read 63 MB | The query alone, without a disk cache | Wrong: at most 11 MB, in 0.1 s. Beside the workload it read 1 to 73 MB, in 0.1 to 4.8 s. |
+| A node's misses run one after another | A floor of 16 MiB for concurrent loads; three seeds, with 20 ms of store latency | No gain, and not kept: medians of 714 to 734 ms against 716 to 770, and 5 violations each, nearly all 429. |
+| Concurrent queries evict each other's blocks | The record of a later run | Not the only cause: two timeouts had no concurrent query. |
+| The disk cache | The query alone, on one node | 0.47 s against 0.09 s, for the same 11 MB. Not followed up. |
+| The cache is too small | 2,200 KiB; the same three seeds and latency | Medians of 93 to 109 ms, at most 220 ms, and no violation. |
+
+The workload keeps 1 MiB. The defect must be fixed before the 20-minute check, which has not been repeated since run 6.
+
+## The same scripts on one machine
+
+Each run had signals only, for 2 minutes unless stated, on a loaded machine.
+
+| Configuration | Code | Violations |
+| --- | --- | --- |
+| `one-machine.json` | c136850; 5c2b500 | Bug 4 alone |
+| | 7e05d73; 039574e, and again with 2,200 KiB | None |
+| | e2e42ad, for 4 minutes: 15,135 results | 3 timeouts of the query above |
+| `overload.json`, with bursts of 600 queries | c136850 | None, but only appends got 429 |
+| With bursts of 2,500 | c136850 | None in 26,033 results; 528 queries and 95 appends got 429 |
+| | e2e42ad | None in 13,472 results; 5 queries and 431 appends got 429 |
+| The extended test of `random_faults.rs` | 156a92f; 7 seeds | None |
