@@ -39,10 +39,15 @@ Blocks had 256 KiB while index files were fetched whole. They now have 64 KiB; s
 - Memory is evicted by whole file, so a hot page keeps its fragment's other loaded blocks.
 - One object that is larger than the cache is held beyond the budget while it is in use.
 
-## An undersized cache under concurrent queries
+## One block for each key
 
-With half of the documented cache size, a query for all 40,000 rows of a table reads 10 MB alone, but 2 to
-73 MB beside other queries, and some time out ([the check](fault-testing.md)). This is not fixed.
+With half of the documented cache size and a disk tier, queries for all 40,000 rows of a table timed out
+in [the check](fault-testing.md), and one node's machine held several gigabytes.
 
 **Wrong guess:** that the misses of a 1 MiB cache wait for each other, since its permits stand for a quarter
 of it. With a floor of 16 MiB for them, the median stayed at 0.7 s in three pairs of runs, and p90 was worse.
+We then nearly declared the cache too small for the test.
+
+The query was five times as slow with a disk tier as without. A range that finds no room in memory is
+widened to the disk tier's block, and each key was such a range, with its own copy of 64 KiB. Equal blocks
+are now read once: from 0.40 to 0.54 s down to 0.05 to 0.08 s, in two alternating pairs of runs on a loaded machine.

@@ -229,13 +229,17 @@ impl Cache {
                 None => (file, range),
             }
         };
-        let wide_requests: Vec<_> = missing.iter().map(widen_request).collect();
+        // Thousands of small ranges, such as keys, can lie in one block.
+        let mut wide_requests: Vec<_> = missing.iter().map(widen_request).collect();
+        wide_requests.sort_unstable_by_key(get_sort_key);
+        wide_requests.dedup();
         let contents = self.fetch_blocks(&wide_requests)?;
-        for ((index, (_, wide_range)), content) in
-            missing.into_iter().zip(wide_requests).zip(contents)
-        {
-            let range = &requests[index].1;
-            let start = (range.start - wide_range.start) as usize;
+        for index in missing {
+            let (range, wide_request) = (&requests[index].1, widen_request(&index));
+            let key = get_sort_key(&wide_request);
+            let content =
+                &contents[wide_requests.partition_point(|other| get_sort_key(other) < key)];
+            let start = (range.start - wide_request.1.start) as usize;
             buffers[index] = Some(content.slice(start..start + (range.end - range.start) as usize));
         }
         Ok(buffers.into_iter().flatten().collect())
@@ -270,6 +274,10 @@ impl Cache {
         }
         Ok(buffers.into_iter().flatten().collect())
     }
+}
+
+fn get_sort_key<'a>((file, range): &RangeRequest<'a>) -> (&'a FileRef, u64, u64) {
+    (file, range.start, range.end)
 }
 
 fn split_file(file: &FileRef) -> impl Iterator<Item = RangeRequest<'_>> {

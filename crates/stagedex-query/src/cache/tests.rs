@@ -113,6 +113,25 @@ fn concurrent_misses_share_one_request() {
 }
 
 #[test]
+fn small_ranges_that_bypass_memory_share_their_block() {
+    let store = Arc::new(CountingStore::default());
+    let file = store.add_file("a", 2 * BLOCK_BYTES);
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Some((directory.path(), 1 << 20));
+    let cache = Cache::new(store.clone(), BLOCK_BYTES / 2, disk).unwrap();
+    let requests = Vec::from_iter(
+        (0..1000)
+            .rev()
+            .map(|index| (&file, index * 128..index * 128 + 8)),
+    );
+    assert_eq!(
+        cache.read_ranges(&requests),
+        store.files.read_ranges(&requests)
+    );
+    assert_eq!(store.request_count.load(Relaxed), 2);
+}
+
+#[test]
 fn random_reads_of_files_larger_than_the_cache_are_right_and_bounded() {
     let store = Arc::new(CountingStore::default());
     let lengths = [0, 1000, BLOCK_BYTES, 3 * BLOCK_BYTES + 7, 9 * BLOCK_BYTES];
