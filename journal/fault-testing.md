@@ -184,7 +184,7 @@ The checker compared 33,682 results, across 421 committed builds, 323 imports, 4
 | 779 `IntactFiles`, `DocumentedReply` | A fragment of 1,025 to 4,096 rows with a boolean, list or struct column was "damaged" from its first read, without any fault. | **Bug 4**, fixed by 5e05543 in the reader; the stored files were intact. The first run with such columns found it. |
 | 30 `Availability` | While one or two sharded nodes had lost only the store, queries to the healthy ones timed out. | **Bug 5**, fixed by a8362c1. They waited for those peers, which still answered pings. Bug 1 had the same form. |
 | 10 `Availability` | Queries with cold caches timed out, although they started up to 7.2 s after the stores were back from a power loss. | **Bug 6**, fixed by 097bb14, which hedges stalled store reads. |
-| 2 `Availability` | A query of 29 words for all 40,000 rows timed out without a fault. | **Open**; see [below](#open-large-results-from-a-cache-below-the-documented-size). |
+| 2 `Availability` | A query of 29 words for all 40,000 rows timed out without a fault. | Fixed; see [below](#large-results-from-a-cache-below-the-documented-size). |
 | 5 `Availability` | A coordinator whose clock was 10 minutes behind refused the query nodes' certificate as not yet valid. | The harness: the certificate was younger than that. It is now valid from 2020. |
 | 18 `Availability` | `verify` of the busiest table took over 7 s; served ones took up to 6.95 s. | The harness: the new rule had taken its timeout from the queries, and no document gives one. It is now 30 s. |
 
@@ -198,7 +198,7 @@ The checker compared 34,031 results, across 506 committed builds, 356 imports, 4
 
 The slowest `verify` on a healthy node took 19.8 s. A coordinator does not hedge one, which is the likely cause; the record of that request was not kept.
 
-### Open: large results from a cache below the documented size
+### Large results from a cache below the documented size
 
 All 9 are reads of every row of a table of 40,000 rows, on nodes with 1 MiB of memory and disk cache. The documentation gives about 2.1 MiB for that table. Eight are one text query of 29 words, three of them outside any fault.
 
@@ -207,10 +207,18 @@ All 9 are reads of every row of a table of 40,000 rows, on nodes with 1 MiB of m
 | The query reads its index again for each word, since one sample read 63 MB | The query alone, without a disk cache | Wrong: at most 11 MB, in 0.1 s. Beside the workload it read 1 to 73 MB, in 0.1 to 4.8 s. |
 | A node's misses run one after another | A floor of 16 MiB for concurrent loads; three seeds, with 20 ms of store latency | No gain, and not kept: medians of 714 to 734 ms against 716 to 770, and 5 violations each, nearly all 429. |
 | Concurrent queries evict each other's blocks | The record of a later run | Not the only cause: two timeouts had no concurrent query. |
-| The disk cache | The query alone, on one node | 0.47 s against 0.09 s, for the same 11 MB. Not followed up. |
+| The disk cache | The query alone, on one node | The cause: 0.47 s against 0.09 s, for the same 11 MB. [Each key had its own block](query-cache.md#one-block-for-each-key). |
 | The cache is too small | 2,200 KiB; the same three seeds and latency | Medians of 93 to 109 ms, at most 220 ms, and no violation. |
 
-The workload keeps 1 MiB. The defect must be fixed before the 20-minute check, which has not been repeated since run 6.
+The workload keeps 1 MiB. The author of the fixes ran that tier's client with three seeds and 20 ms of store latency, on dev builds:
+
+| Code | Median of the query, ms | Violations |
+| --- | --- | --- |
+| Before | 827; 784; 721 | 1; 1; 1 |
+| Each block read once | 241; 298; 255 | 0; 2; 0, both [a 429 without overload](query-scheduling.md#timeouts-without-overload) |
+| That fixed too | 239; 275; 256 | None |
+
+Neither fix has run on separate machines, and the 20-minute check has not been repeated since run 6.
 
 ## The same scripts on one machine
 

@@ -129,3 +129,10 @@ allowed 8 requests at once. One alone took 1.4 s.
 
 37 of the 45 arrived before the first timeout. This was one run each on a single node. Small queries that wait for
 the store are not limited by it, and nothing compacts tiny fragments.
+
+## Timeouts without overload
+
+The limit above first fell after any timeout among three or more computations. In a fault run, a healthy node
+then refused two large queries at 10 queries a second; we attribute the timeouts before them to a paused store.
+It now falls only if over half of the current limit is in use. The overload above, which reaches the limit, was
+not measured again.

@@ -37,12 +37,16 @@ impl BulkAdmission {
         Self { max_count, state }
     }
 
-    pub fn try_admit(&self, now: Instant) -> Option<BulkPermit<'_>> {
-        let mut state = self.state.lock();
+    fn compute_limit(&self, state: &State, now: Instant) -> usize {
         let limit = state.reduction.map_or(usize::MAX, |(limit, time)| {
             limit + (now - time).div_duration_f64(GROWTH_INTERVAL) as usize
         });
-        (state.running_count < limit.min(self.max_count)).then(|| {
+        limit.min(self.max_count)
+    }
+
+    pub fn try_admit(&self, now: Instant) -> Option<BulkPermit<'_>> {
+        let mut state = self.state.lock();
+        (state.running_count < self.compute_limit(&state, now)).then(|| {
             state.running_count += 1;
             BulkPermit {
                 admission: self,
@@ -53,10 +57,12 @@ impl BulkAdmission {
 }
 
 impl BulkPermit<'_> {
-    /// Lowers the limit to half of the running computations, if this one ran long among several.
+    /// Lowers the limit to half of the running computations, if this one ran long while most of
+    /// the limit was in use. Otherwise the cause is not overload, but for example a store outage.
     pub fn record_cancellation(self, now: Instant) {
         let mut state = self.admission.state.lock();
-        if now - self.start_time >= MIN_TIMEOUT && state.running_count > MIN_LIMIT {
+        let is_busy = state.running_count > self.admission.compute_limit(&state, now) / 2;
+        if now - self.start_time >= MIN_TIMEOUT && is_busy {
             state.reduction = Some((MIN_LIMIT.max(state.running_count / 2), now));
         }
     }
@@ -87,6 +93,20 @@ mod tests {
         assert_eq!(
             [5, 8, 100].map(|seconds| admit_all(seconds).len()),
             [8, 11, 16]
+        );
+    }
+
+    #[test]
+    fn timeouts_of_a_few_computations_keep_the_limit() {
+        let (admission, start) = (BulkAdmission::new(64), Instant::now());
+        let permits = Vec::from_iter((0..10).filter_map(|_| admission.try_admit(start)));
+        let now = start + 10 * MIN_TIMEOUT;
+        permits
+            .into_iter()
+            .for_each(|permit| permit.record_cancellation(now));
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| admission.try_admit(now))).len(),
+            64
         );
     }
 }
