@@ -90,3 +90,18 @@ fn canonicalize_nested_type(
         _ => return Err(unsupported()),
     })
 }
+
+/// Returns the type to declare to other Arrow readers, many of which do not support views.
+pub fn replace_view_types(data_type: &DataType) -> DataType {
+    let convert = |field: &FieldRef| {
+        Arc::new(Field::clone(field).with_data_type(replace_view_types(field.data_type())))
+    };
+    match data_type {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        DataType::List(item) => DataType::List(convert(item)),
+        DataType::Map(entries, is_sorted) => DataType::Map(convert(entries), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(convert).collect()),
+        other => other.clone(),
+    }
+}

@@ -9,7 +9,7 @@ mod fragment;
 mod input;
 mod json_output;
 
-pub use column_type::{create_arrow_schema, format_column_type};
+pub use column_type::{create_arrow_schema, format_column_type, replace_view_types};
 pub use fragment::{
     EncodedFragment, FragmentCache, FragmentEncoder, MAX_ORDINARY_WINDOW_BYTES, RowReader,
     create_memory_fragment,

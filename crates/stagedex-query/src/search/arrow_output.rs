@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, RecordBatch, StringArray, UInt64Array};
 use arrow_ipc::writer::StreamWriter;
-use arrow_schema::{ArrowError, DataType, Field, FieldRef, Schema};
+use arrow_schema::{ArrowError, DataType, Schema};
 use bytes::Bytes;
 use stagedex_core::{Error, Key, Result};
 use stagedex_index::{Hit, get_arrow_type};
+use stagedex_rows::replace_view_types;
 
 use super::Summary;
 use crate::context::Context;
@@ -33,7 +34,7 @@ impl Context<'_> {
                 columns.push((name, Arc::new(values)));
             }
             for (name, array) in plan.columns.iter().zip(arrays) {
-                let array = arrow_cast::cast(&array, &replace_views(array.data_type()));
+                let array = arrow_cast::cast(&array, &replace_view_types(array.data_type()));
                 columns.push((name, array.map_err(Error::internal)?));
             }
             let columns = columns.into_iter().map(|(name, array)| (name, array, true));
@@ -74,20 +75,4 @@ fn create_key_array(hits: &[Hit], key_type: &DataType) -> Result<ArrayRef> {
         _ => Arc::new(UInt64Array::from(unsigned)),
     };
     arrow_cast::cast(&integers, key_type).map_err(Error::internal)
-}
-
-/// Many readers' functions do not support views, at any depth.
-fn replace_views(data_type: &DataType) -> DataType {
-    let convert_field = |field: &FieldRef| {
-        let data_type = replace_views(field.data_type());
-        Arc::new(Field::clone(field).with_data_type(data_type))
-    };
-    match data_type {
-        DataType::Utf8View => DataType::Utf8,
-        DataType::BinaryView => DataType::Binary,
-        DataType::List(item) => DataType::List(convert_field(item)),
-        DataType::Map(entries, is_sorted) => DataType::Map(convert_field(entries), *is_sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(convert_field).collect()),
-        _ => data_type.clone(),
-    }
 }

@@ -19,7 +19,7 @@ use stagedex_index::read_key;
 use super::layout::{ColumnLayout, Layout, PlainKind, Trailer};
 use super::plain_pages::PlainColumnEncoder;
 use crate::array_size::measure_array;
-use crate::create_arrow_schema;
+use crate::{create_arrow_schema, replace_view_types};
 
 const GENERIC_PAGE_ROW_COUNT: usize = 1024;
 const GENERIC_PAGE_BYTES: usize = 32 << 10;
@@ -187,21 +187,6 @@ impl ColumnEncoder {
             }
         }
         Ok(())
-    }
-}
-
-/// Returns the type that the file declares to other Arrow readers; not all of them support views.
-fn replace_view_types(data_type: &DataType) -> DataType {
-    let convert = |field: &FieldRef| {
-        Arc::new(Field::clone(field).with_data_type(replace_view_types(field.data_type())))
-    };
-    match data_type {
-        DataType::Utf8View => DataType::Utf8,
-        DataType::BinaryView => DataType::Binary,
-        DataType::List(item) => DataType::List(convert(item)),
-        DataType::Map(entries, is_sorted) => DataType::Map(convert(entries), *is_sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(convert).collect()),
-        other => other.clone(),
     }
 }
 
