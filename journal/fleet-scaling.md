@@ -3,8 +3,8 @@
 **Problem.** Every earlier build figure came from one machine, where bytes are nearly free. The
 targets are 80% efficiency from 16 to 200 one-core workers at constant rows a worker, a rebuild
 with faults and queries on 1,000 machines, and an estimate within 30%. The first series of runs
-gave 60%, and an estimate that was 32% low. The second gave 74%, and is in `docs/scaling.md` with
-the method.
+gave 60%, and an estimate that was 32% low. The second gave 74%. The third gave 96% on a slow
+baseline, and is in `docs/scaling.md` with the method.
 
 ## Every run of the first series
 
@@ -66,10 +66,16 @@ The stripes, smaller training reads, fragments of 25,000 rows and twice the stor
 none has a gain of its own. 200 workers went from 28.5 to 16.7 s, and 16 from 17.3 to 12.4 s. The
 earlier fleets had been bound by their stores at every size: four workers at 50 MB/s are one store.
 
-These runs are not in `docs/scaling.md`:
+These are its runs, except those on 1,000 machines:
 
 | Workers | Rows | Stores | Options | Seconds | Queries |
 | --: | --: | --- | --- | --- | --- |
+| 16 | 10M | 8 x 2 cores | | 14.2, 12.4, 11.9 | |
+| 64 | 40M | 32 x 2 cores | | 18.1, 15.3, 14.9 | |
+| 200 | 125M | 100 x 2 cores | | 18.7, 16.7, 16.5 | |
+| 200 | 50M | 100 x 2 cores | Rehearsal: 21,095 tasks, 6 workers stopped, appends, second build | 32.4 | 12 nodes: p99 489 ms, 5,002 refused |
+| 197 | 51M | 100 x 2 cores | The same without faults | 28.3 | 12 nodes: p99 600 ms, 366 refused |
+| 197 | 52M | 100 x 2 cores | The same | 27.4 | 24 nodes: p99 137 ms |
 | 4 | 2.5M | 4 x 1 core | | 13.4, 12.8 | |
 | 4 | 2.5M | 2 x 2 cores | Chosen | 12.1, 11.7 | |
 | 8 | 5M | 3 x 2 cores | | 13.1 | |
@@ -92,20 +98,31 @@ could not answer more exhaustive queries in the time that was left.
 | 12 query nodes had 6% idle CPU during the appends: 4 cores searched, 0.7 indexed and 1.6 ran the tunnel. | 24 nodes, and queries that wait for a segment without a thread | Together: from 366 refused queries to none, and p99 from 600 to 137 ms. CPU for a query rose from 7.7 to 10.8 ms. |
 | Idle store connections closed after 90 s, and the test network is slow to resume a silent link. | They stay open for 9 minutes. | Not timed alone |
 
-### What is still lost on 866 workers
+### What was lost on 866 workers
 
-866 workers took 49.6 s where 200 had taken 27 to 32 s. They can move several times what 100 stores
-can, so the extra workers only lengthen the stores' queues.
+866 workers took 49.6 s where 200 had taken 27 to 32 s. Training took 15.5 s and the shuffle's tail
+11 s, both most likely behind [one slow store](slow-store.md). The wait for query nodes took 7 s.
+`verify` then ran on one node, and a store's machine was lost before it ended.
 
-| Loss | Evidence | To try |
-| --- | --- | --- |
-| Training, 15.5 s against 3 to 7 s in the other runs | It is a chain of five steps. Its reads queue behind those of 1,700 text attempts, and priority applies only to workers' threads. | Limit the attempts of low priority while a short stage of high priority runs |
-| The shuffle's tail, 11 s | About 130 attempts drain at a constant rate, which suggests one slow store. A backup reads from the same store. | Keep each store's counters over time, and find out |
-| The wait for query nodes, 7 s | It began after the catch-up round | Smaller last text parts |
-| Query p99, 50 to 88 ms even without a build | Unsharded, 5M rows gave 12 ms on this network. Old and new indexes need 34 GB, and the largest machine has 32 GiB. | Larger machines; fewer rounds for each query |
+## The third series
 
-`verify` reads a version on one node, at 260 MB/s here. It therefore ran after the timed builds, and
-a store's machine was lost before it ended. It should run on the workers.
+At 200 workers the second series had been busy for 14.2 s and then had a tail of 2.5 s, against
+about 11 and 1 s at 16. The merge round was the largest cause that we could remove; see the
+[exchange](vector-exchange.md) and the [placement](endpoint-placement.md). On one set of 64 workers
+the two changes took a build from 18.0 to 14.5 s. We expected about 14 s at 200.
+
+**They measured 16.5 s, against 16.7 s before.** The bytes fell by 19% and the busiest store's excess
+from 35% to 9%, but the machines were others, and old and new did not alternate at this size. The
+16 workers that were drawn took 15.9 s, where the same plan had taken 14.2 s on others. So the
+efficiency of 96% shows less than it seems to. At 200 workers the partition stage took 5 s, against
+4 s at 64. Its 240,000 requests and its leases of 320 KB are the suspects, though as many requests
+for each worker had cost nothing at 64. Text ends 0.6 to 1.5 s after the vector index at this size.
+
+The rebuilds now end their tasks after 9 to 24 s, and then wait 18 to 39 s for the query nodes, which
+load larger shares at a paced rate. In the run with faults and the default cache, 11,278 queries
+failed during the appends. Its query nodes had been restarted about 100 s earlier. The records of
+that run and of the three after it were lost with the machines, so the cause is unknown. The run with
+the larger cache also had three seconds with a p99 of 0.7 to 1.1 s during the appends.
 
 ## The estimate
 
@@ -127,6 +144,13 @@ reading of the tunnel's CPU time, and the cost of a request is a guess.
 | Query nodes load 100 MB/s each | The rehearsals, whose estimates, at 200 MB/s, were 37 to 48% low | Before the runs on 1,000 machines |
 | Assignment costs `7 sqrt(partitions)` comparisons | The production shape, where the estimate was half the CPU time | Before the runs on 1,000 machines |
 
-It predicted 16 to 200 workers within 10%, and is 28 to 70% low on 1,000 machines. It lacks the
+That version predicted 16 to 200 workers within 10%, and was 28 to 70% low on 1,000 machines. It lacked the
 queueing of a saturated store, and by design faults and appends. We did not fit it to those four
 runs, because no further run could have tested the fit.
+
+The third series added exact reads, a catch-up round of 3.5 s if rows are appended, and the query
+nodes' loading as a second limit: 4 GB each at 190 MB/s, from 60% of the tasks' time on. These came
+from the second series and from the query nodes' pacing rule. On nine new kinds of run it was 7 to
+52% low, and five were within 30%. It is always low: the last task of the rebuilds with faults came
+after 20 and 24 s where it expects about 14. The largest miss is a node's share, 7.7 GB with a cache
+of 20 GiB, for which it has no input. The leader could ask the query nodes for their caches' sizes.
