@@ -97,6 +97,8 @@ They keep the two groups, so we expected no change. On one machine, eight nodes 
 rate of four, against 1.51 before; other changes to filters and text came in between. With a paused node and
 queries sent through a coordinator, p99 in the worst second was 105 ms in one run, against 47 to 65 before.
 We did not find the cause. A query can meet the silent node twice, from the coordinator and from its peer.
+In three alternating pairs, `509ba36`, which has no replica sets, gave 47, 104 and 80 ms, and `b5c39cb` gave 103, 80
+and 105. So the miss is older than they are.
 
 ## What is left
 
