@@ -79,6 +79,7 @@ used its delay as its seed, so its ten runs without delay were one run; each now
 | Seeds 200,000 to 209,999 on bbf5f9e, and 210,000 to 259,999 on 172e030, after the changes to cleanup and the scheduler | No failure |
 | Seeds 300,000 to 305,999, and 200 new seeds of each scripted build scenario, after an [unreachable leader](leader-reachability.md) was made to resign | No failure |
 | Seeds 306,000 to 309,999 on a776579, after the changes to pins, stale reads and backups | No failure |
+| Seeds 260,000 to 269,999 on 9d53a06, and 290,000 to 299,999 on 053cbf2 | No failure |
 
 A run of 100,000 took about 2.5 minutes on 20 machines of 8 cores, at 0.2 CPU-seconds a seed in the
 dev profile. Both runs, with start-up and the time between them, cost about 20 core-hours. Any change
