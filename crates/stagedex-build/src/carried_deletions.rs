@@ -6,7 +6,7 @@ use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use stagedex_core::{DeletionFile, Fragment, FragmentId, Result};
-use stagedex_storage::Store;
+use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{CarriedDeletions, Compaction, Manifest, TableLayout};
 
 use crate::BuildScope;
@@ -154,7 +154,8 @@ impl<'a> DeletionTranslator<'a> {
             );
             let path = layout.get_file_path(self.scope.transaction, &name);
             let content = DeletionFile::encode_offsets(&offsets);
-            let file = self.store.write_file(&path, vec![content.clone()]).await?;
+            let encoded = EncodedFile::encode(&path, vec![content.clone()], 0);
+            let file = self.store.upload_verified_file(encoded).await?;
             files.push(CarriedDeletions {
                 fragment_index,
                 file,

@@ -13,7 +13,7 @@ use crate::carried_deletions::DeletionTranslator;
 use crate::catch_up_schedule::FinalRounds;
 use crate::compaction::CompactedFragments;
 use crate::driver::Driver;
-use crate::final_files::find_damaged_files;
+use crate::final_files::FinalFiles;
 use crate::import::MAX_INDEX_ROUND_COUNT;
 use crate::measurements::encode_commit_summary;
 use crate::retry::retry_until_available;
@@ -34,6 +34,7 @@ pub(crate) async fn run_to_commit(driver: Driver<'_>, announcer: &mut Announcer<
         driver,
         rounds: FinalRounds::default(),
         stale_segments_count: 0,
+        final_files: FinalFiles::default(),
     };
     loop {
         commit.driver.complete_jobs(announcer).await?;
@@ -75,6 +76,7 @@ struct PendingCommit<'a> {
     rounds: FinalRounds,
     stale_segments_count: u32,
     deletions: DeletionTranslator<'a>,
+    final_files: FinalFiles,
 }
 
 impl PendingCommit<'_> {
@@ -156,12 +158,8 @@ impl PendingCommit<'_> {
         announcer: &mut Announcer<'_>,
     ) -> Result<bool> {
         let Driver { term, build, .. } = self.driver;
-        let check = find_damaged_files(
-            &term.store,
-            &build.scope,
-            change,
-            term.options.max_verified_bytes,
-        );
+        let mut final_files = std::mem::take(&mut self.final_files);
+        let check = final_files.find_damaged_files(term, &build.scope, change);
         let loading = async {
             tokio::select! {
                 biased;
@@ -172,6 +170,7 @@ impl PendingCommit<'_> {
             }
         };
         let (damage, loading) = join(check, loading).await;
+        self.final_files = final_files;
         let (mut damage, loading) = (damage?, loading?);
         if let Loading::Damaged(error) = &loading {
             damage.push(error.clone());

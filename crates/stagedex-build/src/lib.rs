@@ -52,12 +52,14 @@ mod status;
 mod submission;
 mod supervisor;
 mod term;
+mod unlogged_job;
 mod verification;
 mod worker;
 
 pub use build_state::{LogEntry, LoggedBuild};
 pub use cleanup::TableCleanup;
 pub use coordinator::Coordinator;
+pub use final_files::run_file_check;
 pub use index_definition::IndexDefinition;
 pub use job::AcceptedAttempt;
 pub use job_plan::{JobInput, JobPlan, JobShard};

@@ -23,7 +23,7 @@ pub struct CoordinatorOptions {
     /// Reaches the query tier.
     pub publisher: Arc<dyn Publisher>,
     /// The upper limit on the bytes of a build's final files that the leader reads and verifies
-    /// before the commit. Of the other files it checks the size.
+    /// before the commit. The workers verify the others.
     pub max_verified_bytes: u64,
     /// Returns what the outcome of a build keeps for later estimates.
     pub encode_measurements: Arc<MeasurementEncoder>,

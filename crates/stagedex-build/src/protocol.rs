@@ -42,6 +42,7 @@ impl<Sent, Received> Connection<Sent, Received> {
 }
 
 pub(crate) const VERIFY_STAGE: &str = "verify";
+pub(crate) const FILE_CHECK_STAGE: &str = "file_check";
 
 /// Identifies a lease among those that one leader granted in one epoch.
 pub type LeaseId = u64;
@@ -137,6 +138,7 @@ impl Lease {
         self.assignment.spec.name.is_empty()
             && !self.is_compaction()
             && !self.is_verification()
+            && !self.is_file_check()
             && !self.is_key_lookup()
     }
 
@@ -147,6 +149,11 @@ impl Lease {
 
     pub fn is_verification(&self) -> bool {
         self.stage == VERIFY_STAGE
+    }
+
+    /// Whether the task is for [`run_file_check`](crate::run_file_check).
+    pub fn is_file_check(&self) -> bool {
+        self.stage == FILE_CHECK_STAGE
     }
 
     /// Whether the task rewrites the live rows of its slices as new fragments.

@@ -335,6 +335,9 @@ impl FakeExecutor {
     ) -> Result<TaskOutput> {
         self.spend_time(behavior, control).await;
         behavior.error.clone().map_or(Ok(()), Err)?;
+        if lease.is_file_check() {
+            return stagedex_build::run_file_check(&self.store, lease, control).await;
+        }
         if lease.is_key_lookup() {
             return run_key_lookup_task(&self.store, lease).await;
         }

@@ -21,6 +21,7 @@
 //! ```
 
 mod checksum;
+mod content_md5;
 mod counters;
 mod deletion;
 mod endpoints;
@@ -30,6 +31,7 @@ mod listing;
 mod options;
 mod placement;
 mod probe;
+mod read_back;
 mod record;
 mod request;
 mod retry;
@@ -46,6 +48,7 @@ pub use file::StoreFileSource;
 pub use listing::ObjectInfo;
 pub use object_store;
 pub use options::{CloudProvider, StoreOptions};
+pub use read_back::{READ_BACK_LABEL, VERIFY_WINDOW_BYTES};
 pub use record::{ObjectVersion, Payload, Record, RecordChange, WriteOutcome, decode_record};
 pub use source::{SourceBucket, SourceBuckets, SourceObject};
 pub use source_url::SourceUrl;

@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use stagedex_core::{Error, Result};
 
+use crate::content_md5::ContentMd5Connector;
 use crate::store::{Endpoint, MAX_CONCURRENT_TRANSFERS};
 
 /// Connections outlast the pause between two builds, so that a fleet does not connect to every
@@ -211,6 +212,7 @@ impl StoreOptions {
             keys.into_iter().any(|key| is_set(&builder, key)),
             "GOOGLE_APPLICATION_CREDENTIALS",
         )?;
+        let builder = builder.with_http_connector(ContentMd5Connector::default());
         self.finish_client(builder.with_bucket_name(bucket).with_retry(retry).build())
     }
 
@@ -241,8 +243,14 @@ impl StoreOptions {
             has_credentials || is_enabled(Key::UseEmulator),
             "AZURE_STORAGE_ACCOUNT_NAME and AZURE_STORAGE_ACCOUNT_KEY",
         )?;
+        let connector = ContentMd5Connector::default();
+        let builder = builder.with_http_connector(connector.clone());
         let builder = builder.with_container_name(container);
-        self.finish_client(builder.with_retry(retry).build())
+        self.finish_client(builder.with_retry(retry).build().inspect(|client| {
+            _ = connector
+                .azure_credentials
+                .set(client.credentials().clone());
+        }))
     }
 
     fn create_client_options(&self) -> ClientOptions {

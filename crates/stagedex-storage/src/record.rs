@@ -251,6 +251,14 @@ impl Store {
         self.upload(&self.locate(path)?, object.into()).await
     }
 
+    /// Like [`Self::put_payload`], but reads the stored copy, and writes the record again if that
+    /// copy differs. No other content may ever be written to `path`.
+    pub async fn put_verified_payload(&self, path: &str, payload: Payload) -> Result<()> {
+        let object = self.encode_unconditional(payload);
+        self.upload_verified_object(&self.locate(path)?, object.into())
+            .await
+    }
+
     /// Writes an empty record to renew its timestamp. A throttled renewal may be skipped.
     pub async fn touch_record(&self, path: &str) -> Result<()> {
         let object = self.encode_unconditional(Payload::encode(&()));

@@ -120,12 +120,7 @@ impl Store {
 
     /// Writes an object unconditionally.
     pub(crate) async fn upload(&self, location: &Location<'_>, payload: PutPayload) -> Result<()> {
-        let size = payload.content_length() as u64;
-        if size > MAX_OBJECT_SIZE {
-            let path = location.path;
-            let message = format!("{path} has {size} bytes; the limit is {MAX_OBJECT_SIZE}");
-            return Err(Error::new(ErrorKind::TooLarge, message));
-        }
+        check_upload_size(location, &payload)?;
         let attempt =
             |timeout| self.send_put(location, payload.clone(), PutMode::Overwrite, timeout);
         match self.retry(LARGE_REQUEST_TIMEOUT, attempt).await {
@@ -133,4 +128,14 @@ impl Store {
             Err(failure) => Err(failure.into_error("write", location.path)),
         }
     }
+}
+
+pub(crate) fn check_upload_size(location: &Location<'_>, payload: &PutPayload) -> Result<()> {
+    let size = payload.content_length() as u64;
+    if size > MAX_OBJECT_SIZE {
+        let path = location.path;
+        let message = format!("{path} has {size} bytes; the limit is {MAX_OBJECT_SIZE}");
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
+    Ok(())
 }

@@ -22,14 +22,15 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// connections as a pool holds are therefore retried without a backoff.
 const MAX_IMMEDIATE_RETRY_COUNT: usize = MAX_CONCURRENT_TRANSFERS;
 
-/// S3 error codes that have a 4xx status although a new attempt may succeed. The last two
-/// refuse a body that fails its checksum: on S3, and on MinIO.
-const TRANSIENT_CODES: [&str; 5] = [
+/// Error codes that have a 4xx status although a new attempt may succeed. The last three refuse a
+/// body that fails its checksum: on S3 and GCS, on MinIO, and on Azure.
+const TRANSIENT_CODES: [&str; 6] = [
     "RequestTimeout",
     "IncompleteBody",
     "RequestTimeTooSkewed",
     "BadDigest",
     "XAmzContentChecksumMismatch",
+    "Md5Mismatch",
 ];
 
 /// Parts of a 400 or 403 response to credentials that a refresh replaces: from S3, from the token

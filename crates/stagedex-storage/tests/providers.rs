@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use md5::{Digest, Md5};
 use object_store::RetryConfig;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
@@ -47,7 +49,7 @@ async fn start_binary_mock(
                 continue;
             }
             let response = format!(
-                "HTTP/1.1 {status} \r\nconnection: close\r\netag: \"1\"\r\n\
+                "HTTP/1.1 {status} \r\nconnection: close\r\netag: \"1\"\r\nx-goog-generation: 1\r\n\
                  last-modified: Thu, 01 Jan 1970 00:01:40 GMT\r\ncontent-length: {}\r\n\r\n",
                 body.len()
             );
@@ -311,4 +313,54 @@ async fn deletes_have_no_checksum_if_upload_checksums_are_off() {
     let store = Store::open(&options, Arc::new(SystemEnvironment)).await;
     assert_eq!(store.unwrap().delete(&["a", "b"]).await, Ok(()));
     assert_eq!(DELETE_COUNT.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn conditional_write_to_gcs_or_azure_that_is_damaged_in_transit_is_repeated() {
+    for (url, error_code) in [("az://bucket", "Md5Mismatch"), ("gs://bucket", "BadDigest")] {
+        let (mut objects, mut is_first) = (BTreeMap::<String, Vec<u8>>::new(), true);
+        let endpoint = start_binary_mock(move |head, mut content| {
+            let path = head.split(' ').nth(1).unwrap().to_owned();
+            if !head.starts_with("PUT") {
+                let object = objects.get(&path).cloned();
+                return object.map_or((404, Vec::new()), |object| (200, object));
+            }
+            assert!(head.matches("authorization:").count() <= 1, "{head}");
+            content[0] ^= u8::from(path.ends_with("/head") && std::mem::take(&mut is_first));
+            let digest = BASE64_STANDARD.encode(Md5::digest(&content));
+            if head.contains("content-md5: ") && !head.contains(&digest) {
+                return (400, format!("<Code>{error_code}</Code>").into_bytes());
+            }
+            objects.insert(path, content);
+            (201, Vec::new())
+        });
+        let endpoint = endpoint.await;
+        // With `disable_oauth`, the client uses a static token and requests none.
+        let gcs_key = format!(
+            r#"{{"gcs_base_url": "{endpoint}", "disable_oauth": true, "client_email": "",
+                "private_key": "", "private_key_id": ""}}"#
+        );
+        let variables = [
+            ("AZURE_STORAGE_ACCOUNT_NAME", "account"),
+            ("AZURE_STORAGE_ACCOUNT_KEY", "a2V5"),
+            ("AZURE_STORAGE_ENDPOINT", &endpoint),
+            ("AZURE_ALLOW_HTTP", "true"),
+            ("GOOGLE_SERVICE_ACCOUNT_KEY", &gcs_key),
+            ("GOOGLE_BASE_URL", &endpoint),
+            ("GOOGLE_ALLOW_HTTP", "true"),
+        ];
+        let options = StoreOptions {
+            url: url.into(),
+            variables: variables
+                .map(|(name, value)| (name.into(), value.into()))
+                .into(),
+            ..StoreOptions::default()
+        };
+        let store = Store::open(&options, Arc::new(SystemEnvironment)).await;
+        let store = store.unwrap();
+        let outcome = store.create_record("head", &7_u32).await;
+        assert!(matches!(outcome, Ok(WriteOutcome::Applied(_))), "{url}");
+        let record = store.read_record::<u32>("head").await.unwrap();
+        assert_eq!(record.unwrap().value, 7, "{url}");
+    }
 }

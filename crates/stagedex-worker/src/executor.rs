@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use stagedex_build::{AttemptControl, Lease, TaskExecutor, WorkerCapacity};
+use stagedex_build::{AttemptControl, Lease, TaskExecutor, WorkerCapacity, run_file_check};
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
 use stagedex_index::IndexType;
 use stagedex_rows::FragmentCache;
@@ -164,6 +164,11 @@ impl Executor {
         if memory.is_exclusive() {
             self.resources.fragments.clear();
             self.resources.shared_files.clear_cache();
+        }
+        if lease.is_file_check() {
+            let store = self.resources.store.with_label(&lease.stage);
+            let check = run_file_check(&store, lease, control);
+            return control.run_cancellable(check).await;
         }
         let index_type = (self.get_index_type)(&lease.assignment.spec.kind);
         let (resources, sources) = (self.resources.clone(), self.sources.clone());

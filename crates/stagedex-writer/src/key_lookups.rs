@@ -306,6 +306,6 @@ impl WriteTransaction<'_> {
             })?;
             Ok(EncodedFile::encode(&path, vec![content], 0))
         });
-        self.writer.store.upload_file(encoded.await?).await
+        self.writer.store.upload_verified_file(encoded.await?).await
     }
 }

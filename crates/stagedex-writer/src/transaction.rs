@@ -78,7 +78,7 @@ impl<'a> WriteTransaction<'a> {
                 uploads.attachable_files.clear();
             }
         }
-        self.writer.store.upload_file(encoded).await
+        self.writer.store.upload_verified_file(encoded).await
     }
 
     pub async fn keep_alive_during<T>(&self, work: impl Future<Output = T>) -> T {

@@ -62,15 +62,15 @@ fn final_file_that_is_lost_before_the_seal_is_recomputed() {
     });
 }
 
-/// No task reads the file, and its size is correct. The leader reads a small index itself, and
-/// relies on the query tier for a large one.
+/// No task reads the file, and its size is correct. The leader reads a small index itself. The
+/// workers read a large one, whether or not the query tier does.
 #[test]
 fn final_file_that_is_corrupted_before_the_seal_is_recomputed() {
-    for is_large in [false, true] {
+    for (is_large, is_loaded) in [(false, false), (true, true), (true, false)] {
         run_scenario(SMALL, async |cluster| {
             let mut cluster = Fixture(cluster.0.clone());
             if is_large {
-                cluster.tier.lock().verifies_files = true;
+                cluster.tier.lock().verifies_files = is_loaded;
                 cluster.0.options.max_verified_bytes = 0;
                 for entry in cluster.list_coordinators() {
                     entry.node.kill();

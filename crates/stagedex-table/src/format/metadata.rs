@@ -214,7 +214,7 @@ impl MetadataStore {
     pub async fn write_objects(&self, objects: NewObjects) -> Result<()> {
         let writes = objects.objects.into_iter().map(|(id, content)| async move {
             let path = self.layout.get_metadata_path(id);
-            self.store.put_payload(&path, content).await
+            self.store.put_verified_payload(&path, content).await
         });
         map_concurrently(writes).await.map(drop)
     }

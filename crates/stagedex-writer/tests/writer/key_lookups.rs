@@ -10,6 +10,7 @@ use serde_json::json;
 use stagedex_core::Result;
 use stagedex_index::find_key_lookup;
 use stagedex_rows::InputFormat;
+use stagedex_storage::READ_BACK_LABEL;
 use stagedex_table::ReadTarget::Strong;
 use stagedex_writer::{RowBody, WriteResult, Writer};
 
@@ -53,16 +54,23 @@ async fn create_cluster(part_count: u32, part_row_count: u64) -> Cluster {
     cluster
 }
 
-/// Runs `write` on a node that has cached only the manifest.
+/// Runs `write` on a node that has cached only the manifest. Each upload is read back at most once,
+/// which is not part of finding the key.
 async fn check_cost(cluster: &Cluster, write: impl AsyncFnOnce(Writer) -> Result<WriteResult>) {
-    let start = cluster.store.get_counters();
+    let count_read_backs = || cluster.store.get_counters_by_label()[READ_BACK_LABEL];
+    let (start, first_read_backs) = (cluster.store.get_counters(), count_read_backs());
     let result = write(
         cluster
             .create_writer()
             .with_loader(cluster.leader.loader().clone()),
     )
     .await;
-    let cost = cluster.store.get_counters() - start;
+    let read_backs = count_read_backs() - first_read_backs;
+    let cost = cluster.store.get_counters() - start - read_backs;
+    assert!(
+        read_backs.get_count <= cost.put_count && read_backs.read_bytes <= cost.written_bytes,
+        "{read_backs:?} {cost:?}"
+    );
     println!("{} reads, {} bytes", cost.get_count, cost.read_bytes);
     assert_eq!(result.unwrap().row_count, 1);
     assert!(

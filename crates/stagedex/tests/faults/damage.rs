@@ -2,13 +2,20 @@
 
 use std::fs;
 
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
 use serde_json::{Value, json};
 use stagedex::api::ErrorCode;
+use stagedex::client::Rows;
 use stagedex::local_cluster::Role;
 use stagedex_check::history::BuildState;
 
-use crate::cluster::{FaultCluster, TABLE, add_flags, create_build_request, generate_embedding};
+use crate::cluster::{
+    FaultCluster, TABLE, add_flags, create_build_request, encode_rows, generate_embedding,
+};
 use crate::common::bucket::{Damage, flip_bits};
+use crate::common::fault_rules::Fault;
 use crate::common::wait::wait_until;
 use crate::holds::{PARTITION_FILE, SHUFFLE_FILE, parse_attempt};
 use crate::scenario::Scenario;
@@ -57,6 +64,69 @@ async fn damaged_task_outputs_are_recomputed() {
         }
     };
     scenario.run_script(script).await;
+}
+
+/// Damages the first object whose key contains `pattern`, before `write` learns that it is stored.
+async fn damage_upload(
+    cluster: &FaultCluster,
+    pattern: &'static str,
+    damage_object: impl AsyncFnOnce(&str),
+    write: impl Future<Output = ()>,
+) {
+    let rules = cluster.get_store_rules();
+    let hold = rules.inject_fault_once(Fault::HoldResponse, move |r| r.is_put(pattern));
+    let fault = async move {
+        let request = hold.wait_for_request().await;
+        rules.wait_for_status(&request).await;
+        damage_object(request.get_key()).await;
+    };
+    tokio::join!(write, fault);
+    let verification = cluster.client.verify(TABLE, None).await.unwrap();
+    assert_eq!(verification.errors, [""; 0], "{pattern}");
+}
+
+#[tokio::test]
+async fn write_uploads_an_object_again_that_the_store_damaged() {
+    let cluster = FaultCluster::start(|_| ()).await;
+    prepare_table(&cluster).await;
+    let mut starts = (0..).step_by(10);
+    for pattern in [".parquet", ".deletions", "/metadata/"] {
+        for damage in ALL_DAMAGE {
+            let start = starts.next().unwrap();
+            let upsert = async {
+                let rows = encode_rows(start..start + 10);
+                cluster.client.upsert(TABLE, rows).await.unwrap();
+            };
+            let damage_object =
+                async |key: &str| _ = cluster.bucket.damage_object(key, damage).await;
+            damage_upload(&cluster, pattern, damage_object, upsert).await;
+        }
+    }
+}
+
+/// The file exceeds what the leader verifies, and no index reads its large column.
+#[tokio::test]
+async fn compaction_does_not_replace_an_intact_file_with_a_damaged_one() {
+    let cluster = FaultCluster::start(|_| ()).await;
+    cluster.create_table(TABLE).await;
+    let mut generator = StdRng::seed_from_u64(1);
+    let rows = Rows::from_json((0..500).map(
+        |id| json!({"id": id, "payload": Alphanumeric.sample_string(&mut generator, 100_000)}),
+    ));
+    cluster.client.append(TABLE, rows).await.unwrap();
+    cluster.client.delete_rows(TABLE, "id = 7").await.unwrap();
+    let indexes = json!([{"name": "ids", "type": "scalar", "column": "id"}]);
+    let purge = async {
+        let request = json!({"indexes": indexes, "purge": true});
+        cluster.commit_build(TABLE, request).await;
+    };
+    let flip_bit = async |key: &str| {
+        let mut content = cluster.bucket.read_object(key).await.to_vec();
+        assert!(content.len() > 32 << 20, "{}", content.len());
+        content[20 << 20] ^= 1;
+        cluster.bucket.write_object(key, content.into()).await;
+    };
+    damage_upload(&cluster, ".parquet", flip_bit, purge).await;
 }
 
 /// Commits data, deletion and index files, and returns a query that reads each kind.
