@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stagedex_core::{Error, IndexSpec, Result, codec};
 use stagedex_table::{
-    Fingerprint, OpenRequest, Operation, Rejection, TransactionId, TransactionState,
-    TransactionStatus,
+    Fingerprint, OpenRequest, Operation, Outcome, Rejection, Transaction, TransactionId,
+    TransactionState,
 };
 
 use crate::description::{BuildDescription, StoredRequest};
@@ -39,7 +39,7 @@ pub(crate) async fn submit_build(
     table: &str,
     request: BuildRequest,
     idempotency_key: Option<&str>,
-    retried_build: Option<TransactionId>,
+    retried_build: Option<&Outcome>,
 ) -> Result<BuildStatus> {
     let submission = Submission {
         term,
@@ -72,7 +72,7 @@ pub(crate) async fn submit_import(
     table: &str,
     request: ImportRequest,
     idempotency_key: Option<&str>,
-    retried_build: Option<TransactionId>,
+    retried_build: Option<&Outcome>,
 ) -> Result<BuildStatus> {
     let submission = Submission {
         term,
@@ -82,7 +82,8 @@ pub(crate) async fn submit_import(
     };
     let check = async {
         get_import_planner(&term.options)?.authorize_request(&request)?;
-        fence_table(term, table).await?.head.get_latest().map(drop)
+        fence_table(term, table).await?.head.get_latest()?;
+        submission.check_earlier_retries().await
     };
     submission.admit_request(check.await).await?;
     submission
@@ -109,14 +110,14 @@ pub(crate) async fn retry_build(
     }
     if outcome.transaction.operation == Operation::Import {
         let request = BuildDescription::decode(&outcome.transaction)?.request;
-        return submit_import(term, table, request, idempotency_key, Some(id)).await;
+        return submit_import(term, table, request, idempotency_key, Some(&outcome)).await;
     }
     let first = BuildDescription::<BuildRequest>::decode(&outcome.transaction)?;
     let mut request = first.request;
     if let Some(latest) = fence_table(term, table).await?.manifest {
         request.inherit_dropped_options(&first.resolved_indexes, &latest);
     }
-    submit_build(term, table, request, idempotency_key, Some(id)).await
+    submit_build(term, table, request, idempotency_key, Some(&outcome)).await
 }
 
 pub(crate) async fn abort_build(
@@ -133,11 +134,29 @@ pub(crate) async fn abort_build(
     Ok(describe_build(term, table, &state))
 }
 
+fn compute_retry_fingerprint(retried_build: TransactionId) -> Fingerprint {
+    Fingerprint::compute(&codec::encode_stored(&retried_build))
+}
+
+/// Fails if `retry`, an earlier retry of an import, has appended the rows or may still do so.
+fn check_retry_has_failed(retry: &TransactionState) -> Result<()> {
+    let state = match retry {
+        TransactionState::Open(_) => "running",
+        TransactionState::Closed(outcome) if outcome.result.is_ok() => "committed",
+        TransactionState::Closed(_) => return Ok(()),
+    };
+    Err(Error::conflict(format!(
+        "the import was already retried as build {}, which is {state}; to append its rows again, \
+         start a new import",
+        retry.transaction().id
+    )))
+}
+
 struct Submission<'a> {
     term: &'a Term,
     table: &'a str,
     idempotency_key: Option<&'a str>,
-    retried_build: Option<TransactionId>,
+    retried_build: Option<&'a Outcome>,
 }
 
 impl Submission<'_> {
@@ -157,6 +176,49 @@ impl Submission<'_> {
         }
     }
 
+    /// Fails if a listed retry of the retried import is running or has committed. Unlike
+    /// [`Self::open_import_retry`] it is not atomic, but it also finds the retries of release 0.3.0.
+    async fn check_earlier_retries(&self) -> Result<()> {
+        let Some(retried) = self.retried_build else {
+            return Ok(());
+        };
+        let builds = self.term.leader.list_builds(self.table).await?;
+        let mut fingerprints = vec![compute_retry_fingerprint(retried.transaction.id)];
+        for state in &builds {
+            let Transaction {
+                id, fingerprint, ..
+            } = *state.transaction();
+            if fingerprint.is_some_and(|fingerprint| fingerprints.contains(&fingerprint)) {
+                check_retry_has_failed(state)?;
+                fingerprints.push(compute_retry_fingerprint(id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the successor of the last retry of import `id`, or of `id` itself. A successor's
+    /// `request_id` follows from its predecessor, so the head admits one, and one commit for them all.
+    async fn open_import_retry(
+        &self,
+        mut id: TransactionId,
+        request: OpenRequest,
+    ) -> Result<TransactionState> {
+        let key = self.idempotency_key;
+        let key_hash = key.map(|key| Fingerprint::compute(key.as_bytes()));
+        loop {
+            let request_id = u128::from_le_bytes(compute_retry_fingerprint(id).0) as u64;
+            let client = &self.term.client;
+            let status = client.open_with_id(self.table, request_id, request.clone());
+            let state = TransactionState::from(status.await?);
+            let check = check_retry_has_failed(&state);
+            if state.transaction().key_hash == key_hash && (key.is_some() || check.is_err()) {
+                return Ok(state);
+            }
+            check?;
+            id = state.transaction().id;
+        }
+    }
+
     /// Opens the transaction of a build. The head that shows it starts its driver.
     async fn open_build(
         &self,
@@ -165,9 +227,9 @@ impl Submission<'_> {
         resolved_indexes: Vec<IndexSpec>,
     ) -> Result<BuildStatus> {
         // The request of a retry depends on the table, so only the retried build identifies it.
-        let identity = match self.retried_build {
-            Some(id) => codec::encode_stored(&id),
-            None => codec::encode_stored(&request),
+        let fingerprint = match self.retried_build {
+            Some(retried) => compute_retry_fingerprint(retried.transaction.id),
+            None => Fingerprint::compute(&codec::encode_stored(&request)),
         };
         let description = BuildDescription {
             request,
@@ -175,15 +237,17 @@ impl Submission<'_> {
             submitted_at: self.term.environment.get_unix_time(),
         };
         let request = OpenRequest {
-            fingerprint: self
-                .idempotency_key
-                .map(|_| Fingerprint::compute(&identity)),
+            fingerprint: self.idempotency_key.map(|_| fingerprint),
+            incarnation: self.retried_build.and_then(Outcome::get_incarnation),
             description: codec::encode_stored(&description),
             ..OpenRequest::new(operation, self.idempotency_key)
         };
-        let state = match self.term.client.open(self.table, request).await? {
-            TransactionStatus::Open(open) => TransactionState::Open(open.transaction),
-            TransactionStatus::Closed(outcome) => TransactionState::Closed(outcome),
+        let state = match self.retried_build {
+            Some(retried) if operation == Operation::Import => {
+                self.open_import_retry(retried.transaction.id, request)
+                    .await?
+            }
+            _ => self.term.client.open(self.table, request).await?.into(),
         };
         Ok(describe_build(self.term, self.table, &state))
     }

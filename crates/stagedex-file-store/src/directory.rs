@@ -174,7 +174,11 @@ fn scan_objects(path: &Path) -> io::Result<(Vec<Object>, u64)> {
                 // Skipping the file would present a head as missing, or an older one as current.
                 let metadata = ObjectMetadata::read_trailer(&File::open(&path)?)?;
                 let metadata = metadata.ok_or_else(|| {
-                    let message = format!("{} is damaged; restore or remove it", path.display());
+                    let message = format!(
+                        "{} is damaged; restore it from a backup. Its key is unknown, and without \
+                         it a table may be lost",
+                        path.display()
+                    );
                     io::Error::new(io::ErrorKind::InvalidData, message)
                 })?;
                 objects.push(Object { sequence, metadata });

@@ -118,6 +118,7 @@ async fn a_locked_or_damaged_directory_is_refused() {
     let name = &list_file_names(directory.path())[0];
     std::fs::write(directory.path().join("objects").join(name), "truncated").unwrap();
     assert!(get_open_error().contains(&format!("{name} is damaged")));
+    assert!(!get_open_error().contains("remove"));
 }
 
 #[tokio::test]
@@ -283,6 +284,35 @@ async fn a_full_disk_refuses_large_objects_and_accepts_records() {
     );
     store.put_record("head", &1_u8).await.unwrap();
     assert_eq!(store.list("").await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn an_empty_first_endpoint_is_refused_once_another_has_data() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let servers = directories
+        .iter()
+        .map(|path| Server::start(create_options(path.path())));
+    let servers = join_all(servers).await;
+    let mut options = create_store_options(&servers[0].get_endpoint());
+    options.endpoints = servers.iter().map(Server::get_endpoint).collect();
+    let (first_client, record_key) = (
+        servers[0].create_client(),
+        Path::from("a/prefix/_store/endpoints"),
+    );
+
+    // An interrupted initialization leaves the same records, and no data.
+    open_store(&options).await.unwrap();
+    first_client.delete(&record_key).await.unwrap();
+    let store = open_store(&options).await.unwrap();
+
+    for index in 0..16 {
+        let path = format!("tables/{index}");
+        store.put_record(&path, &index).await.unwrap();
+    }
+    first_client.delete(&record_key).await.unwrap();
+    let error = open_store(&options).await.err().unwrap();
+    let expected = format!("{} is in the recorded list", options.endpoints[0]);
+    assert!(error.message.contains(&expected), "{error}");
 }
 
 #[tokio::test]

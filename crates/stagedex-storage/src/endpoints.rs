@@ -49,15 +49,26 @@ impl Store {
         let is_initialized = self.check_membership(first).await?;
         let checks = others.iter().map(|other| self.check_membership(other));
         let are_recorded = try_join_all(checks).await?;
+        let report_loss = |index: usize| {
+            Err(Error::invalid_input(format!(
+                "--store-endpoints: {} is in the recorded list but has lost its data",
+                urls[index]
+            )))
+        };
         if !is_initialized {
+            // No node writes data before the first endpoint has its record. Another node may have
+            // done both since that record was read.
+            if are_recorded.contains(&true)
+                && self.has_objects("").await?
+                && !self.check_membership(first).await?
+            {
+                return report_loss(0);
+            }
             try_join_all(others.iter().map(|other| self.record_membership(other))).await?;
             return self.record_membership(first).await;
         }
         match are_recorded.iter().position(|is_recorded| !is_recorded) {
-            Some(index) => Err(Error::invalid_input(format!(
-                "--store-endpoints: {} is in the recorded list but has lost its data",
-                urls[index + 1]
-            ))),
+            Some(index) => report_loss(index + 1),
             None => Ok(()),
         }
     }

@@ -27,6 +27,10 @@ pub(crate) fn get_modified_time(metadata: &ObjectMeta) -> Duration {
     Duration::from_millis(metadata.last_modified.timestamp_millis().max(0) as u64)
 }
 
+fn is_reserved(path: &str) -> bool {
+    path.split('/').next() == Some(RESERVED_DIRECTORY)
+}
+
 impl Store {
     /// Returns every object below `directory` (all objects for `""`), ordered by path.
     ///
@@ -35,9 +39,21 @@ impl Store {
         let endpoint_indexes = 0..self.shared.endpoints.len();
         let listings = try_join_all(endpoint_indexes.map(|index| self.list_on(index, directory)));
         let mut objects: Vec<_> = listings.await?.into_iter().flatten().collect();
-        objects.retain(|object| object.path.split('/').next() != Some(RESERVED_DIRECTORY));
+        objects.retain(|object| !is_reserved(&object.path));
         objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(objects)
+    }
+
+    /// Whether [`Self::list`] would return any object.
+    pub async fn has_objects(&self, directory: &str) -> Result<bool> {
+        let select = |metadata: &ObjectMeta| {
+            (!is_reserved(self.strip_prefix(&metadata.location))).then_some(())
+        };
+        let endpoint_indexes = 0..self.shared.endpoints.len();
+        let listings =
+            endpoint_indexes.map(|index| self.select_objects(index, directory, 0, &select));
+        let listings = try_join_all(listings).await?;
+        Ok(listings.iter().any(|objects| !objects.is_empty()))
     }
 
     /// Returns the size and timestamp of the object at `path`, or `None` if there is none.

@@ -48,6 +48,16 @@ impl TransactionClient {
 
     pub async fn open(&self, table: &str, request: OpenRequest) -> Result<TransactionStatus> {
         let request_id = self.environment.generate_random();
+        self.open_with_id(table, request_id, request).await
+    }
+
+    /// Like [`Self::open`], but all requests with one `request_id` get the same transaction.
+    pub async fn open_with_id(
+        &self,
+        table: &str,
+        request_id: u64,
+        request: OpenRequest,
+    ) -> Result<TransactionStatus> {
         let command = TableCommand::Open {
             request_id,
             request,

@@ -10,6 +10,7 @@ use stagedex_core::{Result, Schema};
 
 use crate::{
     CommitRequest, CommitResponse, OpenRequest, Outcome, Rejection, Transaction, TransactionId,
+    TransactionState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,6 +48,15 @@ pub enum TransactionStatus {
     Open(OpenTransaction),
     /// After `Open`, the request is a repeat: hash its body and call [`Outcome::replay_result`].
     Closed(Outcome),
+}
+
+impl From<TransactionStatus> for TransactionState {
+    fn from(status: TransactionStatus) -> Self {
+        match status {
+            TransactionStatus::Open(open) => Self::Open(open.transaction),
+            TransactionStatus::Closed(outcome) => Self::Closed(outcome),
+        }
+    }
 }
 
 /// An open transaction, with what its writer needs to know.

@@ -2,6 +2,9 @@
 //!
 //! No node keeps state between the requests. The transaction's schema and each part's fragments
 //! are create-if-absent records, so of several attempts at a part exactly one counts.
+//!
+//! A commit writes a seal and then lists the parts. A part writes its record and then lists the
+//! seals. So if a commit excludes a part, at least one of the two sees the other and is refused.
 
 use std::sync::Arc;
 
@@ -27,6 +30,8 @@ const CONCURRENT_RECORD_COUNT: usize = 64;
 const SCHEMA_RECORD_NAME: &str = "schema";
 /// The records of the parts share a prefix, so that a commit can list those that it would drop.
 const PART_DIRECTORY_NAME: &str = "parts";
+/// A seal is named `PART_COUNT-NONCE`, after the attempt to commit that wrote it.
+const SEAL_DIRECTORY_NAME: &str = "seals";
 /// Distinguishes these transactions from all others.
 const MULTIPART_FINGERPRINT: Fingerprint = Fingerprint(*b"multipart append");
 
@@ -96,6 +101,7 @@ impl Writer {
             Ok(transaction) => {
                 let write = transaction.keep_alive_during(async {
                     let (input, _memory) = receive.await?;
+                    transaction.check_seals(part_index).await?;
                     let summary = transaction.store_part(part_index, &input).await;
                     match &summary {
                         Err(error) if !error.is_retryable() => {
@@ -103,24 +109,29 @@ impl Writer {
                         }
                         _ => {}
                     }
-                    Ok::<_, Error>((input, Some(summary?)))
+                    let summary = summary?;
+                    transaction.check_seals(part_index).await?;
+                    Ok::<_, Error>((input, summary))
                 });
-                write.await?
+                let (input, summary) = write.await?;
+                // The seals and the records of a closed transaction may have been swept.
+                match self.resume_append(table, id).await? {
+                    Ok(_) => (input, summary),
+                    Err(outcome) => (input, find_committed_part(&outcome, part_index)?),
+                }
             }
             Err(outcome) => {
-                let summaries = decode_summaries(&outcome)?;
-                (
-                    receive.await?.0,
-                    summaries.get(part_index as usize).copied(),
-                )
+                outcome.to_result()?;
+                (receive.await?.0, find_committed_part(&outcome, part_index)?)
             }
         };
-        match summary.filter(|summary| summary.fingerprint == input.fingerprint() as u64) {
-            Some(PartSummary { row_count, .. }) => Ok(PartResult { row_count }),
-            None => Err(Error::conflict(format!(
+        if summary.fingerprint != input.fingerprint() as u64 {
+            return Err(Error::conflict(format!(
                 "transaction {id} already has other content for part {part_index}"
-            ))),
+            )));
         }
+        let row_count = summary.row_count;
+        Ok(PartResult { row_count })
     }
 
     /// Restarts the orphan timeout, as the upload of a part does. Fails if the append was aborted.
@@ -142,9 +153,9 @@ impl Writer {
         let outcome = match self.resume_append(table, id).await? {
             Ok(transaction) => {
                 let commit = async {
-                    transaction
-                        .commit_change(transaction.collect_parts(part_count).await?)
-                        .await
+                    let request = transaction.collect_parts(part_count).await?;
+                    transaction.seal_parts(part_count).await?;
+                    transaction.commit_change(request).await
                 };
                 match transaction.keep_alive_during(commit).await {
                     Ok(outcome) => outcome,
@@ -223,6 +234,23 @@ fn decode_summaries(outcome: &Outcome) -> Result<Vec<PartSummary>> {
     codec::decode_versioned::<format_1::List<(u64, u64)>, _>(format_version, &outcome.summary)
 }
 
+fn find_committed_part(outcome: &Outcome, part_index: u32) -> Result<PartSummary> {
+    let summaries = decode_summaries(outcome)?;
+    summaries.get(part_index as usize).copied().ok_or_else(|| {
+        Error::conflict(format!(
+            "transaction {} was committed with part_count {}, which excludes part {part_index}",
+            outcome.transaction.id,
+            summaries.len()
+        ))
+    })
+}
+
+fn create_part_count_error(part_count: u32, part_index: u32, state: &str) -> Error {
+    Error::invalid_input(format!(
+        "part_count is {part_count}, but part {part_index} {state}"
+    ))
+}
+
 impl WriteTransaction<'_> {
     fn get_part_path(&self, part_index: u32) -> String {
         format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
@@ -264,24 +292,65 @@ impl WriteTransaction<'_> {
         Ok(self.propose_record(&path, record).await?.summary)
     }
 
-    async fn collect_parts(&self, part_count: u32) -> Result<CommitRequest> {
-        let directory = self.get_file_path(PART_DIRECTORY_NAME);
-        let report_part = |part_index, state| {
-            let message = format!("part_count is {part_count}, but part {part_index} {state}");
-            Error::invalid_input(message)
-        };
+    /// Returns the number with which the name of each object in `directory_name` starts.
+    async fn list_numbers(&self, directory_name: &str) -> Result<Vec<u32>> {
+        let directory = self.get_file_path(directory_name);
         let objects = self.writer.store.list(&directory).await?;
-        let indexes = objects
-            .iter()
-            .filter_map(|object| object.path.rsplit('/').next()?.parse().ok());
-        if let Some(part_index) = indexes.max().filter(|&index: &u32| index >= part_count) {
-            return Err(report_part(part_index, "has been uploaded too"));
+        let parse_number = |path: &str| path.rsplit('/').next()?.split('-').next()?.parse().ok();
+        let numbers = objects.iter().map(|object| parse_number(&object.path));
+        Ok(numbers.flatten().collect())
+    }
+
+    /// Fails if a commit that excludes the part may take effect.
+    async fn check_seals(&self, part_index: u32) -> Result<()> {
+        let part_counts = self.list_numbers(SEAL_DIRECTORY_NAME).await?;
+        match part_counts.into_iter().find(|&count| count <= part_index) {
+            Some(part_count) => Err(Error::conflict(format!(
+                "transaction {} has received a commit with part_count {part_count}, which excludes \
+                 part {part_index}",
+                self.id()
+            ))),
+            None => Ok(()),
         }
+    }
+
+    /// Fails if a part from `part_count` on has a record.
+    async fn check_excluded_parts(&self, part_count: u32) -> Result<()> {
+        let indexes = self.list_numbers(PART_DIRECTORY_NAME).await?.into_iter();
+        match indexes.max().filter(|&index| index >= part_count) {
+            Some(index) => Err(create_part_count_error(
+                part_count,
+                index,
+                "has been uploaded too",
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Ensures that no part from `part_count` on has been acknowledged, or ever is.
+    async fn seal_parts(&self, part_count: u32) -> Result<()> {
+        let store = &self.writer.store;
+        let nonce = store.environment().generate_random();
+        let directory = self.get_file_path(SEAL_DIRECTORY_NAME);
+        let path = format!("{directory}/{part_count}-{nonce:016x}");
+        store.put_record(&path, &()).await?;
+        let result = self.check_excluded_parts(part_count).await;
+        if result.is_err() {
+            store.delete(&[path]).await?;
+        }
+        result
+    }
+
+    async fn collect_parts(&self, part_count: u32) -> Result<CommitRequest> {
+        // A commit that is refused here writes no seal, and so refuses no part.
+        self.check_excluded_parts(part_count).await?;
         let reads = stream::iter(0..part_count).map(|part_index| async move {
             let record = self
                 .read_record::<PartRecord>(&self.get_part_path(part_index))
                 .await?;
-            record.ok_or_else(|| report_part(part_index, "has not been uploaded"))
+            record.ok_or_else(|| {
+                create_part_count_error(part_count, part_index, "has not been uploaded")
+            })
         });
         let records: Vec<_> = reads
             .buffered(CONCURRENT_RECORD_COUNT)

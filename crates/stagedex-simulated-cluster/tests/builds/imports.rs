@@ -1,6 +1,8 @@
 //! Imports into a table that has indexes.
 
-use stagedex_build::{ImportRequest, LogEntry};
+use futures::future::join_all;
+use stagedex_build::{BuildState, ImportRequest, LogEntry};
+use stagedex_core::{ErrorKind, Result};
 use stagedex_simulation::Fault;
 
 use crate::fixture::*;
@@ -101,5 +103,65 @@ fn sealed_import_indexes_its_rows_again_after_a_rebuild() {
         let manifest = cluster.load_committed_manifest(&import_id).await;
         assert_eq!(manifest.version.number, rebuilt.version.number + 1);
         assert!(is_fully_covered(&manifest));
+    });
+}
+
+async fn retry_build(cluster: &Fixture, build_id: &str, key: &'static str) -> Result<String> {
+    let retry = cluster.call_leader(|leader| {
+        let build_id = build_id.to_owned();
+        async move { leader.retry_build(TABLE, &build_id, Some(key)).await }
+    });
+    Ok(retry.await?.build_id)
+}
+
+#[test]
+fn all_retries_of_an_import_append_its_rows_once() {
+    run_scenario(SMALL, async |cluster| {
+        let first_id = submit_import(cluster, 2).await;
+        cluster.abort_build(TABLE, &first_id).await.unwrap();
+        let second_id = retry_build(cluster, &first_id, "second").await.unwrap();
+        cluster.abort_build(TABLE, &second_id).await.unwrap();
+
+        let requests = [(&first_id, "a"), (&first_id, "b"), (&second_id, "c")];
+        let retry_all = || join_all(requests.map(|(id, key)| retry_build(cluster, id, key)));
+        let results = retry_all().await;
+        let accepted_ids = Vec::from_iter(results.iter().flatten());
+        assert_eq!(accepted_ids.len(), 1, "{results:?}");
+        cluster.load_committed_manifest(accepted_ids[0]).await;
+
+        cluster.wait_for_leader().await.node.kill();
+        for (repeat, first) in retry_all().await.into_iter().zip(results.clone()) {
+            let expected = first.map_err(|_| ErrorKind::Conflict);
+            assert_eq!(repeat.map_err(|error| error.kind), expected);
+        }
+        let repeat = retry_build(cluster, &first_id, "second").await;
+        assert_eq!(repeat, Ok(second_id.clone()));
+        assert_eq!(cluster.verify_latest().await.count_live_rows(), 1000);
+    });
+}
+
+#[test]
+fn table_that_reuses_a_name_has_no_build_of_its_predecessor() {
+    run_scenario(SMALL, async |cluster| {
+        let ids = [
+            submit_import(cluster, 2).await,
+            cluster.submit_default_build().await,
+        ];
+        let client = cluster.create_client(&cluster.simulation.test_node());
+        client.drop_table(TABLE, None).await.unwrap();
+        for id in &ids {
+            cluster.expect_state(id, BuildState::Aborted).await;
+        }
+        cluster.create_table(TABLE, false).await.unwrap();
+        cluster.append_fragment(1).await;
+        for id in &ids {
+            for error in [
+                retry_build(cluster, id, "retry").await.unwrap_err(),
+                cluster.wait_for_build(TABLE, id).await.unwrap_err(),
+                cluster.abort_build(TABLE, id).await.unwrap_err(),
+            ] {
+                assert_eq!(error.kind, ErrorKind::NotFound, "{error}");
+            }
+        }
     });
 }

@@ -172,14 +172,22 @@ fn idempotency_key_returns_first_build_across_leaders() {
 #[test]
 fn repeated_request_gets_its_first_build_although_it_could_not_be_planned_now() {
     run_scenario(SMALL, async |cluster| {
-        let request = create_build_request(&INDEXES);
+        cluster.time_build().await;
+        let request = create_build_request(&[]);
         let first = submit_request(cluster, &request).await.unwrap();
         let committed = cluster.expect_commit(&first.build_id).await;
-        let invalid = submit_request(cluster, &create_build_request(&[])).await;
+        let invalid = submit_request(cluster, &create_build_request(&[""])).await;
         assert_eq!(invalid.unwrap_err().kind, ErrorKind::Conflict);
         let client = cluster.create_client(&cluster.simulation.test_node());
-        client.drop_table(TABLE, None).await.unwrap();
+        for name in INDEXES {
+            client.drop_index(TABLE, name, None).await.unwrap();
+        }
+        let without_key = cluster.submit_build(TABLE, &[]).await;
+        assert_eq!(without_key.unwrap_err().kind, ErrorKind::InvalidInput);
         assert_eq!(submit_request(cluster, &request).await, Ok(committed));
+        client.drop_table(TABLE, None).await.unwrap();
+        let dropped = submit_request(cluster, &request).await;
+        assert_eq!(dropped.unwrap_err().kind, ErrorKind::Conflict);
         let other = cluster.submit_build(TABLE, &INDEXES).await;
         assert_eq!(other.unwrap_err().kind, ErrorKind::NotFound);
     });

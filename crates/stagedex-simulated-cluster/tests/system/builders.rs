@@ -25,6 +25,9 @@ pub async fn run_builder(world: &World) {
                 retried_build = Some(status.build_id)
             }
             Ok(_) => {}
+            Err(error) if error.kind == ErrorKind::Conflict => {
+                assert!(error.message.contains("since been dropped"), "{error}");
+            }
             Err(error) => assert_eq!(error.kind, ErrorKind::NotFound, "{error}"),
         }
     }
@@ -87,10 +90,15 @@ async fn run_build(
     } else {
         world.wait_for_build(TABLE, &build_id).await
     };
-    let status = status.expect("an acknowledged build has a status");
-
     let model = world.model.lock();
-    let expected = match &model.outcomes[&build_id.parse()?].result {
+    let outcome = &model.outcomes[&build_id.parse()?];
+    // An acknowledged build has a status until another table takes the name.
+    let status = status.inspect_err(|error| {
+        let base = outcome.transaction.base.unwrap().id;
+        let last = model.versions.last().unwrap().id;
+        assert!(last.incarnation > base.incarnation, "{error}");
+    })?;
+    let expected = match &outcome.result {
         Ok(committed) => (BuildState::Committed, Some(committed.version.number)),
         Err(Rejection::Conflict(_)) => (BuildState::Conflict, None),
         Err(Rejection::Aborted(_)) => (BuildState::Aborted, None),

@@ -113,7 +113,15 @@ impl<'a> Batch<'a> {
                 Ok(self.create_status(state))
             }
             TableCommand::KeepAlive(id) => {
-                Ok(self.create_status(self.head.get_transaction(self.archived, *id)?))
+                let state = self.head.get_transaction(self.archived, *id)?;
+                if let TransactionState::Closed(outcome) = &state
+                    && outcome.result.is_ok()
+                    && !outcome.transaction.operation.is_scheduled()
+                {
+                    self.head
+                        .check_replay(outcome, &format!("transaction {id}"))?;
+                }
+                Ok(self.create_status(state))
             }
             TableCommand::Commit(request) => self
                 .apply_commit(request, restore_source)

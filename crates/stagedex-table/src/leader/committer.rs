@@ -277,6 +277,9 @@ impl Committer {
     async fn load_snapshot(&self, stored: StoredHead) -> Result<Snapshot> {
         let (head, cached) = (&stored.head, &self.snapshot);
         self.context.observe_head(head)?;
+        if stored.version.is_none() {
+            self.check_name_is_unused().await?;
+        }
         let latest = match head.latest {
             _ if head.latest == cached.stored.head.latest => cached.latest.clone(),
             Some(latest) => {
@@ -295,6 +298,25 @@ impl Committer {
             latest,
             archive,
         })
+    }
+
+    /// A head precedes every other object of its table, and is never deleted. A new head would
+    /// restart the counters, and so make the objects of a lost one garbage.
+    async fn check_name_is_unused(&self) -> Result<()> {
+        let MetadataStore {
+            store,
+            layout,
+            table,
+        } = &self.metadata;
+        if !store.has_objects(&layout.get_prefix()).await? {
+            return Ok(());
+        }
+        let cause = format!(
+            "it does not exist, but table {table:?} has objects below {}/; restore it from a \
+             backup, or delete those objects to discard the table",
+            store.get_bucket_key(&layout.get_prefix())
+        );
+        Err(Error::damaged_file(&layout.get_head_path(), cause))
     }
 
     fn replace_snapshot(&mut self, next: Snapshot) {

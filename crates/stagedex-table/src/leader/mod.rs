@@ -223,18 +223,25 @@ impl Leader {
         Ok(TableState::from(&snapshot))
     }
 
-    /// See [`Head::get_transaction`].
+    /// See [`Head::get_transaction`]. The transactions of a dropped table are found only until its
+    /// name is reused.
     pub async fn get_transaction(
         &self,
         table: &str,
         id: TransactionId,
     ) -> Result<TransactionState> {
         let handle = self.find_table(table).await?;
-        match handle.execute_request(TableCommand::KeepAlive(id)).await? {
-            TableResponse::Status(TransactionStatus::Open(open)) => {
+        let command = Command::Request(TableCommand::KeepAlive(id));
+        let Reply { response, snapshot } = handle.execute(command).await?;
+        match response {
+            Some(TableResponse::Status(TransactionStatus::Open(open))) => {
                 Ok(TransactionState::Open(open.transaction))
             }
-            TableResponse::Status(TransactionStatus::Closed(outcome)) => {
+            Some(TableResponse::Status(TransactionStatus::Closed(outcome))) => {
+                let head = &snapshot.stored.head;
+                if let Some(incarnation) = head.latest.and(outcome.get_incarnation()) {
+                    head.check_incarnation(incarnation)?;
+                }
                 Ok(TransactionState::Closed(outcome))
             }
             response => Err(Error::internal(format!("unexpected {response:?}"))),

@@ -20,6 +20,8 @@ pub struct OpenRequest {
     pub fingerprint: Option<Fingerprint>,
     /// Stored in the transaction and in its outcome. At most 64 KiB.
     pub description: Bytes,
+    /// If set, the request fails with `NotFound` unless the table has this incarnation.
+    pub incarnation: Option<u64>,
 }
 
 impl OpenRequest {
@@ -29,6 +31,7 @@ impl OpenRequest {
             idempotency_key: idempotency_key.map(String::from),
             fingerprint: None,
             description: Bytes::new(),
+            incarnation: None,
         }
     }
 }

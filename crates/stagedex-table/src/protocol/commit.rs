@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use stagedex_core::{Error, ErrorKind, IndexSpec, Result, Schema};
 
 use super::head::create_key_error;
@@ -320,15 +321,24 @@ impl Head {
         })
     }
 
-    /// Aborts all other transactions, so that none can commit to a later incarnation.
+    /// Closes all other transactions, so that none can commit to a later incarnation. Repeats of this
+    /// drop get its result, and the rest are aborted.
     fn drop_table(&mut self, transaction: &Transaction) -> Result<Committed> {
-        let version = self.get_latest()?.id;
+        let committed = Committed {
+            version: self.get_latest()?.id,
+            row_count: 0,
+        };
         self.latest = None;
         self.transactions.remove(&transaction.id);
+        let repeats = self.transactions.values().filter(|open| {
+            open.operation == Operation::Drop
+                && open.key_hash.is_some()
+                && open.key_hash == transaction.key_hash
+        });
+        for repeat in Vec::from_iter(repeats.cloned()) {
+            self.close(repeat, Ok(committed), &Bytes::new());
+        }
         self.abort_transactions(&format!("table {:?} was dropped", self.name));
-        Ok(Committed {
-            version,
-            row_count: 0,
-        })
+        Ok(committed)
     }
 }

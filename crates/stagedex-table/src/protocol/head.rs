@@ -87,6 +87,36 @@ impl Head {
             .ok_or_else(|| Error::not_found(format!("table {:?} does not exist", self.name)))
     }
 
+    /// Returns `None` if the table does not exist.
+    pub fn get_incarnation(&self) -> Option<u64> {
+        self.latest.map(|latest| latest.id.incarnation)
+    }
+
+    /// Fails with `NotFound` unless the table exists and has `incarnation`.
+    pub fn check_incarnation(&self, incarnation: u64) -> Result<()> {
+        if self.get_latest()?.id.incarnation == incarnation {
+            return Ok(());
+        }
+        Err(Error::not_found(format!(
+            "the request refers to a dropped table that had the name {:?}",
+            self.name
+        )))
+    }
+
+    /// Fails with a conflict if `first`, which `subject` identifies, does not answer a repeat because
+    /// its table has been dropped. Only the drop itself remains true.
+    pub(crate) fn check_replay(&self, first: &Outcome, subject: &str) -> Result<()> {
+        if first.transaction.operation == Operation::Drop
+            || first.get_incarnation() == self.get_incarnation()
+        {
+            return Ok(());
+        }
+        Err(Error::conflict(format!(
+            "{subject} was used for a table {:?} that has since been dropped; use a new one",
+            self.name
+        )))
+    }
+
     /// Whether a leader of a higher epoch, or another leader of `epoch`, has acted on the table.
     pub fn is_fenced_against(&self, epoch: u64, leader_id: u64) -> bool {
         epoch < self.epoch || (epoch == self.epoch && leader_id != self.leader_id)
@@ -126,12 +156,18 @@ impl Head {
         request_id: u64,
         request: &OpenRequest,
     ) -> Result<TransactionState> {
+        if let Some(incarnation) = request.incarnation {
+            self.check_incarnation(incarnation)?;
+        }
         if let Some(state) = self.find_by_request_id(archived, request_id) {
             return Ok(state);
         }
         let key = request.idempotency_key.as_ref();
         let key_hash = key.map(|key| Fingerprint::compute(key.as_bytes()));
         if let Some(first) = key_hash.and_then(|key| self.find_by_key(archived, key)) {
+            if let TransactionState::Closed(outcome) = &first {
+                self.check_replay(outcome, "the Idempotency-Key")?;
+            }
             first
                 .transaction()
                 .check_repeat(request.operation, request.fingerprint)?;
@@ -249,7 +285,8 @@ impl Head {
         key: Fingerprint,
     ) -> Option<TransactionState> {
         let is_match = |transaction: &Transaction| transaction.get_bound_key() == Some(key);
-        self.find_transaction(is_match, archived.find_by_key(key))
+        let is_closed_match = |outcome: &Outcome| outcome.get_bound_key() == Some(key);
+        self.find_transaction(is_match, is_closed_match, archived.find_by_key(key))
     }
 
     pub(super) fn check_absence(&self) -> Result<()> {
@@ -268,19 +305,21 @@ impl Head {
         request_id: u64,
     ) -> Option<TransactionState> {
         let is_match = |transaction: &Transaction| transaction.id.request_id == request_id;
-        self.find_transaction(is_match, archived.find_by_request_id(request_id))
+        let archived = archived.find_by_request_id(request_id);
+        self.find_transaction(is_match, |outcome| is_match(&outcome.transaction), archived)
     }
 
     fn find_transaction(
         &self,
         is_match: impl Fn(&Transaction) -> bool,
+        is_closed_match: impl Fn(&Outcome) -> bool,
         archived: Option<&Outcome>,
     ) -> Option<TransactionState> {
         if let Some(open) = self.transactions.values().find(|open| is_match(open)) {
             return Some(TransactionState::Open(open.clone()));
         }
         let mut outcomes = self.recent_outcomes.iter();
-        let outcome = outcomes.find(|outcome| is_match(&outcome.transaction));
+        let outcome = outcomes.find(|outcome| is_closed_match(outcome));
         outcome.or(archived).cloned().map(TransactionState::Closed)
     }
 

@@ -160,6 +160,19 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// An append in parts that ends without a commit releases its key, like any other failed write.
+    pub fn get_bound_key(&self) -> Option<Fingerprint> {
+        let is_released = self.result.is_err() && !self.transaction.operation.is_scheduled();
+        self.transaction.get_bound_key().filter(|_| !is_released)
+    }
+
+    /// Returns the incarnation that the transaction acted on. A failed creation has none.
+    pub fn get_incarnation(&self) -> Option<u64> {
+        let created = self.result.as_ref().ok().map(|committed| committed.version);
+        let version = self.transaction.base.map(|base| base.id).or(created);
+        version.map(|version| version.incarnation)
+    }
+
     pub fn to_result(&self) -> Result<Committed> {
         self.result.clone().map_err(|cause| cause.to_error())
     }
@@ -196,14 +209,14 @@ pub struct ArchivedOutcomes {
 impl ArchivedOutcomes {
     pub fn insert(&mut self, outcome: Outcome) {
         let request_id = outcome.transaction.id.request_id;
-        if let Some(key) = outcome.transaction.get_bound_key() {
+        if let Some(key) = outcome.get_bound_key() {
             self.request_ids_by_key.insert(key, request_id);
         }
         self.by_request_id.insert(request_id, outcome);
     }
 
     pub fn remove(&mut self, outcome: &Outcome) {
-        if let Some(key) = outcome.transaction.get_bound_key() {
+        if let Some(key) = outcome.get_bound_key() {
             self.request_ids_by_key.remove(&key);
         }
         self.by_request_id

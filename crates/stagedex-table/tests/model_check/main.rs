@@ -264,6 +264,18 @@ fn drop_and_append_are_safe() {
 }
 
 #[test]
+fn drops_with_one_key_are_safe() {
+    let witness = |_: &_, state: &State| {
+        let outcomes = state.head.recent_outcomes.iter();
+        outcomes.filter(|outcome| outcome.result.is_ok()).count() == 4
+    };
+    check_model(
+        [Operation::Drop; 2],
+        ("a repeat gets the first result", witness),
+    );
+}
+
+#[test]
 fn drop_and_create_are_safe() {
     let witness = |_: &_, state: &State| {
         let is_recreated = state

@@ -303,3 +303,29 @@ fn objects_of_a_failed_swap_are_swept_from_an_idle_table() {
         assert_eq!(cluster.list_paths(), paths);
     });
 }
+
+#[test]
+fn table_that_lost_its_head_is_neither_created_nor_swept() {
+    run_scenario(async |cluster| {
+        cluster.append_rows(3).await;
+        let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+        let (head, paths) = (cluster.get_head(), cluster.list_paths());
+        cluster.simulation.object_store().remove_object(&path);
+        for _ in 0..2 {
+            let created = cluster.client.create_table(TABLE, "id", true, None).await;
+            let expected = ErrorKind::DamagedFile { path: path.clone() };
+            assert_eq!(get_error_kind(created), expected);
+            let pass = cluster.get_coordinator().spawn_cleanup(false).await;
+            assert_eq!(get_error_kind(pass.unwrap()), expected);
+            assert_eq!(cluster.list_paths(), paths);
+            cluster.start_leader(create_settings());
+        }
+        let similar_name = &TABLE[..TABLE.len() - 1];
+        let created = cluster.client.create_table(similar_name, "id", true, None);
+        created.await.unwrap();
+
+        store.put_record(&path, &head).await.unwrap();
+        cluster.append_rows(1).await;
+        assert_eq!(cluster.load_latest().await.count_live_rows(), 4);
+    });
+}

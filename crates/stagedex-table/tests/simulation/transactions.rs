@@ -248,3 +248,92 @@ fn build_outcomes_last_a_day() {
         assert_eq!(leader.list_builds(TABLE).await.unwrap(), []);
     });
 }
+
+#[test]
+fn keys_of_a_dropped_table_are_refused_except_that_of_the_drop() {
+    for spilled_count in [0, 40] {
+        run_scenario(async move |cluster| {
+            let client = &cluster.client;
+            client.drop_table(TABLE, None).await.unwrap();
+            let create = |key| client.create_table(TABLE, "id", true, key);
+            create(Some("create")).await.unwrap();
+            let append = prepare_keyed_append(&cluster, "append", "body").await;
+            cluster.commit_transaction(append.clone()).await.unwrap();
+            let build = OpenRequest {
+                fingerprint: Some(Fingerprint::compute(b"body")),
+                ..OpenRequest::new(Operation::Build, Some("build"))
+            };
+            cluster.open_request(build.clone()).await;
+            join_all((0..spilled_count).map(|_| cluster.append_rows(1))).await;
+            client.drop_table(TABLE, Some("drop")).await.unwrap();
+
+            for is_recreated in [false, true] {
+                if is_recreated {
+                    create(None).await.unwrap();
+                }
+                let repeat = OpenRequest::new(Operation::Append, Some("append"));
+                for error in [
+                    create(Some("create")).await.unwrap_err(),
+                    client.open(TABLE, repeat).await.unwrap_err(),
+                    client.open(TABLE, build.clone()).await.unwrap_err(),
+                    (client.keep_alive(TABLE, append.transaction).await).unwrap_err(),
+                ] {
+                    assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+                    assert!(error.message.contains("dropped"), "{error}");
+                }
+                client.drop_table(TABLE, Some("drop")).await.unwrap();
+                assert_eq!(cluster.get_head().latest.is_some(), is_recreated);
+            }
+        });
+    }
+}
+
+#[test]
+fn overlapping_repeats_of_a_drop_both_succeed() {
+    run_scenario(async |cluster| {
+        let open = |key| cluster.open_request(OpenRequest::new(Operation::Drop, key));
+        let mut results = Vec::new();
+        let keys = [Some("drop"), Some("drop"), Some("other"), None];
+        for transaction in join_all(keys.map(open)).await {
+            let request = CommitRequest {
+                fingerprint: Some(Fingerprint::compute(b"body")),
+                ..CommitRequest::new(transaction.id, Change::Drop)
+            };
+            results.push(cluster.commit_transaction(request).await);
+        }
+        assert_eq!(results[0], results[1]);
+        let successes = results.iter().map(Result::is_ok);
+        assert_eq!(Vec::from_iter(successes), [true, true, false, false]);
+    });
+}
+
+#[test]
+fn aborted_append_in_parts_releases_its_key() {
+    run_scenario(async |cluster| {
+        let request = OpenRequest {
+            fingerprint: Some(Fingerprint::compute(b"parts")),
+            ..OpenRequest::new(Operation::Append, Some("key"))
+        };
+        let aborted = cluster.open_request(request.clone()).await;
+        join_all((0..1100).map(|_| cluster.append_rows(1))).await;
+        cluster.run_cleanup_for(HOUR).await;
+        assert!(cluster.get_head().is_closed(aborted.id));
+        let repeat = cluster.open_request(request.clone()).await;
+        join_all((0..1100).map(|_| cluster.append_rows(1))).await;
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(HOUR * 3).await;
+        let rows = create_rows(cluster.write_file(repeat.id).await, 5);
+        let commit = CommitRequest::new(repeat.id, Change::Append(rows));
+        let outcome = cluster.client.commit_and_close(TABLE, commit).await;
+        let expected = TransactionStatus::Closed(outcome.unwrap());
+
+        // The expiry of the aborted transaction's outcome must leave the key bound.
+        join_all((0..100).map(|_| cluster.append_rows(1))).await;
+        cluster.append_rows(1).await;
+        cluster.run_cleanup().await;
+        let leader = cluster.get_coordinator().leader;
+        let forgotten = leader.get_transaction(TABLE, aborted.id).await;
+        assert_eq!(get_error_kind(forgotten), ErrorKind::Unavailable);
+        assert_eq!(cluster.client.open(TABLE, request).await, Ok(expected));
+    });
+}

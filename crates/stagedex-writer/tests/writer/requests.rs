@@ -429,3 +429,45 @@ async fn a_small_update_of_wide_rows_keeps_the_values_of_each() {
     let expected = json!(Vec::from_iter((0..400).rev().map(|id| [id, id])));
     assert_eq!(cluster.read_rows(Strong).await, expected);
 }
+
+#[tokio::test]
+async fn a_part_whose_upload_overlaps_a_commit_without_it_is_refused() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    for is_swept in [false, true] {
+        let id = writer.open_append(TABLE, None).await.unwrap();
+        let body = create_body(json!([[1, 1]]));
+        writer.write_part(TABLE, id, 0, body).await.unwrap();
+        let (committer, leader) = (writer.clone(), cluster.leader.clone());
+        let mut body = create_body(json!([[2, 2]]));
+        let commit = async move {
+            committer.commit_append(TABLE, id, 1).await?;
+            if is_swept {
+                leader.run_cleanup(TABLE, false, &|_, _| None).await?;
+            }
+            Ok(Default::default())
+        };
+        body.chunks = body.chunks.chain(futures::stream::once(commit)).boxed();
+        let error = writer.write_part(TABLE, id, 1, body).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+    }
+    assert_eq!(cluster.read_rows(Strong).await, json!([[1, 1], [1, 1]]));
+}
+
+#[tokio::test]
+async fn a_commit_in_flight_refuses_only_the_parts_that_it_excludes() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    let write = |index| writer.write_part(TABLE, id, index, create_body(json!([[index, 0]])));
+    write(0).await.unwrap();
+    let commit = move |writer: Writer| async move { writer.commit_append(TABLE, id, 1).await };
+    let held = cluster.hold_commit(commit).await;
+    for index in [1, 7] {
+        assert_eq!(write(index).await.unwrap_err().kind, ErrorKind::Conflict);
+    }
+    write(0).await.unwrap();
+    let result = commit(writer.clone()).await;
+    assert_eq!(held.await, result);
+    assert_eq!(result.unwrap().row_count, 1);
+}

@@ -38,7 +38,8 @@ pub enum Action {
 }
 
 pub struct TableModel {
-    /// All but the last two have run before the initial state. Appends among those two share one key.
+    /// All but the last two have run before the initial state. Appends among those two share one key,
+    /// and so do two drops.
     pub writers: Vec<Operation>,
     pub epochs: [u64; 2],
     /// Whether the first of the last two writers compacts. If the other is a build, it is of another index.
@@ -73,8 +74,9 @@ impl TableModel {
             Command::Open(writer) => {
                 let operation = self.writers[writer];
                 let key = (writer >= self.count_initial_writers()
-                    && operation == Operation::Append)
-                    .then_some("key");
+                    && (operation == Operation::Append
+                        || self.writers.ends_with(&[Operation::Drop; 2])))
+                .then_some("key");
                 let request = OpenRequest::new(operation, key);
                 head.open(archived, writer as u64, &request).ok()?;
             }
