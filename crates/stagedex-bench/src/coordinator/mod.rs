@@ -255,7 +255,7 @@ impl Benchmark<'_> {
         self.client.create_table(&request).await?;
         let rows = encode_rows(generator, 0..APPEND_ROW_COUNT).await?;
         self.client.append(TABLE, rows).await?;
-        let node_client = NodeClient::new(None, &Trust::load(None, false)?)?;
+        let node_client = NodeClient::new(&self.store, None, &Trust::load(None, false)?)?;
         let leader = Arc::new(LeaderClient::new(&self.store, node_client));
         let client = TransactionClient::new(leader, self.store.environment().clone());
         let ids = APPEND_ROW_COUNT..self.args.rows;

@@ -70,7 +70,7 @@ pub(super) struct SimulatedFleet {
 
 impl SimulatedFleet {
     pub fn start(executor: SimulatedExecutor, worker_count: u32) -> Result<Self> {
-        let connector = Arc::new(WebSocketConnector::new(None, None)?);
+        let connector = Arc::new(WebSocketConnector::new(&executor.store, None, None)?);
         let executor = Arc::new(executor);
         let create_worker = |pid| Worker {
             store: executor.store.clone(),

@@ -318,7 +318,7 @@ async fn nodes_that_stop_or_die_leave_the_list() {
     wait_until(async || {
         fixture
             .store
-            .list("query-tier/nodes")
+            .list(&format!("{DEFAULT_TIER_DIRECTORY}/nodes"))
             .await
             .unwrap()
             .is_empty()

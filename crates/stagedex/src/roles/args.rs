@@ -149,12 +149,14 @@ pub(super) struct ApiArgs {
 }
 
 impl ApiArgs {
-    pub fn create_node_client(&self) -> Result<NodeClient> {
-        let trust = Trust::load(self.trust.tls_ca.as_deref(), self.identity.is_enabled())?;
-        Ok(NodeClient::new(
-            self.keys.get_internal_key().cloned(),
-            &trust,
-        )?)
+    pub fn load_trust(&self) -> Result<Trust> {
+        let authority_path = self.trust.tls_ca.as_deref();
+        Ok(Trust::load(authority_path, self.identity.is_enabled())?)
+    }
+
+    pub fn create_node_client(&self, store: &Store, trust: &Trust) -> Result<NodeClient> {
+        let cluster_key = self.keys.get_internal_key().cloned();
+        Ok(NodeClient::new(store, cluster_key, trust)?)
     }
 
     /// Returns the listener and the URL to advertise.

@@ -18,7 +18,10 @@ use crate::estimate::encode_measurements;
 use crate::http::{Monitor, RoleMetric, Server};
 use crate::routes::{ApiNode, QueryService};
 use crate::system;
-use crate::transport::{QueryForwarder, TierTransport, create_leader_routes, create_worker_routes};
+use crate::transport::{
+    QueryForwarder, TierTransport, create_leader_routes, create_worker_routes,
+    delete_abandoned_challenges, protect_routes,
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct CoordinatorArgs {
@@ -52,7 +55,9 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     };
 
     let (listener, url) = args.api.bind_listener(args.listen)?;
-    let client = args.api.create_node_client()?;
+    let client = args
+        .api
+        .create_node_client(&store, &args.api.load_trust()?)?;
     let import_planner =
         ParquetImportPlanner::new(args.import.import_prefixes, &args.store.to_options().url)?;
     let transport = Arc::new(TierTransport::new(client.clone()));
@@ -80,6 +85,10 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     let mut server = Server::new(args.api.keys, Arc::new(monitor));
     let registry = server.registry_mut();
     registry.register_collector(Box::new(LeaderCollector(coordinator.clone())));
+    let internal_routes =
+        create_leader_routes(coordinator.clone()).merge(create_worker_routes(coordinator.clone()));
+    let internal_routes = protect_routes(internal_routes, &store);
+    tokio::spawn(delete_abandoned_challenges(store.clone()));
     let routes = ApiNode::new(
         store,
         client,
@@ -88,8 +97,7 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
         args.api.max_body_size.as_u64(),
     )
     .into_router(registry)
-    .merge(create_leader_routes(coordinator.clone()))
-    .merge(create_worker_routes(coordinator.clone()));
+    .merge(internal_routes);
     // The lease is released at once, so that requests in flight can finish at the next leader.
     let release_lease = async {
         shutdown.cancelled().await;

@@ -18,7 +18,7 @@ use super::{follow_settings, retry_during_outage};
 use crate::http::{Monitor, RoleMetric, Server};
 use crate::routes::{ApiNode, QueryService};
 use crate::system;
-use crate::transport::{LeaderClient, TierTransport, create_query_tier_routes};
+use crate::transport::{LeaderClient, TierTransport, create_query_tier_routes, protect_routes};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct QueryNodeArgs {
@@ -46,14 +46,15 @@ impl QueryNodeArgs {
 pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     let shutdown = system::listen_for_shutdown()?;
     args.api.keys.check_listener(args.listen)?;
-    let client = args.api.create_node_client()?;
-    let transport = Arc::new(TierTransport::new(client.clone()));
+    let trust = args.api.load_trust()?;
     let memory = args.memory.plan_memory(system::get_memory_bytes());
     memory.watch_resident_size();
     let budgets = memory.divide_working_memory();
     let start = async {
         let store = args.store.open_store().await?;
         let file_store = args.store.open_store().await?;
+        let client = args.api.create_node_client(&store, &trust)?;
+        let transport = Arc::new(TierTransport::new(client.clone()));
         let (listener, advertised_url) = args.api.bind_listener(args.listen)?;
         let options = QueryEngineOptions {
             thread_count: args.get_thread_count(),
@@ -67,9 +68,9 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         };
         let engine =
             retry_during_outage(|| QueryEngine::start(store.clone(), options.clone())).await?;
-        anyhow::Ok((store, file_store, listener, engine))
+        anyhow::Ok((store, file_store, client, transport, listener, engine))
     };
-    let Some((store, file_store, listener, engine)) =
+    let Some((store, file_store, client, transport, listener, engine)) =
         shutdown.run_until_cancelled(start).await.transpose()?
     else {
         return Ok(());
@@ -96,6 +97,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         spare_bytes > budgets.write_bytes && used_bytes <= 2 * spare_bytes
     };
     let leader = LeaderClient::new(&store, client.clone());
+    let internal_routes = protect_routes(create_query_tier_routes(engine.clone(), leader), &store);
     let routes = ApiNode::new(
         store,
         client,
@@ -105,7 +107,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     )
     .with_spare_memory(WriterOptions::for_memory(spare_bytes), has_spare_memory)
     .into_router(server.registry_mut())
-    .merge(create_query_tier_routes(engine.clone(), leader));
+    .merge(internal_routes);
     let has_left = CancellationToken::new();
     let leave_tier = async {
         shutdown.cancelled().await;

@@ -50,6 +50,7 @@ pub(crate) async fn run(args: WorkerArgs) -> Result<()> {
             .memory_limit
             .map_or_else(default_memory, |size| size.as_u64());
         let connector = Arc::new(WebSocketConnector::new(
+            &store,
             args.monitoring.keys.get_internal_key().cloned(),
             args.trust.tls_ca.clone(),
         )?);

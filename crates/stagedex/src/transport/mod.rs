@@ -4,10 +4,11 @@
 //! no forwarding loops.
 
 /// The version of all messages between nodes. They are positional, so a release raises it if it
-/// changes any type that they contain, task parameters and intermediate files included.
+/// changes any type that they contain, task parameters and intermediate files included, together
+/// with [`stagedex_tier::DEFAULT_TIER_DIRECTORY`].
 macro_rules! protocol_version {
     () => {
-        "v1"
+        "v2"
     };
 }
 
@@ -19,6 +20,7 @@ macro_rules! internal_path {
     };
 }
 
+mod identity;
 mod leader;
 mod node_client;
 mod peer_socket;
@@ -27,6 +29,7 @@ mod verify_workers;
 mod websocket;
 mod worker_socket;
 
+pub(crate) use identity::{delete_abandoned_challenges, protect_routes};
 pub use leader::LeaderClient;
 pub(crate) use leader::{LeaderRequest, create_leader_routes};
 pub use node_client::NodeClient;

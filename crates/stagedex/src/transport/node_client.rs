@@ -4,16 +4,19 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::FutureExt;
 use reqwest::header::{
     AUTHORIZATION, CONNECTION, CONTENT_TYPE, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE,
 };
-use reqwest::{RequestBuilder, StatusCode, Upgraded};
+use reqwest::{RequestBuilder, Response, StatusCode, Upgraded};
 use stagedex_core::{Error, ErrorKind, RELEASE, Result, codec};
+use stagedex_storage::Store;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::protocol::Role;
 
 use super::MAX_MESSAGE_BYTES;
+use super::identity::{CHALLENGE_PATH, INSTANCE_HEADER, INSTANCE_PATH, InstanceVerifier};
 use super::websocket::create_client_configuration;
 use crate::Secret;
 use crate::client::ClientError;
@@ -21,51 +24,109 @@ use crate::http::{LimitedBody, Trust, create_http_client};
 
 const LIVENESS_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// Reaches only processes that use the same store.
 #[derive(Clone)]
 pub struct NodeClient {
     http: reqwest::Client,
     cluster_key: Option<Secret>,
+    verifier: InstanceVerifier,
 }
 
 impl NodeClient {
-    pub fn new(cluster_key: Option<Secret>, trust: &Trust) -> Result<Self> {
-        let http = create_http_client(trust)?;
-        Ok(Self { http, cluster_key })
+    pub fn new(store: &Store, cluster_key: Option<Secret>, trust: &Trust) -> Result<Self> {
+        Self::with_verifier(InstanceVerifier::new(store), cluster_key, trust)
+    }
+
+    pub(super) fn with_verifier(
+        verifier: InstanceVerifier,
+        cluster_key: Option<Secret>,
+        trust: &Trust,
+    ) -> Result<Self> {
+        Ok(Self {
+            http: create_http_client(trust)?,
+            cluster_key,
+            verifier,
+        })
     }
 
     /// Makes one attempt, without a timeout, and returns the response's body.
     pub async fn send_message(&self, url: &str, path: &str, message: Bytes) -> Result<Bytes> {
-        let request = self.authorize_request(self.http.post(format!("{url}{path}")));
-        let request = request.header(CONTENT_TYPE, "application/octet-stream");
+        let create_request = || self.create_post(url, path, message.clone());
         let exchange = async {
-            let response = request.body(message).send().await?;
-            ClientError::read_response(response).await
+            let response = self.send_verified(url, create_request).await?;
+            read_response(url, response).await
         };
-        exchange.await.map_err(|error| convert_error(url, error))
+        exchange.await.map_err(make_refusal_retryable)
     }
 
-    /// Makes one attempt, without a timeout.
+    /// Makes one attempt, without a timeout. Fails with `Unauthorized` if the node has another key.
     pub(super) async fn open_websocket(
         &self,
         url: &str,
         path: &str,
     ) -> Result<WebSocketStream<Upgraded>> {
-        let request = self
-            .authorize_request(self.http.get(format!("{url}{path}")))
-            .header(CONNECTION, "upgrade")
-            .header(UPGRADE, "websocket")
-            .header(SEC_WEBSOCKET_VERSION, "13")
-            .header(SEC_WEBSOCKET_KEY, generate_key());
-        let upgrade = async {
-            let response = request.send().await?;
-            match response.status() {
-                StatusCode::SWITCHING_PROTOCOLS => Ok(response.upgrade().await?),
-                status => Err(ClientError::UnexpectedStatus(status)),
-            }
+        let create_request = || {
+            self.authorize_request(self.http.get(format!("{url}{path}")))
+                .header(CONNECTION, "upgrade")
+                .header(UPGRADE, "websocket")
+                .header(SEC_WEBSOCKET_VERSION, "13")
+                .header(SEC_WEBSOCKET_KEY, generate_key())
         };
-        let stream = upgrade.await.map_err(|error| convert_error(url, error))?;
+        let response = self.send_verified(url, create_request).await?;
+        let stream = match response.status() {
+            StatusCode::SWITCHING_PROTOCOLS => response.upgrade().await.map_err(ClientError::from),
+            status => Err(ClientError::UnexpectedStatus(status)),
+        };
+        let stream = stream.map_err(|error| convert_error(url, error))?;
         let configuration = Some(create_client_configuration());
         Ok(WebSocketStream::from_raw_socket(stream, Role::Client, configuration).await)
+    }
+
+    /// Addresses a request to the process at `url`, once that has shown that it uses the same store.
+    async fn send_verified(
+        &self,
+        url: &str,
+        create_request: impl Fn() -> RequestBuilder,
+    ) -> Result<Response> {
+        let send = |id: u64| send_request(url, create_request().header(INSTANCE_HEADER, id));
+        if let Some(instance_id) = self.verifier.find_instance(url) {
+            let response = send(instance_id).await?;
+            // Otherwise another process has the address now, and the request had no effect.
+            if response.status() != StatusCode::MISDIRECTED_REQUEST {
+                return Ok(response);
+            }
+        }
+        send(self.identify_instance(url).await?).await
+    }
+
+    /// Returns the instance id of the process at `url`, if it uses the same store.
+    async fn identify_instance(&self, url: &str) -> Result<u64> {
+        let response =
+            send_request(url, self.create_post(url, INSTANCE_PATH, Bytes::new())).await?;
+        let instance_id = codec::decode::<u64>(&read_response(url, response).await?)
+            .map_err(|_| Error::unavailable(format!("{url} is not a Stagedex node")))?;
+        let send_challenge = |message| {
+            let (request, url) = (
+                self.create_post(url, CHALLENGE_PATH, message),
+                url.to_owned(),
+            );
+            let exchange = async move {
+                let request = request.header(INSTANCE_HEADER, instance_id);
+                let response = read_response(&url, send_request(&url, request).await?).await?;
+                codec::decode::<Result<Bytes>>(&response)?
+            };
+            exchange.boxed()
+        };
+        let verification = self
+            .verifier
+            .verify_instance(url, instance_id, send_challenge);
+        verification.await.map(|()| instance_id)
+    }
+
+    fn create_post(&self, url: &str, path: &str, message: Bytes) -> RequestBuilder {
+        self.authorize_request(self.http.post(format!("{url}{path}")))
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .body(message)
     }
 
     fn authorize_request(&self, request: RequestBuilder) -> RequestBuilder {
@@ -87,10 +148,31 @@ impl NodeClient {
     }
 }
 
+async fn send_request(url: &str, request: RequestBuilder) -> Result<Response> {
+    let response = request.send().await;
+    response.map_err(|error| convert_error(url, error.into()))
+}
+
+async fn read_response(url: &str, response: Response) -> Result<Bytes> {
+    let body = ClientError::read_response(response).await;
+    body.map_err(|error| convert_error(url, error))
+}
+
+/// A node with another key may be of another cluster, at the address of a node that has exited. The
+/// sender must then look for the new leader, or ask another query node.
+pub(super) fn make_refusal_retryable(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Unauthorized => Error::unavailable(error.message),
+        _ => error,
+    }
+}
+
 fn convert_error(url: &str, error: ClientError) -> Error {
-    // The client's own key was valid, so a refusal here is a fault of the configuration.
     match error.get_status() {
-        Some(401 | 403) => Error::internal(format!("node {url} refused this node's --cluster-key")),
+        Some(401 | 403) => {
+            let message = format!("node {url} refused this node's --cluster-key");
+            Error::new(ErrorKind::Unauthorized, message)
+        }
         // Retryable, because a rolling upgrade ends the mismatch.
         Some(404) => {
             let version = protocol_version!();
@@ -120,16 +202,20 @@ mod tests {
     use axum::routing::post;
 
     use super::*;
+    use crate::transport::protect_routes;
 
     #[tokio::test]
     async fn node_of_another_protocol_version_receives_no_message() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = Router::new()
-            .route("/internal/v1/same", post(async || "answer"))
+            .route("/internal/v2/same", post(async || "answer"))
+            .route("/internal/v1/other", post(async || "answer"))
             .route("/internal/0.2.0/other", post(async || "answer"));
+        let store = Store::new_in_memory();
+        let router = protect_routes(router, &store);
         tokio::spawn(async { axum::serve(listener, router).await });
-        let client = NodeClient::new(None, &Trust::load(None, false).unwrap()).unwrap();
+        let client = NodeClient::new(&store, None, &Trust::load(None, false).unwrap()).unwrap();
         let send_message = |path| client.send_message(&url, path, Bytes::new());
 
         assert_eq!(

@@ -23,6 +23,7 @@ use stagedex_query::QueryEngine;
 use tokio::sync::{mpsc, oneshot};
 
 use super::NodeClient;
+use super::node_client::make_refusal_retryable;
 use super::websocket::{accept_socket, relay_client_messages};
 use crate::http::ApiResult;
 
@@ -174,8 +175,8 @@ async fn run_socket(
     let (mut node_end, socket_end) = Connection::<RequestMessage, ResponseMessage>::create_pair();
     let mut replies = BTreeMap::<u64, Reply>::new();
     let relay = async {
-        let stream = client.open_websocket(&url, PEER_PATH).await?;
-        relay_client_messages(stream, socket_end).await;
+        let stream = client.open_websocket(&url, PEER_PATH).await;
+        relay_client_messages(stream.map_err(make_refusal_retryable)?, socket_end).await;
         Ok::<_, Error>(())
     };
     let mut relay = std::pin::pin!(relay);

@@ -13,8 +13,10 @@ use axum::response::Response;
 use axum::routing::get;
 use stagedex_build::{Connection, ConnectionToLeader, Coordinator, LeaderConnector};
 use stagedex_core::{Error, Result};
+use stagedex_storage::Store;
 
 use super::NodeClient;
+use super::identity::InstanceVerifier;
 use super::websocket::{accept_socket, relay_client_messages};
 use crate::Secret;
 use crate::http::{ApiResult, Trust};
@@ -39,16 +41,22 @@ async fn accept_worker(
 
 /// Connects a worker to the leader.
 pub struct WebSocketConnector {
+    verifier: InstanceVerifier,
     cluster_key: Option<Secret>,
     authority_path: Option<PathBuf>,
     connection_count: Arc<AtomicUsize>,
 }
 
 impl WebSocketConnector {
-    pub fn new(cluster_key: Option<Secret>, authority_path: Option<PathBuf>) -> Result<Self> {
+    pub fn new(
+        store: &Store,
+        cluster_key: Option<Secret>,
+        authority_path: Option<PathBuf>,
+    ) -> Result<Self> {
         // A wrong file is reported at start-up.
         Trust::load(authority_path.as_deref(), false)?;
         Ok(Self {
+            verifier: InstanceVerifier::new(store),
             cluster_key,
             authority_path,
             connection_count: Arc::default(),
@@ -79,7 +87,8 @@ impl LeaderConnector for WebSocketConnector {
         self.check_scheme(url)
             .inspect_err(|error| tracing::error!("{error}"))?;
         let trust = Trust::load(self.authority_path.as_deref(), is_https(url))?;
-        let client = NodeClient::new(self.cluster_key.clone(), &trust)?;
+        let client =
+            NodeClient::with_verifier(self.verifier.clone(), self.cluster_key.clone(), &trust)?;
         let connect =
             tokio::time::timeout(CONNECT_TIMEOUT, client.open_websocket(url, WORKER_PATH));
         let create_timeout_error =

@@ -9,7 +9,7 @@ use stagedex::local_cluster::{ClusterOptions, Role};
 
 use crate::fixture::{EXECUTABLE, Fixture, assert_error, count_query_rows, send_request};
 
-const PROTOCOL_VERSION: &str = "v1";
+const PROTOCOL_VERSION: &str = "v2";
 const API_KEY: &str = "test-full-key";
 const READ_KEY: &str = "test-read-key";
 const CLUSTER_KEY: &str = "test-cluster-key";
@@ -50,6 +50,8 @@ async fn every_route_checks_its_key() {
         (Role::Coordinator, Method::GET, "worker"),
         (Role::QueryNode, Method::POST, "peer"),
         (Role::QueryNode, Method::POST, "forward"),
+        (Role::QueryNode, Method::POST, "instance"),
+        (Role::Coordinator, Method::POST, "challenge"),
     ] {
         let url = format!(
             "{}/internal/{PROTOCOL_VERSION}/{route}",

@@ -32,11 +32,26 @@ impl Bucket {
 
     /// Returns the keys of the tables' objects that contain `pattern`.
     pub async fn list_keys(&self, pattern: &str) -> BTreeSet<String> {
-        let objects = self.0.list(Some(&"data/tables".into()));
-        let keys = objects.map_ok(|object| object.location.to_string());
-        let mut keys: BTreeSet<_> = keys.try_collect().await.unwrap();
+        let mut keys = self.list_prefix("data/tables").await;
         keys.retain(|key| key.contains(pattern));
         keys
+    }
+
+    pub async fn list_prefix(&self, prefix: &str) -> BTreeSet<String> {
+        let objects = self.0.list(Some(&prefix.into()));
+        let keys = objects.map_ok(|object| object.location.to_string());
+        keys.try_collect().await.unwrap()
+    }
+
+    /// Skips the objects that are deleted between the listing and their copy.
+    pub async fn copy_prefix(&self, source: &str, destination: &str) {
+        for key in self.list_prefix(source).await {
+            let new_key = key.replacen(source, destination, 1);
+            match self.0.copy(&key.as_str().into(), &new_key.into()).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => panic!("the copy of {key} failed: {error}"),
+            }
+        }
     }
 
     pub async fn has_key(&self, key: &str) -> bool {
