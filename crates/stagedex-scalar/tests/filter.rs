@@ -206,6 +206,71 @@ fn invalid_filters_name_the_cause() {
 }
 
 #[test]
+fn comment_is_never_evaluated() {
+    let select = |filter| select_offsets(Int64Array::from(vec![1, 2]), filter);
+    assert_eq!(
+        select("c = 1 /* ! OR /*! */ c > 1 */ -- /*! */"),
+        Ok(vec![0])
+    );
+    for filter in ["c = 1 /*! OR c > 1 */", "c > 0 /*!50110 AND c = 1 */"] {
+        assert!(select(filter).unwrap_err().message.contains("/*!"));
+    }
+    let texts = StringViewArray::from(vec!["/*! a */", "a"]);
+    assert_eq!(select_offsets(texts, "c = '/*! a */'"), Ok(vec![0]));
+}
+
+#[test]
+fn key_compares_as_text_with_a_column() {
+    let create_column = |text| Arc::new(StringViewArray::from(vec![text])) as ArrayRef;
+    let batch = RecordBatch::try_from_iter([
+        ("id", create_column("2024-01-31")),
+        ("day", create_column("2024-01-31")),
+        ("time", create_column("2024-01-31T00:00:00Z")),
+    ]);
+    let table = MemoryTable::new("id", vec![batch.unwrap()]);
+    let (rows, files) = (table.create_row_space(), MemoryFiles::default());
+    for (text, expected_count) in [
+        ("id = time", 0),
+        ("time = id", 0),
+        ("id < time", 1),
+        ("id = day", 1),
+        ("day = time", 1),
+    ] {
+        let filter = Filter::parse(text, &table.schema).unwrap();
+        let matches = select_rows(
+            &filter,
+            &table.schema,
+            rows.fragments(),
+            &[],
+            &files,
+            &table,
+        );
+        assert_eq!(
+            matches.unwrap().iter_addresses().count(),
+            expected_count,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn unsupported_syntax_does_not_overflow_the_stack() {
+    let pattern = format!("a MATCH_RECOGNIZE(PATTERN ({}", "(".repeat(4000));
+    for filter in [
+        format!("c IN (SELECT 1 FROM {pattern}"),
+        format!("c IN (FROM {pattern}"),
+        format!("c IN (WITH b AS (UPDATE {pattern}"),
+        format!("c IN (WITH b AS (MERGE INTO {pattern}"),
+        format!("c::INT{} = 1", "[]".repeat(2000)),
+        format!("c{} = 1", "::INT".repeat(2000)),
+        format!("c = {}1", "INTERVAL ".repeat(4000)),
+    ] {
+        let error = select_offsets(Int64Array::from(vec![1]), &filter).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::InvalidInput);
+    }
+}
+
+#[test]
 fn filters_near_the_size_limits_work() {
     let numbers: Vec<_> = (1..=50_000).map(|number| (-number).to_string()).collect();
     let column = || Int64Array::from(vec![1, -50_000]);

@@ -55,14 +55,23 @@ impl Predicate {
             Self::Column(column, test) => {
                 test.evaluate(&arrays[*column], rows, check_cancellation)?
             }
-            Self::Compare { columns, results } => {
+            Self::Compare {
+                columns,
+                results,
+                has_key,
+            } => {
                 let [mut left, mut right] = [(); 2].map(|()| Vec::with_capacity(rows.len()));
                 visit_values(&arrays[columns[0]], |value| left.push(value))?;
                 visit_values(&arrays[columns[1]], |value| right.push(value))?;
                 BooleanBuffer::collect_bool(rows.len(), |row| {
                     let pair = left[row].as_ref().zip(right[row].as_ref());
                     pair.is_some_and(|(left, right)| {
-                        results[(compare_values(left, right) as i8 + 1) as usize]
+                        let ordering = if *has_key {
+                            left.cmp(right)
+                        } else {
+                            compare_values(left, right)
+                        };
+                        results[(ordering as i8 + 1) as usize]
                     })
                 })
             }

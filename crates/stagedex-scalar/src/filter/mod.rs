@@ -40,6 +40,8 @@ pub(crate) enum Predicate {
     Compare {
         columns: [usize; 2],
         results: [bool; 3],
+        /// Whether one column is the key, whose text is never compared as a time.
+        has_key: bool,
     },
 }
 

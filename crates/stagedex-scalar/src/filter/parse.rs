@@ -126,7 +126,11 @@ impl Converter<'_> {
                 }
                 let columns = [left.index, right.index];
                 let results = [Less, Equal, Greater].map(|ordering| orderings.contains(&ordering));
-                Ok(Predicate::Compare { columns, results })
+                Ok(Predicate::Compare {
+                    columns,
+                    results,
+                    has_key: left.is_key || right.is_key,
+                })
             }
             (Some(_), None) => {
                 let column = self.resolve_column(left)?;

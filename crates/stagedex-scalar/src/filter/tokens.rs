@@ -1,10 +1,12 @@
 //! Turns filter text into a syntax tree of bounded size and depth.
 
+use std::any::TypeId;
+
 use sqlparser::ast::{Expr, Value};
-use sqlparser::dialect::GenericDialect;
+use sqlparser::dialect::{Dialect, GenericDialect};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 use stagedex_core::{Error, Result};
 
 const MAX_FILTER_BYTES: usize = 512 * 1024;
@@ -27,6 +29,45 @@ const FUNCTION_KEYWORDS: [Keyword; 9] = [
     Keyword::USER,
 ];
 
+/// Every subquery needs one of these. Filters have none, and the parser's recursion limit does not
+/// cover all of their syntax.
+const QUERY_KEYWORDS: [Keyword; 8] = [
+    Keyword::DELETE,
+    Keyword::FROM,
+    Keyword::INSERT,
+    Keyword::MERGE,
+    Keyword::SELECT,
+    Keyword::TABLE,
+    Keyword::UPDATE,
+    Keyword::VALUES,
+];
+
+/// Tokenizes filters as [`GenericDialect`] does, but leaves `/*! */` a comment.
+#[derive(Debug)]
+struct TokenDialect;
+
+impl Dialect for TokenDialect {
+    fn dialect(&self) -> TypeId {
+        GenericDialect.dialect()
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        GenericDialect.is_delimited_identifier_start(character)
+    }
+
+    fn is_identifier_start(&self, character: char) -> bool {
+        GenericDialect.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        GenericDialect.is_identifier_part(character)
+    }
+
+    fn supports_nested_comments(&self) -> bool {
+        true
+    }
+}
+
 pub(super) fn parse_expression(text: &str) -> Result<Expr> {
     if text.len() > MAX_FILTER_BYTES {
         return Err(Error::invalid_input(format!(
@@ -34,8 +75,13 @@ pub(super) fn parse_expression(text: &str) -> Result<Expr> {
             text.len()
         )));
     }
-    let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location();
+    let tokens = Tokenizer::new(&TokenDialect, text).tokenize_with_location();
     let tokens = tokens.map_err(Error::invalid_input)?;
+    if tokens.iter().any(is_executable_comment) {
+        return Err(Error::invalid_input(
+            "a comment starts with /*!, which some databases evaluate and others ignore; remove it",
+        ));
+    }
     if count_operators(tokens.iter().map(|token| &token.token)) > MAX_OPERATOR_COUNT {
         return Err(Error::invalid_input(format!(
             "it has more than {MAX_OPERATOR_COUNT} names and operators; use IN for long lists"
@@ -50,13 +96,20 @@ pub(super) fn parse_expression(text: &str) -> Result<Expr> {
     Ok(expression)
 }
 
-/// Makes the parser accept `IN ()`, and take a word such as `user` for a column, not a function.
+fn is_executable_comment(token: &TokenWithSpan) -> bool {
+    matches!(&token.token, Token::Whitespace(Whitespace::MultiLineComment(text)) if text.starts_with('!'))
+}
+
+/// Makes the parser accept `IN ()`, and take a word such as `user` or `select` for a column.
 fn adjust_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut adjusted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     for mut token in tokens {
         match (&adjusted[..], &mut token.token) {
             (_, Token::Whitespace(_)) => continue,
-            (_, Token::Word(word)) if FUNCTION_KEYWORDS.contains(&word.keyword) => {
+            (_, Token::Word(word))
+                if FUNCTION_KEYWORDS.contains(&word.keyword)
+                    || QUERY_KEYWORDS.contains(&word.keyword) =>
+            {
                 word.keyword = Keyword::NoKeyword;
             }
             ([.., operator, bracket], Token::RParen)
