@@ -40,9 +40,25 @@ pub struct Error {
     pub message: String,
 }
 
+/// Keeps users' text from acting as terminal commands.
+pub fn escape_controls(text: &str) -> String {
+    if !text.contains(char::is_control) {
+        return text.into();
+    }
+    let escape = |character: char| {
+        if character.is_control() {
+            character.escape_default().to_string()
+        } else {
+            character.to_string()
+        }
+    };
+    text.chars().map(escape).collect()
+}
+
 impl Error {
+    /// Control characters are escaped, because `message` may quote input, and is printed and logged.
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
-        let message = message.to_string();
+        let message = escape_controls(&message.to_string());
         Self { kind, message }
     }
 

@@ -17,7 +17,7 @@ mod task;
 pub use aligned_buffer::{AlignedBuffer, copy_aligned};
 pub use cancellation::Cancellation;
 pub use environment::{Environment, SharedEnvironment, SystemEnvironment};
-pub use error::{Error, ErrorKind, Result};
+pub use error::{Error, ErrorKind, Result, escape_controls};
 pub use file::{
     BUFFER_ALIGNMENT, FORMAT_VERSION, FileRef, FileSource, MemoryFiles, RangeRequest,
     split_by_bytes,

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, CommandFactory, FromArgMatches};
-use stagedex_core::{Error, ErrorKind};
+use stagedex_core::{Error, ErrorKind, escape_controls};
 use tracing_subscriber::EnvFilter;
 
 use crate::api::ErrorCode;
@@ -15,18 +15,17 @@ use crate::{commands, roles, system};
 
 const CONFLICT_EXIT_STATUS: u8 = 3;
 
+// A repeated flag overrides a setting of a process. In a client command it is refused, because it
+// may select rows or columns.
 /// Crash-safe distributed builds of vector, text and scalar indexes
 #[derive(Debug, clap::Parser)]
-#[command(
-    name = "stagedex",
-    version,
-    args_override_self = true,
-    max_term_width = 100
-)]
+#[command(name = "stagedex", version, max_term_width = 100)]
 enum Command {
     /// Start a whole cluster on this machine
+    #[command(args_override_self = true)]
     Up(roles::up::UpArgs),
     /// Build three indexes on a temporary cluster while workers fail and queries run
+    #[command(args_override_self = true)]
     Demo(commands::demo::DemoArgs),
     /// Write synthetic Parquet files: id, embedding, title, body and category
     Generate(commands::generate::GenerateArgs),
@@ -51,13 +50,17 @@ enum Command {
     /// Show the leader, the query nodes and the workers
     Cluster(commands::ClientArgs),
     /// Run a coordinator, which plans builds, leases tasks, commits and cleans up
+    #[command(args_override_self = true)]
     Coordinator(roles::coordinator::CoordinatorArgs),
     /// Run a worker, which runs the tasks of builds
+    #[command(args_override_self = true)]
     Worker(roles::worker::WorkerArgs),
     /// Run a query node
+    #[command(args_override_self = true)]
     QueryNode(roles::query_node::QueryNodeArgs),
     /// Run an S3-compatible file store for one machine, with the credentials in AWS_ACCESS_KEY_ID
     /// and AWS_SECRET_ACCESS_KEY
+    #[command(args_override_self = true)]
     Store(roles::store::FileStoreArgs),
 }
 
@@ -122,7 +125,9 @@ pub fn run_command(
     {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            for line in format!("error: {error:#}").lines() {
+                eprintln!("{}", escape_controls(line));
+            }
             get_exit_status(&error)
         }
     }
@@ -196,5 +201,33 @@ mod tests {
     #[test]
     fn command_definitions_are_consistent() {
         add_environment_variables(Command::command()).debug_assert();
+    }
+
+    #[test]
+    fn client_command_refuses_a_repeated_flag_that_has_one_value() {
+        let parse = |line: &str| {
+            let arguments = ["stagedex"].into_iter().chain(line.split(' '));
+            let matches = Command::command().try_get_matches_from(arguments);
+            matches.map(drop).map_err(|error| error.kind())
+        };
+        for line in [
+            "delete t --filter a --filter b",
+            "query t --filter a --filter b",
+            "query t --text a --text b",
+            "build t --vector a --vector b",
+            "table create t --key a --key b",
+            "table restore t --version 1 --version 2",
+            "append t a --format jsonl --format parquet",
+        ] {
+            let expected = clap::error::ErrorKind::ArgumentConflict;
+            assert_eq!(parse(line), Err(expected), "{line}");
+        }
+        for line in [
+            "build t --scalar a --scalar b --url a --url b",
+            "up --data-dir a --workers 1 --workers 2",
+            "worker --store a --threads 1 --threads 2",
+        ] {
+            assert_eq!(parse(line), Ok(()), "{line}");
+        }
     }
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use stagedex_core::escape_controls;
 
 /// Unlike `println!`, it does not panic when the reader of a pipe, such as `head`, has exited.
 pub fn print_line(text: &str) -> Result<()> {
@@ -30,21 +31,6 @@ pub fn format_table<Row: IntoIterator<Item = String>>(
         column.set_padding((0, 2));
     }
     table.trim_fmt()
-}
-
-/// Keeps stored text from acting as terminal commands.
-fn escape_controls(text: &str) -> String {
-    if !text.contains(char::is_control) {
-        return text.into();
-    }
-    let escape = |character: char| {
-        if character.is_control() {
-            character.escape_default().to_string()
-        } else {
-            character.to_string()
-        }
-    };
-    text.chars().map(escape).collect()
 }
 
 pub fn format_count(count: u64) -> String {
