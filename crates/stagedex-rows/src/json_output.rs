@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
+use arrow_array::temporal_conversions::{
+    MICROSECONDS, MILLISECONDS, SECONDS_IN_DAY, timestamp_s_to_datetime,
+};
 use arrow_array::types::{Float32Type, Float64Type};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
-use arrow_schema::{ArrowError, DataType, Field, FieldRef};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, TimeUnit};
 use serde::Serialize;
 use serde_json::Value;
 use stagedex_core::{Error, Result};
@@ -102,10 +105,17 @@ impl EncoderFactory for ScalarEncoders {
             data_type if is_string(data_type) => {
                 let options = FormatOptions::new().with_display_error(false);
                 let formatter = ArrayFormatter::try_new(array, &options)?;
+                let data = array.to_data();
+                // Returns the integer that stores `row` of a temporal array.
+                let count_time_units = move |row: usize| match data_type.primitive_width() {
+                    Some(4) => data.buffer::<i32>(0)[row].into(),
+                    _ => data.buffer::<i64>(0)[row],
+                };
                 Box::new(SerdeEncoder(move |row| {
-                    match formatter.value(row).try_to_string() {
-                        Ok(text) if text != INVALID_DURATION => Value::String(text),
-                        _ => count_time_units(array, row).into(),
+                    let format = || formatter.value(row).try_to_string();
+                    match has_local_time(data_type, || count_time_units(row)).then(format) {
+                        Some(Ok(text)) if text != INVALID_DURATION => Value::String(text),
+                        _ => count_time_units(row).into(),
                     }
                 }))
             }
@@ -115,13 +125,19 @@ impl EncoderFactory for ScalarEncoders {
     }
 }
 
-/// Returns the integer that stores `row` of a temporal array.
-fn count_time_units(array: &dyn Array, row: usize) -> i64 {
-    let data = array.to_data();
-    match array.data_type().primitive_width() {
-        Some(4) => data.buffer::<i32>(0)[row].into(),
-        _ => data.buffer::<i64>(0)[row],
-    }
+/// The formatter panics if a timestamp is within the calendar in UTC, but not in its zone.
+fn has_local_time(data_type: &DataType, count_units: impl Fn() -> i64) -> bool {
+    let units_per_second = match data_type {
+        DataType::Timestamp(TimeUnit::Second, Some(_)) => 1,
+        DataType::Timestamp(TimeUnit::Millisecond, Some(_)) => MILLISECONDS,
+        DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => MICROSECONDS,
+        _ => return true,
+    };
+    let seconds = count_units() / units_per_second;
+    // An offset from UTC is less than a day.
+    [-SECONDS_IN_DAY, SECONDS_IN_DAY]
+        .iter()
+        .all(|&offset| timestamp_s_to_datetime(seconds.saturating_add(offset)).is_some())
 }
 
 /// Encodes what a function returns for each row.

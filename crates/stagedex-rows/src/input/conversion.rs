@@ -3,17 +3,22 @@
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::Float64Type;
+use arrow_array::types::{
+    Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, Float64Type,
+};
 use arrow_array::{Array, ArrayRef, MapArray, StringViewArray, UInt32Array, new_null_array};
 use arrow_cast::display::array_value_to_string;
 use arrow_cast::{CastOptions, cast, cast_with_options};
 use arrow_schema::{ArrowError, DataType};
+use bigdecimal::BigDecimal;
+use serde_json::Value;
 
 use super::ValueError;
 use super::json_values::is_valid_text;
 use super::vectors::convert_vectors;
 use crate::column_type::is_instant_type;
-use crate::leaves::visit_leaves;
+use crate::convert_to_json;
+use crate::leaves::{count_leaves, map_leaf_types, visit_leaves};
 
 /// Whether values of the canonical type `source` may be stored in a column of type `target`.
 /// Tools disagree on widths and units: pandas reads integers with nulls as floats, for example.
@@ -54,21 +59,56 @@ pub(super) fn convert_column(
     if let DataType::FixedSizeList(item, dimension) = target {
         return convert_vectors(array, item, *dimension as usize);
     }
-    convert_exactly(array, canonical_type, target).map_err(|error| {
-        let fails =
-            |&row: &usize| convert_exactly(&array.slice(row, 1), canonical_type, target).is_err();
+    let convert =
+        |array: &ArrayRef| check_precision(convert_exactly(array, canonical_type, target)?);
+    convert(array).map_err(|error| {
+        let fails = |&row: &usize| convert(&array.slice(row, 1)).is_err();
         let Some(row) = (0..array.len()).find(fails) else {
             return ValueError {
                 row: 0,
                 message: error.to_string(),
             };
         };
-        let value = array_value_to_string(array, row).unwrap_or_default();
+        let value = format_value(array, row).unwrap_or_default();
         ValueError {
             row,
             message: format!("{value:.80} cannot be stored exactly as {target}"),
         }
     })
+}
+
+/// Arrow's formatter panics on some times, and JSON has no NaN.
+fn format_value(array: &dyn Array, row: usize) -> Option<String> {
+    if array.data_type().is_numeric() {
+        return array_value_to_string(array, row).ok();
+    }
+    Some(match convert_to_json(&array.slice(row, 1)).ok()?.pop()? {
+        Value::String(text) => text,
+        value => value.to_string(),
+    })
+}
+
+/// No reader checks that a decimal has at most the digits of its type, and a fragment stores only
+/// as many bytes as those need.
+fn check_precision(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
+    fn check_leaf<T: DecimalType>(values: &dyn Array, precision: u8) -> Result<(), ArrowError> {
+        values
+            .as_primitive::<T>()
+            .validate_decimal_precision(precision)
+    }
+    let mut result = Ok(());
+    visit_leaves(&array, array.data_type(), 0, &mut |_, values| {
+        if result.is_ok() {
+            result = match *values.data_type() {
+                DataType::Decimal32(digits, _) => check_leaf::<Decimal32Type>(values, digits),
+                DataType::Decimal64(digits, _) => check_leaf::<Decimal64Type>(values, digits),
+                DataType::Decimal128(digits, _) => check_leaf::<Decimal128Type>(values, digits),
+                DataType::Decimal256(digits, _) => check_leaf::<Decimal256Type>(values, digits),
+                _ => Ok(()),
+            };
+        }
+    });
+    result.map(|()| array)
 }
 
 pub(crate) fn convert_exactly(
@@ -93,7 +133,9 @@ pub(crate) fn convert_exactly(
             .map(|text| text.filter(|text| !text.is_empty()));
         canonical = Arc::new(StringViewArray::from_iter(texts));
     }
-    let converted = cast_with_options(&canonical, target, &strict)?;
+    let converted =
+        cast_with_options(&canonical, &choose_text_leaves(&canonical, target), &strict)?;
+    let converted = cast_with_options(&converted, target, &strict)?;
     let (mut leaves, mut is_exact) = (Vec::new(), true);
     visit_leaves(&converted, target, 0, &mut |_, values| {
         leaves.push(values.slice(0, values.len()))
@@ -107,6 +149,42 @@ pub(crate) fn convert_exactly(
     Ok(converted)
 }
 
+/// Returns `target` with text for each decimal leaf in which `array` has floats. A direct cast
+/// multiplies in `f64`, which invents digits.
+fn choose_text_leaves(array: &dyn Array, target: &DataType) -> DataType {
+    let mut are_floats = vec![false; count_leaves(target)];
+    visit_leaves(array, target, 0, &mut |index, values| {
+        are_floats[index] = values.data_type().is_floating();
+    });
+    let mut are_floats = are_floats.into_iter();
+    map_leaf_types(target, &mut |leaf| match are_floats.next() {
+        Some(true) if leaf.is_decimal() => DataType::Utf8View,
+        _ => leaf.clone(),
+    })
+}
+
+/// Whether each of `decimals` has the shortest digits of its float, and equals it if that is an
+/// integer of up to 64 bits.
+fn has_same_digits(floats: &dyn Array, decimals: &dyn Array) -> Result<bool, ArrowError> {
+    let wide_floats = cast(floats, &DataType::Float64)?;
+    let mut rows = wide_floats.as_primitive::<Float64Type>().iter().enumerate();
+    let parse = |array, row| {
+        array_value_to_string(array, row)
+            .ok()?
+            .parse::<BigDecimal>()
+            .ok()
+    };
+    Ok(rows.all(|(row, float)| match float {
+        None => true,
+        Some(float) if is_64_bit_integer(float) => parse(decimals, row) == float.try_into().ok(),
+        Some(_) => parse(decimals, row) == parse(floats, row),
+    }))
+}
+
+fn is_64_bit_integer(float: f64) -> bool {
+    float.fract() == 0.0 && float.abs() <= u64::MAX as f64
+}
+
 /// `converted` is the result of casting `original`, and neither is nested.
 fn has_same_values(original: &dyn Array, converted: &dyn Array) -> Result<bool, ArrowError> {
     let (source, target) = (original.data_type(), converted.data_type());
@@ -118,6 +196,9 @@ fn has_same_values(original: &dyn Array, converted: &dyn Array) -> Result<bool, 
             .iter()
             .flatten()
             .all(|text| is_valid_text(text, target)));
+    }
+    if source.is_floating() && target.is_decimal() {
+        return has_same_digits(original, converted);
     }
     if !(source.is_floating() && target.is_floating()) {
         return Ok(*cast(converted, source)? == *original);
@@ -137,7 +218,7 @@ pub(super) fn keeps_digits(original: f64, rounded: f64) -> bool {
     if original == rounded || original.is_nan() {
         return true;
     }
-    if original.fract() == 0.0 && original.abs() <= u64::MAX as f64 {
+    if is_64_bit_integer(original) {
         return false;
     }
     let shortest = format!("{original:e}");

@@ -43,14 +43,15 @@ pub fn parse_column_type(
 
 /// The parser recurses, so the depth of parentheses is checked first. Quoted names are skipped.
 fn parse_arrow_type(type_name: &str) -> Option<DataType> {
-    let (mut depth, mut is_quoted) = (0usize, false);
+    let (mut depth, mut open_quote) = (0usize, None);
     let mut characters = type_name.chars();
     while let Some(character) = characters.next() {
-        match character {
-            '\\' if is_quoted => _ = characters.next(),
-            '"' => is_quoted = !is_quoted,
-            '(' if !is_quoted => depth += 1,
-            ')' if !is_quoted => depth = depth.checked_sub(1)?,
+        match (character, open_quote) {
+            ('\\', Some(_)) => _ = characters.next(),
+            (_, Some(quote)) if character == quote => open_quote = None,
+            ('"' | '\'', None) => open_quote = Some(character),
+            ('(', None) => depth += 1,
+            (')', None) => depth = depth.checked_sub(1)?,
             _ => {}
         }
         // A map takes two levels, and a leaf may take one.

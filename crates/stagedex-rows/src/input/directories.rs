@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
 use arrow_cast::{CastOptions, cast_with_options};
+use arrow_schema::DataType;
+use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
 use super::RawBatches;
-use super::json_values::check_value;
+use super::json_numbers::keeps_integer;
+use super::json_values::{check_value, report_unexpected};
 use super::schema_inference::check_schema;
 
 /// Beside these logs lie files whose rows were deleted, rewritten or never committed.
@@ -112,11 +115,29 @@ fn parse_value(text: &str, column_type: &ColumnType) -> Result<ArrayRef> {
         ..CastOptions::default()
     };
     let data_type = get_arrow_type(column_type)?;
-    // The cast would round a decimal, and truncate a time.
-    if text != NULL_PARTITION && (data_type.is_temporal() || data_type.is_decimal()) {
-        check_value(&(*text).into(), &data_type)?;
+    if text != NULL_PARTITION {
+        check_text(&text, &data_type)?;
     }
     cast_with_options(&value, &data_type, &strict).map_err(Error::invalid_input)
+}
+
+/// Applies the rules of JSON where a cast would round a number, truncate a time or invent a list.
+fn check_text(text: &str, data_type: &DataType) -> Result<()> {
+    // Text without digits is NaN, infinity or no number.
+    if data_type.is_floating() && text.contains(|character: char| character.is_ascii_digit()) {
+        let number = Value::from(text.trim().parse().unwrap_or(f64::NAN));
+        if number.is_null() || !keeps_integer(text.trim(), &number) {
+            return Err(report_unexpected(
+                &text,
+                &format!("a value of type {data_type}"),
+            ));
+        }
+        return check_value(&number, data_type);
+    }
+    if data_type.is_temporal() || data_type.is_decimal() || data_type.is_nested() {
+        return check_value(&text.into(), data_type);
+    }
+    Ok(())
 }
 
 fn replace_column(rows: &RecordBatch, name: &str, value: &ArrayRef) -> Result<RecordBatch> {

@@ -25,7 +25,7 @@ pub(super) type RawEntries<'a> = BTreeMap<String, &'a RawValue>;
 /// duration whose number of seconds is in a string.
 pub(super) fn needs_text(value: &Value, data_type: &DataType) -> bool {
     match (value, data_type) {
-        (Value::Number(number), DataType::Float64) => is_large(number),
+        (Value::Number(number), DataType::Float32 | DataType::Float64) => is_large(number),
         // `check_value` refuses every number for a date or a timestamp.
         (Value::Number(_), _) if is_instant_type(data_type) => false,
         (Value::Number(number), _) => number.is_f64() && is_exact_type(data_type),
@@ -94,9 +94,12 @@ pub(super) fn restore_numbers(
         }
         _ => {
             let (exact, expected) = match data_type {
-                DataType::Float64 => (
+                DataType::Float32 | DataType::Float64 => (
                     keeps_integer(text, value).then(|| value.clone()),
-                    "an integer that float64 holds exactly; write it as a string".into(),
+                    format!(
+                        "an integer that {} holds exactly; write it as a string",
+                        data_type.to_string().to_lowercase()
+                    ),
                 ),
                 _ => (
                     convert_exactly(text, data_type),
@@ -140,7 +143,7 @@ fn convert_exactly(text: &str, data_type: &DataType) -> Option<Value> {
 
 /// Whether `text` is a float, which may be rounded, or an integer that `value` preserves. JavaScript
 /// and Go write a large float as an integer: its shortest digits, padded with zeros.
-fn keeps_integer(text: &str, value: &Value) -> bool {
+pub(super) fn keeps_integer(text: &str, value: &Value) -> bool {
     let float = value.as_f64().unwrap_or_default();
     text.contains(['.', 'e', 'E'])
         || text == float.to_string()

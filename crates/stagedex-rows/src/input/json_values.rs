@@ -76,6 +76,7 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
     let expected = match data_type {
         DataType::Utf8View => "a string".into(),
         DataType::FixedSizeList(..) => "an array of numbers".into(),
+        DataType::BinaryView => "two hexadecimal digits for each byte".into(),
         _ => format!("a value of type {data_type}"),
     };
     let has_nanoseconds = matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _));
@@ -84,7 +85,7 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
         Some(text) if has_nanoseconds && exceeds_nanosecond_range(text) => {
             "nanoseconds cover only the years 1678 to 2261, so send null for this time"
         }
-        Some(text) if has_offset(text) && matches!(data_type, DataType::Timestamp(_, None)) => {
+        Some(text) if has_offset(text) && lacks_zone(data_type) => {
             "the column has no zone, so send the time without an offset"
         }
         Some(_) => "round the time to the column's unit",
@@ -158,11 +159,17 @@ pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
     if let Some(scale) = get_decimal_scale(data_type) {
         return parse_decimal(text, scale).is_some();
     }
+    // The parsers of times skip the whitespace around them.
+    let text = if data_type.is_temporal() {
+        text.trim()
+    } else {
+        text
+    };
     let has_precision =
         |unit| parse_instant(text).is_none_or(|nanoseconds| is_whole_units(nanoseconds, unit));
     match data_type {
         _ if data_type.is_temporal() && exceeds_nanoseconds(text) => false,
-        DataType::Timestamp(_, None) | DataType::Date64 if has_offset(text) => false,
+        _ if lacks_zone(data_type) && has_offset(text) => false,
         DataType::Timestamp(unit, _) => has_precision(*unit),
         DataType::Date64 => has_precision(TimeUnit::Millisecond),
         DataType::Date32 => parse_instant(text)
@@ -172,8 +179,14 @@ pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
             nanoseconds.is_none_or(|nanoseconds| is_whole_units(nanoseconds.into(), *unit))
         }
         DataType::Boolean => false,
+        // The decoder would take a last, single hexadecimal digit for a byte.
+        DataType::BinaryView | DataType::FixedSizeBinary(_) => text.len().is_multiple_of(2),
         _ => !(data_type.is_numeric() || data_type.is_nested()),
     }
+}
+
+fn lacks_zone(data_type: &DataType) -> bool {
+    is_instant_type(data_type) && !matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 
 fn is_whole_units(nanoseconds: i128, unit: TimeUnit) -> bool {

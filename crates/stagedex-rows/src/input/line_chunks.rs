@@ -11,6 +11,7 @@ use stagedex_core::{Error, Result};
 
 use super::expansion::TOTAL_LIMIT;
 use super::source::Source;
+use super::utf16::Utf16Checker;
 
 pub(super) const MAX_LINE_BYTES: u64 = 16 << 20;
 const GZIP_MAGIC: &[u8] = &[0x1F, 0x8B];
@@ -52,13 +53,19 @@ fn open_text(source: &Source) -> io::Result<Box<dyn BufRead>> {
     let text = DecodeReaderBytesBuilder::new()
         .utf8_passthru(true)
         .strip_bom(true)
-        .build(bytes);
+        .build(Utf16Checker::new(bytes));
     Ok(Box::new(BufReader::with_capacity(256 << 10, text)))
 }
 
 fn report_read_error(error: io::Error) -> Error {
     if error.raw_os_error().is_some() {
         return Error::internal(error);
+    }
+    if let Some(cause) = error
+        .get_ref()
+        .and_then(|cause| cause.downcast_ref::<Error>())
+    {
+        return cause.clone();
     }
     Error::invalid_input(format!(
         "the compressed data is truncated or corrupt: {error}"

@@ -28,6 +28,7 @@ mod survey;
 mod thrift_cursor;
 mod time_survey;
 mod untyped_survey;
+mod utf16;
 mod vectors;
 mod widening;
 

@@ -18,6 +18,8 @@ use crate::{create_arrow_schema, format_column_type};
 const MAX_BATCH_BYTES: u64 = 8 << 20;
 const MAX_BATCH_ROW_COUNT: u64 = 8192;
 const MAX_ROW_BYTES: u64 = 32 << 20;
+/// Other extension types are stored as their storage types, which hold their values.
+const PANDAS_PERIOD: &str = "pandas.period";
 
 /// Whether an input may lack a column of the table that is not optional.
 #[derive(Clone, Copy, PartialEq)]
@@ -142,10 +144,6 @@ impl Normalizer {
             .zip(rows.columns());
         let mut omissions = Omissions::new();
         for ((column, source), values) in columns {
-            // The index of a data frame is not one of its user's columns.
-            if is_pandas_index(&Field::new(&column.name, values.data_type().clone(), true)) {
-                continue;
-            }
             let column_path = vec![column.name.clone()];
             if source.index.is_none() {
                 omissions.insert(column_path, BooleanBuffer::new_set(values.len()));
@@ -229,6 +227,12 @@ fn match_columns(
                 "the table has this column, but the input does not",
             ));
         };
+        if field.extension_type_name() == Some(PANDAS_PERIOD) {
+            return Err(Error::invalid_input(format!(
+                "type {PANDAS_PERIOD} is not supported, because its values are ordinals without \
+                 their frequency; convert them with to_timestamp()"
+            )));
+        }
         let canonical_type = canonicalize_type(field.data_type(), &DataType::Null)?;
         if !is_convertible(&canonical_type, &column_type) {
             let (actual, expected) = (field.data_type(), format_column_type(&column.column_type));

@@ -258,6 +258,23 @@ fn no_column_is_dropped_or_invented_but_the_row_numbers_of_pandas() {
 }
 
 #[test]
+fn stored_pandas_index_is_omitted_like_any_column() {
+    let rows = create_batch([("id", create_ids(1)), ("__index_level_0__", create_ids(1))]);
+    let (schema, _) = load_first(&create_inputs(&rows)[0]).unwrap();
+    let keys = create_inputs(&create_batch([("id", create_ids(1))]));
+    let line = create_input(InputFormat::JsonLines, r#"{"id": 0}"#);
+    for input in keys.into_iter().chain([line]) {
+        let part = input.split_parts(1).unwrap().remove(0);
+        let mut batches = input.read_partial_rows(&part, &schema).unwrap();
+        let omissions = batches.next().unwrap().unwrap().omissions;
+        assert_eq!(
+            Vec::from_iter(omissions.into_keys()),
+            [["__index_level_0__"]]
+        );
+    }
+}
+
+#[test]
 fn an_input_without_rows_fixes_no_schema_and_fits_any() {
     let (schema, _) = load_first(&create_inputs(&create_sample())[0]).unwrap();
     let empty = create_inputs(&create_batch([("other", create_ids(0))]));
@@ -321,6 +338,21 @@ fn a_time_beyond_the_calendar_is_the_number_of_its_units() {
     assert_eq!(convert_to_json(&dates), Ok(vec![json!(i32::MAX)]));
     let durations = DurationSecondArray::from(vec![i64::MAX]);
     assert_eq!(convert_to_json(&durations), Ok(vec![json!(i64::MAX)]));
+}
+
+#[test]
+fn a_local_time_beyond_the_calendar_is_the_number_of_its_units() {
+    let (first_second, last_second) = (-8_334_601_228_800, 8_210_266_876_799);
+    for (zone, seconds) in [
+        ("+01:00", last_second),
+        ("Asia/Tokyo", last_second),
+        ("-01:00", first_second),
+    ] {
+        let times = TimestampSecondArray::from(vec![seconds]).with_timezone(zone);
+        assert_eq!(convert_to_json(&times), Ok(vec![json!(seconds)]));
+        let times = TimestampMillisecondArray::from(vec![seconds * 1000]).with_timezone(zone);
+        assert_eq!(convert_to_json(&times), Ok(vec![json!(seconds * 1000)]));
+    }
 }
 
 fn create_stream_input(column: impl Array + 'static) -> Input {

@@ -258,3 +258,16 @@ fn the_page_budget_does_not_limit_a_large_compressible_row_group() {
         3000
     );
 }
+
+#[test]
+fn quotes_in_a_declared_type_do_not_hide_its_depth() {
+    for name in [r#"'"'"#, r#"'\'"'"#, r#"'('"#] {
+        let parse = |depth| {
+            let lists = format!("{}Int64{}", "List(".repeat(depth), ")".repeat(depth));
+            let type_name = format!(r#"Struct("a'": List(Int64, field: {name}), "b": {lists})"#);
+            stagedex_rows::parse_column_type("value", &type_name, None)
+        };
+        parse(15).unwrap();
+        assert_eq!(parse(50_000).unwrap_err().kind, ErrorKind::InvalidInput);
+    }
+}

@@ -2,6 +2,7 @@
 
 mod arrow_types;
 mod common;
+mod conversions;
 mod directories;
 mod inference;
 mod json_lines;
