@@ -120,6 +120,21 @@ def test_connection_reads_its_writes_on_another_node(lagging_cluster: tuple[Clus
     assert stale_count > 0, "the query node never lagged, so the test proves nothing"
 
 
+def test_connection_reads_its_new_columns_on_another_node(lagging_cluster):
+    cluster, lagging_url = lagging_cluster
+
+    def route_request(path, forward):
+        return forward(lagging_url if path.endswith("/query") else cluster.list_urls()[0])
+
+    with start_proxy(route_request) as url:
+        table = cluster.connect([url]).create_table("columns", schema={"id": "Int64"})
+        for key in range(10):
+            table.add([{"id": key}])
+            assert table.search().version(None).to_arrow().num_rows == key + 1
+            table.add_column(f"column{key}", "Int64")
+            assert table.search().select(f"column{key}").to_arrow().num_rows == key + 1
+
+
 def test_connection_never_reads_a_table_that_it_replaced(split_connection):
     for key in range(10):
         table = split_connection.create_table("replaced")

@@ -514,3 +514,18 @@ def test_invalid_schema_creates_no_table(connection, schema, message):
     with pytest.raises(stagedex.InvalidInputError, match=message):
         connection.create_table("invalid-schema", schema=schema)
     assert "invalid-schema" not in connection.list_tables()
+
+
+def test_errors_have_no_control_characters(cluster, table, tmp_path, capfd):
+    escape = "\x1b[2J\x9b"
+    table.add([{"id": 1, "time": NOON}])
+    with pytest.raises(stagedex.InvalidInputError) as error:
+        table.add(pa.table({"id": [2], "time": [escape]}))
+    messages = [str(error.value)]
+    # The service refuses the first file, and the command the second.
+    for name in [f"{escape}.parquet", f"{escape}.txt"]:
+        (tmp_path / name).write_text("invalid")
+        with pytest.raises(subprocess.CalledProcessError):
+            cluster.run_command("append", table.name, str(tmp_path / name))
+        messages.append(capfd.readouterr().err.strip())
+    assert all(message.isprintable() and "[2J" in message for message in messages), messages

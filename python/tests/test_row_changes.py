@@ -4,6 +4,8 @@ import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 import stagedex
@@ -55,3 +57,41 @@ def test_switch_of_the_embedding_model_fails_no_query(connection: stagedex.Conne
     table.drop_index("old")
     assert table.search([0.5, 0.5, -2000]).limit(1).to_list()[0]["id"] == 2000
     assert table.verify()["ok"]
+
+
+@pytest.mark.parametrize(
+    "convert_rows",
+    [
+        pd.DataFrame,
+        pd.Series,
+        lambda rows: pl.Series(rows, dtype=pl.Object),
+        lambda rows: pl.DataFrame(
+            {"id": [0, 1], "x": pl.Series([row["x"] for row in rows], dtype=pl.Object)}
+        ),
+    ],
+)
+def test_dicts_in_a_frame_or_a_series_keep_their_omissions(table, convert_rows):
+    table.add([{"id": key, "x": {"a": 1, "b": {"c": 2, "d": 3}}} for key in range(2)])
+    rows = [{"id": 0, "x": {"a": 5, "b": {"c": None}}}, {"id": 1, "x": {"b": {"d": 6}}}]
+    with pytest.raises(stagedex.InvalidInputError, match="omit"):
+        table.upsert(convert_rows(rows))
+    table.update(convert_rows(rows))
+    assert table.search().select("x").to_arrow()["x"].to_pylist() == [
+        {"a": 5, "b": {"c": None, "d": 3}},
+        {"a": 1, "b": {"c": 2, "d": 6}},
+    ]
+
+
+def test_series_of_dicts_keeps_the_columns_that_each_omits(products):
+    products.update(pd.Series([{"id": 1, "category": 7}, {"id": 2, "title": "cap"}]))
+    assert get_row(products, 1) == {"id": 1, "title": "blue shoes", "category": 7}
+    assert get_row(products, 2) == {"id": 2, "title": "cap", "category": 2}
+
+
+def test_stored_pandas_index_is_never_erased(table):
+    table.add(pd.DataFrame({"id": [1, 2, 3], "price": 10}, index=[7001, 7005, 7006]))
+    table.update([{"id": 1, "price": 11}])
+    with pytest.raises(stagedex.InvalidInputError, match="__index_level_0__"):
+        table.upsert(pd.DataFrame({"id": [2], "price": 12}))
+    labels = table.search().select("__index_level_0__").to_arrow()["__index_level_0__"]
+    assert labels.to_pylist() == [7001, 7005, 7006]

@@ -186,7 +186,7 @@ def test_key_keeps_its_type(table, key_type):
         ([{"id": 4, "embedding": [1.0, "2"]}], "column 'embedding'"),
         ([{"id": 4}, {"id": 5, "color": "red"}], "color"),
         ([{"id": 4}, {"id": "five"}], "column 'id'"),
-        (pd.DataFrame({"id": [4, "five"]}), "column id"),
+        (pd.DataFrame({"id": [4, "five"]}), "column 'id'"),
         ({"id": 4}, r"rows\[0\] has type str"),
     ],
 )

@@ -5,34 +5,45 @@ import decimal
 import math
 import numbers
 import re
-from collections.abc import Collection, Sequence
+from collections import UserString
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from .errors import InvalidInputError
 
 # Strings, quoted names and comments are matched so that a question mark in them is skipped.
-_TOKEN_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|--[^\n]*|/\*.*?\*/|(\?)""", re.DOTALL)
+_TOKEN_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|--[^\n]*|/\*|\?""")
+# Block comments nest, and quotes mean nothing in them.
+_COMMENT_PATTERN = re.compile(r"/\*|\*/")
 
 
 def bind_values(predicate: str, values: Sequence[object]) -> str:
     """Replace each `?` in `predicate` with the SQL literal of the next of `values`."""
-    placeholder_count = _TOKEN_PATTERN.findall(predicate).count("?")
-    if placeholder_count != len(values):
+    offsets = list(_find_placeholders(predicate))
+    if len(offsets) != len(values):
         raise InvalidInputError(
-            f"predicate has {placeholder_count} placeholders, but {len(values)} values were given"
+            f"predicate has {len(offsets)} placeholders, but {len(values)} values were given"
         )
-    literals = map(_format_literal, values)
-
-    def replace_token(token: re.Match[str]) -> str:
-        if not token[1]:
-            return token[0]
-        literal = next(literals)
+    bound_text, start = "", 0
+    for offset, literal in zip(offsets, map(_format_literal, values), strict=True):
+        bound_text += predicate[start:offset]
         # After a comma, a collection is the array of `array_has_any` or `array_has_all`.
-        if literal.startswith("(") and predicate[: token.start()].rstrip().endswith(","):
+        if literal.startswith("(") and bound_text.rstrip().endswith(","):
             literal = f"[{literal[1:-1]}]"
         # The spaces keep a literal from merging with an adjacent token, as in `-` and `-1`.
-        return f" {literal} "
+        bound_text += f" {literal} "
+        start = offset + 1
+    return bound_text + predicate[start:]
 
-    return _TOKEN_PATTERN.sub(replace_token, predicate)
+
+def _find_placeholders(predicate: str) -> Iterator[int]:
+    offset = comment_depth = 0
+    while token := (_COMMENT_PATTERN if comment_depth else _TOKEN_PATTERN).search(
+        predicate, offset
+    ):
+        offset = token.end()
+        comment_depth += {"/*": 1, "*/": -1}.get(token[0], 0)
+        if token[0] == "?":
+            yield token.start()
 
 
 def _format_literal(value: object) -> str:
@@ -43,14 +54,32 @@ def _format_literal(value: object) -> str:
             return str(value).upper()
         case str():
             return "'" + value.replace("'", "''") + "'"
+        # These have no literal, although they pass for a number or a collection.
+        case _ if _is_ambiguous(value):
+            pass
         case numbers.Integral():
             return str(int(value))
         case decimal.Decimal() if value.is_finite():
             return f"{value:f}"
-        case numbers.Real() if math.isfinite(value):
-            return repr(float(value))
-        case datetime.date() | datetime.time():
+        case numbers.Real() if math.isfinite(value) and (number := float(value)) == value:
+            # The shortest digits of a large float would name another integer.
+            is_integer = number.is_integer() and abs(number) <= 2**64
+            return f"{number:.1f}" if is_integer else repr(number)
+        # `NaT` is a `datetime` that differs from itself.
+        case datetime.date() | datetime.time() if value == value:  # noqa: PLR0124
             return _format_literal(value.isoformat())
-        case Collection() if not isinstance(value, bytes | bytearray | dict):
+        case Collection() if getattr(value, "ndim", 1) > 0:
             return "(" + ", ".join(map(_format_literal, value)) + ")"
-    raise InvalidInputError(f"{value!r} cannot be a value in a predicate")
+    raise InvalidInputError(
+        f"{value!r:.200} of type {type(value).__name__} cannot be a value in a predicate; pass a "
+        "string, a finite number, a boolean, a date, a time, None, or a list or a column of those"
+    )
+
+
+def _is_ambiguous(value: object) -> bool:
+    """Whether `value` is binary data, a mapping, a data frame or a numpy duration."""
+    return (
+        isinstance(value, bytes | bytearray | memoryview | Mapping | UserString)
+        or hasattr(type(value), "columns")
+        or type(value).__name__ == "timedelta64"
+    )

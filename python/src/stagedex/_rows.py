@@ -8,7 +8,7 @@ from typing import Any, Protocol
 
 import pyarrow as pa
 
-from ._times import check_times
+from ._values import convert_values
 from .errors import InvalidInputError
 from .responses import ColumnDescription
 
@@ -31,6 +31,8 @@ class ArrowStream(Protocol):
 
 
 Rows = ArrowStream | Iterable[Mapping[str, Any]]
+# The objects of some columns and their array, by the index of the column.
+_ObjectColumns = dict[int, tuple[list[Any], pa.Array]]
 
 
 def read_batches(
@@ -86,30 +88,64 @@ def _split_batch(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
         yield batch.slice(offset, slice_row_count)
 
 
-def _is_data_frame(rows: object, module_name: str) -> bool:
+def _is_instance(rows: object, module_name: str, class_name: str) -> bool:
     module = sys.modules.get(module_name)
-    return module is not None and isinstance(rows, module.DataFrame)
+    return module is not None and isinstance(rows, getattr(module, class_name))
 
 
 def _convert_to_arrow(rows: Any, get_columns: Callable[[], list[ColumnDescription]]) -> Any:
-    if _is_data_frame(rows, "pandas"):
-        return _convert_pandas(_reset_named_index(rows))
-    if _is_data_frame(rows, "polars"):
-        return rows.to_arrow()
-    if hasattr(rows, "__arrow_c_stream__"):
+    try:
+        if _is_instance(rows, "pandas", "DataFrame"):
+            return _convert_pandas(_reset_named_index(rows))
+        if _is_instance(rows, "polars", "DataFrame"):
+            return _convert_polars(rows)
+    except (pa.ArrowException, OverflowError, ValueError) as error:
+        raise InvalidInputError("; ".join(map(str, error.args))) from error
+    if hasattr(rows, "__arrow_c_stream__") and not _has_objects(rows):
         return rows
     return _convert_dicts(list(rows), get_columns)
 
 
+def _has_objects(values: Any) -> bool:
+    """Whether `values` is a series or an index of Python objects, which have no Arrow type yet."""
+    if _is_instance(values, "polars", "Series"):
+        return bool(values.dtype == sys.modules["polars"].Object)
+    if _is_instance(values, "pandas", "Series") or _is_instance(values, "pandas", "Index"):
+        return bool(getattr(values.dtype, "categories", values).dtype == object)
+    return False
+
+
 def _convert_pandas(frame: Any) -> pa.Table:
-    try:
-        # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
-        table = pa.Table.from_pandas(frame)
-    except (pa.ArrowException, OverflowError) as error:
-        raise InvalidInputError("; ".join(map(str, error.args))) from error
-    for field, (_, values) in zip(table.schema, frame.items(), strict=False):
-        if values.dtype == object:
-            check_times(field.name, values, field.type)
+    columns = [values for _, values in frame.items()]
+    typed_frame = frame.copy(deep=False)
+    for index, values in enumerate(columns):
+        if _has_objects(values):
+            typed_frame.isetitem(index, False)
+    columns += map(frame.index.get_level_values, range(frame.index.nlevels))
+    object_columns = _convert_object_columns(columns, is_nan_null=True)
+    # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
+    return _replace_columns(pa.Table.from_pandas(typed_frame), object_columns)
+
+
+def _convert_polars(frame: Any) -> pa.Table:
+    # `to_arrow` gives the addresses of objects.
+    object_columns = _convert_object_columns(frame.get_columns(), is_nan_null=False)
+    return _replace_columns(frame.to_arrow(), object_columns)
+
+
+def _convert_object_columns(columns: list[Any], *, is_nan_null: bool) -> _ObjectColumns:
+    converted = {}
+    for index, column in enumerate(columns):
+        if _has_objects(column):
+            values = column.to_list()
+            converted[index] = values, convert_values(column.name, values, is_nan_null=is_nan_null)
+    return converted
+
+
+def _replace_columns(table: pa.Table, object_columns: _ObjectColumns) -> pa.Table:
+    for index, (values, array) in object_columns.items():
+        name = table.field(index).name
+        table = _add_field_markers(table.set_column(index, name, array), name, values, array.type)
     return table
 
 
@@ -134,11 +170,11 @@ def _convert_dicts(
     arrays = {}
     for name in dict.fromkeys(itertools.chain(itertools.chain.from_iterable(rows), column_types)):
         values = [row.get(name) for row in rows]
-        try:
-            arrays[name] = _convert_values(values, column_types.get(name))
-        except (pa.ArrowException, OverflowError) as error:
-            raise InvalidInputError(f"column {name!r}: {error}") from error
-        check_times(name, values, arrays[name].type)
+        array = convert_values(name, values, is_nan_null=False)
+        # The service stores vectors as float32, so wider elements would only lengthen the upload.
+        if column_types.get(name) == "vector" and array.type == pa.list_(pa.float64()):
+            array = array.cast(pa.list_(pa.float32()), safe=False)
+        arrays[name] = array
     fields = [
         pa.field(name, array.type, metadata=_INFERRED_TYPE_METADATA)
         for name, array in arrays.items()
@@ -148,10 +184,18 @@ def _convert_dicts(
         if array.null_count:
             marker = pa.field(f"omits {name}", pa.bool_(), metadata={_OMISSION_METADATA_KEY: name})
             table = table.append_column(marker, pa.array([name not in row for row in rows]))
-        for path, is_omitted in _find_omitted_fields((row.get(name) for row in rows), array.type):
-            metadata = {_OMISSION_METADATA_KEY: name, _OMITTED_FIELD_METADATA_KEY: json.dumps(path)}
-            marker = pa.field(f"omits {name} {path}", pa.bool_(), metadata=metadata)
-            table = table.append_column(marker, pa.array(is_omitted))
+        table = _add_field_markers(table, name, (row.get(name) for row in rows), array.type)
+    return table
+
+
+def _add_field_markers(
+    table: pa.Table, name: str, values: Iterable[Any], data_type: pa.DataType
+) -> pa.Table:
+    """Mark the struct fields that `values`, the objects of the column `name`, omit."""
+    for path, is_omitted in _find_omitted_fields(values, data_type):
+        metadata = {_OMISSION_METADATA_KEY: name, _OMITTED_FIELD_METADATA_KEY: json.dumps(path)}
+        marker = pa.field(f"omits {name} {path}", pa.bool_(), metadata=metadata)
+        table = table.append_column(marker, pa.array(is_omitted))
     return table
 
 
@@ -169,22 +213,3 @@ def _find_omitted_fields(
         field_values = [value.get(field.name) if value else None for value in dicts]
         for path, is_omitted in _find_omitted_fields(field_values, field.type):
             yield [field.name, *path], is_omitted
-
-
-def _convert_values(values: list[Any], column_type: str | None) -> pa.Array:
-    match next((value for value in values if value is not None), None):
-        case [float(), *_]:
-            # Inferring the type would visit every element twice.
-            array = pa.array(values, pa.list_(pa.float64()))
-        case _:
-            try:
-                array = pa.array(values)
-            except OverflowError:
-                # pyarrow infers no unsigned type, and would truncate a float to an explicit one.
-                if not all(value is None or type(value) is int for value in values):
-                    raise
-                array = pa.array(values, pa.uint64())
-    # The service stores vectors as float32, so wider elements would only lengthen the upload.
-    if column_type == "vector" and array.type == pa.list_(pa.float64()):
-        return array.cast(pa.list_(pa.float32()), safe=False)
-    return array

@@ -142,10 +142,16 @@ class Query:
         return self._replace_fields(timeout_ms=round(seconds * 1000))
 
     def execute(self) -> QueryResult:
-        if "version" in self._fields:
+        if self._fields.get("version") is not None:
             return self._send_request()
         min_version, start_time = self._tracker.version, time.monotonic()
-        result = self._send_request()
+        try:
+            result = self._send_request()
+        except InvalidInputError:
+            # An error names no version, and an older one may lack a column or an index.
+            if self._fields.get("consistency") == "strong":
+                raise
+            result = self.consistency("strong")._send_request()
         # `staleness_ms` is rounded down.
         latest_time = start_time - (result.staleness_ms + 1) / 1000
         if result.version < min_version or not self._tracker.is_after_reset(latest_time):
@@ -173,7 +179,14 @@ class Query:
         return rows
 
     def to_pandas(self) -> "pandas.DataFrame":
-        frame: pandas.DataFrame = self.to_arrow().to_pandas()
+        """Return the rows. An integer column with a null has a nullable dtype, such as `Int64`."""
+        table = self.to_arrow()
+        # By default, integers beside a null become floats, which round them.
+        frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
+        for name, column in zip(table.column_names, table.columns, strict=True):
+            if pa.types.is_integer(column.type) and column.null_count:
+                prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
+                frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
         return frame
 
     def to_polars(self) -> "polars.DataFrame":

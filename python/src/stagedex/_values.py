@@ -1,0 +1,183 @@
+"""Conversion of Python objects to an Arrow array, without changing any value.
+
+pyarrow infers one type for objects of different types, and casts them to it unchecked. So it is
+given only the values of one leaf at a time, after they were found to be of one kind.
+"""
+
+import datetime
+import decimal
+import itertools
+import numbers
+import sys
+from collections.abc import Mapping, ValuesView
+from types import NoneType
+from typing import Any
+
+import pyarrow as pa
+
+from .errors import InvalidInputError
+
+# The first entry that matches a type applies: a `bool` is an `int`, and a `datetime` is a `date`.
+_KINDS: list[tuple[Any, type]] = [
+    (bool, bool),
+    (numbers.Real | decimal.Decimal, numbers.Number),
+    (str, str),
+    (bytes | bytearray | memoryview, bytes),
+    (datetime.datetime, datetime.datetime),
+    (datetime.date, datetime.date),
+    (datetime.time, datetime.time),
+    (datetime.timedelta, datetime.timedelta),
+    (Mapping, dict),
+    (list | tuple | set | ValuesView, list),
+]
+
+
+def convert_values(column_name: object, values: list[Any], *, is_nan_null: bool) -> pa.Array:
+    """Return `values` as an array, or raise `InvalidInputError` if no type keeps all of them."""
+    try:
+        return _convert_level(values, is_nan_null)
+    except (pa.ArrowException, ArithmeticError, RecursionError, TypeError, ValueError) as error:
+        raise InvalidInputError(f"column {column_name!r}: {error}") from error
+
+
+def _get_kind(value_type: type) -> type:
+    """Return the type that stands for all types whose values may share an array."""
+    if numpy := sys.modules.get("numpy"):
+        # numpy registers `timedelta64` as an integer, and `bool_` as no number.
+        numpy_kinds = [(numpy.timedelta64,) * 2, (numpy.bool_, bool), (numpy.ndarray, list)]
+    else:
+        numpy_kinds = []
+    kinds = (kind for types, kind in numpy_kinds + _KINDS if issubclass(value_type, types))
+    return next(kinds, value_type)
+
+
+def _is_nan(number: Any) -> bool:
+    return bool(number != number)  # noqa: PLR0124
+
+
+def _create_change_error(value: object, reason: str) -> ValueError:
+    return ValueError(
+        f"{value!r:.80} cannot be stored exactly {reason}; "
+        "give the column values of one type, or pass an Arrow table with an explicit type"
+    )
+
+
+def _convert_level(values: list[Any], is_nan_null: bool) -> pa.Array:
+    value_types = set(map(type, values))
+    if value_types <= {float, NoneType}:
+        floats = pa.array(values, pa.float64(), from_pandas=is_nan_null)
+        return floats if floats.null_count < len(values) else pa.nulls(len(values))
+    pandas = sys.modules.get("pandas")
+    null_types = value_types & {type(pandas.NaT), type(pandas.NA)} if pandas else set()
+    nan_types = {each for each in value_types if is_nan_null and _get_kind(each) is numbers.Number}
+    if null_types or nan_types:
+
+        def is_missing(value: Any) -> bool:
+            return type(value) in null_types or (type(value) in nan_types and _is_nan(value))
+
+        values = [None if is_missing(value) else value for value in values]
+        value_types = set(map(type, values))
+    value_types.discard(NoneType)
+    if not value_types:
+        return pa.nulls(len(values))
+    first_value = next(value for value in values if value is not None)
+    kind = _get_kind(type(first_value))
+    if other_types := {each for each in value_types if _get_kind(each) is not kind}:
+        other_value = next(value for value in values if type(value) in other_types)
+        raise _create_change_error(other_value, f"beside {first_value!r:.80}")
+    if kind is list:
+        return _convert_lists(values, value_types, is_nan_null)
+    if kind is dict:
+        return _convert_structs(values, is_nan_null)
+    if kind is numbers.Number:
+        return _convert_numbers(values, value_types)
+    array = _create_array(values)
+    if kind in (datetime.datetime, datetime.time, datetime.timedelta):
+        _check_times(values, array.type)
+    return array
+
+
+def _create_array(values: list[Any], data_type: pa.DataType = None, **options: bool) -> pa.Array:
+    array = pa.array(values, data_type, **options)
+    if isinstance(array, pa.ChunkedArray):
+        # The values exceed 32-bit offsets, which only those of a large type can replace.
+        if pa.types.is_list(array.type):
+            return pa.array(values, pa.large_list(array.type.value_type), **options)
+        is_string = pa.types.is_string(array.type)
+        return pa.array(values, pa.large_string() if is_string else pa.large_binary())
+    return array
+
+
+def _create_null_mask(values: list[Any]) -> pa.Array:
+    return pa.array([value is None for value in values], pa.bool_())
+
+
+def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool) -> pa.Array:
+    numpy = sys.modules.get("numpy")
+    if numpy and value_types == {numpy.ndarray}:
+        dtypes = {value.dtype for value in values if value is not None}
+        if len(dtypes) == 1 and dtypes.pop().kind in "biufmM":
+            return _create_array(values, from_pandas=is_nan_null)
+    if numpy and any(issubclass(each, numpy.ndarray) for each in value_types):
+        # `tolist` makes masked elements `None`, but times with nanoseconds integers.
+        values = [
+            value.tolist()
+            if isinstance(value, numpy.ndarray) and value.dtype.kind not in "mM"
+            else value
+            for value in values
+        ]
+    lists = [() if value is None else value for value in values]
+    items = _convert_level(list(itertools.chain.from_iterable(lists)), is_nan_null)
+    offsets = pa.array([0, *itertools.accumulate(map(len, lists))], pa.int32())
+    return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
+
+
+def _convert_structs(values: list[Any], is_nan_null: bool) -> pa.Array:
+    dicts: list[Any] = [{} if value is None else value for value in values]
+    keys = dict.fromkeys(itertools.chain.from_iterable(dicts))
+    for key in keys:
+        if not isinstance(key, str):
+            raise _create_change_error(key, "as the name of a field, which must be a string")
+    if not keys:
+        return pa.array([None if value is None else {} for value in values])
+    # The fields have the order that they have in a table that pyarrow converted.
+    names = [field.name for field in pa.infer_type([keys])]
+    fields = [_convert_level([entry.get(name) for entry in dicts], is_nan_null) for name in names]
+    return pa.StructArray.from_arrays(fields, names, mask=_create_null_mask(values))
+
+
+def _convert_numbers(values: list[Any], value_types: set[type]) -> pa.Array:
+    if len(value_types) > 1:
+        values = _unify_numbers(values, value_types)
+    try:
+        return pa.array(values)
+    except OverflowError:
+        # pyarrow infers no unsigned type.
+        return pa.array(values, pa.uint64())
+
+
+def _unify_numbers(values: list[Any], value_types: set[type]) -> list[Any]:
+    """Return `values` as one of `int`, `Decimal` and `float`."""
+    integer_types = {each for each in value_types if issubclass(each, numbers.Integral)}
+    values = [int(value) if type(value) in integer_types else value for value in values]
+    if integer_types == value_types:
+        return values
+    is_decimal = all(issubclass(each, decimal.Decimal) for each in value_types - integer_types)
+    number_type = decimal.Decimal if is_decimal else float
+    converted = [None if value is None else number_type(value) for value in values]
+    for value, number in zip(values, converted, strict=True):
+        if number != value and not _is_nan(value):
+            raise _create_change_error(value, f"as {number_type.__name__}")
+    return converted
+
+
+def _check_times(values: list[Any], data_type: pa.DataType) -> None:
+    keeps_zone = getattr(data_type, "tz", None) is not None
+    for value in values:
+        # These are attributes of pandas' `Timestamp` and `Timedelta`.
+        nanoseconds = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
+        has_zone = getattr(value, "tzinfo", None) is not None
+        if value is not None and (
+            has_zone != keeps_zone or (nanoseconds and data_type.unit != "ns")
+        ):
+            raise _create_change_error(value, f"as {data_type}, the type inferred for its column")
