@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from cluster import start_cluster, wait_until
 from pyarrow.fs import FileSelector, FileType
-from stagedex import ScalarIndex, TextIndex, VectorIndex
+from stagedex import InvalidInputError, ScalarIndex, TextIndex, VectorIndex
 
 
 @pytest.fixture(scope="module")
@@ -142,6 +142,14 @@ def test_dry_run_takes_its_rates_from_the_last_build(connection):
         reference = plan["reference_build"]
         assert (reference["build_id"], reference["row_count"]) == (status["build_id"], 200)
         assert plan["thread_count"] == 7
+
+
+def test_dry_run_refuses_a_thread_memory_without_its_unit(products):
+    index = TextIndex("title")
+    with pytest.raises(InvalidInputError, match="thread_memory_bytes"):
+        products.plan_build(index, fleet={"thread_memory_bytes": 3})
+    plan = products.plan_build(index, fleet={"thread_memory_bytes": 3 << 20})
+    assert plan["task_memory_limit_bytes"] == 128 << 20
 
 
 def test_rebuild_writes_the_key_lookup_that_the_next_write_needs(connection):

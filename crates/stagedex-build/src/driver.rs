@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_table::{Change, Manifest, Operation, TableState};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SemaphorePermit};
 
 use crate::announcer::{ANNOUNCEMENT_INTERVAL, Announcer};
 use crate::build_kind::{BuildKind, BuildView};
@@ -32,6 +32,9 @@ pub(crate) struct Driver<'a> {
     /// Equal to the scheduler's, whose lock planning would hold for too long.
     logged: LoggedBuild,
     checksums: ExpectedChecksums,
+    row_range_count: u32,
+    /// The build's share of [`Term::row_range_permits`], from its first plan on.
+    row_range_permit: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Driver<'a> {
@@ -44,6 +47,8 @@ impl<'a> Driver<'a> {
         base: Arc<Manifest>,
         submitted_at: Duration,
     ) -> Result<Self> {
+        // An earlier release may have logged more tasks than a leader can load.
+        let row_range_count = kind.count_row_ranges(&term.options, &base)?;
         let mut log = BuildLog::new(term.store.clone(), &build.scope, term.epoch);
         let (logged, counters) = if build.is_new {
             Default::default()
@@ -70,6 +75,7 @@ impl<'a> Driver<'a> {
         build.handle.loaded.cancel();
         let mut checksums = ExpectedChecksums::new(term.environment.clone());
         checksums.start_computations(&logged);
+        let permits = logged.has_jobs().then_some(&term.row_range_permits);
         Ok(Self {
             term,
             build,
@@ -79,6 +85,8 @@ impl<'a> Driver<'a> {
             log: Mutex::new(log),
             logged,
             checksums,
+            row_range_count,
+            row_range_permit: permits.and_then(|it| it.try_acquire_many(row_range_count).ok()),
         })
     }
 
@@ -113,8 +121,16 @@ impl<'a> Driver<'a> {
     }
 
     async fn start_compaction(&mut self) -> Result<()> {
-        if wait_for_earlier_builds(self.term, self.build, self.key, self.kind.must_compact()).await
-        {
+        let (term, must_compact) = (self.term, self.kind.must_compact());
+        let delay = term.fleet_known_at.saturating_sub(term.environment.now());
+        if !delay.is_zero() {
+            term.environment.sleep(delay).await;
+        }
+        let may_compact = wait_for_earlier_builds(term, self.build, self.key, must_compact).await;
+        // A build that held the permit during that wait could keep an earlier one from starting.
+        let permit = term.row_range_permits.acquire_many(self.row_range_count);
+        self.row_range_permit = permit.await.ok();
+        if may_compact {
             let plans = self.kind.plan_compaction(&self.create_view())?;
             self.start_round(plans).await?;
         }

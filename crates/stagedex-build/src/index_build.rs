@@ -10,7 +10,7 @@ use crate::build_kind::{BuildKind, BuildView};
 use crate::catch_up::{create_shard_map, plan_catch_up};
 use crate::compaction::{plan_after_compaction, plan_rewrites};
 use crate::compaction_policy::select_rebuild_groups;
-use crate::planning::RoundPlanner;
+use crate::planning::{RoundPlanner, count_row_ranges};
 use crate::scheduler::FleetSummary;
 use crate::sharding::{ShardFragments, ShardMap};
 use crate::{BuildRequest, CoordinatorOptions, JobPlan, LoggedBuild};
@@ -92,6 +92,7 @@ impl IndexBuild {
         mut shard_map: ShardMap,
         logged: &LoggedBuild,
     ) -> Result<Vec<JobPlan>> {
+        self.count_row_ranges(options, manifest)?;
         let all_shards = shard_map.group_fragments(&manifest.fragments);
         let (planner, mut plans) = (self.create_planner(options, fleet, manifest), Vec::new());
         for spec in &self.specs {
@@ -199,7 +200,7 @@ impl IndexBuild {
         }
         options
             .publisher
-            .choose_shard_count(resident_bytes, range_bytes)
+            .choose_shard_count(resident_bytes, range_bytes, manifest.count_shards())
     }
 }
 
@@ -219,6 +220,12 @@ fn exclude_fragments(
 impl BuildKind for IndexBuild {
     fn list_index_names(&self) -> Vec<&str> {
         self.specs.iter().map(|spec| spec.name.as_str()).collect()
+    }
+
+    fn count_row_ranges(&self, options: &CoordinatorOptions, manifest: &Manifest) -> Result<u32> {
+        let row_counts = manifest.fragments.iter().map(|it| u64::from(it.row_count));
+        let task_row_count = self.request.task_row_count;
+        count_row_ranges(options, task_row_count, row_counts.sum(), self.specs.len())
     }
 
     fn must_compact(&self) -> bool {

@@ -11,8 +11,29 @@ use crate::scheduler::FleetSummary;
 use crate::sharding::ShardFragments;
 use crate::{CoordinatorOptions, JobPlan, JobShard, SegmentPlanner};
 
-/// The upper limit on the row ranges into which `task_row_count` may split a table.
-const MAX_ROW_RANGE_COUNT: u64 = 1_000_000;
+/// Returns the number of row ranges into which `task_row_count` splits `index_count` indexes of
+/// `row_count` rows. Fails if it exceeds the leader's limit.
+pub(crate) fn count_row_ranges(
+    options: &CoordinatorOptions,
+    task_row_count: Option<u64>,
+    row_count: u64,
+    index_count: usize,
+) -> Result<u32> {
+    let Some(task_row_count) = task_row_count else {
+        return Ok(0);
+    };
+    let (max_count, total_row_count) =
+        (options.max_row_range_count, row_count * index_count as u64);
+    let min_task_row_count = total_row_count.div_ceil(max_count.into()).max(1);
+    if task_row_count < min_task_row_count {
+        return Err(Error::invalid_input(format!(
+            "task_row_count is {task_row_count}, but must be at least {min_task_row_count} for \
+             {index_count} indexes of {row_count} rows, because at most {max_count} tasks of a \
+             build read rows"
+        )));
+    }
+    Ok(total_row_count.div_ceil(task_row_count) as u32)
+}
 
 /// The inputs that all jobs of a round share.
 pub(crate) struct RoundPlanner<'a> {
@@ -31,13 +52,7 @@ impl RoundPlanner<'_> {
         base_segment: Option<&Segment>,
     ) -> Result<Vec<JobPlan>> {
         let row_count: u64 = shards.iter().map(ShardFragments::count_rows).sum();
-        let min_task_row_count = row_count.div_ceil(MAX_ROW_RANGE_COUNT);
-        if let Some(task_row_count) = self.task_row_count.filter(|&n| n < min_task_row_count) {
-            return Err(Error::invalid_input(format!(
-                "task_row_count is {task_row_count}, but must be at least {min_task_row_count} \
-                 for {row_count} rows, because a stage has at most {MAX_ROW_RANGE_COUNT} tasks"
-            )));
-        }
+        count_row_ranges(self.options, self.task_row_count, row_count, 1)?;
         let shards_per_job = if self.options.planner.shares_model(spec) {
             usize::MAX
         } else {

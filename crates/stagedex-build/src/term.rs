@@ -13,10 +13,11 @@ use stagedex_storage::Store;
 use stagedex_table::{
     Leader, LeaderEvent, TableState, Transaction, TransactionClient, TransactionId,
 };
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::dispatcher::Dispatcher;
+use crate::leader_lease::get_poll_interval;
 use crate::planning::check_index;
 use crate::scheduler::{BuildKey, Scheduler};
 use crate::{
@@ -85,6 +86,10 @@ pub(crate) struct Term {
     pub ended: CancellationToken,
     /// The highest epoch that a head showed.
     pub highest_epoch: AtomicU64,
+    /// When the workers of the previous leader have had the time to connect.
+    pub fleet_known_at: Duration,
+    /// See [`CoordinatorOptions::max_row_range_count`].
+    pub row_range_permits: Semaphore,
     registry: Mutex<Registry>,
 }
 
@@ -107,6 +112,9 @@ impl Term {
             epoch,
             store: store.clone(),
             options: options.clone(),
+            fleet_known_at: environment.now()
+                + get_poll_interval(&options.settings) * if epoch > 1 { 2 } else { 0 },
+            row_range_permits: Semaphore::new(options.max_row_range_count as usize),
             client: TransactionClient::new(Arc::new(leader.clone()), environment.clone()),
             leader,
             dispatcher: Dispatcher::new(environment.clone(), epoch, options.settings.lease_timeout),

@@ -356,6 +356,58 @@ fn failed_task_returns_to_the_only_large_worker() {
     assert_eq!(harness.list_placements(), [(1, 0)]);
 }
 
+/// Advances by 12 s, in which all workers send heartbeats and no attempt progresses.
+fn stall_attempts(harness: &mut Harness, worker_count: u64) {
+    for _ in 0..240 {
+        harness.send_heartbeats(worker_count);
+        harness.advance_time(1);
+    }
+}
+
+#[test]
+fn smaller_workers_take_over_from_the_only_large_worker_if_it_stalls_or_keeps_failing() {
+    let create_harness = || Harness::new(&[100, MEMORY_BYTES], vec![create_task(0, 0..0, 600); 2]);
+    let mut harness = create_harness();
+    stall_attempts(&mut harness, 2);
+    assert_eq!(harness.list_placements(), [(1, 0), (0, 1)]);
+    harness.finish_lease(1, Ok(()));
+    harness.advance_time(1);
+    assert_eq!(harness.list_placements(), [(1, 0), (0, 0)]);
+
+    let mut harness = create_harness();
+    for _ in 0..3 {
+        assert_eq!(harness.leases[0].0, 1);
+        harness.finish_lease(0, Err(Error::unavailable("the store does not answer")));
+        harness.advance_time(2);
+    }
+    assert_eq!(harness.leases[0].0, 0);
+}
+
+#[test]
+fn task_that_needs_the_stalled_worker_neither_fails_nor_returns_to_smaller_ones() {
+    let mut harness = Harness::new(&[100, 100, MEMORY_BYTES], vec![create_task(0, 0..0, 600)]);
+    stall_attempts(&mut harness, 3);
+    while harness.leases.len() > 1 {
+        harness.finish_lease(1, Err(Error::new(ErrorKind::TooLarge, "--memory-limit")));
+    }
+    stall_attempts(&mut harness, 3);
+    assert_eq!(harness.list_placements(), [(2, 0)]);
+    assert_eq!(harness.scheduler.get_failure(harness.key), None);
+}
+
+#[test]
+fn task_that_waits_for_a_large_worker_leaves_smaller_workers_to_other_tasks() {
+    let mut tasks = vec![create_task(1, 0..0, 600); 2];
+    tasks.push(create_task(0, 0..0, 10));
+    let mut harness = Harness::new(&[100, 100, MEMORY_BYTES], tasks);
+    assert_eq!(harness.list_placements(), [(2, 0), (0, 2)]);
+    let mut other = create_build("2-2", "other");
+    other.logged = LoggedBuild::from_entries([create_plan(vec![create_task(1, 0..0, 10)])]);
+    harness.scheduler.add_build(harness.now, other);
+    harness.collect_leases();
+    assert_eq!(harness.list_placements()[2..], [(1, 0)]);
+}
+
 #[test]
 fn task_that_is_too_large_waits_for_a_larger_worker_before_it_fails_the_build() {
     let error = Error::new(ErrorKind::TooLarge, "--memory-limit");

@@ -45,10 +45,16 @@ fn compute_fill(size: ShardSize, capacity: Capacity) -> u64 {
 }
 
 /// Returns the fewest shards of which one fits on a node during a rebuild and loads quickly, and that
-/// divide the nodes evenly. The count is a query's fan-out.
-pub(crate) fn choose_shard_count(size: ShardSize, mut capacities: &[Capacity]) -> u32 {
+/// divide the nodes evenly. The count is a query's fan-out. Nodes that are down may return, so only
+/// the table's size, and not the number of `capacities`, can take it below `current_count`.
+pub(crate) fn choose_shard_count(
+    size: ShardSize,
+    capacities: &[Capacity],
+    current_count: u32,
+) -> u32 {
     if capacities.is_empty() {
-        capacities = &[DEFAULT_CAPACITY; DEFAULT_NODE_COUNT];
+        let capacities = [DEFAULT_CAPACITY; DEFAULT_NODE_COUNT];
+        return choose_shard_count(size, &capacities, current_count).max(current_count);
     }
     let rebuild_size = ShardSize {
         memory_bytes: 2 * size.memory_bytes,
@@ -59,9 +65,11 @@ pub(crate) fn choose_shard_count(size: ShardSize, mut capacities: &[Capacity]) -
     let node_count = capacities.len() as u64;
     let is_even = |&count: &u64| node_count.is_multiple_of(count) || node_count >= 4 * count;
     let split_count = size.memory_bytes.div_ceil(PREFERRED_SHARD_BYTES);
+    let kept_count = min_count.max(split_count).min(current_count.into());
     let split_count = (1..=split_count.min(node_count / MIN_SPLIT_OWNER_COUNT)).rfind(is_even);
     let min_count = min_count.max(split_count.unwrap_or(1));
-    (min_count..node_count).find(is_even).unwrap_or(node_count) as u32
+    let count = (min_count..node_count).find(is_even).unwrap_or(node_count);
+    count.max(kept_count) as u32
 }
 
 /// Changes the owners in `tables`, which are in order of priority, to fit `members`.

@@ -105,6 +105,8 @@ fn files_with_too_many_sections_for_an_index_keep_every_row() {
     let row_count = 500_000;
     let vectors = generate_vectors(row_count, 4, 2);
     let options = BuildOptions {
+        // The largest model that leaves the tasks this small.
+        partition_count: Some(910),
         task_memory_bytes: 256 << 10,
         ..BuildOptions::new(Metric::L2)
     };

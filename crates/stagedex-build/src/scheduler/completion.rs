@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result, TaskOutput};
 
+use super::fleet::SIDELINE_FAILURE_COUNT;
 use super::{Attempt, DEFERRED_PRIORITY, Effect, Scheduler, TaskKey, WorkerId};
 use crate::{
     AcceptedAttempt, AttemptId, AttemptOutcome, AttemptRecord, BuildScope, LeaderMessage, LeaseId,
@@ -21,9 +22,6 @@ const MAX_DISCONNECT_COUNT: u32 = 32;
 /// Disconnects within this time count as one. When many connections close at once, as after a
 /// pause of the leader, a task is leased to one closed connection after another.
 const DISCONNECT_WINDOW: Duration = Duration::from_secs(1);
-
-/// The number of consecutive failures that sidelines a worker.
-const SIDELINE_FAILURE_COUNT: u32 = 3;
 
 /// The first period for which a worker is sidelined. It doubles up to the lease timeout.
 const MIN_SIDELINE_DURATION: Duration = Duration::from_millis(250);
@@ -106,8 +104,14 @@ impl Scheduler {
         );
         tracing::warn!(build_id = %self.builds[&key.build].scope.transaction,
             task_id = %key.task, attempt_id = %attempt.id, stage, %error, "an attempt failed");
-        // No connected worker is large enough, but one may be restarting or reconnecting.
         let is_too_large = error.kind == ErrorKind::TooLarge;
+        if is_too_large && self.fleet.has_larger_worker(worker) {
+            let task = self.get_started_task(key).expect("the lease was valid");
+            if !std::mem::replace(&mut task.needs_largest_worker, true) {
+                return self.enqueue_task(key);
+            }
+        }
+        // No connected worker is large enough, but one may be restarting or reconnecting.
         let delay = if is_too_large {
             self.lease_timeout
         } else {

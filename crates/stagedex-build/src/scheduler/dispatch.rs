@@ -65,10 +65,12 @@ impl Scheduler {
 
     /// Leases ready tasks, in order of priority, until no worker has a vacancy for them.
     pub(super) fn dispatch_tasks(&mut self) {
+        let mut reserved_memory_bytes = u64::MAX;
         for priority in (0..PRIORITY_COUNT).rev() {
-            while let Some((build, task)) = self.ready_tasks[priority].get_first_task() {
+            let mut min_build = 0;
+            while let Some((build, task)) = self.ready_tasks[priority].get_first_task(min_build) {
                 let key = TaskKey { build, task };
-                let worker = match self.place_ready_task(key, priority) {
+                let worker = match self.place_ready_task(key, priority, reserved_memory_bytes) {
                     None => None,
                     Some(Placement::Found(worker)) => Some(worker),
                     Some(Placement::Excluded) => {
@@ -76,11 +78,19 @@ impl Scheduler {
                         None
                     }
                     Some(Placement::NoVacancy) => break,
-                    // Tasks of lower priority would keep taking the memory that this one awaits.
-                    Some(Placement::NoMemory) => return,
+                    // Later tasks would keep taking the memory that this one awaits, so they get
+                    // only the workers that are too small for it.
+                    Some(Placement::NoMemory(memory_bytes)) => {
+                        reserved_memory_bytes = reserved_memory_bytes.min(memory_bytes);
+                        if !self.fleet.has_smaller_worker(reserved_memory_bytes) {
+                            return;
+                        }
+                        min_build = build + 1;
+                        continue;
+                    }
                 };
                 // A lease changes which task is first.
-                self.ready_tasks[priority].remove_first_task();
+                self.ready_tasks[priority].remove_first_task(min_build);
                 if let Some(worker) = worker {
                     self.grant_lease(key, priority, worker);
                 }
@@ -89,7 +99,12 @@ impl Scheduler {
     }
 
     /// Returns where the task can run, or `None` if it needs no lease.
-    fn place_ready_task(&self, key: TaskKey, priority: usize) -> Option<Placement> {
+    fn place_ready_task(
+        &self,
+        key: TaskKey,
+        priority: usize,
+        reserved_memory_bytes: u64,
+    ) -> Option<Placement> {
         let build = self.builds.get(&key.build)?;
         let job = build.logged.get_job(key.task.job)?;
         let started = build.started_tasks.get(&key.task);
@@ -105,7 +120,10 @@ impl Scheduler {
         if priority == DEFERRED_PRIORITY && !self.can_run_deferred_task(build) {
             return Some(Placement::NoVacancy);
         }
-        let memory_bytes = job.plan.graph.tasks[key.task.task as usize].memory_bytes;
+        let memory_bytes = self.fleet.limit_memory(
+            job.plan.graph.tasks[key.task.task as usize].memory_bytes,
+            started.is_some_and(|task| task.needs_largest_worker),
+        );
         let failed_workers = started.map_or(&[][..], |task| &task.failed_workers);
         // A retry avoids the workers that failed, unless no other is large enough.
         let mut candidates = self.fleet.list_large_workers(memory_bytes);
@@ -125,6 +143,7 @@ impl Scheduler {
         Some(self.fleet.find_worker(&Demand {
             priority,
             memory_bytes,
+            reserved_memory_bytes,
             worst_vacancy: if backlog_per_thread > 0 && !build.is_deferred {
                 Vacancy::Shared(backlog_per_thread as u32)
             } else {
@@ -269,12 +288,17 @@ impl Scheduler {
         };
         let mut excluded_workers = started.failed_workers.clone();
         excluded_workers.extend(live_attempts.iter().map(|other| other.worker));
-        Some(self.fleet.find_worker(&Demand {
-            priority: attempt.priority,
-            memory_bytes: attempt.memory_bytes,
-            worst_vacancy,
-            excluded_workers: &excluded_workers,
-            needs_reliable_worker: false,
-        }))
+        Some(
+            self.fleet.find_worker(&Demand {
+                priority: attempt.priority,
+                memory_bytes: self
+                    .fleet
+                    .limit_memory(attempt.memory_bytes, started.needs_largest_worker),
+                reserved_memory_bytes: u64::MAX,
+                worst_vacancy,
+                excluded_workers: &excluded_workers,
+                needs_reliable_worker: false,
+            }),
+        )
     }
 }

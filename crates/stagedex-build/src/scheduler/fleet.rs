@@ -14,6 +14,9 @@ const MAX_MEMORY_MISS_COUNT: usize = 8;
 /// several requests. A thread has one more slot, for a task of higher priority.
 const MAX_SHARING_TASK_COUNT: u32 = 4;
 
+/// The number of consecutive failures that sidelines a worker.
+pub(super) const SIDELINE_FAILURE_COUNT: u32 = 3;
+
 /// The thread that a further task of some priority would get on a worker, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Vacancy {
@@ -53,12 +56,14 @@ pub(super) struct Worker {
     /// When the worker becomes suspected unless it sends a message.
     pub suspect_at: Duration,
     pub heartbeat_interval: Duration,
-    /// Failures since the last success, not counting those while sidelined.
+    /// Failures since the last success, not counting those while sidelined. A stall raises it to
+    /// [`SIDELINE_FAILURE_COUNT`].
     pub failure_count: u32,
     pub sidelined_until: Option<Duration>,
     /// The keys under which the worker is in the fleet's indexes.
     ranks: [Option<Rank>; PRIORITY_COUNT],
     indexed_free_memory_bytes: Option<u64>,
+    indexed_healthy_memory_bytes: Option<u64>,
 }
 
 impl Worker {
@@ -77,6 +82,7 @@ impl Worker {
             sidelined_until: None,
             ranks: [None; PRIORITY_COUNT],
             indexed_free_memory_bytes: None,
+            indexed_healthy_memory_bytes: None,
         }
     }
 
@@ -124,7 +130,10 @@ impl Worker {
 /// What a task needs from a worker.
 pub(super) struct Demand<'a> {
     pub priority: usize,
+    /// A result of [`Fleet::limit_memory`].
     pub memory_bytes: u64,
+    /// Workers with at least this much memory are reserved for a task that is waiting for it.
+    pub reserved_memory_bytes: u64,
     pub worst_vacancy: Vacancy,
     pub excluded_workers: &'a [WorkerId],
     pub needs_reliable_worker: bool,
@@ -133,7 +142,8 @@ pub(super) struct Demand<'a> {
 pub(super) enum Placement {
     Found(WorkerId),
     NoVacancy,
-    NoMemory,
+    /// No worker with a vacancy has this many bytes free.
+    NoMemory(u64),
     /// The workers with a vacancy are all excluded.
     Excluded,
 }
@@ -146,6 +156,8 @@ pub(super) struct Fleet {
     by_free_memory: BTreeSet<(u64, WorkerId)>,
     /// The responsive workers.
     by_memory: BTreeSet<(u64, WorkerId)>,
+    /// Those of them that have not been sidelined or stalled since their last success.
+    healthy_by_memory: BTreeSet<(u64, WorkerId)>,
     thread_count: u64,
 }
 
@@ -167,17 +179,32 @@ impl Fleet {
         self.thread_count
     }
 
-    /// A task that is too large for every worker runs alone on one of the largest.
-    fn limit_memory(&self, memory_bytes: u64) -> u64 {
-        memory_bytes.min(self.by_memory.last().map_or(0, |&(bytes, _)| bytes))
+    /// A task that is too large for every healthy worker runs alone on one of the largest of them.
+    /// With `needs_largest_worker`, unhealthy workers count too.
+    pub fn limit_memory(&self, memory_bytes: u64, needs_largest_worker: bool) -> u64 {
+        let healthy = self.healthy_by_memory.last();
+        let largest = healthy.filter(|_| !needs_largest_worker);
+        let largest = largest.or(self.by_memory.last());
+        memory_bytes.min(largest.map_or(0, |&(bytes, _)| bytes))
     }
 
-    /// Returns the responsive workers that are large enough for a task of `memory_bytes`.
+    /// Whether a responsive worker has less than `memory_bytes`.
+    pub fn has_smaller_worker(&self, memory_bytes: u64) -> bool {
+        self.by_memory.range(..(memory_bytes, 0)).next().is_some()
+    }
+
+    /// Whether a responsive worker has more memory than the worker `id`.
+    pub fn has_larger_worker(&self, id: WorkerId) -> bool {
+        let memory_bytes = self.workers[&id].description.capacity.memory_bytes;
+        self.list_large_workers(memory_bytes + 1).next().is_some()
+    }
+
+    /// Returns the responsive workers that have at least `memory_bytes`.
     pub fn list_large_workers(
         &self,
         memory_bytes: u64,
     ) -> impl Iterator<Item = (WorkerId, &Worker)> {
-        let workers = self.by_memory.range((self.limit_memory(memory_bytes), 0)..);
+        let workers = self.by_memory.range((memory_bytes, 0)..);
         workers.map(|&(_, id)| (id, &self.workers[&id]))
     }
 
@@ -209,6 +236,15 @@ impl Fleet {
             self.thread_count -= u64::from(capacity.thread_count);
             self.by_memory.remove(&(capacity.memory_bytes, id));
         }
+        let is_healthy = worker.is_responsive() && worker.failure_count < SIDELINE_FAILURE_COUNT;
+        let healthy_bytes = is_healthy.then_some(capacity.memory_bytes);
+        let indexed_bytes = &mut worker.indexed_healthy_memory_bytes;
+        move_key(
+            &mut self.healthy_by_memory,
+            id,
+            indexed_bytes,
+            healthy_bytes,
+        );
         for (priority, index) in self.by_rank.iter_mut().enumerate() {
             let rank = worker.compute_rank(priority);
             move_key(index, id, &mut worker.ranks[priority], rank);
@@ -221,7 +257,13 @@ impl Fleet {
 
     /// Returns the least loaded worker that satisfies `demand`.
     pub fn find_worker(&self, demand: &Demand<'_>) -> Placement {
-        let memory_bytes = self.limit_memory(demand.memory_bytes);
+        let memory_bytes = demand.memory_bytes;
+        if memory_bytes >= demand.reserved_memory_bytes {
+            return Placement::NoMemory(memory_bytes);
+        }
+        let is_unreserved = |id: &WorkerId| {
+            self.workers[id].description.capacity.memory_bytes < demand.reserved_memory_bytes
+        };
         let is_vacant = |rank: Rank| rank.vacancy <= demand.worst_vacancy;
         let is_allowed = |rank: Rank, id: WorkerId| {
             let is_unreliable = demand.needs_reliable_worker && rank.has_failures;
@@ -230,7 +272,8 @@ impl Fleet {
         let mut placement = Placement::NoVacancy;
         let mut miss_count = 0;
         let ranked_workers = self.by_rank[demand.priority].iter();
-        for &(rank, id) in ranked_workers.take_while(|(rank, _)| is_vacant(*rank)) {
+        let vacant_workers = ranked_workers.take_while(|(rank, _)| is_vacant(*rank));
+        for &(rank, id) in vacant_workers.filter(|(_, id)| is_unreserved(id)) {
             if !is_allowed(rank, id) {
                 placement = Placement::Excluded;
             } else if self.workers[&id].get_free_memory_bytes() >= memory_bytes {
@@ -251,10 +294,11 @@ impl Fleet {
         let fitting_workers = self.by_free_memory.range((memory_bytes, 0)..).rev();
         let mut candidates = fitting_workers
             .map(|&(_, id)| id)
+            .filter(is_unreserved)
             .take(MAX_MEMORY_MISS_COUNT);
         candidates
             .find(is_suitable)
-            .map_or(Placement::NoMemory, Placement::Found)
+            .map_or(Placement::NoMemory(memory_bytes), Placement::Found)
     }
 }
 

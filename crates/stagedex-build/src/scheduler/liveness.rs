@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::fleet::{Liveness, Worker};
+use super::fleet::{Liveness, SIDELINE_FAILURE_COUNT, Worker};
 use super::{Effect, Scheduler, WorkerId};
 use crate::{AttemptOutcome, LeaderMessage, LeaseId, WorkerDescription, WorkerMessage};
 
@@ -132,6 +132,7 @@ impl Scheduler {
         let mut unresponsive_workers = Vec::new();
         let mut recovered_workers = Vec::new();
         let mut timed_out_workers = Vec::new();
+        let mut stalled_workers = Vec::new();
         for (id, worker) in self.fleet.list_workers() {
             let idle_time = self.now.saturating_sub(worker.last_received_at);
             let is_overdue = self.now >= worker.suspect_at;
@@ -145,6 +146,19 @@ impl Scheduler {
             if worker.sidelined_until.is_some_and(|time| time <= self.now) {
                 recovered_workers.push(id);
             }
+            let attempts = worker.leases.iter().map(|lease| &self.attempts[lease]);
+            let progressed_at = attempts.map(|attempt| attempt.progressed_at).max();
+            if worker.liveness == Liveness::Responsive
+                && worker.failure_count < SIDELINE_FAILURE_COUNT
+                && progressed_at.is_some_and(|time| self.now >= time + self.lease_timeout)
+            {
+                stalled_workers.push(id);
+            }
+        }
+        // Such a worker has probably lost the store, although it reaches the leader.
+        for id in stalled_workers {
+            self.fleet
+                .update_worker(id, |worker| worker.failure_count = SIDELINE_FAILURE_COUNT);
         }
         for (id, liveness) in unresponsive_workers {
             self.mark_unresponsive(id, liveness);

@@ -105,6 +105,8 @@ struct StartedTask {
     has_winner: bool,
     /// The worker of each failed attempt.
     failed_workers: Vec<WorkerId>,
+    /// Whether the task was too large for a worker that stood in for a larger, unhealthy one.
+    needs_largest_worker: bool,
     /// The number of connections that closed while they held a lease on the task.
     disconnect_count: u32,
     /// The earliest time at which a further disconnect is counted.

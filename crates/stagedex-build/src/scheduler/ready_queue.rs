@@ -60,13 +60,24 @@ impl ReadyQueue {
         self.task_count
     }
 
-    pub fn get_first_task(&self) -> Option<(BuildKey, TaskId)> {
-        let (&(build, _, ready), _) = self.ranked_sources.first_key_value()?;
+    /// Returns the first task of the builds from `min_build` on.
+    pub fn get_first_task(&self, min_build: BuildKey) -> Option<(BuildKey, TaskId)> {
+        let (&(build, _, ready), _) = self.find_first_source(min_build)?;
         Some((build, ready.task))
     }
 
-    pub fn remove_first_task(&mut self) {
-        if let Some((_, &source)) = self.ranked_sources.first_key_value() {
+    fn find_first_source(&self, min_build: BuildKey) -> Option<(&Rank, &Source)> {
+        let first_task = ReadyTask {
+            shard_position: 0,
+            task: TaskId { job: 0, task: 0 },
+        };
+        self.ranked_sources
+            .range((min_build, 0, first_task)..)
+            .next()
+    }
+
+    pub fn remove_first_task(&mut self, min_build: BuildKey) {
+        if let Some((_, &source)) = self.find_first_source(min_build) {
             self.update_source(source, |tasks| _ = tasks.ready_tasks.pop_first());
         }
     }

@@ -33,8 +33,17 @@ pub struct FleetSummary {
 }
 
 impl FleetSummary {
+    /// Returns the `task_memory_bytes` of an assumed fleet. Like every real worker, each of its
+    /// workers has room for the smallest task size.
+    pub fn estimate_task_memory(thread_memory_bytes: u64) -> u64 {
+        Self::compute_task_memory(WorkerCapacity {
+            thread_count: 1,
+            memory_bytes: thread_memory_bytes.max(MIN_TASK_MEMORY_BYTES),
+        })
+    }
+
     /// Returns the `task_memory_bytes` of a fleet whose smallest worker has `capacity`.
-    pub fn compute_task_memory(capacity: WorkerCapacity) -> u64 {
+    fn compute_task_memory(capacity: WorkerCapacity) -> u64 {
         (capacity.memory_bytes / (2 * u64::from(capacity.thread_count)))
             .clamp(MIN_TASK_MEMORY_BYTES, MAX_TASK_MEMORY_BYTES)
             .min(capacity.memory_bytes)

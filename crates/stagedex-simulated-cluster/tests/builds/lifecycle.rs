@@ -400,6 +400,7 @@ fn panic_of_planner_fails_the_build() {
         leader.kill();
         cluster.add_coordinator_at(leader.name());
         let build_id = cluster.submit_default_build().await;
+        cluster.wait_for_stage("train").await;
         cluster.append_fragment(10).await;
         let status = cluster.expect_state(&build_id, BuildState::Failed).await;
         assert!(status.error.unwrap().contains("panicked"));

@@ -1,5 +1,6 @@
 //! Scripted scenarios for builds, at the default timers.
 
+mod admission;
 mod auto_index;
 mod catch_up;
 mod compaction;

@@ -141,7 +141,7 @@ fn random_changes_leave_every_queried_shard_an_owner_and_reach_a_fixed_point() {
 
 #[test]
 fn shard_count_leaves_room_for_a_rebuild_and_divides_the_tier() {
-    let choose = |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count]);
+    let choose = |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 1);
     assert_eq!(choose(400, 24), 1);
     assert_eq!(choose(2000, 24), 5);
     assert_eq!(choose(1000, 8), 4);
@@ -151,10 +151,19 @@ fn shard_count_leaves_room_for_a_rebuild_and_divides_the_tier() {
 #[test]
 fn large_shards_are_split_only_among_spare_nodes() {
     let choose =
-        |bytes, count| choose_shard_count(create_size(bytes), &vec![DEFAULT_CAPACITY; count]);
+        |bytes, count| choose_shard_count(create_size(bytes), &vec![DEFAULT_CAPACITY; count], 1);
     assert_eq!(choose(1 << 30, 24), 1);
     assert_eq!(choose(3 << 30, 5), 1);
     assert_eq!(choose(3 << 30, 24), 3);
     assert_eq!(choose(10 << 30, 24), 8);
     assert_eq!(choose(10 << 30, 0), choose(10 << 30, DEFAULT_NODE_COUNT));
+}
+
+#[test]
+fn absent_nodes_do_not_lower_the_shard_count_but_a_smaller_table_does() {
+    let choose = |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 5);
+    for node_count in [0, 1, 2, 24] {
+        assert_eq!(choose(2000, node_count), 5, "{node_count} nodes");
+    }
+    assert_eq!(choose(400, 24), 1);
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
 
 use super::packed_row::get_packed_bytes;
-use super::plan::{MIN_TASK_BYTES, Plan, get_encoded_bytes, select_shard_rows};
+use super::plan::{MIN_TASK_BYTES, Plan, fit_task_memory, get_encoded_bytes, select_shard_rows};
 use super::principal_axes::get_axis_training_bytes;
 use super::refine_scan::PREFETCHED_WINDOW_COUNT;
 use super::section_index::MAX_INDEXED_SECTION_COUNT;
@@ -131,7 +131,11 @@ pub fn get_required_bytes(plan: &Plan, kind: &TaskKind, row_count: u64) -> u64 {
     match kind {
         TaskKind::Single if plan.base.is_some() => model_bytes + 3 * plan.total_bytes,
         TaskKind::Single => model_bytes + 3 * plan.total_bytes.max(sample_bytes),
-        TaskKind::TrainTopLevel => 3 * plan.top_level_row_count * vector_bytes,
+        TaskKind::TrainTopLevel => {
+            let axis_bytes = get_axis_training_bytes(plan.padded_dimension());
+            3 * plan.top_level_row_count * vector_bytes
+                + u64::from(plan.expects_projection) * axis_bytes
+        }
         TaskKind::GroupSample => {
             2 * plan.sample_row_count * row_count / plan.row_count * vector_bytes
         }
@@ -195,7 +199,7 @@ impl GraphBuilder<'_> {
             | TaskKind::Calibrate => 5,
         };
         let has_inputs = !inputs.is_empty();
-        // The model of a base segment may exceed the memory that the request gives a task.
+        // Training may exceed the memory that the request gives a task.
         let required_bytes = get_required_bytes(self.plan, &kind, rows.end - rows.start);
         let memory_bytes = self.estimate_memory(&kind).max(required_bytes);
         let dependencies = [
@@ -253,7 +257,9 @@ impl GraphBuilder<'_> {
             | TaskKind::Rescore
             | TaskKind::Calibrate => model_bytes + query_bytes + FIXED_MEMORY_BYTES,
         };
-        (bytes + get_fixed_bytes(plan, kind)).min(self.request.task_memory_bytes)
+        let partition_count = plan.partition_count as u64;
+        let max_bytes = fit_task_memory(self.request, partition_count, plan.padded_dimension());
+        (bytes + get_fixed_bytes(plan, kind)).min(max_bytes)
     }
 
     /// Returns the number of tasks among which one step of training is worth dividing.

@@ -18,9 +18,24 @@ fn plan_graph(
     metric: Metric,
     base_segment: Option<&Segment>,
 ) -> TaskGraph {
+    plan_graph_with(768, row_count, shard_count, metric, |request| {
+        VectorIndex.plan_segment(&PlanRequest {
+            base_segment,
+            ..*request
+        })
+    })
+}
+
+fn plan_graph_with(
+    dimension: u32,
+    row_count: u64,
+    shard_count: u64,
+    metric: Metric,
+    plan_segment: impl FnOnce(&PlanRequest<'_>) -> Result<TaskGraph>,
+) -> TaskGraph {
     let schema = &Schema::new("id").with_columns([
         ("id", ColumnType::Arrow("Int64".into())),
-        ("embedding", ColumnType::new_vector(768)),
+        ("embedding", ColumnType::new_vector(dimension)),
     ]);
     let file = MemoryFiles::default().insert("fragment", &[]);
     let create_fragment = |id| Fragment {
@@ -43,12 +58,12 @@ fn plan_graph(
         target_recall: None,
     };
     let name = "vectors".into();
-    let graph = VectorIndex.plan_segment(&PlanRequest {
+    let graph = plan_segment(&PlanRequest {
         spec: &IndexSpec { name, kind },
         schema,
         rows: &RowSpace::new(fragments.map(Arc::new).collect()),
         shard_row_ranges: &Vec::from_iter(shards),
-        base_segment,
+        base_segment: None,
         task_row_count: None,
         parallelism: WORKER_COUNT,
         task_memory_bytes: TASK_MEMORY_BYTES,
@@ -101,5 +116,25 @@ fn catch_up_of_short_lists_is_not_calibrated_or_else_uses_the_whole_fleet() {
         assert_eq!(counts.contains_key("sample"), metric == Metric::Dot);
         assert!(counts["shuffle"] >= WORKER_COUNT);
         assert_eq!(counts["partition"] >= WORKER_COUNT, metric == Metric::Dot);
+    }
+}
+
+#[test]
+fn projection_and_partition_count_do_not_depend_on_the_fleet() {
+    for dimension in [64, 768, 3072, 4096] {
+        for row_count in [FRAGMENT_ROW_COUNT, TABLE_ROW_COUNT] {
+            let [small, large] = [(1, 128 << 20), (WORKER_COUNT, 2 << 30)].map(|fleet| {
+                let graph = plan_graph_with(dimension, row_count, 1, Metric::L2, |request| {
+                    VectorIndex.plan_segment(&PlanRequest {
+                        parallelism: fleet.0,
+                        task_memory_bytes: fleet.1,
+                        ..*request
+                    })
+                });
+                let plan: Plan = codec::decode(&graph.parameters).unwrap();
+                (plan.expects_projection, plan.partition_count)
+            });
+            assert_eq!(small, large, "{row_count} rows of dimension {dimension}");
+        }
     }
 }

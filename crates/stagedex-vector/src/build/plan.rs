@@ -8,7 +8,7 @@ use stagedex_core::{
 };
 
 use super::partition::MAX_FILE_BYTES;
-use super::principal_axes::{AXIS_SAMPLE_COUNT, get_axis_training_bytes};
+use super::principal_axes::AXIS_SAMPLE_COUNT;
 use super::record::{LABEL_BYTES, get_record_bytes};
 use crate::calibration::DEFAULT_TARGET_RECALL;
 use crate::directory::{MAX_PARTITION_COUNT, MODEL_FILE_INDEX, SegmentMetadata};
@@ -34,6 +34,9 @@ const MIN_CALIBRATED_LIST_LENGTH: u64 = 32;
 pub const QUERY_COUNT: usize = 512;
 
 const MIB: u64 = 1 << 20;
+/// The limit on the memory of an opened model. It does not depend on the workers, because the
+/// partition count defines the index.
+const MAX_MODEL_BYTES: u64 = 1024 * MIB;
 /// The size of encoded rows below which a task's fixed costs dominate.
 pub const MIN_TASK_BYTES: u64 = 4 * MIB;
 
@@ -103,12 +106,13 @@ impl Plan {
         };
         let dimension = find_dimension(request.schema, column)?;
         let padded_dimension = get_padded_dimension(dimension.max(1));
-        let (row_count, memory_bytes) = (request.rows.row_count(), request.task_memory_bytes);
+        let row_count = request.rows.row_count();
         let base = find_base_model(request, dimension, *metric)?;
         let partition_count = match &base {
             Some(base) => base.metadata.partition_count as u64,
-            None => choose_partition_count(request, *requested_count, padded_dimension)?,
+            None => choose_partition_count(row_count, *requested_count, padded_dimension)?,
         };
+        let memory_bytes = fit_task_memory(request, partition_count, padded_dimension);
         let group_count = match partition_count {
             ..=256 => 1,
             257..=1024 => 16,
@@ -117,10 +121,7 @@ impl Plan {
         };
         let may_project = match &base {
             Some(base) => base.metadata.refine_column_id.is_some(),
-            None => {
-                row_count >= MIN_PROJECTED_ROW_COUNT
-                    && get_axis_training_bytes(padded_dimension) <= memory_bytes / 4
-            }
+            None => row_count >= MIN_PROJECTED_ROW_COUNT,
         };
         let shape = get_code_shape(padded_dimension, may_project);
         let vector_bytes = (padded_dimension * size_of::<f32>()) as u64;
@@ -134,7 +135,11 @@ impl Plan {
                 MIN_SAMPLE_ROW_COUNT
             })
             .min(memory_bytes / 4 / vector_bytes)
-            .max(1);
+            .max(if shape.is_projected {
+                MIN_PROJECTED_ROW_COUNT
+            } else {
+                1
+            });
 
         let count_bytes = |rows: &RowSpace, shape| -> u64 {
             rows.fragments()
@@ -297,6 +302,17 @@ fn get_model_bytes(partition_count: u64, padded_dimension: usize) -> u64 {
     partition_count * (6 * padded_dimension as u64 + 48)
 }
 
+/// Returns the memory of a task: that of `request`, or more if the model needs it. Such tasks go to
+/// the workers that have room for them.
+pub fn fit_task_memory(
+    request: &PlanRequest<'_>,
+    partition_count: u64,
+    padded_dimension: usize,
+) -> u64 {
+    let model_bytes = get_model_bytes(partition_count, padded_dimension);
+    request.task_memory_bytes.max(2 * model_bytes)
+}
+
 pub fn find_dimension(schema: &Schema, column: &str) -> Result<usize> {
     if schema.columns.is_empty() {
         return Ok(0);
@@ -336,12 +352,11 @@ fn find_base_model(
 }
 
 fn choose_partition_count(
-    request: &PlanRequest<'_>,
+    row_count: u64,
     requested_count: Option<u32>,
     padded_dimension: usize,
 ) -> Result<u64> {
-    let (row_count, memory_bytes) = (request.rows.row_count(), request.task_memory_bytes);
-    let max_count = (memory_bytes / 2 / get_model_bytes(1, padded_dimension)).max(1);
+    let max_count = MAX_MODEL_BYTES / get_model_bytes(1, padded_dimension);
     let count = match requested_count {
         None => (3 * row_count.isqrt())
             .min(row_count / 32)
@@ -356,7 +371,7 @@ fn choose_partition_count(
     };
     if count > max_count {
         return Err(Error::invalid_input(format!(
-            "partition_count is {count}, but the centroids of at most {max_count} partitions fit in a task's memory of {memory_bytes} bytes"
+            "partition_count is {count}, but a model of at most {MAX_MODEL_BYTES} bytes has room for {max_count} centroids of this dimension"
         )));
     }
     Ok(count.max(1))

@@ -15,8 +15,8 @@ mod work;
 use std::num::NonZero;
 
 use stagedex_build::scheduler::FleetSummary;
-use stagedex_build::{BuildRequest, Coordinator, WorkerCapacity};
-use stagedex_core::{Result, codec};
+use stagedex_build::{BuildRequest, Coordinator};
+use stagedex_core::{Error, Result, codec};
 use stagedex_storage::CloudProvider;
 
 use self::calibration::fit_rates;
@@ -27,12 +27,23 @@ use self::store_limits::{get_default_limits, override_limits};
 use self::work::BuildWork;
 use crate::api::{BuildPlan, Fleet, ReferenceBuild, StoreTraffic};
 
+/// A smaller value is a number without its unit.
+const MIN_THREAD_MEMORY_BYTES: u64 = 1 << 20;
+
 pub(crate) async fn plan_build(
     leader: &Coordinator,
     table: &str,
     request: &BuildRequest,
     fleet: Fleet,
 ) -> Result<BuildPlan> {
+    if let Some(bytes) = fleet.thread_memory_bytes
+        && bytes.get() < MIN_THREAD_MEMORY_BYTES
+    {
+        return Err(Error::invalid_input(format!(
+            "thread_memory_bytes (--thread-memory) is {bytes} bytes, but must be at least \
+             {MIN_THREAD_MEMORY_BYTES}"
+        )));
+    }
     let connected = leader.summarize_fleet()?;
     let workers = override_fleet(connected, fleet);
     let jobs = leader.plan_build(table, request, workers).await?;
@@ -41,6 +52,7 @@ pub(crate) async fn plan_build(
     let worker_count =
         (u64::from(workers.parallelism) * connected_count).div_ceil(connected.parallelism.into());
     let work = BuildWork::from_jobs(&jobs, worker_count)?;
+    drop(jobs);
     // A build of another release may have no measurements, or incompatible ones.
     let builds = leader.list_build_measurements(table).await?.into_iter();
     let builds = builds.filter_map(|(id, bytes)| Some((id, codec::decode_stored(&bytes).ok()?)));
@@ -55,12 +67,8 @@ pub(crate) async fn plan_build(
 }
 
 fn override_fleet(connected: FleetSummary, fleet: Fleet) -> FleetSummary {
-    let compute_task_memory = |memory_bytes: NonZero<u64>| {
-        FleetSummary::compute_task_memory(WorkerCapacity {
-            thread_count: 1,
-            memory_bytes: memory_bytes.get(),
-        })
-    };
+    let compute_task_memory =
+        |memory_bytes: NonZero<u64>| FleetSummary::estimate_task_memory(memory_bytes.get());
     FleetSummary {
         parallelism: fleet
             .thread_count

@@ -1,0 +1,15 @@
+# M3: a stored build of too many tasks killed every leader
+
+Found by an independent test by a model.
+
+**Symptom.** `task_row_count` 1 with eight text indexes of a million rows was stored, and each leader that resumed it ran out of memory.
+
+**Cause.** The limit of 1,000,000 row ranges applied to each index, and nothing limited the sum over builds.
+
+**Fix.** The limit applies to a whole build, before it is stored. It is checked again before a build's log is read, so one that 0.3.0 stored fails instead of killing the leader. Builds share that many permits, and wait for them before their first plan.
+
+Taking the permits before the wait for earlier builds deadlocked in the simulation: a later build held them while it waited for an earlier one that needed them.
+
+**Tests** (`builds/admission.rs`). `limit_on_tasks_applies_to_the_whole_build`, `stored_build_of_too_many_tasks_fails_before_its_log_is_read`, `builds_whose_tasks_exceed_the_limit_together_run_in_turn`.
+
+**Cost.** A request with several indexes needs a `task_row_count` that many times as large. The default sizes are unaffected.
