@@ -10,6 +10,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::BUCKET_NAME;
+use crate::anonymous::ConnectionPermit;
 use crate::bucket::{Bucket, WriteCondition};
 use crate::download::{ReadRequest, read_object};
 use crate::error::convert_io_error;
@@ -40,6 +41,9 @@ impl S3Access for AccessCheck {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
         if context.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "the request is not signed"));
+        }
+        if let Some(permit) = context.extensions_mut().get::<Arc<ConnectionPermit>>() {
+            permit.release_connection();
         }
         context
             .s3_path()

@@ -3,6 +3,7 @@
 //! A write is on disk, file and directory, before any reader sees it and before it is
 //! acknowledged. There is no replication. `docs/format/storage.md` describes the files.
 
+mod anonymous;
 mod api;
 mod bucket;
 mod directory;
@@ -16,6 +17,7 @@ mod server;
 mod throttle;
 mod upload;
 
+pub use anonymous::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES};
 pub use server::{FileStore, FileStoreCounters, FileStoreOptions};
 
 /// The name of the only bucket.

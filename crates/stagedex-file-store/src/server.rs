@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::body::Incoming;
-use hyper::header::{CONTENT_LENGTH, HeaderMap};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tracing::Dispatch;
 use tracing::instrument::WithSubscriber;
 
+use crate::anonymous::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES};
 use crate::api::{AccessCheck, Api};
 use crate::bucket::Bucket;
 use crate::multipart::Uploads;
@@ -145,6 +146,7 @@ impl FileStore {
         let idle_timeout = self.0.options.upload_idle_timeout;
         let mut expiry = tokio::time::interval(idle_timeout / 10 + Duration::from_millis(1));
         let mut connections = JoinSet::new();
+        let anonymous_connections = Arc::<AnonymousConnections>::default();
         let mut shutdown = std::pin::pin!(shutdown);
         loop {
             tokio::select! {
@@ -152,7 +154,10 @@ impl FileStore {
                 _ = expiry.tick() => self.0.uploads.remove_idle(idle_timeout),
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept() => match accepted {
-                    Ok((socket, _)) => _ = connections.spawn(self.clone().serve_connection(socket)),
+                    Ok((socket, _)) => {
+                        let permit = anonymous_connections.admit_connection().await;
+                        connections.spawn(self.clone().serve_connection(socket, permit));
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -164,17 +169,24 @@ impl FileStore {
         Ok(())
     }
 
-    async fn serve_connection(self, socket: TcpStream) {
+    async fn serve_connection(self, socket: TcpStream, permit: Arc<ConnectionPermit>) {
         // This fails only on a connection that is already closed.
         _ = socket.set_nodelay(true);
-        let service = service_fn(|request| self.handle_request(request));
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(permit.clone());
+            self.handle_request(request)
+        });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
+            .max_header_size(MAX_REQUEST_HEAD_BYTES)
             .serve_connection(TokioIo::new(socket), service);
-        if let Err(error) = connection.await {
-            tracing::debug!(%error, "a connection ended");
-        }
+        let serve = async {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "a connection ended");
+            }
+        };
+        permit.run_connection(serve).await;
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
@@ -194,6 +206,11 @@ impl FileStore {
         let response = if is_throttled {
             discard_body(request.into_body().into()).await;
             let response = s3_error!(SlowDown).to_http_response();
+            response.map_err(|error| HttpError::new(error.into()))?
+        } else if is_form_upload(&request) {
+            // `s3s` would collect the whole file in memory before it checks the signature.
+            let error = s3_error!(NotImplemented, "form uploads are not supported");
+            let response = error.to_http_response();
             response.map_err(|error| HttpError::new(error.into()))?
         } else {
             // `s3s` logs every 304, 404 and 412 as an error.
@@ -220,6 +237,15 @@ impl FileStore {
         }
         Ok(response)
     }
+}
+
+fn is_form_upload<B>(request: &Request<B>) -> bool {
+    let mut media_types = request.headers().get_all(CONTENT_TYPE).iter();
+    request.method() == Method::POST
+        && media_types.any(|value| {
+            let media_type = value.as_bytes().trim_ascii_start().to_ascii_lowercase();
+            media_type.starts_with(b"multipart/form-data")
+        })
 }
 
 fn get_content_length(headers: &HeaderMap) -> u64 {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::body::HttpBody;
+use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
+use bytes::BytesMut;
+use futures::{StreamExt, TryStreamExt};
 use stagedex_core::{Error, ErrorKind, Result};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::LimitedBody;
 use super::extract::DEFAULT_MAX_JSON_BYTES;
 use super::transfers::{Transfer, TransferBudget};
 
@@ -20,8 +22,8 @@ const DEFAULT_RESPONSE_BYTES: u64 = 1 << 30;
 /// queries.
 pub(super) struct RequestLimits {
     uploads: TransferBudget,
-    requests: Semaphore,
-    /// A request counts once for each started unit of its body.
+    requests: TransferBudget,
+    /// A request counts once for each started unit of its body that has arrived.
     body_unit_bytes: u64,
     responses: TransferBudget,
 }
@@ -29,8 +31,7 @@ pub(super) struct RequestLimits {
 /// The right to run one request.
 pub(super) struct RequestPermit<'a> {
     responses: &'a TransferBudget,
-    _upload: Option<Arc<Transfer>>,
-    _units: Option<SemaphorePermit<'a>>,
+    _transfer: Arc<Transfer>,
 }
 
 impl RequestPermit<'_> {
@@ -49,7 +50,7 @@ impl RequestLimits {
     pub fn new(request_bytes: u64, response_bytes: u64) -> Self {
         Self {
             uploads: TransferBudget::new(MAX_UPLOAD_COUNT),
-            requests: Semaphore::new(MAX_REQUEST_COUNT as usize),
+            requests: TransferBudget::new(MAX_REQUEST_COUNT),
             body_unit_bytes: request_bytes / MAX_REQUEST_COUNT,
             responses: TransferBudget::new(response_bytes),
         }
@@ -57,7 +58,7 @@ impl RequestLimits {
 
     /// Returns the permit to hold while `request` runs. Probes, metrics and the routes between
     /// nodes need none: they must keep working under overload.
-    pub fn admit(
+    pub async fn admit(
         &self,
         route: Option<&str>,
         request: &mut Request,
@@ -65,30 +66,44 @@ impl RequestLimits {
         let Some(route) = route.filter(|route| route.starts_with("/v1/")) else {
             return Ok(None);
         };
-        let refuse = |message: &str| Error::new(ErrorKind::Overloaded, message);
         let upload_suffixes = ["/append", "/upsert", "/update", "/parts/{index}"];
-        let (_upload, _units) = if upload_suffixes.iter().any(|suffix| route.ends_with(suffix)) {
+        let _transfer = if upload_suffixes.iter().any(|suffix| route.ends_with(suffix)) {
             let upload = self.uploads.start_transfer(1).ok_or_else(|| {
-                refuse(&format!(
-                    "the node is already receiving {MAX_UPLOAD_COUNT} uploads"
-                ))
+                let message = format!("the node is already receiving {MAX_UPLOAD_COUNT} uploads");
+                Error::new(ErrorKind::Overloaded, message)
             })?;
             request.extensions_mut().insert(upload.clone());
-            (Some(upload), None)
+            upload
         } else {
-            let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
-            let unit_count = body_bytes
-                .clamp(1, DEFAULT_MAX_JSON_BYTES)
-                .div_ceil(self.body_unit_bytes);
-            let units = self.requests.try_acquire_many(unit_count as u32);
-            let message = "the node has reached its limit of concurrent requests";
-            (None, Some(units.map_err(|_| refuse(message))?))
+            self.receive_body(request.body_mut()).await?
         };
         Ok(Some(RequestPermit {
             responses: &self.responses,
-            _upload,
-            _units,
+            _transfer,
         }))
+    }
+
+    /// Replaces `body` with its whole content, which it charges as it arrives.
+    async fn receive_body(&self, body: &mut Body) -> Result<Arc<Transfer>> {
+        let refuse = || {
+            let message = "the node has reached its limit of concurrent requests";
+            Error::new(ErrorKind::Overloaded, message)
+        };
+        let limited_body = LimitedBody::new(std::mem::take(body), DEFAULT_MAX_JSON_BYTES)?;
+        let transfer = self.requests.start_transfer(1).ok_or_else(refuse)?;
+        let mut chunks = transfer
+            .clone()
+            .track_upload(limited_body.into_stream().boxed());
+        let mut content = BytesMut::new();
+        while let Some(chunk) = chunks.try_next().await? {
+            let unit_count = ((content.len() + chunk.len()) as u64).div_ceil(self.body_unit_bytes);
+            self.requests
+                .grow_transfer(&transfer, unit_count)
+                .ok_or_else(refuse)?;
+            content.extend_from_slice(&chunk);
+        }
+        *body = content.freeze().into();
+        Ok(transfer)
     }
 }
 
@@ -96,32 +111,36 @@ impl RequestLimits {
 mod tests {
     use super::*;
 
-    fn count_admitted(admission: &RequestLimits, route: &str, body_bytes: usize) -> usize {
-        let mut request = Request::new(vec![0; body_bytes].into());
-        let permits = (0..10_000).map_while(|_| admission.admit(Some(route), &mut request).ok());
-        let permits: Vec<_> = permits.collect();
+    async fn count_admitted(admission: &RequestLimits, route: &str, body_bytes: usize) -> usize {
+        let (mut request, mut permits) = (Request::new(vec![0; body_bytes].into()), Vec::new());
+        while permits.len() < 10_000
+            && let Ok(permit) = admission.admit(Some(route), &mut request).await
+        {
+            permits.push(permit);
+        }
         permits.len()
     }
 
-    #[test]
-    fn limit_depends_on_route_and_body_size() {
+    #[tokio::test]
+    async fn limit_depends_on_route_and_body_size() {
         let admission = RequestLimits::default();
         assert_eq!(
-            count_admitted(&admission, "/v1/tables/{table}/query", 900),
+            count_admitted(&admission, "/v1/tables/{table}/query", 900).await,
             8192
         );
         assert_eq!(
-            count_admitted(&admission, "/v1/tables/{table}/query", 1 << 20),
+            count_admitted(&admission, "/v1/tables/{table}/query", 1 << 20).await,
             512
         );
         assert_eq!(
-            count_admitted(&admission, "/v1/tables/{table}/append", 900),
+            count_admitted(&admission, "/v1/tables/{table}/append", 900).await,
             64
         );
-        assert_eq!(count_admitted(&admission, "/readyz", 0), 10_000);
+        assert_eq!(count_admitted(&admission, "/readyz", 0).await, 10_000);
         let small = RequestLimits::new(8 << 20, 0);
         let count_queries =
             |body_bytes| count_admitted(&small, "/v1/tables/{table}/query", body_bytes);
-        assert_eq!([900, 1 << 20].map(count_queries), [8192, 8]);
+        assert_eq!(count_queries(900).await, 8192);
+        assert_eq!(count_queries(1 << 20).await, 8);
     }
 }

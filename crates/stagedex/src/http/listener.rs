@@ -1,11 +1,16 @@
 //! Accepts connections, with or without TLS, and serves HTTP/1.1 on them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use stagedex_file_store::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -28,6 +33,7 @@ impl Listener {
     /// Serves `router` until `shutdown` is cancelled and the requests in flight have finished.
     pub(super) async fn serve(mut self, router: Router, shutdown: CancellationToken) {
         let connections = TaskTracker::new();
+        let anonymous_connections = Arc::<AnonymousConnections>::default();
         // This `accept` waits and tries again after an error, such as a lack of descriptors.
         while let Some((stream, _)) = shutdown
             .run_until_cancelled(axum::serve::Listener::accept(&mut self.socket))
@@ -38,16 +44,21 @@ impl Listener {
             let (acceptor, router) = (self.acceptor.clone(), router.clone());
             // With its own token, a connection polls no lock that the others share.
             let shutdown = shutdown.child_token();
-            connections.spawn(async move {
+            let permit = anonymous_connections.admit_connection().await;
+            let request_permit = permit.clone();
+            let serve = async move {
                 let Some(acceptor) = acceptor else {
-                    return serve_connection(stream, router, shutdown).await;
+                    return serve_connection(stream, router, request_permit, shutdown).await;
                 };
                 match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-                    Ok(Ok(stream)) => serve_connection(stream, router, shutdown).await,
+                    Ok(Ok(stream)) => {
+                        serve_connection(stream, router, request_permit, shutdown).await
+                    }
                     Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
                     Err(_) => tracing::debug!("a TLS handshake timed out"),
                 }
-            });
+            };
+            connections.spawn(async move { permit.run_connection(serve).await });
         }
         drop(self.socket);
         connections.close();
@@ -58,12 +69,20 @@ impl Listener {
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    permit: Arc<ConnectionPermit>,
     shutdown: CancellationToken,
 ) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(permit.clone());
+        router.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        // Unlike a limit on the head alone, this also bounds the buffer of a refused body.
+        .max_buf_size(MAX_REQUEST_HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     let mut connection = std::pin::pin!(connection);
     if shutdown

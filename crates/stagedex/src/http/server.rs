@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use stagedex_core::{Error, Result};
+use stagedex_file_store::ConnectionPermit;
 use stagedex_storage::StoreCounters;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
@@ -125,8 +126,16 @@ async fn admit_request(
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map(MatchedPath::as_str);
     let required = Access::get_required(&method, route);
-    let authorization = server.keys.authorize(required, request.headers());
-    let response = match authorization.and_then(|()| server.admission.admit(route, &mut request)) {
+    let admission = async {
+        server.keys.authorize(required, request.headers())?;
+        if required > Access::Public
+            && let Some(permit) = request.extensions().get::<Arc<ConnectionPermit>>()
+        {
+            permit.release_connection();
+        }
+        server.admission.admit(route, &mut request).await
+    };
+    let response = match admission.await {
         Ok(None) => next.run(request).await,
         Ok(Some(permit)) => {
             let response = permit.admit_response(next.run(request).await).await;

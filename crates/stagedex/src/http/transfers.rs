@@ -1,5 +1,6 @@
-//! Bounds what uploads and large responses hold, and takes it back from clients that have stalled.
+//! Bounds what request bodies and large responses hold, and takes it back from clients that have stalled.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,9 @@ type Chunks = stream::BoxStream<'static, Result<Bytes>>;
 
 /// One client's part of a [`TransferBudget`].
 pub(crate) struct Transfer {
-    size: u64,
+    size: AtomicU64,
+    /// The sum of the sizes of the budget's transfers.
+    used: Arc<AtomicU64>,
     /// When the last chunk moved. `None` once the transfer no longer depends on the client.
     progress_time: Mutex<Option<Instant>>,
     /// The rest of a response.
@@ -50,6 +53,10 @@ impl Transfer {
         ))
     }
 
+    fn release_size(&self) {
+        self.used.fetch_sub(self.size.swap(0, Relaxed), Relaxed);
+    }
+
     /// Returns a copy, so that the connection's buffer does not keep the whole response.
     fn take_chunk(&self) -> Option<Result<Bytes>> {
         let mut content = self.content.lock();
@@ -62,48 +69,72 @@ impl Transfer {
     }
 }
 
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.release_size();
+    }
+}
+
 fn create_abort_error() -> Error {
     Error::unavailable("the client stalled, and another needed its room")
 }
 
 pub(super) struct TransferBudget {
     capacity: u64,
+    /// It increases only under the lock of `transfers`.
+    used: Arc<AtomicU64>,
+    /// Those that depend on their clients, the oldest first.
     transfers: Mutex<Vec<Weak<Transfer>>>,
 }
 
 impl TransferBudget {
     pub fn new(capacity: u64) -> Self {
-        let transfers = Mutex::default();
         Self {
             capacity,
-            transfers,
+            used: Arc::default(),
+            transfers: Mutex::default(),
         }
     }
 
-    /// Aborts stalled transfers, the oldest first, until `size` fits. Any size fits by itself.
+    /// Returns `None` if there is no room; see [`Self::grow_transfer`].
     pub fn start_transfer(&self, size: u64) -> Option<Arc<Transfer>> {
-        let mut transfers = self.transfers.lock();
-        transfers.retain(|it| it.upgrade().is_some_and(|it| !it.aborted.is_cancelled()));
-        let others = Vec::from_iter(transfers.iter().filter_map(Weak::upgrade));
-        let mut used: u64 = others.iter().map(|other| other.size).sum();
-        let mut stalled = others.iter().filter(|other| {
-            let progress_time = *other.progress_time.lock();
-            progress_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
-        });
-        while used > 0 && used + size > self.capacity {
-            let other = stalled.next()?;
-            other.aborted.cancel();
-            *other.content.lock() = Bytes::new();
-            used -= other.size;
-        }
         let transfer = Arc::new(Transfer {
-            size,
+            size: AtomicU64::new(0),
+            used: self.used.clone(),
             progress_time: Mutex::new(Some(Instant::now())),
             content: Mutex::default(),
             aborted: CancellationToken::new(),
         });
+        self.grow_transfer(&transfer, size)?;
+        let is_waiting =
+            |it: Arc<Transfer>| it.progress_time.lock().is_some() && !it.aborted.is_cancelled();
+        let mut transfers = self.transfers.lock();
+        transfers.retain(|it| it.upgrade().is_some_and(is_waiting));
         transfers.push(Arc::downgrade(&transfer));
         Some(transfer)
+    }
+
+    /// Aborts other stalled transfers, the oldest first, until `transfer` fits with `size`. Any size
+    /// fits by itself. Returns `None` if there is no room.
+    pub fn grow_transfer(&self, transfer: &Arc<Transfer>, size: u64) -> Option<()> {
+        let transfers = self.transfers.lock();
+        let old_size = transfer.size.load(Relaxed);
+        let added_size = size.saturating_sub(old_size);
+        let mut stalled = transfers.iter().filter_map(Weak::upgrade).filter(|other| {
+            let progress_time = *other.progress_time.lock();
+            !Arc::ptr_eq(other, transfer)
+                && progress_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
+        });
+        let is_full = |used| added_size > 0 && used > old_size && used + added_size > self.capacity;
+        while is_full(self.used.load(Relaxed)) {
+            let other = stalled.next()?;
+            other.aborted.cancel();
+            *other.content.lock() = Bytes::new();
+            other.release_size();
+        }
+        transfer.size.fetch_add(added_size, Relaxed);
+        self.used.fetch_add(added_size, Relaxed);
+        Some(())
     }
 
     /// Charges the bytes of a large `response` until its client has read them.

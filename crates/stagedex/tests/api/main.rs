@@ -5,6 +5,7 @@ mod authentication;
 #[path = "../common/bucket.rs"]
 mod bucket;
 mod commands;
+mod connection_limits;
 mod failover;
 mod fixture;
 mod invalid_requests;

@@ -1,0 +1,15 @@
+# M5: clients without a key exhausted memory
+
+Found by an independent test by a model.
+
+**How it showed.** 3,000 connections that each sent 400 KB of a request head took a query node to 1,593 MiB, past its limit of 1 GiB. An unsigned form upload of 1 GiB took the file store to 1,072 MiB before it got 403.
+
+**Cause.** Nothing counted connections, and each could fill hyper's default buffer. `s3s` collects the file of a form before it checks the signature.
+
+**Fix.** Each listener, the file store's too, holds at most 512 connections that have not yet sent a request with a valid key (`anonymous.rs`). A new one closes the oldest, but not before that is 0.5 s old, so a burst of real clients waits in the listen backlog and is not reset. A head may have 64 KiB. The file store answers a form upload with 501 without reading it; it was never among its documented operations.
+
+A plain limit on all connections was rejected: clients without a key could fill it, and a leader needs one for each worker.
+
+**Tests.** In `tests/api/connection_limits.rs`: `oldest_connection_without_a_key_is_closed_for_a_new_one`, `oversized_request_head_is_refused`, `file_store_refuses_a_form_upload_before_its_body`.
+
+**Cost.** A node reads a socket in steps of at most 64 KiB instead of 408 KiB; the effect on uploads was not measured. During a flood of connections without a key, a listener accepts about 1,000 a second.
