@@ -98,6 +98,8 @@ impl QueryEngine {
         let work = lease.protect(self.run_steps(&session, query));
         let remaining_time = deadline.saturating_sub(environment.now());
         let result = environment.timeout(remaining_time, work).await;
+        // On a busy machine, the work can end after the deadline but before its timer fires.
+        let result = result.filter(|result| result.is_err() || environment.now() <= deadline);
         let seconds = (environment.now() - arrival_time).as_secs_f64();
         let metrics = self.peers().metrics();
         metrics.record_query(table, kind, seconds);

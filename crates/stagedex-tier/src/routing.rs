@@ -36,6 +36,11 @@ impl Attempt {
         self.route >= Route::Owner
     }
 
+    /// Such a replica reads the rest of the shard from the store.
+    pub fn is_partly_loaded(&self) -> bool {
+        matches!(self.route, Route::Replica(_, ShardState::PartlyLoaded))
+    }
+
     fn is_same_request(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.peer, &other.peer) && self.is_forced() == other.is_forced()
     }
@@ -109,7 +114,9 @@ impl<B: Backend> Node<B> {
             let random = (self.environment().generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
             let latency = attempt.peer.get_task_latency() + MIN_LATENCY;
             let order = latency.mul_f64(-(-random).ln_1p());
-            (attempt.route, !is_preferred(&attempt.peer), order)
+            // A whole replica comes first even while it is suspect, which lasts only briefly.
+            let kind = (attempt.is_partly_loaded(), attempt.route);
+            (kind, !is_preferred(&attempt.peer), order)
         };
         let choose = |find_route: &dyn Fn(&Candidate) -> Option<Route>| {
             let attempts = candidates.iter().filter_map(|candidate| {

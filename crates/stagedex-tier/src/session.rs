@@ -42,8 +42,11 @@ struct Call<B: Backend> {
 
 type Groups = Vec<(Attempt, Vec<ShardKey>)>;
 
-fn is_warm(groups: &Groups) -> bool {
-    groups.iter().all(|(attempt, _)| !attempt.is_forced())
+/// Whether `groups` can replace `attempt` without sending further traffic to the store.
+fn is_warm(groups: &Groups, attempt: &Attempt) -> bool {
+    let is_cached = !attempt.is_partly_loaded();
+    let adds_reads = |next: &Attempt| next.is_forced() || (is_cached && next.is_partly_loaded());
+    !groups.iter().any(|(next, _)| adds_reads(next))
 }
 
 impl<B: Backend> Session<B> {
@@ -171,7 +174,7 @@ impl<B: Backend> Session<B> {
                 attempt.peer.wait_for_health(Health::Suspect).await;
                 // A short stall must not send a shard's whole traffic to the store.
                 let next_groups = self.route_shards(&shards, &attempts);
-                if next_groups.filter(is_warm).is_none() {
+                if !next_groups.is_some_and(|groups| is_warm(&groups, &attempt)) {
                     attempt.peer.wait_for_health(Health::Down).await;
                 }
             };
@@ -182,10 +185,12 @@ impl<B: Backend> Session<B> {
             let groups = self.route_shards(&shards, &attempts)?;
             // One more replica may have room. Reading from the store would deepen an overload.
             let is_refused = error.is_some_and(|error| error.kind == ErrorKind::Overloaded);
-            (!is_refused || (earlier_attempts.is_empty() && is_warm(&groups))).then(|| {
-                self.node.peers.metrics.failovers.inc();
-                self.run_groups(call, groups, &attempts)
-            })
+            (!is_refused || (earlier_attempts.is_empty() && is_warm(&groups, &attempt))).then(
+                || {
+                    self.node.peers.metrics.failovers.inc();
+                    self.run_groups(call, groups, &attempts)
+                },
+            )
         })
         .await
     }

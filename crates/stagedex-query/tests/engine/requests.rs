@@ -1,9 +1,13 @@
 //! Validation, returned columns, freshness and timeouts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use serde_json::{Value, json};
-use stagedex_core::{ErrorKind, Metric};
+use stagedex_core::{Environment, ErrorKind, Metric, SystemEnvironment};
+use stagedex_query::QueryEngine;
+use stagedex_storage::Store;
 
 use crate::brute_force::decode_ids;
 use crate::fixture::*;
@@ -152,6 +156,44 @@ async fn query_times_out_and_a_later_one_succeeds() {
         decode_ids(&fixture.query(json!({"text": "w1"})).await).len(),
         10
     );
+}
+
+/// Short timers fire late, as when the thread that drives them waits for a core.
+struct LateTimers;
+
+impl Environment for LateTimers {
+    fn now(&self) -> Duration {
+        SystemEnvironment.now()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        SystemEnvironment.get_unix_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        SystemEnvironment.sleep(duration.max(Duration::from_secs(1)))
+    }
+
+    fn generate_random(&self) -> u64 {
+        SystemEnvironment.generate_random()
+    }
+
+    fn spawn(&self, future: BoxFuture<'static, ()>) {
+        SystemEnvironment.spawn(future);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn query_times_out_although_its_timer_is_late() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..50_000), 50_000).await;
+    let store = Store::new(fixture.objects.clone(), Arc::new(LateTimers));
+    let engine = QueryEngine::start(store, create_options(LARGE_CACHE_BYTES));
+    let engine = engine.await.unwrap();
+    run_query(&engine, json!({"limit": 1})).await.unwrap();
+    let request = json!({"text": "w1", "limit": 50_000, "timeout_ms": 1, "version": 2});
+    let error = run_query(&engine, request).await.map(drop).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -194,7 +194,10 @@ async fn large_scan_is_not_hedged_while_its_peers_are_briefly_unresponsive() {
         count_read_bytes(engine)
     };
     let lone_engine = fixture.start_engine(LARGE_CACHE_BYTES).await;
-    let tier = TestTier::start(&fixture, &URLS, LARGE_CACHE_BYTES).await;
+    // A node that is assigned its shards before the others have joined loads more than its share.
+    let tier = TestTier::start(&fixture, &URLS[..3], LARGE_CACHE_BYTES).await;
+    tier.add_nodes(fixture.objects.clone(), &["d"], LARGE_CACHE_BYTES)
+        .await;
     let engine = tier.get_engine("d");
     let (total_bytes, share_bytes) =
         tokio::join!(wait_until_loaded(&lone_engine), wait_until_loaded(&engine));

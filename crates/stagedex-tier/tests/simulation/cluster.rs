@@ -102,6 +102,10 @@ impl Cluster {
 
     /// Replaces the node `index`, which must not be running.
     pub async fn start_node(&self, index: usize) {
+        self.start_node_with_memory(index, NODE_MEMORY_BYTES).await;
+    }
+
+    pub async fn start_node_with_memory(&self, index: usize, memory_bytes: u64) {
         let url = format!("query-{index}");
         let node = self.simulation.add_node(&url);
         let store = node.store();
@@ -111,7 +115,7 @@ impl Cluster {
             url: url.clone(),
             transport: Arc::new(SimulatedTransport(self.network.clone(), node.clone())),
             capacity: Capacity {
-                memory_bytes: NODE_MEMORY_BYTES,
+                memory_bytes,
                 disk_bytes: 0,
                 thread_count: THREAD_COUNT,
             },

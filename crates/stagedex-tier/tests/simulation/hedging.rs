@@ -1,12 +1,14 @@
-//! A replica that answers pings, but runs its tasks slowly.
+//! A replica that runs its tasks slowly, or stalls briefly.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::cluster::{Cluster, MILLISECOND, SECOND};
+use stagedex_simulation::{Simulation, run_seeds};
+
+use crate::cluster::{Cluster, MILLISECOND, QueryNode, SECOND};
 use crate::events::warm_up;
 use crate::traffic::run_traffic;
-use crate::writer::{TABLE, run_scenario};
+use crate::writer::{TABLE, Writer, run_scenario};
 
 const TASK_DELAY: Duration = Duration::from_millis(200);
 
@@ -49,5 +51,42 @@ fn hedges_add_at_most_a_tenth_when_all_nodes_are_slow() {
             (1..=needed_count / 9).contains(&hedge_count),
             "{hedge_count} for {needed_count}"
         );
+    });
+}
+
+#[test]
+fn only_a_long_stall_moves_tasks_to_a_partly_loaded_replica() {
+    run_seeds(0..3, |seed| {
+        let simulation = Simulation::new(seed);
+        let cluster = &Cluster::new(simulation.handle());
+        simulation.block_on(async {
+            Writer::new(cluster).create_table(TABLE, 1).await;
+            cluster.start_nodes(0..1).await;
+            for index in 1..3 {
+                cluster.start_node_with_memory(index, 0).await;
+            }
+            cluster.wait_until_ready().await;
+            warm_up(cluster).await;
+            let loaded_node = cluster.get_node(0).node;
+            let run_stall = async |duration| {
+                let stall = async {
+                    loaded_node.pause();
+                    cluster.simulation.sleep(duration).await;
+                    loaded_node.resume();
+                };
+                let is_entry = |it: &QueryNode| it.node.id() != loaded_node.id();
+                run_traffic(cluster, &[TABLE], is_entry, stall).await
+            };
+            let short_stall = 200 * MILLISECOND;
+            run_stall(short_stall)
+                .await
+                .assert_undisturbed(2 * short_stall);
+            let report = run_stall(5 * SECOND).await;
+            assert!(
+                report.errors.is_empty() && report.cold_task_count > 0,
+                "{report:?}"
+            );
+            assert!(report.max_latency < SECOND, "{report:?}");
+        });
     });
 }
