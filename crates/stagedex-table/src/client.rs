@@ -10,7 +10,7 @@ use stagedex_core::{Error, Result, Schema, SharedEnvironment, codec};
 use crate::{
     Change, CommitRequest, CommitResponse, Committed, Fingerprint, MAX_STALENESS, OpenRequest,
     OpenTransaction, Operation, Outcome, Rejection, TableClient, TableCommand, TableRequest,
-    TableResponse, TransactionId, TransactionStatus, validate_table_name,
+    TableResponse, TransactionId, TransactionStatus, VersionId, validate_table_name,
 };
 
 /// Covers a change of leader after a pause of 40 s.
@@ -69,6 +69,13 @@ impl TransactionClient {
     pub async fn keep_alive(&self, table: &str, id: TransactionId) -> Result<TransactionStatus> {
         self.request_status(table, TableCommand::KeepAlive(id))
             .await
+    }
+
+    /// See [`TableCommand::Pin`].
+    pub(crate) async fn pin_versions(&self, table: &str, versions: Vec<VersionId>) -> Result<()> {
+        self.send(table, TableCommand::Pin(versions))
+            .await
+            .map(drop)
     }
 
     /// Sends keep-alives until `work` completes. A lost transaction is reported by its commit.

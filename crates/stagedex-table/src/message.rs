@@ -10,7 +10,7 @@ use stagedex_core::{Result, Schema};
 
 use crate::{
     CommitRequest, CommitResponse, OpenRequest, Outcome, Rejection, Transaction, TransactionId,
-    TransactionState,
+    TransactionState, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub enum TableCommand {
         rejection: Rejection,
         summary: Bytes,
     },
+    /// Pins those of the versions that are retained. The sender takes its leases from the head.
+    Pin(Vec<VersionId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ pub enum TableResponse {
     Status(TransactionStatus),
     Commit(CommitResponse),
     Abort(Outcome),
+    Pin,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

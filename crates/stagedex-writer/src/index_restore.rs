@@ -26,6 +26,7 @@ impl WriteTransaction<'_> {
         fingerprint: Fingerprint,
     ) -> Result<Outcome> {
         let reader = TableReader::new(self.writer.store.clone());
+        reader.set_leader(self.writer.client.clone());
         let source = reader
             .resolve_version(self.table, ReadTarget::Exact(version), SOURCE_TIMEOUT)
             .await?;

@@ -134,6 +134,13 @@ impl<'a> Batch<'a> {
                 .head
                 .abort(self.archived, *transaction, rejection, summary)
                 .map(TableResponse::Abort),
+            TableCommand::Pin(versions) => {
+                for &version in versions {
+                    // The sender finds the cause of a refusal in the head.
+                    self.head.pin(version).ok();
+                }
+                Ok(TableResponse::Pin)
+            }
         }
     }
 

@@ -17,9 +17,10 @@ pub use self::follower::TableFollower;
 pub use self::freshness::MAX_STALENESS;
 use self::freshness::{Freshness, View};
 pub use self::lease::{FileKind, VersionFile, VersionLease};
+use self::pins::SharedLeader;
 use self::watcher::{HeadWatcher, Watchers};
 use crate::format::{MetadataStore, StoredHead, list_heads, list_versions};
-use crate::{ManifestLoader, VersionRecord};
+use crate::{ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
 const HEAD_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -43,6 +44,7 @@ pub enum ReadTarget {
 pub struct TableReader {
     store: Store,
     loader: ManifestLoader,
+    leader: SharedLeader,
     watchers: Arc<Watchers>,
 }
 
@@ -51,8 +53,14 @@ impl TableReader {
         Self {
             loader: ManifestLoader::new(store.clone()),
             store,
+            leader: Arc::default(),
             watchers: Arc::default(),
         }
+    }
+
+    /// Lets a pin that keeps losing to the leader's swaps ask that leader. Later calls have no effect.
+    pub fn set_leader(&self, leader: TransactionClient) {
+        self.leader.set(leader).ok();
     }
 
     pub fn loader(&self) -> &ManifestLoader {
@@ -198,7 +206,12 @@ impl TableReader {
         }
         let metadata = MetadataStore::new(self.store.with_retry_timeout(HEAD_RETRY_TIMEOUT), table);
         let registry = Arc::downgrade(&self.watchers);
-        let watcher = Arc::new(HeadWatcher::new(metadata, self.loader.clone(), registry));
+        let watcher = Arc::new(HeadWatcher::new(
+            metadata,
+            self.loader.clone(),
+            self.leader.clone(),
+            registry,
+        ));
         watchers.insert(table.into(), watcher.clone());
         watcher
     }

@@ -7,9 +7,12 @@
 //! node A   read head 7 | swap 7 -> 8, pins V
 //! node B   t: read head 7 | swap refused | read head 8: V pinned at 8 > 7 | lease on V from t
 //! ```
+//!
+//! A leader that commits without a gap wins every swap against a node that is further from the
+//! store. Such a node asks the leader to write the pin, and gets its lease in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,10 +21,15 @@ use stagedex_core::{Error, Result, SharedEnvironment};
 use stagedex_storage::WriteOutcome;
 
 use crate::format::{MetadataStore, StoredHead, find_version};
-use crate::{Head, VersionId, VersionRecord};
+use crate::{Head, TransactionClient, VersionId, VersionRecord};
 
 /// A pin competes with the leader's swaps, which may follow each other without a gap.
 const MAX_ATTEMPT_COUNT: usize = 256;
+/// Pins need no leader, so one that does not answer delays the next swap only for this long.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Set once the process can send requests to the leader.
+pub(super) type SharedLeader = Arc<OnceLock<TransactionClient>>;
 
 /// The permission to use a version. Times are on this process's monotonic clock.
 #[derive(Clone, Copy, Default)]
@@ -60,6 +68,7 @@ impl Leases {
 
 pub(super) struct Pins {
     pub metadata: MetadataStore,
+    leader: SharedLeader,
     leases: Mutex<Leases>,
     /// Held during a renewal, so that concurrent queries share one swap.
     renewal: tokio::sync::Mutex<()>,
@@ -77,9 +86,10 @@ impl Drop for WaitingVersion<'_> {
 }
 
 impl Pins {
-    pub fn new(metadata: MetadataStore) -> Self {
+    pub fn new(metadata: MetadataStore, leader: SharedLeader) -> Self {
         Self {
             metadata,
+            leader,
             leases: Mutex::default(),
             renewal: tokio::sync::Mutex::default(),
             waiting_versions: Mutex::default(),
@@ -139,7 +149,7 @@ impl Pins {
         let _waiting = WaitingVersion(self, version);
         let _guard = self.renewal.lock().await;
         let mut records = Vec::new();
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
             if self.has_recent_lease(version) {
                 return Ok(());
             }
@@ -152,13 +162,27 @@ impl Pins {
             if self.pin_versions(&stored, &records, start_time).await? {
                 return Ok(());
             }
-            // The random delay desynchronizes this pin from the swaps that it lost to.
-            self.back_off(read_duration).await;
+            // The first swap may have lost to the same pin of another process.
+            if attempt_index == 0 || !self.request_pins(&records).await {
+                // The random delay desynchronizes this pin from the swaps that it lost to.
+                self.back_off(read_duration).await;
+            }
         }
         Err(Error::unavailable(format!(
             "version {} of table {:?} was not pinned in {MAX_ATTEMPT_COUNT} attempts",
             version.number, self.metadata.table
         )))
+    }
+
+    /// Asks the leader to pin `records`, and returns whether it answered.
+    async fn request_pins(&self, records: &[VersionRecord]) -> bool {
+        let Some(leader) = self.leader.get() else {
+            return false;
+        };
+        let versions = records.iter().map(|record| record.id).collect();
+        let request = leader.pin_versions(&self.metadata.table, versions);
+        let result = self.environment().timeout(LEADER_TIMEOUT, request).await;
+        matches!(result, Some(Ok(())))
     }
 
     /// Takes leases on `records`, by one swap if any of them lacks a recent one. Returns false if

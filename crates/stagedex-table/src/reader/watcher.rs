@@ -12,7 +12,7 @@ use stagedex_core::{Error, Result, SharedEnvironment};
 use tokio::sync::Notify;
 
 use super::freshness::{Freshness, LoadedHead, PollHistory, Timestamp, View};
-use super::pins::Pins;
+use super::pins::{Pins, SharedLeader};
 use crate::ManifestLoader;
 use crate::format::{MetadataStore, StoredHead};
 
@@ -91,9 +91,14 @@ pub(super) struct HeadWatcher {
 }
 
 impl HeadWatcher {
-    pub fn new(metadata: MetadataStore, loader: ManifestLoader, registry: Weak<Watchers>) -> Self {
+    pub fn new(
+        metadata: MetadataStore,
+        loader: ManifestLoader,
+        leader: SharedLeader,
+        registry: Weak<Watchers>,
+    ) -> Self {
         Self {
-            pins: Arc::new(Pins::new(metadata.clone())),
+            pins: Arc::new(Pins::new(metadata.clone(), leader)),
             metadata,
             loader,
             registry,

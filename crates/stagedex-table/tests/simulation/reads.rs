@@ -169,6 +169,46 @@ fn lease_counts_from_the_sending_of_the_pin() {
     });
 }
 
+/// The race: each swap of the reader reaches the store after the leader has made another.
+#[test]
+fn pin_of_a_distant_node_outlasts_steady_commits() {
+    run_scenario(async |cluster| {
+        let version = cluster.append_rows(1).await;
+        cluster.replace_rows().await;
+        let (node, reader) = cluster.start_reader();
+        reader.set_leader(cluster.client.clone());
+        let (store, node_id) = (cluster.simulation.object_store(), node.id());
+        let _rule = store.add_persistent_rule(Fault::Delay(SECOND * 2), move |request| {
+            request.node == node_id && is_head_swap(request)
+        });
+        let swap_steadily = async {
+            loop {
+                let request = OpenRequest::new(Operation::Append, None);
+                let status = cluster.client.open(TABLE, request).await.unwrap();
+                let id = TransactionState::from(status).transaction().id;
+                let rejection = Rejection::Aborted(String::new());
+                let abort = cluster
+                    .client
+                    .abort(TABLE, id, rejection, Default::default());
+                abort.await.unwrap();
+                cluster.simulation.sleep(SECOND).await;
+            }
+        };
+        let query = async {
+            let target = ReadTarget::Exact(version.number);
+            let lease = reader.resolve_version(TABLE, target, SECOND * 10).await;
+            let work = async { Result::Ok(cluster.run_cleanup_for(MINUTE * 25).await) };
+            lease.unwrap().protect(work).await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = query => {}
+            () = swap_steadily => {}
+        }
+        assert!(cluster.is_retained(version));
+    });
+}
+
 #[test]
 fn missing_file_of_an_expired_version_is_not_damage() {
     run_scenario(async |cluster| {

@@ -71,9 +71,11 @@ impl ApiNode {
         let writer = Writer::new(store.clone(), leader.clone(), writer_options)
             .with_loader(tables.loader().clone())
             .with_publisher(Arc::new(TierPublisher(queries.peers().clone())));
+        let transactions = TransactionClient::new(leader.clone(), store.environment().clone());
+        tables.set_leader(transactions.clone());
         Self {
             tables,
-            transactions: TransactionClient::new(leader.clone(), store.environment().clone()),
+            transactions,
             writer,
             store,
             leader,
