@@ -1,6 +1,6 @@
-.PHONY: test test-rust test-python test-install test-operations test-large test-soak test-minio \
-	fuzz bench-interfaces lint lint-rust lint-python lint-guards executable python-client \
-	update-openapi
+.PHONY: test test-rust test-python test-install test-operations test-known-issues test-large \
+	test-soak test-minio fuzz bench-interfaces lint lint-rust lint-python lint-guards executable \
+	python-client update-openapi
 
 VENV := target/python-venv
 PYTEST := $(VENV)/bin/pytest
@@ -20,7 +20,8 @@ test-soak:
 	cargo test --workspace --locked --release --test end_to_end -- --ignored --nocapture soak_
 
 test-python: executable python-client
-	$(PYTEST) python/tests --ignore python/tests/operations --ignore python/tests/install
+	$(PYTEST) python/tests --ignore python/tests/operations --ignore python/tests/install \
+		--ignore python/tests/known_issues
 
 # Runs the documents' commands, which build in release mode and listen on port 7700.
 test-install: python-client
@@ -30,6 +31,10 @@ test-install: python-client
 # and docker-compose on PATH.
 test-operations: executable python-client
 	$(PYTEST) python/tests/operations
+
+# The tests of open bugs, which are expected to fail. They need Linux, and chromium on PATH.
+test-known-issues: executable python-client
+	$(PYTEST) python/tests/known_issues -rsXfE --numprocesses 12 --dist worksteal
 
 # The tests against a real MinIO.
 MINIO ?= minio

@@ -1,0 +1,170 @@
+"""Expiry, the size of the bucket, and the leader's metrics."""
+
+import re
+import signal
+import time
+
+from stagedex import TextIndex, VectorIndex
+
+from . import mark_known_issue
+from .harness import (
+    TABLE,
+    create_products,
+    poll_until,
+    wait_for,
+)
+from .proxies import create_store_error
+
+NO_RETENTION = ("--cleanup-interval=500ms", "--version-retention=0s")
+
+
+def list_versions(table):
+    return [entry["version"] for entry in table.list_versions()]
+
+
+@mark_known_issue("P1: an auto_index merge without workers holds every later version")
+def test_versions_expire_after_the_last_worker_leaves_during_a_merge(testbed):
+    node = testbed.start_cluster(*NO_RETENTION, "--pin-ttl=2s", "--orphan-timeout=5s")
+    table = node.create_table(create_products(0, 1), TextIndex("title"))
+    testbed.worker.pause()
+    for key in range(1, 6):
+        table.add(create_products(key, 1))
+    time.sleep(3)
+    testbed.worker.stop()
+    for key in range(6, 10):
+        table.add(create_products(key, 1))
+    assert poll_until(lambda: len(list_versions(table)) == 1, 20), list_versions(table)
+
+
+@mark_known_issue("P1: only a leader that lasts 1.5 times --pin-ttl expires a version")
+def test_versions_expire_under_frequent_leader_changes(testbed):
+    coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=3s")
+    table = coordinator.create_table([{"id": 1}])
+    for _ in range(6):
+        time.sleep(2.5)
+        coordinator.restart(signal.SIGTERM)
+    assert list_versions(table) == [2]
+
+
+@mark_known_issue("P1: the highest earlier --pin-ttl delays later versions too", strict=True)
+def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
+    testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
+    testbed.coordinator.stop(signal.SIGTERM)
+    table = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=1s").connect().open_table(TABLE)
+    version = table.add([{"id": 2}])["version"]
+    table.add([{"id": 3}])
+    assert poll_until(lambda: version not in list_versions(table), 10)
+
+
+@mark_known_issue("P2: a data file of under 16,384 rows counts as tiny, whatever its size")
+def test_one_row_appends_do_not_multiply_the_size_of_the_bucket(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 12_000, 256), VectorIndex("embedding"))
+
+    def measure_bucket_bytes():
+        coordinator.send_post("/v1/cleanup", {"dry_run": False}).require_success()
+        return sum(testbed.list_objects("data/tables").values())
+
+    initial_bytes = measure_bucket_bytes()
+    for key in range(12_000, 12_030):
+        table.add(create_products(key, 1, 256))
+        time.sleep(0.5)
+    assert measure_bucket_bytes() <= 2 * initial_bytes
+
+
+@mark_known_issue("P2: a small segment lets an index of fewer shards assign all data files")
+def test_small_appends_keep_the_shards_balanced(node):
+    table = node.create_table()
+    for first_key in range(0, 80_000, 20_000):
+        table.add(create_products(first_key, 20_000))
+    table.create_index(TextIndex("title")).wait()
+    table.create_index(VectorIndex("embedding"), shard_count=2).wait()
+    for first_key in range(80_000, 80_300, 10):
+        table.add(create_products(first_key, 10))
+    time.sleep(5)
+    response = node.send_query(vector=[1] * 8, exhaustive=True, profile=True, consistency="strong")
+    steps = response.require_success()["profile"]["steps"]
+    assert (
+        max(step["scanned_row_count"] for step in steps if step["name"] == "vector_scan") < 45_000
+    )
+
+
+@mark_known_issue("P10: the query tier escapes the table label twice", strict=True)
+def test_query_metrics_escape_the_table_label_once(node):
+    node.create_table([{"id": 1}], name="shop\\products").search().execute()
+    assert node.sum_metric("query_duration_seconds_count", r'table="shop\\products"') > 0
+
+
+@mark_known_issue("K20: the idle time of a build restarts with each leader", strict=True)
+def test_idle_time_of_a_stalled_build_survives_a_leader_change(testbed):
+    coordinator = testbed.start_coordinator()
+    coordinator.create_table(create_products(0, 10)).create_index(TextIndex("title"))
+    wait_for("an idle build", lambda: coordinator.sum_metric("build_idle_seconds") >= 10)
+    restart_time = time.monotonic()
+    coordinator.restart(signal.SIGTERM)
+    idle_seconds = wait_for("the metric", lambda: coordinator.sum_metric("build_idle_seconds"))
+    assert idle_seconds >= time.monotonic() - restart_time + 5
+
+
+@mark_known_issue("K20: the orphan age restarts with each leader", strict=True)
+def test_orphan_age_survives_a_leader_change_while_cleanup_fails(testbed):
+    coordinator = testbed.start_coordinator("--cleanup-interval=500ms", store_proxy=True)
+    coordinator.create_table([{"id": 1}])
+    denial = create_store_error(403, "AccessDenied")
+    coordinator.store_proxy.intercept_requests("GET", f"%2F{TABLE}%2F", lambda _: denial)
+    wait_for("failing passes", lambda: coordinator.sum_metric("orphan_age_seconds") >= 10)
+    restart_time = time.monotonic()
+    coordinator.restart(signal.SIGTERM)
+    age_seconds = wait_for("the metric", lambda: coordinator.sum_metric("orphan_age_seconds"))
+    assert age_seconds >= time.monotonic() - restart_time + 5
+
+
+@mark_known_issue("K20: retention counts from the next manifest, not from its commit")
+def test_version_is_retained_from_the_commit_that_superseded_it(testbed):
+    timers = ("--version-retention=10s", "--pin-ttl=1s", "--cleanup-interval=500ms")
+    coordinator = testbed.start_coordinator(*timers, store_proxy=True)
+    table = coordinator.create_table([{"id": 1}])
+    path = coordinator.open_append([{"id": 2}])
+    coordinator.store_proxy.intercept_requests("PUT", "/heads/", lambda _: None)
+    commit = testbed.start_thread(coordinator.send_post, f"{path}/commit", {"part_count": 1})
+    time.sleep(8)
+    coordinator.store_proxy.clear_fault()
+    commit.result().require_success()
+    time.sleep(6)
+    assert list_versions(table)[-2:] == [2, 3]
+
+
+@mark_known_issue("K20: after a backward step of the store's clock, each leader restarts the ages")
+def test_orphan_is_aborted_in_time_after_a_clock_step_and_a_leader_change(testbed):
+    timers = ("--orphan-timeout=10s", "--cleanup-interval=500ms")
+    coordinator = testbed.start_coordinator(*timers, store_proxy=True)
+
+    def list_future_timestamps(request):
+        reply = request.forward()
+        reply.body = re.sub(
+            rb"(?<=/keep-alive</Key><LastModified>)\d{4}",
+            lambda year: b"%d" % (int(year[0]) + 1),
+            reply.body,
+        )
+        return reply
+
+    coordinator.store_proxy.intercept_requests("GET", f"%2F{TABLE}%2F", list_future_timestamps)
+    coordinator.create_table()
+    path = coordinator.open_append([{"id": 1}])
+    time.sleep(8)
+    coordinator.restart(signal.SIGTERM)
+    time.sleep(7)
+    assert coordinator.send_post(f"{path}/commit", {"part_count": 1}).status == 409
+
+
+@mark_known_issue("K19: a leader loads a table's whole archive before its first write")
+def test_new_leader_needs_only_the_newest_archive_chunks_for_an_append(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    coordinator.create_table([{"id": 1}])
+    # A chunk has 1,024 versions or outcomes. Restores keep the manifest small.
+    for _ in range(1200):
+        coordinator.send_post("restore", {"version": 2}).require_success()
+    read_sizes = coordinator.store_proxy.record_read_sizes("/metadata/")
+    coordinator.restart(signal.SIGTERM).send_post("append", [{"id": 2}]).require_success()
+    assert len([size for size in read_sizes if size > 2500]) <= 2

@@ -1,0 +1,226 @@
+"""The reports, the reach and the repair of damage in the store."""
+
+import os
+import random
+import time
+
+import pyarrow as pa
+import pytest
+from cluster import is_listening
+from stagedex import TextIndex, VectorIndex
+
+from . import mark_known_issue
+from .harness import (
+    TABLE,
+    create_products,
+    list_paths,
+    poll_until,
+    require_condition,
+    wait_for,
+)
+
+TABLE_PREFIX = f"data/tables/{TABLE}"
+SHORT_RETENTION = ("--pin-ttl=2s", "--cleanup-interval=500ms", "--version-retention=0s")
+
+
+def list_unreported_paths(table, paths):
+    report = "\n".join(table.verify()["errors"])
+    return [path for path in paths if path.removeprefix("data/") not in report]
+
+
+def create_table_with_key_lookup(node):
+    """Return an indexed table of unordered keys, and the path of its key lookup."""
+    generator = random.Random(1)
+    keys = [generator.randbytes(16).hex() for _ in range(200_000)]
+    table = node.create_table(
+        pa.table({"id": keys, "title": ["a"] * len(keys)}), TextIndex("title")
+    )
+    return table, next(path for path in list_paths(table, "index") if path.endswith("keys"))
+
+
+@mark_known_issue("A15: verify cuts its list at 100 errors without saying so", strict=True)
+def test_verify_lists_every_missing_file(testbed, node):
+    table = node.create_table(auto_index=False)
+    for key in range(120):
+        table.add([{"id": key}])
+    paths, bucket = list_paths(table, "data"), testbed.open_bucket()
+    for path in paths:
+        bucket.delete_file(path)
+    assert list_unreported_paths(table, paths) == []
+
+
+@mark_known_issue("A15: verify skips the derived files of a damaged data file", strict=True)
+def test_verify_lists_a_damaged_data_file_and_its_damaged_key_lookup(testbed, node):
+    table, lookup_path = create_table_with_key_lookup(node)
+    paths = [*list_paths(table, "data"), lookup_path]
+    for path in paths:
+        testbed.damage_object(path)
+    assert list_unreported_paths(table, paths) == []
+
+
+@mark_known_issue("A15: verify does not read the archive, which every write needs")
+def test_table_that_passes_verify_accepts_writes(testbed):
+    node = testbed.start_cluster(*SHORT_RETENTION)
+    table = node.create_table()
+    for key in range(50):
+        table.add([{"id": key}])
+    # After the expiry, the objects outside the latest version are those of the archive.
+    wait_for("the expiry", lambda: len(table.list_versions()) == 1)
+    time.sleep(3)
+    sizes = testbed.list_objects(f"{TABLE_PREFIX}/metadata")
+    archive_paths = sizes.keys() - {file["path"] for file in table.list_files()}
+    testbed.damage_object(max(archive_paths, key=sizes.get))
+    testbed.coordinator.restart()
+    assert not table.verify()["ok"] or node.send_post("append", [{"id": 50}]).status == 200
+
+
+@pytest.fixture(params=["head", "manifest"])
+def damaged_node(request, testbed):
+    """A new node of a cluster with an intact table, and one whose version 3 is unreadable."""
+    node = testbed.start_cluster("--cleanup-interval=1s")
+    node.create_table([{"id": 1}], name="intact")
+    table = node.create_table([{"id": 1}])
+    table.add([{"id": 2}])
+    paths = {"head": f"data/heads/{TABLE}", "manifest": list_paths(table, "manifest")[0]}
+    node.stop()
+    testbed.coordinator.stop()
+    testbed.damage_object(paths[request.param])
+    testbed.coordinator.start().wait_until_ready()
+    return node.start().wait_until_ready()
+
+
+with_damaged_manifest = pytest.mark.parametrize("damaged_node", ["manifest"], indirect=True)
+
+
+@mark_known_issue("H12: one damaged table fails the list of tables", strict=True)
+def test_intact_table_is_listed_beside_a_damaged_one(damaged_node):
+    response = damaged_node.send_request("GET", "/v1/tables")
+    assert response.status == 200
+    assert "intact" in [table["name"] for table in response.body["tables"]]
+
+
+@mark_known_issue("H12: a drop needs the head and the latest manifest", strict=True)
+def test_damaged_table_can_be_dropped(damaged_node):
+    assert damaged_node.send_request("DELETE", "").status == 204
+
+
+@mark_known_issue("H12: every version needs the latest manifest", strict=True)
+@with_damaged_manifest
+@pytest.mark.parametrize("route", ["query", "restore"])
+def test_version_before_a_damaged_manifest_is_usable(damaged_node, route):
+    assert damaged_node.send_post(route, {"version": 2}).status == 200
+
+
+@mark_known_issue("H12: the leader exports no orphan age for a table that it cannot load")
+@with_damaged_manifest
+def test_orphan_age_grows_while_the_cleanup_of_a_damaged_table_fails(testbed, damaged_node):
+    assert poll_until(lambda: testbed.coordinator.sum_metric("orphan_age_seconds", TABLE) > 3, 10)
+
+
+@mark_known_issue("H12: one damaged trailer stops the file store", strict=True)
+def test_file_store_starts_with_a_damaged_trailer(testbed, node):
+    node.create_table([{"id": 1}])
+    other_table = node.create_table([{"id": 2}], name="other")
+    path = testbed.find_object_file(list_paths(other_table, "data")[0])
+    store = testbed.store
+    store.stop()
+    content = bytearray(path.read_bytes())
+    content[-20] ^= 1
+    path.write_bytes(content)
+    store.start()
+    wait_for("a start or an exit", lambda: is_listening(store.port) or not store.is_running())
+    assert store.is_running(), store.log_path.read_text()
+    assert node.send_query(consistency="strong").require_success()["rows"] == [{"id": 1}]
+
+
+@pytest.fixture
+def truncated_path(testbed):
+    """The path of a data file that was truncated in the directory of the running file store."""
+    testbed.start_coordinator()
+    testbed.start_worker()
+    [path] = list_paths(testbed.coordinator.create_table(create_products(0, 5000)), "data")
+    file = testbed.find_object_file(path)
+    os.truncate(file, file.stat().st_size // 2)
+    return path
+
+
+@mark_known_issue("H13: a read of a truncated file is retried until the query times out")
+def test_query_of_a_truncated_file_reports_the_damage(testbed, truncated_path):
+    response = testbed.start_query_node().send_query(columns=["embedding"], timeout_ms=15_000)
+    assert response.get_error_code() == "damaged_file"
+
+
+@mark_known_issue("H13: the task that verifies a truncated file is repeated without limit")
+def test_verify_lists_a_truncated_file(testbed, truncated_path):
+    response = testbed.start_query_node().send_post("verify", {})
+    assert response.status == 200
+    assert truncated_path.removeprefix("data/") in "\n".join(response.body["errors"])
+
+
+@mark_known_issue("H18: a write whose files were swept reports them as damaged")
+def test_write_that_a_drop_aborted_gets_a_conflict(testbed):
+    writer = testbed.start_cluster(store_proxy=True)
+    reader = testbed.start_query_node()
+    rows = create_products(0, 5000, 64)
+    reader.create_table(rows, VectorIndex("embedding")).search().execute()
+    # Query nodes read the files of a write of over 4 MiB from the store.
+    with writer.store_proxy.hold_first_response("PUT", ".parquet") as has_arrived:
+        append = testbed.start_thread(writer.send_post, "append", create_products(5000, 25_000, 64))
+        wait_for("the upload of the data file", has_arrived.is_set)
+        reader.connect().drop_table(TABLE)
+        reader.create_table(rows, VectorIndex("embedding")).search().execute()
+        reader.send_post("/v1/cleanup", {"dry_run": False}).require_success()
+    assert append.result().get_error_code() == "conflict"
+
+
+@mark_known_issue("H18: a node reports the swept files of its stale version as damaged")
+def test_node_that_resumes_with_a_swept_version_fails_no_build(testbed):
+    node = testbed.start_cluster(*SHORT_RETENTION, "--lease-timeout=3s")
+    for _ in range(2):
+        testbed.start_query_node()
+    stale_node = testbed.start_query_node(store_proxy=True)
+    table = node.create_table()
+    for first_key in range(0, 20_000, 5000):
+        table.add(create_products(first_key, 5000))
+    table.create_index(VectorIndex("embedding"), shard_count=4).wait()
+    table.search([0.0] * 8).execute()
+    former_path = list_paths(table, "data")[0]
+    # A node keeps the files of a shard that it no longer owns for 10 s.
+    time.sleep(14)
+    stale_node.pause()
+    # After a lease timeout, the leader pushes no manifest to the node.
+    time.sleep(5)
+    table.delete("id IN (0, 5000, 10000, 15000)")
+    table.rebuild_indexes(purge=True, shard_count=4).wait()
+    wait_for("the sweep", lambda: former_path not in testbed.list_objects(TABLE_PREFIX))
+    stale_node.store_proxy.delay_requests(2.5, "GET", "/heads/")
+    stale_node.resume()
+    for _ in range(10):
+        status = node.wait_for_build(table.rebuild_indexes(shard_count=4))
+        assert status["state"] == "committed", status["error"]
+
+
+@mark_known_issue("P6: no build reads the existing key lookups", strict=True)
+def test_rebuild_repairs_a_damaged_key_lookup(testbed, node):
+    table, lookup_path = create_table_with_key_lookup(node)
+    testbed.damage_object(lookup_path)
+    require_condition(not table.verify()["ok"], "verify to report the key lookup")
+    table.rebuild_indexes().wait()
+    assert table.verify()["errors"] == []
+
+
+@mark_known_issue("K6: nothing records the length of a build's log")
+def test_loss_of_the_last_log_record_fails_its_build_like_that_of_any_other(testbed):
+    coordinator = testbed.start_coordinator()
+    worker = testbed.start_worker(thread_count=1, store_proxy=True)
+    worker.store_proxy.delay_requests(0.2, "PUT")
+    table = coordinator.create_table(create_products(0, 1000))
+    job = table.create_index(TextIndex("title"), task_row_count=10)
+    log_prefix = f"{TABLE_PREFIX}/logs/{job.build_id}"
+    wait_for("4 log records", lambda: len(testbed.list_objects(log_prefix)) >= 4)
+    coordinator.stop()
+    paths = sorted(testbed.list_objects(log_prefix), key=lambda path: (len(path), path))
+    testbed.open_bucket().delete_file(paths[-1])
+    worker.store_proxy.clear_fault()
+    coordinator.start().wait_until_ready()
+    assert coordinator.wait_for_build(job)["state"] == "failed"

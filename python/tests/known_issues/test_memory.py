@@ -1,0 +1,319 @@
+"""`--memory-limit` and the limit of responses. The watchdog kills a process above its limit."""
+
+import random
+import time
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from stagedex import ScalarIndex, TextIndex, VectorIndex
+
+from . import mark_known_issue
+from .harness import (
+    ARROW_MEDIA_TYPE,
+    IMPORT_PREFIX,
+    MIN_NODE_MEMORY_MIB,
+    create_products,
+    create_vectors,
+    encode_parquet,
+    poll_until,
+    run_concurrently,
+    wait_for,
+)
+
+WORKER_MEMORY_MIB = 256
+ACCEPT_ARROW = {"Accept": ARROW_MEDIA_TYPE}
+
+
+def assert_within_memory_limit(process, duration=0):
+    is_exceeded = poll_until(process.exceeds_memory_limit, duration)
+    assert not is_exceeded, f"{process.peak_memory_mib} MiB of {process.memory_limit_mib} MiB"
+
+
+def create_strings(row_count, length, seed=0):
+    letters = np.random.default_rng(seed).integers(97, 123, row_count * length, np.uint8)
+    offsets = np.arange(row_count + 1, dtype=np.int32) * length
+    return pa.StringArray.from_buffers(row_count, pa.py_buffer(offsets), pa.py_buffer(letters))
+
+
+@pytest.fixture
+def small_node(testbed):
+    return testbed.start_cluster(memory_limit_mib=MIN_NODE_MEMORY_MIB)
+
+
+@mark_known_issue("M7: each withdrawn load leaves a thread that waits for the store")
+def test_node_without_the_store_stays_within_its_limit_under_appends(testbed):
+    node = testbed.start_cluster(memory_limit_mib=MIN_NODE_MEMORY_MIB, store_proxy=True)
+    healthy_node = testbed.start_query_node()
+    rows = create_products(0, 3000)
+    healthy_node.create_table(rows, VectorIndex("embedding"), TextIndex("title"))
+    for _ in range(2):
+        testbed.repeat_call(0.05, lambda: healthy_node.send_post("append", rows.slice(0, 10)))
+    testbed.repeat_call(0.05, lambda: node.send_query(text="word5", timeout_ms=1000))
+    testbed.repeat_call(0.05, lambda: healthy_node.send_query(text="word5"))
+    time.sleep(2)
+    node.store_proxy.refuse_requests()
+    assert_within_memory_limit(node, 40)
+
+
+@mark_known_issue("M7: many small files start over a thousand load threads")
+def test_queries_of_many_small_data_files_stay_within_the_limit(testbed):
+    coordinator, part_count = testbed.start_coordinator(), 8000
+    coordinator.create_table()
+    rows = create_products(0, 2 * part_count)
+    path = coordinator.open_append(rows.slice(0, 2))
+
+    def upload_part(index):
+        coordinator.send_post(f"{path}/parts/{index}", rows.slice(2 * index, 2)).require_success()
+
+    run_concurrently(upload_part, range(1, part_count), 16)
+    coordinator.send_post(f"{path}/commit", {"part_count": part_count}).require_success()
+    node = testbed.start_query_node(memory_limit_mib=MIN_NODE_MEMORY_MIB)
+    queries = [{}, {"text": "word7"}, {"vector": [1] * 8}, {"filter": "title = 'a'"}]
+    statuses = {node.send_query(**query).status for query in queries}
+    assert_within_memory_limit(node, 10)
+    assert statuses == {200}
+
+
+@mark_known_issue("M8: batches of JSON Lines are sized by top-level columns", strict=True)
+def test_append_of_sparse_json_objects_stays_within_the_limit(small_node):
+    small_node.create_table()
+    rows = [{"id": key, "attributes": {f"key{key % 1000}": "a"}} for key in range(100_000)]
+    response = small_node.send_post("append", rows)
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 400, 413)
+
+
+@mark_known_issue("M8: the fields of a declared struct are not limited", strict=True)
+def test_wide_struct_is_refused_or_takes_appends_within_the_limit(small_node):
+    small_node.create_table([{"id": 0}])
+    fields = ", ".join(f'"k{index}": Int64' for index in range(50_000))
+    small_node.send_post("columns", {"name": "wide", "type": f"Struct({fields})"})
+    response = small_node.send_post("append", [{"id": key} for key in range(20_000)])
+    assert_within_memory_limit(small_node)
+    assert response.status == 200
+
+
+@mark_known_issue("M8: each string view is validated before any limit applies")
+def test_string_views_that_share_400_gb_are_refused_at_once(node):
+    node.create_table()
+    row_count, value = 100_000, "é".encode() * (2 << 20)
+    views = np.zeros((row_count, 4), np.uint32)
+    views[:, 0], views[:, 1] = len(value), int.from_bytes(value[:4], "little")
+    buffers = [None, pa.py_buffer(views.tobytes()), pa.py_buffer(value)]
+    titles = pa.Array.from_buffers(pa.string_view(), row_count, buffers)
+    rows = pa.table({"id": range(row_count), "title": titles})
+    assert node.send_post("append", rows, timeout=15).status == 413
+
+
+@mark_known_issue("M9: deletes parse their filters outside every budget")
+def test_concurrent_deletes_with_long_filters_stay_within_the_limit(small_node):
+    small_node.create_table([{"id": 1, "stock": 1}])
+    body = {"filter": f"stock IN ({','.join(str(100 + index % 900) for index in range(130_000))})"}
+    statuses = run_concurrently(lambda _: small_node.send_post("delete", body).status, range(32))
+    assert_within_memory_limit(small_node)
+    assert set(statuses) <= {200, 429}
+
+
+@mark_known_issue("M9: deletes scan outside every budget")
+def test_concurrent_deletes_by_an_unindexed_column_stay_within_the_limit(testbed, small_node):
+    owners = create_strings(500_000, 64)
+    testbed.coordinator.create_table(pa.table({"id": range(len(owners)), "owner": owners}))
+    bodies = [{"filter": f"owner = '{owner}'"} for owner in owners[:128]]
+    statuses = run_concurrently(lambda body: small_node.send_post("delete", body).status, bodies)
+    assert_within_memory_limit(small_node)
+    assert set(statuses) <= {200, 429}
+
+
+@mark_known_issue("M10: the results of peers are outside every budget")
+def test_concurrent_queries_of_several_shards_stay_within_the_limit(testbed):
+    testbed.start_coordinator()
+    testbed.start_worker()
+    node, *_ = [
+        testbed.start_query_node(cache_size="128MiB", memory_limit_mib=640) for _ in range(4)
+    ]
+    table = testbed.coordinator.create_table()
+    for index in range(4):
+        # The files interleave their keys, so that every query returns rows of every shard.
+        keys = np.arange(10_000) * 4 + index
+        table.add(
+            pa.table(
+                {
+                    "id": keys,
+                    "title": ["item"] * len(keys),
+                    "body": create_strings(10_000, 1000, index),
+                }
+            )
+        )
+    table.create_index(TextIndex("title"), shard_count=4).wait()
+    node.send_query(consistency="strong").require_success()
+    time.sleep(3)
+    deadline = time.monotonic() + 15
+
+    def repeat_query(_):
+        while time.monotonic() < deadline and node.is_running():
+            with node.start_post("query", {"limit": 8000, "columns": ["body"]}) as connection:
+                response = connection.getresponse()
+                while response.read(1 << 20):
+                    pass
+            time.sleep(0 if response.status == 200 else 0.5)
+
+    for index in range(400):
+        testbed.start_thread(repeat_query, index)
+    assert_within_memory_limit(node, 15)
+
+
+@mark_known_issue("M10: an oversized query runs alone, whatever its size")
+def test_query_of_400_mib_stays_within_the_limit(testbed, small_node):
+    table = testbed.coordinator.create_table()
+    for first_key in range(0, 100_000, 10_000):
+        keys = range(first_key, first_key + 10_000)
+        table.add(pa.table({"id": keys, "body": create_strings(10_000, 4200, first_key)}))
+    query = {"limit": 100_000, "columns": ["body"], "consistency": "strong"}
+    response = small_node.send_post("query", query, headers=ACCEPT_ARROW)
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 413)
+
+
+@mark_known_issue("M10: an upsert may hold 1 GiB of keys at any limit")
+def test_upsert_of_20_million_keys_stays_within_the_limit(small_node):
+    small_node.create_table([{"id": 0}])
+    rows = pa.table({"id": np.arange(20_000_000)})
+    body = encode_parquet(rows, use_dictionary=False, column_encoding="DELTA_BINARY_PACKED")
+    response = small_node.send_post("upsert", body)
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 413)
+
+
+@mark_known_issue("M10: a Parquet page may decode to 32 times its stored size at any limit")
+def test_append_of_a_page_of_600_mib_stays_within_the_limit(small_node):
+    small_node.create_table()
+    bodies = (random.Random(key).randbytes(40_000).hex().ljust(1 << 20) for key in range(600))
+    rows = pa.table({"id": range(600), "body": pa.array(bodies, pa.string(), size=600)})
+    options = {"compression": "zstd", "use_dictionary": False, "write_statistics": False}
+    response = small_node.send_post(
+        "append", encode_parquet(rows, data_page_size=1 << 30, **options)
+    )
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 413)
+
+
+@mark_known_issue("M10: writes cache 512 MiB of models at any limit")
+def test_appends_to_tables_with_large_models_stay_within_the_limit(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker(thread_count=4, memory_limit_mib=2048)
+    rows = pa.table({"id": range(2100), "embedding": create_vectors(2100, 4096)})
+    # Each model has 32 MiB.
+    index = VectorIndex("embedding", partition_count=2048)
+    names = [f"table{number}" for number in range(14)]
+    run_concurrently(lambda name: coordinator.create_table(rows, index, name=name), names, 4)
+    node = testbed.start_query_node(memory_limit_mib=MIN_NODE_MEMORY_MIB)
+    statuses = {node.send_post(f"/v1/tables/{name}/append", rows[:1]).status for name in names}
+    assert_within_memory_limit(node)
+    assert statuses == {200}
+
+
+@mark_known_issue("M10: null vectors count as 0 bytes of a response", strict=True)
+def test_response_of_null_vectors_over_512_mib_is_refused(node):
+    node.create_table(pa.table({"id": range(100_000)})).add_column("embedding", "vector[1536]")
+    query = {"limit": 100_000, "columns": ["embedding"], "consistency": "strong"}
+    assert node.send_post("query", query, headers=ACCEPT_ARROW).status == 413
+
+
+@mark_known_issue("M10: a response is estimated by the mean row of each data file", strict=True)
+def test_response_of_long_rows_over_512_mib_is_refused(testbed, node):
+    table = testbed.coordinator.create_table()
+    for first_key in range(0, 18_000, 1000):
+        keys = range(first_key, first_key + 1000)
+        is_long = [key % 1000 < 30 for key in keys]
+        bodies = [str(key).ljust(1 << 20 if key % 1000 < 30 else 1) for key in keys]
+        table.add(pa.table({"id": keys, "is_long": is_long, "body": bodies}))
+    query = {"filter": "is_long", "limit": 1000, "columns": ["body"], "consistency": "strong"}
+    assert node.send_post("query", query, headers=ACCEPT_ARROW).status == 413
+
+
+def assert_job_ends_within_memory_limit(job, worker):
+    poll_until(lambda: job.status()["state"] != "running" or not worker.is_running(), 45)
+    assert_within_memory_limit(worker)
+    assert job.status()["state"] in ("committed", "failed")
+
+
+@pytest.fixture
+def small_worker(testbed):
+    testbed.start_coordinator()
+    return testbed.start_worker(memory_limit_mib=WORKER_MEMORY_MIB)
+
+
+@mark_known_issue("M11: a text task does not limit the memory of one row", strict=True)
+def test_text_index_of_a_row_of_30_mib_stays_within_the_limit(testbed, small_worker):
+    letters = np.random.default_rng(0).integers(97, 123, 30 << 20, np.uint8)
+    letters[::9] = ord(" ")
+    table = testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
+    job = table.create_index(TextIndex("body", tokenizer="ngram5"))
+    assert_job_ends_within_memory_limit(job, small_worker)
+
+
+@mark_known_issue("M11: an import does not count the decoded footer", strict=True)
+def test_import_of_many_row_groups_stays_within_the_limit(testbed, small_worker):
+    keys = np.arange(6000, dtype=np.int32)
+    rows = pa.table({"id": keys} | {f"column{index}": keys for index in range(100)})
+    content = encode_parquet(rows, row_group_size=1, use_dictionary=False)
+    testbed.write_object("incoming/rows.parquet", content)
+    job = testbed.coordinator.create_table().import_parquet(IMPORT_PREFIX)
+    assert_job_ends_within_memory_limit(job, small_worker)
+
+
+@mark_known_issue("M11: a compaction does not allow for large rows")
+def test_purge_of_rows_of_30_mib_stays_within_the_limit(testbed, small_worker):
+    table = testbed.coordinator.create_table()
+    for key in range(5):
+        images = [random.Random(key).randbytes(30 << 20), b""]
+        table.add(pa.table({"id": [key, 100 + key], "image": images}))
+    table.create_index(ScalarIndex("id")).wait()
+    table.delete("id >= 100")
+    assert_job_ends_within_memory_limit(table.rebuild_indexes(purge=True), small_worker)
+
+
+def replace_worker_after_planning(testbed, start_build):
+    """Plan a build for a worker of 8 GiB, and return it with the small worker that runs it."""
+    large_worker = testbed.start_worker(memory_limit_mib=8192)
+    large_worker.pause()
+    job = start_build()
+    wait_for("a lease", lambda: job.status()["attempt_count"])
+    large_worker.stop()
+    return job, testbed.start_worker(memory_limit_mib=WORKER_MEMORY_MIB)
+
+
+@mark_known_issue("M11: a scalar merge holds all of its inputs")
+def test_scalar_merge_that_was_planned_for_a_larger_worker_stays_within_the_limit(testbed):
+    table = testbed.start_coordinator("--lease-timeout=3s").create_table()
+    for first_key in range(0, 1_000_000, 250_000):
+        keys = range(first_key, first_key + 250_000)
+        table.add(pa.table({"id": keys, "url": create_strings(250_000, 150, first_key)}))
+    job, worker = replace_worker_after_planning(
+        testbed, lambda: table.create_index(ScalarIndex("url"), task_row_count=50_000)
+    )
+    assert_job_ends_within_memory_limit(job, worker)
+
+
+@mark_known_issue("M11: each shard's calibration reads the reports of all shards")
+def test_vector_index_of_256_shards_stays_within_the_limit(testbed):
+    table = testbed.start_coordinator().create_table()
+    worker = testbed.start_worker(thread_count=6, memory_limit_mib=WORKER_MEMORY_MIB)
+    for first_key in range(0, 256 * 2000, 2000):
+        keys = range(first_key, first_key + 2000)
+        table.add(pa.table({"id": keys, "embedding": create_vectors(2000, 32, first_key)}))
+    job = table.create_index(VectorIndex("embedding"), shard_count=256)
+    assert_job_ends_within_memory_limit(job, worker)
+
+
+@mark_known_issue("M11: the task of a key lookup cannot shrink")
+def test_key_lookup_that_was_planned_for_a_larger_worker_stays_within_the_limit(testbed):
+    table = testbed.start_coordinator("--lease-timeout=3s").create_table()
+    generator, titles = np.random.default_rng(0), pa.nulls(4_000_000, pa.string())
+    for _ in range(16):
+        table.add(pa.table({"id": generator.integers(2**62, size=len(titles)), "title": titles}))
+    job, worker = replace_worker_after_planning(
+        testbed, lambda: table.create_index(TextIndex("title"))
+    )
+    assert_job_ends_within_memory_limit(job, worker)

@@ -1,0 +1,263 @@
+"""The availability of queries during rebuilds, outages and the loss of nodes."""
+
+import contextlib
+import resource
+import shutil
+import signal
+import time
+
+import psutil
+import pyarrow as pa
+import pytest
+from cluster import REPOSITORY
+from stagedex import TextIndex, VectorIndex
+
+from . import mark_known_issue
+from .harness import (
+    HANG_TIMEOUT,
+    TABLE,
+    create_products,
+    create_vectors,
+    list_paths,
+    poll_until,
+    require_condition,
+    run_concurrently,
+    wait_for,
+)
+from .proxies import create_store_error
+
+INDEXES = (VectorIndex("embedding"), TextIndex("title"))
+
+
+@pytest.fixture
+def full_tier(testbed):
+    """A table of two shards, and four nodes that it fills to 63%, on a store with 1 s of latency."""
+    table = testbed.start_coordinator().create_table()
+    testbed.start_worker(thread_count=4)
+    nodes = [testbed.start_query_node(cache_size="36MiB", store_proxy=True) for _ in range(4)]
+    for index in range(16):
+        table.add(create_products(index * 25_000, 25_000, 64).drop_columns("title"))
+        if index == 11:
+            table.create_index(VectorIndex("embedding"), shard_count=2).wait()
+            table.search([0.0] * 64).execute()
+    time.sleep(8)
+    for node in nodes:
+        node.store_proxy.delay_requests(1)
+    return table, nodes
+
+
+def assert_queries_need_no_store(nodes):
+    """A query that reads the slow store times out. On a large tier, such reads cause overload."""
+    vectors = create_vectors(24, 64).to_pylist()
+
+    def send_query(index):
+        node = nodes[index % len(nodes)]
+        return node.send_query(vector=vectors[index], nprobes=4, timeout_ms=900).status
+
+    assert run_concurrently(send_query, range(24), 6) == [200] * 24
+
+
+@mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
+def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
+    table, nodes = full_tier
+    table.rebuild_indexes(shard_count=4).wait()
+    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
+    nodes.pop().stop()
+    assert_queries_need_no_store(nodes)
+
+
+@mark_known_issue("H3: an owner without room for a rebuild reports that it is ready")
+def test_full_tier_has_loaded_a_rebuild_of_the_same_shard_count_at_its_commit(full_tier):
+    table, nodes = full_tier
+    table.rebuild_indexes(shard_count=2).wait()
+    assert_queries_need_no_store(nodes)
+
+
+@mark_known_issue("H4: appends add segments without limit while merges are slow")
+def test_appends_during_a_rebuild_leave_room_for_two_thirds_of_the_query_rate(testbed):
+    coordinator = testbed.start_coordinator()
+    worker = testbed.start_worker(store_proxy=True)
+    node = testbed.start_query_node()
+    table = coordinator.create_table(create_products(0, 20_000), *INDEXES)
+    process, vectors = psutil.Process(node.child.pid), create_vectors(1000, 8).to_pylist()
+
+    def measure_cpu_seconds():
+        start_seconds = sum(process.cpu_times()[:2])
+        for vector in vectors:
+            node.send_query(vector=vector, text="word5").require_success()
+        return sum(process.cpu_times()[:2]) - start_seconds
+
+    idle_seconds = min(measure_cpu_seconds() for _ in range(2))
+    # As on a saturated tier, merges commit later than appends arrive.
+    worker.store_proxy.delay_requests(5, "PUT")
+    table.rebuild_indexes()
+    rows = create_products(20_000, 3000)
+    appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(100)])
+    poll_until(appends.done, 10)
+    assert measure_cpu_seconds() <= 1.5 * idle_seconds
+
+
+@mark_known_issue("H5: a pushed manifest unloads the version that a node still serves")
+def test_node_without_the_store_serves_its_version_during_a_rebuild(testbed):
+    testbed.start_coordinator()
+    testbed.start_worker()
+    node = testbed.start_query_node(f"--cache-dir={testbed.directory}/cache", store_proxy=True)
+    table = testbed.coordinator.create_table(create_products(0, 100_000, 32), *INDEXES)
+    table.delete("id >= 80000")
+    node.send_query(consistency="strong").require_success()
+    time.sleep(3)
+    node.store_proxy.refuse_requests()
+    table.rebuild_indexes()
+    for vector in create_vectors(60, 32).to_pylist():
+        query = {"vector": vector, "phrase": "word5 item5", "columns": ["title"]}
+        assert node.send_query(**query, timeout_ms=3000).status == 200
+        time.sleep(0.5)
+
+
+@mark_known_issue("H5: queries that wait for the store fill the budget of request bodies")
+def test_waiting_strong_queries_leave_room_for_bounded_ones(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    vector = create_vectors(1, 768)[0].as_py()
+    node.create_table(create_products(0, 500, 768), INDEXES[0]).search(vector).execute()
+    time.sleep(1)
+    node.store_proxy.refuse_requests()
+    with contextlib.ExitStack() as stack:
+        for _ in range(2000):
+            stack.enter_context(
+                node.start_post("query", {"vector": vector, "consistency": "strong"})
+            )
+        time.sleep(1)
+        assert node.send_query(vector=vector).status == 200
+
+
+@mark_known_issue("H5: polls of a stalled store take 20 connections for each queried table")
+def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):
+    for name in [TABLE, *map(str, range(63))]:
+        node.create_table(create_products(0, 2), INDEXES[1], name=name).search("word1").execute()
+    resource.prlimit(node.child.pid, resource.RLIMIT_NOFILE, (1024, 1024))
+    time.sleep(2)
+    testbed.store.pause()
+    for _ in range(48):
+        assert node.send_post("query", {"text": "word1"}, timeout=2).status == 200
+        time.sleep(0.25)
+
+
+@mark_known_issue("H6: readiness requires the unindexed version of a table in its first build")
+def test_restarted_node_becomes_ready_during_the_first_build_of_a_table(testbed):
+    coordinator = testbed.start_coordinator()
+    worker = testbed.start_worker(thread_count=1, store_proxy=True)
+    node, _ = testbed.start_query_node(), testbed.start_query_node()
+    coordinator.create_table(create_products(0, 100), INDEXES[1], name="served")
+    table = coordinator.create_table(create_products(0, 50_000))
+    worker.store_proxy.delay_requests(0.3, "PUT")
+    job = table.create_index(INDEXES[1], task_row_count=100)
+    wait_for("15 attempts", lambda: job.status()["attempt_count"] >= 15)
+    node.stop(signal.SIGTERM)
+    is_ready = poll_until(node.start().is_ready, 15)
+    require_condition(job.status()["state"] == "running", "a running build")
+    assert is_ready
+
+
+@mark_known_issue("H6: a load that gets 500 is retried without limit, and counts as running")
+def test_node_becomes_ready_although_one_object_is_unreadable(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 10), INDEXES[1])
+    proxy, path = testbed.create_proxy(testbed.store), list_paths(table, "manifest")[0]
+    proxy.intercept_requests("GET", path, lambda _: create_store_error(500, "InternalError"))
+    node = testbed.start_query_node(store_proxy=proxy, must_be_ready=False)
+    assert poll_until(node.is_ready, HANG_TIMEOUT)
+
+
+@mark_known_issue("H11: a coordinator fails over only after a retryable error")
+def test_coordinator_fails_over_from_a_node_that_the_store_denies(testbed):
+    nodes = [testbed.start_cluster(store_proxy=True), testbed.start_query_node()]
+    testbed.coordinator.create_table([{"id": 1}])
+    for node in nodes:
+        node.send_query(consistency="strong").require_success()
+    nodes[0].store_proxy.handle_http = lambda _: create_store_error(403, "AccessDenied")
+    for _ in range(100):
+        assert testbed.coordinator.send_query().status == 200
+        time.sleep(0.1)
+
+
+@mark_known_issue("H11: the loss of most nodes counts as a partition for two lease timeouts")
+def test_append_waits_at_most_a_lease_timeout_after_the_loss_of_most_nodes(testbed, node):
+    lost_nodes = [testbed.start_query_node() for _ in range(2)]
+    table = testbed.coordinator.create_table()
+    for first_key in range(0, 24_000, 2000):
+        table.add(create_products(first_key, 2000))
+    table.create_index(INDEXES[1], shard_count=12).wait()
+    node.send_query(text="word1").require_success()
+    time.sleep(3)
+    for lost_node in lost_nodes:
+        lost_node.stop()
+    time.sleep(0.5)
+    response = testbed.coordinator.send_post("append", create_products(24_000, 1), timeout=13)
+    assert response.status == 200
+
+
+@mark_known_issue("H11: any process deletes the record of a node that it cannot reach")
+def test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach(testbed):
+    node = testbed.start_cluster("--lease-timeout=2s", has_peer_proxy=True)
+    partitioned = testbed.coordinator
+    node.create_table([{"id": 1}])
+    partitioned.send_query().require_success()
+    node.peer_proxy.block_process(partitioned)
+    time.sleep(6)
+    coordinator = testbed.start_coordinator("--lease-timeout=2s")
+    assert coordinator.send_query(timeout_ms=3000).status == 200
+
+
+@mark_known_issue("H11: a load that cannot write to --cache-dir never falls back to memory")
+def test_node_without_its_cache_directory_serves_from_memory(testbed):
+    testbed.start_coordinator()
+    testbed.start_worker()
+    cache_directory = testbed.directory / "cache"
+    node = testbed.start_query_node(f"--cache-dir={cache_directory}", store_proxy=True)
+    shutil.rmtree(cache_directory)
+    testbed.coordinator.create_table(create_products(0, 100_000, 32), *INDEXES)
+    node.send_query(limit=1).require_success()
+    time.sleep(3)
+    # A failed load is repeated after 30 s.
+    poll_until(lambda: node.sum_metric("share_bytes", '"missing"') == 0, 35)
+    node.store_proxy.refuse_requests()
+    for vector in create_vectors(10, 32).to_pylist():
+        assert node.send_query(vector=vector, columns=["title"], timeout_ms=3000).status == 200
+
+
+@mark_known_issue("H19: each of two resolutions of the version gets the whole timeout")
+def test_query_with_min_version_ends_at_its_timeout(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    node.create_table([{"id": 1}]).search().execute()
+    node.store_proxy.delay_requests(2.5)
+    query = {"consistency": "strong", "min_version": 99, "timeout_ms": 3000}
+    assert node.send_post("query", query, timeout=4.5).status == 503
+
+
+@mark_known_issue("H19: LIKE checks for cancellation only between values")
+def test_like_on_a_long_value_stops_at_the_timeout(node):
+    node.create_table(pa.table({"id": [1], "body": ["abc" * (5 << 20)]}))
+    node.send_query(filter="body ILIKE '" + "%a__" * 250 + "_#_'", timeout_ms=2000)
+    process = psutil.Process(node.child.pid)
+    assert poll_until(lambda: process.cpu_percent(1) < 5, 5)
+
+
+@mark_known_issue("H17: each query reads and converts every unloaded text part of format 1")
+def test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1(testbed):
+    testbed.store.stop()
+    shutil.rmtree(testbed.directory / "store")
+    fixture = REPOSITORY / "crates/stagedex/tests/fixtures/format-1/store"
+    shutil.copytree(fixture, testbed.directory / "store")
+    testbed.store.start()
+    # The index has one part of 247 kB. The cache holds ranges of it, but not its converted form.
+    node = testbed.start_cluster(cache_size="400KiB", store_proxy=True)
+    read_sizes = node.store_proxy.record_read_sizes("/files/")
+
+    def count_bytes_of_query():
+        read_sizes.clear()
+        node.send_query(text="shoes", consistency="strong").require_success()
+        return sum(read_sizes)
+
+    count_bytes_of_query()
+    assert poll_until(lambda: count_bytes_of_query() < 200_000, 10), sum(read_sizes)

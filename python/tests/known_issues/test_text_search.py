@@ -1,0 +1,134 @@
+"""The matches and scores of text queries."""
+
+import random
+
+import pyarrow as pa
+import pytest
+from stagedex import ScalarIndex, TextIndex
+
+from . import mark_known_issue
+from .harness import wait_for
+
+
+def create_rows(row_count):
+    generator = random.Random(1)
+    titles = ["red shoes" if key < 5 else "blue hat" for key in range(row_count)]
+    notes = [generator.randbytes(1000) for _ in titles]
+    return pa.table(
+        {"id": range(row_count), "title": titles, "stock": [0] * row_count, "note": notes}
+    )
+
+
+def get_best_score(table, text):
+    return table.search(text).consistency("strong").limit(1).to_list()[0]["_score"]
+
+
+def index_titles(table, titles, tokenizer="default"):
+    table.add([{"id": key, "title": title} for key, title in enumerate(titles)])
+    table.create_index(TextIndex("title", tokenizer=tokenizer)).wait()
+
+
+def list_keys(query):
+    return sorted(row["id"] for row in query.to_list())
+
+
+@mark_known_issue("A9: BM25 counts the earlier rows of a key that an upsert repeats", strict=True)
+def test_score_ignores_rows_that_an_upsert_replaced_within_itself(node):
+    scores = []
+    for repeat_count in (1, 1000):
+        table = node.create_table(create_rows(100).select(["id", "title"]), name=f"t{repeat_count}")
+        table.upsert([{"id": 1000, "title": "red coat"}] * repeat_count)
+        scores.append(get_best_score(table, "red"))
+    assert scores[1] == pytest.approx(scores[0])
+
+
+@mark_known_issue("A9: BM25 counts the rows that an overtaken update discarded")
+def test_score_after_overlapping_updates_equals_that_after_serial_ones(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    first_rows = [{"id": key, "stock": 1} for key in range(5, 1000)]
+    second_rows = [{"id": key, "stock": 2} for key in range(5, 2000)]
+    reference = node.create_table(create_rows(2000), name="reference")
+    reference.update(first_rows)
+    reference.update(second_rows)
+    table = node.create_table(create_rows(2000))
+    with node.store_proxy.hold_first_response("PUT", "delet") as has_arrived:
+        second_update = testbed.start_thread(table.update, second_rows)
+        wait_for("the upload of a deletion file", has_arrived.is_set)
+        testbed.coordinator.send_post("update", first_rows).require_success()
+    second_update.result()
+    assert get_best_score(table, "red") == pytest.approx(get_best_score(reference, "red"))
+
+
+@mark_known_issue("A9: without the text index, BM25 counts deleted rows again", strict=True)
+def test_drop_of_a_rebuilt_text_index_keeps_the_scores(table):
+    table.add(create_rows(5000))
+    table.create_index(TextIndex("title"), ScalarIndex("stock")).wait()
+    table.delete("id BETWEEN 1 AND 4")
+    table.create_index(TextIndex("title")).wait()
+    indexed_score = get_best_score(table, "red")
+    table.drop_index("title_text")
+    assert get_best_score(table, "red") == pytest.approx(indexed_score)
+
+
+@mark_known_issue("A9: an index restore counts revived and compacted rows twice")
+def test_index_restore_counts_each_row_once(node):
+    table = node.create_table()
+    # A purge does not merge the second file, of 50 MB, with the first.
+    for keys, title, size in [(range(100), "apple", 1), (range(100, 200), "pear", 500_000)]:
+        notes = [random.Random(key).randbytes(size) for key in keys]
+        table.add(pa.table({"id": keys, "title": [title] * 100, "note": notes}))
+    built_version = table.create_index(TextIndex("title"), shard_count=1).wait()[
+        "committed_version"
+    ]
+    deleted_version = table.delete("id < 100")["version"]
+    table.restore(built_version)
+    table.delete("id = 99")
+    table.rebuild_indexes(purge=True).wait()
+    expected_score = get_best_score(table, "apple")
+    table.restore(deleted_version, indexes_only=True)
+    # The one deleted row may count or not.
+    assert get_best_score(table, "apple") == pytest.approx(expected_score, abs=0.02)
+
+
+@mark_known_issue("A9: a segment without live rows leaves the BM25 statistics at once")
+def test_score_after_a_delete_is_independent_of_the_shard_count(node):
+    titles = ["apple"] * 5 + ["plum"] * 2995 + ["apple"] * 1000
+    rows, scores = pa.table({"id": range(4000), "title": titles}), []
+    for shard_count in (1, 4):
+        table = node.create_table(name=f"t{shard_count}", auto_index=False)
+        for first_key in range(0, 4000, 1000):
+            table.add(rows.slice(first_key, 1000))
+        table.create_index(TextIndex("title"), shard_count=shard_count).wait()
+        table.delete("id >= 3000")
+        scores.append(get_best_score(table, "apple"))
+    assert scores[1] == pytest.approx(scores[0])
+
+
+@mark_known_issue("A13: an n-gram of a longer word fills the gap between words", strict=True)
+def test_ngram_phrase_of_two_words_does_not_match_one_word(table):
+    index_titles(table, ["the end", "Southend"], "ngram3")
+    assert list_keys(table.search().phrase("the end")) == [0]
+
+
+@mark_known_issue("A13: a row drops the stop word that a folded phrase requires", strict=True)
+def test_folded_phrase_matches_a_row_whose_unaccented_word_is_a_stop_word(table):
+    index_titles(table, ["té verde", "te verde"], "spanish+ascii_folding")
+    assert list_keys(table.search().phrase("té verde")) == [0, 1]
+
+
+@mark_known_issue("A13: the whitespace tokenizer does not split at U+000B", strict=True)
+def test_whitespace_tokenizer_splits_at_a_vertical_tab(table):
+    index_titles(table, ["red\x0bshoes"], "whitespace")
+    assert list_keys(table.search("shoes")) == [0]
+
+
+@mark_known_issue("A13: some symbols join the word before them", strict=True)
+def test_word_before_a_symbol_is_found(table):
+    index_titles(table, ["footnote¹", "step①", "price₨"])
+    assert list_keys(table.search("footnote step price")) == [0, 1, 2]
+
+
+@mark_known_issue("A13: Thai is indexed by whole clusters", strict=True)
+def test_thai_phrase_that_ends_before_a_mark_is_found(table):
+    index_titles(table, ["กินข้าว"])
+    assert list_keys(table.search().phrase("กินข")) == [0]

@@ -1,0 +1,251 @@
+"""The progress, the repeats and the refusals of writes."""
+
+import contextlib
+import itertools
+import random
+import time
+from concurrent.futures import wait
+
+import pyarrow as pa
+import pytest
+from stagedex import ScalarIndex, TextIndex
+
+from . import mark_known_issue
+from .harness import (
+    IMPORT_PREFIX,
+    TABLE,
+    create_products,
+    encode_parquet,
+    require_condition,
+    run_concurrently,
+    wait_for,
+)
+from .proxies import create_store_error
+
+# Longer than the 8 s for which the leader delays other writers in favour of a stale one. It stands
+# for the time in which a node indexes a large table.
+SLOW_INDEXING_SECONDS = 9
+
+
+@mark_known_issue("M9: over 512 waiting deletes fill the threads that resolve the store's name")
+def test_node_recovers_from_a_store_outage_during_which_deletes_arrived(testbed):
+    testbed.start_coordinator()
+    proxy = testbed.create_proxy(testbed.store)
+    endpoint = proxy.url.replace("127.0.0.1", "localhost")
+    node = testbed.start_query_node(store_proxy=proxy, AWS_ENDPOINT_URL=endpoint)
+    node.create_table(create_products(0, 1000))
+    node.create_table([{"id": 1}], name="other").search().execute()
+    proxy.refuse_requests()
+    with contextlib.ExitStack() as stack:
+        for index in range(700):
+            stack.enter_context(node.start_post("delete", {"filter": f"title = '{index}'"}))
+        time.sleep(3)
+        proxy.clear_fault()
+        query = {"consistency": "strong", "timeout_ms": 15_000}
+        assert node.send_post("/v1/tables/other/query", query).status == 200
+
+
+@mark_known_issue("H8: the work of a query node is quadratic in the waiting deletes")
+def test_burst_of_deletes_drains_while_further_deletes_arrive(testbed):
+    node = testbed.start_cluster(memory_limit_mib=2048)
+    node.create_table(pa.table({"id": range(5000)})).search().execute()
+    keys = itertools.count()
+
+    def start_delete():
+        return testbed.start_thread(node.send_post, "delete", {"filter": f"id = {next(keys)}"})
+
+    testbed.repeat_call(0.1, start_delete)
+    completed_deletes, _ = wait([start_delete() for _ in range(300)], timeout=30)
+    assert sum(delete.result().status == 200 for delete in completed_deletes) == 300
+
+
+@mark_known_issue("H9: each rebase of a large update indexes its rows again")
+def test_large_update_commits_under_small_upserts(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    coordinator, generator = testbed.coordinator, random.Random(1)
+    rows = create_products(0, 50_000, 16)
+    coordinator.create_table(rows, TextIndex("title"))
+    node.store_proxy.delay_requests(SLOW_INDEXING_SECONDS, "PUT", "postings")
+    testbed.repeat_call(
+        0.5, lambda: coordinator.send_post("upsert", rows.slice(generator.randrange(50_000), 1))
+    )
+    assert node.send_post("update", rows.select(["id", "title"])).status == 200
+
+
+@mark_known_issue("H9: an upsert reads the keys of unordered data files one file at a time")
+def test_upsert_after_many_small_appends_commits_on_a_slow_store(testbed):
+    coordinator, generator = testbed.start_coordinator(), random.Random(1)
+    coordinator.create_table()
+    batches = [[{"id": generator.randbytes(8).hex()} for _ in range(5)] for _ in range(600)]
+    run_concurrently(
+        lambda rows: coordinator.send_post("append", rows).require_success(), batches, 16
+    )
+    node = testbed.start_query_node(store_proxy=True)
+    node.store_proxy.delay_requests(0.1)
+    assert node.send_post("upsert", [{"id": "8" * 16}], timeout=20).status == 200
+
+
+@mark_known_issue("H9: an index restore starts again after each compaction")
+def test_index_restore_commits_under_repeated_purges(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    table = testbed.coordinator.create_table(create_products(0, 20_000), TextIndex("title"))
+    version, keys = table.describe()["version"], itertools.count()
+
+    def purge_row():
+        table.delete("id = ?", next(keys))
+        node.wait_for_build(table.rebuild_indexes(purge=True))
+
+    purge_row()
+    node.store_proxy.delay_requests(SLOW_INDEXING_SECONDS, "PUT", "/files/")
+    testbed.repeat_call(0.5, purge_row)
+    assert node.send_post("restore", {"version": version, "indexes_only": True}).status == 200
+
+
+@mark_known_issue("H9: any change of rows makes every other upsert stale")
+def test_concurrent_upserts_of_distinct_keys_share_writes_of_the_head(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    node, keys = testbed.start_query_node(), range(40)
+    node.create_table([{"id": key} for key in keys])
+    # GCS allows one write a second to an object.
+    coordinator.store_proxy.delay_requests(1, "PUT", "/heads/")
+    responses = run_concurrently(
+        lambda key: node.send_post("upsert", [{"id": key}], timeout=20), keys
+    )
+    assert sum(response.status == 200 for response in responses) == len(keys)
+
+
+@mark_known_issue("H10: one connected worker keeps an unreachable leader from resigning")
+def test_leader_that_only_one_worker_reaches_resigns(testbed):
+    leader = testbed.start_coordinator("--lease-timeout=4s", has_peer_proxy=True)
+    workers = [testbed.start_worker() for _ in range(3)]
+    testbed.start_coordinator("--lease-timeout=4s")
+    node, _ = testbed.start_query_node(), testbed.start_query_node()
+    node.create_table([{"id": 1}])
+    leader.peer_proxy.block_all_processes(exempt_processes=[workers[0]])
+    time.sleep(2)
+    assert node.send_post("append", [{"id": 2}], timeout=25).status == 200
+
+
+@mark_known_issue("H10: only row writes have a timeout for each attempt to reach the leader")
+def test_build_request_is_answered_after_its_connection_to_the_leader_stalls(testbed):
+    leader, node = testbed.start_coordinator(has_peer_proxy=True), testbed.start_query_node()
+    node.create_table(create_products(0, 1))
+    leader.peer_proxy.stall_open_connections()
+    response = node.send_post("builds", {"indexes": [TextIndex("title").to_dict()]})
+    assert response.status in (202, 503)
+
+
+@mark_known_issue("H14: a disconnect during the opening of a transaction does not abort it")
+def test_append_whose_client_disconnects_leaves_no_open_transaction(testbed):
+    coordinator = testbed.start_coordinator("--orphan-timeout=3s", store_proxy=True)
+    node = testbed.start_query_node()
+    node.create_table([{"id": 1}])
+    with coordinator.store_proxy.hold_first_response("PUT", "/heads/") as has_arrived:
+        with node.start_post("append", [{"id": 2}]):
+            wait_for("the opening of the transaction", has_arrived.is_set)
+        time.sleep(0.5)
+    # The first pass starts the orphan timeout, and the second aborts what is still open.
+    for delay in (2, 5):
+        time.sleep(delay)
+        [report] = node.send_post("/v1/cleanup", {"dry_run": False}).require_success()["tables"]
+    assert not report["aborted_transactions"]
+
+
+@mark_known_issue("H19: an unknown transaction id with a low number is retried for 60 s")
+def test_commit_of_an_unknown_transaction_is_refused_at_once(node):
+    node.create_table([{"id": 1}])
+    response = node.send_post(
+        "transactions/1-0123456789abcdef/commit", {"part_count": 1}, timeout=10
+    )
+    assert 400 <= response.status < 500
+
+
+@mark_known_issue("P4: a part that gets 400 aborts its transaction", strict=True)
+def test_refused_part_can_be_corrected(node):
+    node.create_table(schema={"id": "Int64"})
+    path = node.open_append([{"id": 0}])
+    require_condition(node.send_post(f"{path}/parts/1", [{"id": "x"}]).status == 400, "a refusal")
+    assert node.send_post(f"{path}/parts/1", [{"id": 1}]).status == 200
+    assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 200
+
+
+@pytest.fixture
+def silent_append(testbed):
+    """The path of a transaction that has been silent for 7 s of an orphan timeout of 10 s."""
+    timers = ("--orphan-timeout=10s", "--cleanup-interval=500ms")
+    testbed.start_coordinator(*timers, store_proxy=True).create_table()
+    path = testbed.coordinator.open_append([{"id": 1}])
+    time.sleep(7)
+    return path
+
+
+@mark_known_issue("P4: a 429 for the keep-alive object counts as a recent write")
+def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed, silent_append):
+    coordinator = testbed.coordinator
+
+    def throttle_once(request):
+        coordinator.store_proxy.clear_fault()
+        return create_store_error(429, "SlowDown")
+
+    coordinator.store_proxy.intercept_requests("PUT", "/keep-alive", throttle_once)
+    wait_for("204", lambda: coordinator.send_post(f"{silent_append}/keep-alive").status == 204, 2)
+    time.sleep(7)
+    assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
+
+
+@mark_known_issue("P4: cleanup compares a listed timestamp with the time after the listing")
+def test_keep_alive_during_a_slow_listing_counts(testbed, silent_append):
+    coordinator = testbed.coordinator
+    with coordinator.store_proxy.hold_first_response("GET", f"%2F{TABLE}%2F") as has_arrived:
+        wait_for("a listing of the table", has_arrived.is_set, 2)
+        coordinator.send_post(f"{silent_append}/keep-alive").require_success()
+        time.sleep(5.5)
+    time.sleep(1.5)
+    assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
+
+
+@mark_known_issue("P5: each part is checked against the schema of the first", strict=True)
+def test_part_may_have_a_column_that_was_added_after_an_earlier_part(node):
+    table = node.create_table(schema={"id": "Int64"})
+    path = node.open_append([{"id": 0}])
+    table.add_column("stock", "Int64")
+    assert node.send_post(f"{path}/parts/1", [{"id": 1, "stock": 5}]).status == 200
+    node.send_post(f"{path}/commit", {"part_count": 2}).require_success()
+    rows = table.search().select("stock").consistency("strong").to_list()
+    assert rows == [{"id": 0, "stock": None}, {"id": 1, "stock": 5}]
+
+
+@mark_known_issue("P5: segments are built with the schema of the uploaded rows", strict=True)
+def test_append_is_indexed_although_a_column_was_added_and_indexed_meanwhile(node):
+    table = node.create_table([{"id": 1, "title": "shoes"}])
+    path = node.open_append([{"id": 2, "title": "hats"}])
+    table.add_column("brand", "string")
+    table.create_index(TextIndex(["title", "brand"])).wait()
+    version = node.send_post(f"{path}/commit", {"part_count": 1}).require_success()["version"]
+    assert table.describe(version)["indexes"][0]["unindexed_row_count"] == 0
+
+
+@mark_known_issue("P5: an import plans the latest indexes with the schema of its base")
+def test_import_commits_although_a_column_was_added_and_indexed_meanwhile(testbed):
+    coordinator = testbed.start_coordinator()
+    table = coordinator.create_table([{"id": 1}])
+    testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [2]})))
+    job = table.import_parquet(IMPORT_PREFIX)
+    table.add_column("brand", "string")
+    build = table.create_index(ScalarIndex("brand"))
+    testbed.start_worker()
+    build.wait()
+    status = coordinator.wait_for_build(job)
+    assert status["state"] == "committed", status["error"]
+
+
+@mark_known_issue("P5: a purge resolves its indexes before it waits for an earlier build")
+def test_purge_commits_after_an_earlier_build_of_a_new_index(testbed, node):
+    table = node.create_table(create_products(0, 1000), TextIndex("title"))
+    table.delete("id = 7")
+    testbed.worker.pause()
+    table.create_index(ScalarIndex("title"))
+    purge = table.rebuild_indexes(purge=True)
+    testbed.worker.resume()
+    status = node.wait_for_build(purge)
+    assert status["state"] == "committed", status["error"]
