@@ -1,6 +1,7 @@
 """Imports of Parquet objects that pyarrow wrote."""
 
 import json
+import subprocess
 from functools import partial
 
 import duckdb
@@ -109,6 +110,56 @@ def test_delta_table_is_refused(table, write_object):
     with pytest.raises(stagedex.BuildError, match="Delta Lake"):
         table.import_parquet(source).wait()
     assert table.describe()["version"] == 1
+
+
+@pytest.fixture(params=["append", "import"])
+def source_root(request, table, tmp_path):
+    """Return a local directory or a prefix, to which `write_file` writes."""
+    return tmp_path if request.param == "append" else f"s3://stagedex/incoming/{table.name}"
+
+
+@pytest.fixture
+def write_file(tmp_path, write_object):
+    def write(name, rows):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(rows, tmp_path / name)
+        write_object(name, rows)
+
+    return write
+
+
+@pytest.mark.parametrize("log_name", ["_delta_log", ".hoodie"])
+def test_part_of_a_delta_table_is_refused(cluster, table, source_root, write_file, capfd, log_name):
+    write_file("sales/year=1/01/replaced.parquet", create_rows([1]))
+    write_file(f"sales/{log_name}/0.checkpoint.parquet", create_rows([2]))
+    for path in ["year=1", "year=1/01/", "year=1/01/replaced.parquet"]:
+        with pytest.raises(subprocess.CalledProcessError):
+            cluster.run_command("append", table.name, f"{source_root}/sales/{path}")
+        assert f"{log_name} marks" in capfd.readouterr().err
+
+
+def test_partitions_are_below_the_source(cluster, table, source_root, write_file, capfd):
+    def append_path(path):
+        cluster.run_command("append", table.name, f"{source_root}/run=5/{path}")
+
+    write_file("run=5/first/day=1/a.parquet", pa.table({"id": [1]}))
+    write_file("run=5/later/day=2/region=eu/a.parquet", pa.table({"id": [2]}))
+    append_path("first")
+    assert [column["name"] for column in table.describe()["schema"]] == ["id", "day"]
+    with pytest.raises(subprocess.CalledProcessError):
+        append_path("later")
+    assert "directory region=eu" in capfd.readouterr().err
+    append_path("later/day=2/region=eu/")
+    append_path("later/day=2/region=eu/a.parquet")
+    rows = table.search().select("day").consistency("strong").to_list()
+    assert rows == [{"id": 1, "day": "1"}, {"id": 2, "day": "2"}, {"id": 2, "day": "2"}]
+
+
+def test_source_that_is_an_object_and_a_prefix_is_refused(table, write_object):
+    write_object("products.parquet/part-0.parquet", create_rows([1]))
+    source = write_object("products.parquet", create_rows([2]))
+    with pytest.raises(stagedex.BuildError, match="both an object and a prefix"):
+        table.import_parquet(source).wait()
 
 
 def test_invalid_vector_is_located_by_its_row_in_the_object(cluster, table, write_object):

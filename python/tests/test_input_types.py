@@ -7,6 +7,7 @@ import json
 import subprocess
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -114,6 +115,7 @@ LISTS = {
     "walk": (NOISE.cumsum(axis=1) - NOISE.cumsum(axis=1).mean()).tolist(),
     "path": [[value + step / 7919 for step in range(50) for value in (-3.7, 5.3)]] * 2,
     "returns": (NOISE / 50).tolist(),
+    "residuals": NOISE.tolist(),
     "probabilities": [[0.123456789012 + index / 100 for index in range(16)]] * 2,
 }
 
@@ -129,7 +131,7 @@ def test_parquet_lists_that_are_no_embeddings_keep_their_values(table, append_pa
     assert {name: read_column(table, name) for name in LISTS} == LISTS
 
 
-EMBEDDINGS = np.random.default_rng(0).normal(size=(3, 384)).tolist()
+EMBEDDINGS = np.random.default_rng(0).normal(size=(3, 384)).astype(np.float32).tolist()
 
 
 def check_embeddings_load(table, append_vectors):
@@ -213,7 +215,7 @@ def test_text_index_keeps_a_column_of_nulls_text(table, append_json):
 
 @pytest.mark.parametrize("indexed_key", [None, 0, 1, 2, 3, 4])
 def test_times_compare_as_times_after_each_widening(table, append_untyped, indexed_key):
-    values = [None, "", "2024-01-31", NOON_TEXT, "2024-01-31T14:00:00.123456789Z"]
+    values = [None, None, "2024-01-31", NOON_TEXT, "2024-01-31T14:00:00.123456789Z"]
     expected_keys = {
         "x > '2024-01-31 13:00:00'": [4],
         "x >= '2024-01-31 00:00:00'": [2, 3, 4],
@@ -259,10 +261,10 @@ def test_times_in_a_string_column_compare_as_times(table, is_indexed, offsets):
 @pytest.mark.parametrize(
     "appends",
     [
-        [[NOON_TEXT, ""], ["2024-02-01"], ["text"]],
+        [[NOON_TEXT, ""], [NOON_TEXT], ["2024-02-01", ""], ["text"]],
         [["2024-01-31", ""], [NOON_TEXT]],
         [[NOON_TEXT, "N/A"], [NOON_TEXT, "text"]],
-        [[[NOON_TEXT, ""]], [[]], [["text"]]],
+        [[[NOON_TEXT, ""]], [[NOON_TEXT]], [[""]], [[]], [["text"]]],
         [[None], [{"at": NOON_TEXT, "by": "a"}], [{"by": NOON_TEXT}], [{"other": 1}]],
         [[{"a": 1, "b": {"c": 2}}], [{"b": {"c": 2.5}, "a": 3}], [{"b": {}}, None]],
         [[[{"a": 1, "b": "x"}]], [[{"b": "y"}, {"a": 0.5}]]],
@@ -315,7 +317,10 @@ def test_dates_stay_text(table, append_json):
 def test_missing_timestamp_never_makes_a_text_column(table, append_json):
     with pytest.raises(stagedex.InvalidInputError, match="row 1.*N/A.*RFC 3339 time or null"):
         append_json([{"id": 1, "x": NOON_TEXT}, {"id": 2, "x": "N/A"}])
-    append_json([{"id": 1, "x": NOON_TEXT}, {"id": 2, "x": ""}])
+    with pytest.raises(stagedex.InvalidInputError, match="empty strings"):
+        append_json([{"id": 1, "x": NOON_TEXT}, {"id": 2, "x": ""}])
+    append_json([{"id": 1, "x": NOON_TEXT}])
+    append_json([{"id": 2, "x": ""}])
     table.add([{"id": 3, "x": ""}])
     assert read_column(table, "x") == [NOON, None, None]
     assert read_column(table, "id", "x > '2024-01-31 13:00:00'") == []
@@ -343,10 +348,10 @@ def test_json_number_is_refused_as_a_time(table, append_json, data_type, wrap_va
 
 
 @pytest.mark.parametrize("is_indexed", [False, True])
-def test_empty_string_matches_no_typed_time_literal(table, append_json, is_indexed):
+def test_dates_in_a_string_column_match_typed_time_literals(table, append_json, is_indexed):
     append_json([{"id": 0, "x": None}])
     assert read_column(table, "id", "x < DATE '2024-01-01'") == []
-    append_json([{"id": 1, "x": "2024-01-31"}, {"id": 2, "x": ""}])
+    append_json([{"id": 1, "x": "2024-01-31"}, {"id": 2, "x": None}])
     if is_indexed:
         table.create_index(stagedex.ScalarIndex("x")).wait()
     expected_keys = {
@@ -358,7 +363,7 @@ def test_empty_string_matches_no_typed_time_literal(table, append_json, is_index
         "NOT (x > DATE '2024-01-01')": [],
         "x NOT IN (DATE '2024-01-01')": [1],
         "x NOT BETWEEN DATE '2024-01-01' AND DATE '2024-02-01'": [],
-        "x = '' AND DATE '2024-01-31' = TIMESTAMP '2024-01-31 00:00:00'": [2],
+        "x IS NULL AND DATE '2024-01-31' = TIMESTAMP '2024-01-31 00:00:00'": [0, 2],
     }
     for condition, keys in expected_keys.items():
         assert read_column(table, "id", condition) == keys, condition
@@ -529,3 +534,27 @@ def test_errors_have_no_control_characters(cluster, table, tmp_path, capfd):
             cluster.run_command("append", table.name, str(tmp_path / name))
         messages.append(capfd.readouterr().err.strip())
     assert all(message.isprintable() and "[2J" in message for message in messages), messages
+
+
+def test_named_range_index_is_never_dropped(table, append_parquet):
+    frame = pd.DataFrame({"id": [10, 25]}, index=pd.RangeIndex(1, 3, name="rank"))
+    rows = pa.Table.from_pandas(frame)
+    with pytest.raises(stagedex.StagedexError, match="RangeIndex"):
+        append_parquet(frame.to_parquet())
+    with pytest.raises(stagedex.InvalidInputError, match="RangeIndex"):
+        table.add(rows)
+    append_parquet(frame.to_parquet(index=True))
+    assert read_column(table, "rank") == [1, 2]
+
+
+def test_directory_never_supplies_a_value_that_a_change_omits(cluster, table, tmp_path):
+    table.add([{"id": 1, "status": "live", "price": 10}])
+    path = tmp_path / "status=pending" / "prices.jsonl"
+    path.parent.mkdir()
+    path.write_bytes(encode_json([{"id": 1, "price": 12}]))
+    cluster.run_command("update", table.name, str(path))
+    operation = "update?file_name=status=pending/run=5/prices.jsonl"
+    post_body(cluster, table, "application/x-ndjson", path.read_bytes(), operation)
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("upsert", table.name, str(path))
+    assert (read_column(table, "status"), read_column(table, "price")) == (["live"], [12])

@@ -17,6 +17,7 @@ pub use fragment::{
 };
 pub use input::{
     FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool, Omissions, PartialRows,
-    declare_schema, find_field_values, is_input_path, parse_column_type,
+    declare_schema, find_field_values, is_input_path, join_input_path, list_transaction_log_names,
+    parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json};

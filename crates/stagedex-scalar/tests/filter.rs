@@ -253,6 +253,49 @@ fn key_compares_as_text_with_a_column() {
     }
 }
 
+/// Release 0.3.0 stored empty strings in columns of dates that can still widen.
+#[test]
+fn empty_string_matches_no_typed_time_literal() {
+    let batch = RecordBatch::try_from_iter([
+        ("id", Arc::new(Int64Array::from(vec![0, 1])) as ArrayRef),
+        ("x", Arc::new(StringViewArray::from(vec!["2024-01-31", ""]))),
+    ]);
+    let mut table = MemoryTable::new("id", vec![batch.unwrap()]);
+    table.schema.columns[1].can_widen = true;
+    table.schema.columns[1].widening_limits.has_date_text = true;
+    let (rows, files) = (table.create_row_space(), MemoryFiles::default());
+    let segment = build_index(&table, "x", &rows, None, &files).unwrap();
+    let index = [ColumnIndex {
+        column: "x",
+        segments: vec![&segment],
+    }];
+    for (text, expected) in [
+        ("x < TIMESTAMP '2024-01-01 00:00:00'", &[][..]),
+        ("x < TIMESTAMP '2024-01-31 13:00:00'", &[0]),
+        ("DATE '2024-01-31' >= x", &[0]),
+        ("x != DATE '2024-01-01'", &[0]),
+        ("NOT (x > DATE '2024-01-01')", &[]),
+        ("x NOT IN (DATE '2024-01-01')", &[0]),
+        ("x NOT BETWEEN DATE '2024-01-01' AND DATE '2024-02-01'", &[]),
+        ("x = ''", &[1]),
+    ] {
+        let filter = Filter::parse(text, &table.schema).unwrap();
+        for indexes in [&index[..], &[]] {
+            let matches = select_rows(
+                &filter,
+                &table.schema,
+                rows.fragments(),
+                indexes,
+                &files,
+                &table,
+            )
+            .unwrap();
+            let offsets = Vec::from_iter(matches.iter_addresses().map(RowAddress::offset));
+            assert_eq!(offsets, expected, "{text}");
+        }
+    }
+}
+
 #[test]
 fn unsupported_syntax_does_not_overflow_the_stack() {
     let pattern = format!("a MATCH_RECOGNIZE(PATTERN ({}", "(".repeat(4000));

@@ -109,7 +109,7 @@ impl SourceBucket {
         &self.url
     }
 
-    /// Returns the objects below the URL, or else the one at it, in the order of a directory walk.
+    /// Returns the objects at and below the URL, in the order of a directory walk.
     /// `is_selected` receives the part of each key that follows the URL.
     pub async fn list_objects(
         &self,
@@ -133,11 +133,29 @@ impl SourceBucket {
             let message = format!("{url} has more than {max_count} objects");
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
-        if objects.is_empty() && !prefix.is_empty() {
-            objects.extend(self.find_object(prefix).await?);
+        if !prefix.is_empty() {
+            match self.find_object(prefix).await {
+                Ok(object) => objects.extend(object),
+                // A policy may allow only the keys below the prefix.
+                Err(Failure::Permanent(_)) if !objects.is_empty() => {}
+                Err(failure) => return Err(self.create_read_error(prefix, &failure)),
+            }
         }
         objects.sort_by(|left, right| left.key.split('/').cmp(right.key.split('/')));
         Ok(objects)
+    }
+
+    /// Whether any key is below `directory`. It is false if the store denies the listing, as a policy
+    /// may outside the URL.
+    pub async fn has_directory(&self, directory: &str) -> Result<bool> {
+        match self
+            .store
+            .select_objects(0, directory, 0, &|_| Some(()))
+            .await
+        {
+            Err(error) if error.is_retryable() => Err(Error::internal(error)),
+            listing => Ok(listing.is_ok_and(|objects| !objects.is_empty())),
+        }
     }
 
     /// Fails if the object is no longer the version that was listed.
@@ -181,14 +199,15 @@ impl SourceBucket {
         ))
     }
 
-    async fn find_object(&self, key: &str) -> Result<Option<SourceObject>> {
-        let location = self.store.locate(key)?;
+    async fn find_object(&self, key: &str) -> Result<Option<SourceObject>, Failure> {
+        let location = self.store.locate(key);
+        let location = location.map_err(|error| Failure::Permanent(error.message))?;
         let options = GetOptions::new().with_head(true);
         let attempt = |timeout| self.store.send_get(&location, options.clone(), timeout);
         match self.store.retry(SMALL_REQUEST_TIMEOUT, attempt).await {
             Ok(response) => Ok(Some(SourceObject::from(&response.meta))),
             Err(Failure::NotFound) => Ok(None),
-            Err(failure) => Err(self.create_read_error(key, &failure)),
+            Err(failure) => Err(failure),
         }
     }
 }

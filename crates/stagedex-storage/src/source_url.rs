@@ -26,6 +26,11 @@ impl SourceUrl {
         self.bucket == other.bucket && other.key.strip_prefix(&self.key).is_some_and(is_below)
     }
 
+    /// The key or prefix within the bucket, without a trailing slash.
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+
     /// Returns the URL of the object `key` of the same bucket.
     pub fn format_object(&self, key: &str) -> String {
         format!("{}/{key}", self.bucket)

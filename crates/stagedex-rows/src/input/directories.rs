@@ -1,19 +1,23 @@
 //! What the directories above an input file say about it.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
 use arrow_cast::{CastOptions, cast_with_options};
-use arrow_schema::DataType;
+use arrow_schema::{DataType, Field};
 use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
-use super::RawBatches;
 use super::json_numbers::keeps_integer;
 use super::json_values::{check_value, report_unexpected};
+use super::normalizer::MissingColumns;
 use super::schema_inference::check_schema;
+use super::survey::has_values;
+use super::{Input, RawBatches};
 
 /// Beside these logs lie files whose rows were deleted, rewritten or never committed.
 const TRANSACTION_LOGS: [(&str, &str); 3] = [
@@ -22,6 +26,8 @@ const TRANSACTION_LOGS: [(&str, &str); 3] = [
     ("_spark_metadata", "Spark Structured Streaming"),
 ];
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+/// In the name of an input, it ends the directory that the user named.
+const ROOT_MARKER: &str = "/./";
 
 /// Whether the file or directory at `relative_path`, below a directory of inputs, is read. Spark
 /// and Hadoop write `_SUCCESS`, `_temporary/` and `.NAME.crc` beside their output, but `_NAME=VALUE`
@@ -45,10 +51,54 @@ pub fn is_input_path(relative_path: &str) -> Result<bool> {
     }
 }
 
-/// Returns the name and value of each directory `NAME=VALUE` in `path`, innermost first. Writers of
-/// such a Hive partition leave its column out of the files.
-fn parse_partitions(path: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
-    path.rsplit('/').skip(1).filter_map(parse_partition)
+/// Returns the names that [`is_input_path`] refuses. A directory above the inputs must not have them
+/// either.
+pub fn list_transaction_log_names() -> impl Iterator<Item = &'static str> {
+    TRANSACTION_LOGS.iter().map(|(name, _)| *name)
+}
+
+/// Returns the path of a file below `root`, the directory that the user named, as the name of an input.
+pub fn join_input_path(root: &Path, relative_path: &Path) -> PathBuf {
+    let root_text = root.to_string_lossy();
+    if root_text
+        .split('/')
+        .any(|name| parse_partition(name).is_some())
+    {
+        return root.join(".").join(relative_path);
+    }
+    root.join(relative_path)
+}
+
+/// A directory `NAME=VALUE`. Writers of such a Hive partition leave its column out of the files.
+struct Partition<'a> {
+    name: Cow<'a, str>,
+    text: &'a str,
+    /// Whether it ends the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
+    /// it only fills a column that the table has.
+    is_root: bool,
+}
+
+/// Returns the partitions of `input`, innermost first.
+fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
+    let path = if input.has_partitions {
+        input.name.as_str()
+    } else {
+        ""
+    };
+    let (root, path) = path.rsplit_once(ROOT_MARKER).unwrap_or(("", path));
+    let below_root = path.rsplit('/').skip(1).filter_map(parse_partition);
+    let root_names = root.rsplit('/').filter(|name| !matches!(*name, "" | "."));
+    let in_root = root_names.map_while(parse_partition);
+    let create = |is_root| {
+        move |(name, text)| Partition {
+            name,
+            text,
+            is_root,
+        }
+    };
+    below_root
+        .map(create(false))
+        .chain(in_root.map(create(true)))
 }
 
 fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
@@ -57,53 +107,66 @@ fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
     (!name.is_empty() && !name.starts_with('.')).then_some((name, value))
 }
 
-/// Adds a text column for each partition in `path` that the file at `path` lacks.
-pub(super) fn add_partition_columns(mut schema: Schema, path: &str) -> Result<Schema> {
-    for (name, _) in parse_partitions(path) {
-        if schema.find_column(&name).is_err() {
+/// Adds a text column for each partition below the root that the file lacks.
+pub(super) fn add_partition_columns(mut schema: Schema, input: &Input) -> Result<Schema> {
+    for Partition { name, is_root, .. } in parse_partitions(input) {
+        if !is_root && schema.find_column(&name).is_err() {
             schema.add_column(name, ColumnType::Text);
         }
     }
     check_schema(schema)
 }
 
-/// Ends the widening of each column of `schema` to which `path` gives a value, which no survey reads.
-pub(super) fn fix_partition_types(schema: &mut Schema, path: &str) {
-    for (name, _) in parse_partitions(path) {
+/// Ends the widening of each column of `schema` to which a partition gives a value, which no survey
+/// reads.
+pub(super) fn fix_partition_types(schema: &mut Schema, input: &Input) {
+    for Partition { name, .. } in parse_partitions(input) {
         for column in &mut schema.columns {
             column.can_widen &= column.name != name;
         }
     }
 }
 
-/// Gives the value of a partition in `path` to its column of `schema`, unless the file has values.
+/// Gives the value of each partition to its column of `schema`, unless the file has values for it.
 pub(super) fn fill_partition_columns(
     batches: RawBatches,
-    path: &str,
+    input: &Input,
     schema: &Schema,
-) -> RawBatches {
-    let values = schema.columns.iter().filter_map(|column| {
-        let (_, text) = parse_partitions(path).find(|(name, _)| *name == column.name)?;
-        let value = parse_value(text, &column.column_type)
-            .map_err(|error| error.with_context(format!("directory {}={text}", column.name)));
-        Some((column.name.clone(), value))
-    });
-    let values: Vec<_> = values.collect();
-    if values.is_empty() {
-        return batches;
+    missing_columns: MissingColumns,
+) -> Result<RawBatches> {
+    // An error applies only if the file has rows.
+    let (mut values, mut names) = (Vec::new(), BTreeSet::new());
+    for Partition {
+        name,
+        text,
+        is_root,
+    } in parse_partitions(input)
+    {
+        // The name of the root must not replace a stored value.
+        if (is_root && missing_columns == MissingColumns::Allow) || !names.insert(name.clone()) {
+            continue;
+        }
+        let value = match schema.find_column(&name) {
+            Ok(_) if has_values(input, &name)? => continue,
+            Ok((_, column)) => parse_value(text, &column.column_type),
+            Err(_) if is_root => continue,
+            Err(error) => Err(Error::invalid_input(format!(
+                "{error}; add the column to the table, or load this directory by itself to ignore its name"
+            ))),
+        };
+        let value = value.map_err(|error| error.with_context(format!("directory {name}={text}")));
+        values.push((name.into_owned(), value));
     }
-    Box::new(batches.map(move |batch| {
+    Ok(Box::new(batches.map(move |batch| {
         let mut batch = batch?;
-        for (name, value) in &values {
-            // JSON Lines decodes a missing key as null.
-            let column = batch.rows.column_by_name(name);
-            if column.is_none_or(|column| column.logical_null_count() == column.len()) {
+        if batch.rows.num_rows() > 0 {
+            for (name, value) in &values {
                 batch.omissions.remove(std::slice::from_ref(name));
                 batch.rows = replace_column(&batch.rows, name, &value.clone()?)?;
             }
         }
         Ok(batch)
-    }))
+    })))
 }
 
 /// Returns an array of one row.
@@ -143,13 +206,12 @@ fn check_text(text: &str, data_type: &DataType) -> Result<()> {
 fn replace_column(rows: &RecordBatch, name: &str, value: &ArrayRef) -> Result<RecordBatch> {
     let indexes = UInt32Array::from_value(0, rows.num_rows());
     let repeated = arrow_select::take::take(value, &indexes, None).map_err(Error::internal)?;
-    let names = rows
-        .schema_ref()
-        .fields()
-        .iter()
-        .map(|field| field.name().as_str());
-    let others = names
+    // The other fields keep their metadata, which names their extension types.
+    let fields = rows.schema_ref().fields().iter().cloned();
+    let others = fields
         .zip(rows.columns().iter().map(Arc::clone))
-        .filter(|(other, _)| *other != name);
-    RecordBatch::try_from_iter(others.chain([(name, repeated)])).map_err(Error::internal)
+        .filter(|(field, _)| field.name() != name);
+    let field = Arc::new(Field::new(name, repeated.data_type().clone(), true));
+    let (fields, columns): (Vec<_>, Vec<_>) = others.chain([(field, repeated)]).unzip();
+    RecordBatch::try_new(arrow_schema::Schema::new(fields).into(), columns).map_err(Error::internal)
 }

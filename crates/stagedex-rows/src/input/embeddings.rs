@@ -1,9 +1,8 @@
 //! Decides whether a column of number lists holds embeddings.
 //!
 //! A vector column rounds to `f32` and refuses other lengths, whereas a list keeps every value. So a
-//! column is a vector only on evidence. See `journal/input-types.md`.
-
-use std::collections::BTreeSet;
+//! column is a vector only on evidence, and never by its values if one of them would lose a digit.
+//! See `journal/input-types.md`.
 
 use stagedex_core::{ColumnType, Error, Result, VectorElementType};
 
@@ -16,16 +15,6 @@ const NAME_SUFFIXES: [&str; 5] = ["embedding", "embed", "emb", "vector", "vec"];
 const MIN_DIMENSION: usize = 16;
 /// The same for 8-bit quantized embeddings, whose values resemble counts.
 const MIN_QUANTIZED_DIMENSION: usize = 64;
-/// The same for embeddings that are not normalized and have more digits than `f32` holds.
-const MIN_ROUNDED_DIMENSION: usize = 64;
-/// The least L2 norm of such an embedding. Series of small changes, such as daily returns, have less.
-const MIN_ROUNDED_NORM: f64 = 0.5;
-/// The most lengths that such embeddings have in one input: the dimension and a wrong one.
-const MAX_ROUNDED_LENGTH_COUNT: usize = 2;
-/// A list may interleave this many series, as the coordinates of a path do.
-const MAX_SERIES_COUNT: usize = 3;
-/// The upper limit on the difference between 1 and the squared norm of a normalized embedding.
-const NORM_TOLERANCE: f64 = 1e-5;
 /// The upper limit on the elements of an embedding that is not normalized.
 const MAX_MAGNITUDE: f64 = 32.0;
 /// Magnitudes at which `f32` loses whole units and `f64` does not, such as those of ids and times.
@@ -60,25 +49,6 @@ fn fits_float32(value: f64) -> bool {
     keeps_digits(value, rounded.into()) || rounded.to_string().parse() == Ok(value)
 }
 
-/// Whether more than three quarters of `values` are on the same side of the median as their successors.
-/// The elements of an embedding have no order, so that holds for about half of them.
-fn is_series(values: &[f64]) -> bool {
-    if values.len() < MIN_ROUNDED_DIMENSION {
-        return false;
-    }
-    let median = *values
-        .to_vec()
-        .select_nth_unstable_by(values.len() / 2, f64::total_cmp)
-        .1;
-    (1..=MAX_SERIES_COUNT).any(|lag| {
-        let pairs = values.iter().zip(&values[lag..]);
-        let same_side_count = pairs
-            .filter(|&(a, b)| (*a < median) == (*b < median))
-            .count();
-        4 * same_side_count > 3 * (values.len() - lag)
-    })
-}
-
 /// A summary of the first non-null lists of a column.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct ListSample {
@@ -91,36 +61,39 @@ pub(super) struct ListSample {
     has_long_fraction: bool,
     has_rounded_value: bool,
     has_rounded_id: bool,
-    /// Whether a value is neither an `f32` nor the decimal text of one.
+    /// Whether a value is neither an `f32` nor the decimal text of one. It covers later lists too.
     has_lost_digits: bool,
-    /// The number of lists with an L2 norm of 1, other than probability distributions.
-    normalized_count: usize,
-    /// The number of lists that are a series, or have a norm below `MIN_ROUNDED_NORM`.
-    series_count: usize,
+    /// Whether the sample is full, and its values are those of embeddings.
+    has_full_evidence: bool,
 }
 
 impl ListSample {
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.lengths.len() == SAMPLE_LIST_COUNT
+    }
+
+    /// Whether more lists can change [`Self::find_dimension`], which takes the same parameters.
+    pub fn needs_lists(&self, name: &str, is_narrow: bool) -> bool {
+        !self.is_full()
+            || (self.has_full_evidence
+                && !(self.has_lost_digits || is_narrow || is_embedding_name(name)))
     }
 
     pub fn has_values(&self) -> bool {
         self.lengths.iter().any(|&length| length > 0)
     }
 
-    /// Adds a list, unless the sample is full. Values that no vector can hold are no evidence,
-    /// so that a column of embeddings is refused for them instead of becoming a list.
+    /// Values that no vector can hold are no evidence, so that a column of embeddings is refused for
+    /// them instead of becoming a list.
     pub fn add_list(&mut self, values: impl ExactSizeIterator<Item = Option<f64>>) {
+        let length = values.len();
+        let mut values = values.flatten().filter(|value| (*value as f32).is_finite());
         if self.is_full() {
+            self.has_lost_digits |= !values.all(fits_float32);
             return;
         }
-        self.lengths.push(values.len());
-        let (mut sum, mut squared_norm) = (0.0, 0.0);
-        let values: Vec<_> = values
-            .flatten()
-            .filter(|value| (*value as f32).is_finite())
-            .collect();
-        for &value in &values {
+        self.lengths.push(length);
+        for value in values {
             let is_rounded = f64::from(value as f32) != value;
             self.min = self.min.min(value);
             self.max = self.max.max(value);
@@ -129,15 +102,8 @@ impl ListSample {
             self.has_rounded_value |= is_rounded;
             self.has_rounded_id |= is_rounded && ID_MAGNITUDES.contains(&value.abs());
             self.has_lost_digits = self.has_lost_digits || !fits_float32(value);
-            sum += value;
-            squared_norm += value * value;
         }
-        // A distribution with one dominant class also has a norm of about 1.
-        let is_one = |value: f64| (value - 1.0).abs() <= NORM_TOLERANCE;
-        self.normalized_count += usize::from(is_one(squared_norm) && !is_one(sum));
-        self.series_count += usize::from(
-            squared_norm > 0.0 && (squared_norm.sqrt() < MIN_ROUNDED_NORM || is_series(&values)),
-        );
+        self.has_full_evidence = self.is_full() && self.find_dimension("", false).is_some();
     }
 
     /// Returns the dimension if the column `name` holds embeddings. `is_narrow` says that the
@@ -159,24 +125,16 @@ impl ListSample {
         is_embedding.then_some(dimension)
     }
 
-    fn has_series(&self) -> bool {
-        let lengths = self.lengths.iter().filter(|&&length| length > 0);
-        2 * self.series_count >= lengths.clone().count()
-            || BTreeSet::from_iter(lengths).len() > MAX_ROUNDED_LENGTH_COUNT
-    }
-
     fn has_embedding_values(&self, dimension: usize) -> bool {
+        if self.has_lost_digits {
+            return false;
+        }
         if !self.has_fraction {
             return dimension >= MIN_QUANTIZED_DIMENSION
                 && self.min >= i8::MIN.into()
                 && self.max <= u8::MAX.into();
         }
         let has_both_signs = self.min < 0.0 && self.max > 0.0;
-        let may_round = 2 * self.normalized_count > self.lengths.len()
-            || (has_both_signs && dimension >= MIN_ROUNDED_DIMENSION && !self.has_series());
-        if self.has_lost_digits && !may_round {
-            return false;
-        }
         let max_magnitude = if has_both_signs { MAX_MAGNITUDE } else { 1.0 };
         self.has_long_fraction
             && (!self.has_rounded_value || self.max.max(-self.min) <= max_magnitude)

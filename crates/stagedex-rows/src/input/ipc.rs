@@ -8,6 +8,7 @@ use arrow_ipc::reader::StreamDecoder;
 use stagedex_core::{Error, Result};
 
 use super::expansion::BATCH_LIMIT;
+use super::pandas_metadata::check_range_index;
 use super::source::Source;
 use super::{RawBatch, RawBatches};
 
@@ -83,6 +84,9 @@ impl MessageReader {
                 break;
             }
             if let Some(batch) = self.read_message(metadata_length)? {
+                if batch.num_rows() > 0 {
+                    check_range_index(batch.schema_ref())?;
+                }
                 return Ok(Some(batch));
             }
         }

@@ -84,12 +84,23 @@ impl JsonType {
         Ok(())
     }
 
-    /// Whether every value is null, an empty list, an empty string or a date.
+    /// Whether every value is null, an empty list or a date.
     pub fn is_untyped(&self) -> bool {
         match self {
             Self::Text(Some(parts)) => !(parts.has_time || parts.has_placeholder),
             Self::List(item) => **item == Self::Null,
             other => *other == Self::Null,
+        }
+    }
+
+    fn check_empty_texts(&self, name: &str) -> Result<()> {
+        match self {
+            Self::Text(Some(parts)) => parts.check_empty_text(name),
+            Self::List(item) => item.check_empty_texts(name),
+            Self::Object(fields) => fields
+                .values()
+                .try_for_each(|field| field.check_empty_texts(name)),
+            _ => Ok(()),
         }
     }
 
@@ -148,7 +159,10 @@ impl JsonType {
             Self::Number {
                 has_float: true, ..
             } if is_key => create_column_type(name, &DataType::Int64),
-            _ => create_column_type(name, &self.get_arrow_type()),
+            _ => {
+                self.check_empty_texts(name)?;
+                create_column_type(name, &self.get_arrow_type())
+            }
         }
     }
 }
@@ -191,7 +205,10 @@ impl Columns {
                 let added = add_entry(&mut self.fields, name, value, &mut self.field_count);
                 added.map_err(|error| row.locate_error(Some(name), error))?;
                 if let Value::Array(items) = value
-                    && !self.samples.get(name).is_some_and(ListSample::is_full)
+                    && self
+                        .samples
+                        .get(name)
+                        .is_none_or(|sample| sample.needs_lists(name, false))
                 {
                     let sample = self.samples.entry(name.clone()).or_default();
                     sample.add_list(items.iter().map(Value::as_f64));

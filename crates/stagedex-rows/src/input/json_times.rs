@@ -2,6 +2,7 @@
 
 use arrow_schema::{DataType, TimeUnit};
 use serde_json::Value;
+use stagedex_core::{Error, Result};
 use stagedex_index::time_text::{DATE_LENGTH, get_zone, parse_instant, parse_standard_instant};
 
 use crate::column_type::is_instant_type;
@@ -31,7 +32,9 @@ pub(super) struct TimeParts {
     pub has_time: bool,
     pub has_zone: bool,
     pub has_nanoseconds: bool,
+    /// An empty string is also a placeholder.
     pub has_placeholder: bool,
+    has_empty_text: bool,
 }
 
 impl TimeParts {
@@ -43,7 +46,8 @@ impl TimeParts {
                 .iter()
                 .any(|word| word.eq_ignore_ascii_case(text))
         {
-            self.has_placeholder |= !text.is_empty();
+            self.has_placeholder = true;
+            self.has_empty_text |= text.is_empty();
             return Some(self);
         }
         parse_standard_instant(text).filter(|_| !exceeds_nanoseconds(text))?;
@@ -54,6 +58,17 @@ impl TimeParts {
                 || get_fraction(text).len() > MICROSECOND_DIGIT_COUNT,
             ..self
         })
+    }
+
+    /// A timestamp column stores an empty string as null, so that type is not inferred beside one.
+    pub fn check_empty_text(self, column_name: &str) -> Result<()> {
+        if self.has_time && self.has_empty_text {
+            return Err(Error::invalid_input(format!(
+                "column {column_name:?}: it has timestamps and empty strings; send null for a missing \
+                 time, or create the table with a schema that declares a timestamp or a string"
+            )));
+        }
+        Ok(())
     }
 
     /// Dates alone stay text, which has the same order.

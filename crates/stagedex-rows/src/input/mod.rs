@@ -16,6 +16,7 @@ mod json_values;
 mod line_chunks;
 mod normalizer;
 mod omissions;
+mod pandas_metadata;
 mod parquet_codecs;
 mod parquet_deltas;
 mod parquet_file;
@@ -44,7 +45,7 @@ use stagedex_core::{Error, Result, Schema};
 
 pub(crate) use conversion::convert_exactly;
 pub use declared_schema::{declare_schema, parse_column_type};
-pub use directories::is_input_path;
+pub use directories::{is_input_path, join_input_path, list_transaction_log_names};
 use inferred_columns::align_inferred_columns;
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
@@ -159,8 +160,9 @@ fn format_location(row: u64, line_number: Option<u64>, column: Option<&str>) -> 
 /// One file or request body. It can be decoded any number of times, and clones share its bytes.
 #[derive(Clone)]
 pub struct Input {
-    /// A path, whose directories of the form `NAME=VALUE` supply columns.
+    /// A path, whose directories of the form `NAME=VALUE` supply columns; see [`join_input_path`].
     name: String,
+    has_partitions: bool,
     format: InputFormat,
     source: Source,
     fingerprint: u128,
@@ -171,6 +173,7 @@ impl Input {
     pub fn from_bytes(name: &str, format: InputFormat, content: Bytes) -> Self {
         Self {
             name: name.into(),
+            has_partitions: true,
             format,
             fingerprint: twox_hash::XxHash3_128::oneshot(&content),
             source: Source::Memory(content),
@@ -181,9 +184,19 @@ impl Input {
     pub fn from_reader(name: &str, reader: Arc<dyn InputReader>, size_bytes: u64) -> Self {
         Self {
             name: name.into(),
+            has_partitions: true,
             format: InputFormat::Parquet,
             fingerprint: 0,
             source: Source::Remote(reader, size_bytes),
+        }
+    }
+
+    /// Returns this input with no values from the directories in its name.
+    #[must_use]
+    pub fn without_partitions(&self) -> Self {
+        Self {
+            has_partitions: false,
+            ..self.clone()
         }
     }
 
@@ -211,6 +224,7 @@ impl Input {
     /// if the input has no rows.
     pub fn infer_schema(&self, key: &str) -> Result<Option<Schema>> {
         self.guard_decoder(|| {
+            self.check_compressed_size()?;
             let infer = |batches| schema_inference::infer_schema(batches, key);
             let schema = match self.format {
                 InputFormat::JsonLines => json_inference::infer_schema(&self.source, key)?,
@@ -220,7 +234,7 @@ impl Input {
                 }
             };
             let complete =
-                |schema| directories::add_partition_columns(self.widen_schema(schema)?, &self.name);
+                |schema| directories::add_partition_columns(self.widen_schema(schema)?, self);
             schema.map(complete).transpose()
         })
     }
@@ -229,7 +243,7 @@ impl Input {
         widen_columns::<UntypedSurvey>(self, &mut schema)?;
         widen_columns::<NumberSurvey>(self, &mut schema)?;
         widen_columns::<TimeSurvey>(self, &mut schema)?;
-        directories::fix_partition_types(&mut schema, &self.name);
+        directories::fix_partition_types(&mut schema, self);
         Ok(schema)
     }
 
@@ -274,6 +288,7 @@ impl Input {
         missing_columns: MissingColumns,
     ) -> Result<impl Iterator<Item = Result<PartialRows>>> {
         let mut normalizer = Some(self.guard_decoder(|| {
+            self.check_compressed_size()?;
             let batches = match self.format {
                 InputFormat::JsonLines => json_lines::read_batches(&self.source, schema)?,
                 InputFormat::ArrowStream => {
@@ -282,7 +297,7 @@ impl Input {
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
             };
             Normalizer::new(
-                directories::fill_partition_columns(batches, &self.name, schema),
+                directories::fill_partition_columns(batches, self, schema, missing_columns)?,
                 schema,
                 missing_columns,
                 part.first_row,
@@ -295,6 +310,16 @@ impl Input {
             normalizer.take_if(|_| batch.is_err());
             batch.transpose()
         }))
+    }
+
+    /// Compression is recognized by the first bytes, so only the name shows that all are missing.
+    fn check_compressed_size(&self) -> Result<()> {
+        if self.source.len() == 0 && InputFormat::is_compressed_path(Path::new(&self.name)) {
+            return Err(Error::invalid_input(
+                "the compressed data is truncated: it has 0 bytes",
+            ));
+        }
+        Ok(())
     }
 
     /// Names the input in errors. The Arrow and Parquet decoders panic on some corrupt files.

@@ -14,6 +14,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use stagedex_core::{Error, Result};
 
+use super::pandas_metadata::check_range_index;
 use super::parquet_int96::Int96Survey;
 use super::parquet_pages::{
     BoundedPageReader, DECODED_VALUE_BYTES, MAX_BATCH_ROW_COUNT, PageBudget,
@@ -73,6 +74,9 @@ pub(super) fn read_batches(
     column_names: Option<&[String]>,
 ) -> Result<RawBatches> {
     let metadata = read_metadata(source)?;
+    if metadata.metadata().file_metadata().num_rows() > 0 {
+        check_range_index(metadata.schema())?;
+    }
     let all_row_groups = 0..metadata.metadata().num_row_groups();
     let row_groups = part.map_or(all_row_groups, |part| part.row_groups.clone());
     let fields = metadata.schema().fields();

@@ -84,8 +84,10 @@ impl InputColumn {
     }
 
     fn needs_rows(&self) -> bool {
+        let needs_lists =
+            |sample: &ListSample| sample.needs_lists(self.field.name(), self.is_narrow());
         let needs_lists = self.get_declared_dimension().is_none()
-            && self.sample.as_ref().is_some_and(|sample| !sample.is_full());
+            && self.sample.as_ref().is_some_and(needs_lists);
         needs_lists || self.time_parts.iter().any(Option::is_some)
     }
 
@@ -98,11 +100,12 @@ impl InputColumn {
                     texts.iter().flatten().try_fold(parts, TimeParts::add_text);
             }
         });
+        let is_narrow = self.is_narrow();
         let Some(sample) = &mut self.sample else {
             return Ok(());
         };
         for row in (0..array.len()).filter(|&row| array.is_valid(row)) {
-            if sample.is_full() {
+            if !sample.needs_lists(self.field.name(), is_narrow) {
                 break;
             }
             let values = arrow_cast::cast(&ListRows(array).get_list(row), &DataType::Float64);
@@ -120,6 +123,10 @@ impl InputColumn {
         let (name, data_type) = (self.field.name(), self.field.data_type());
         let Some(sample) = &self.sample else {
             let mut time_parts = self.time_parts.iter().copied();
+            time_parts
+                .clone()
+                .flatten()
+                .try_for_each(|parts| parts.check_empty_text(name))?;
             let data_type = map_leaf_types(data_type, &mut |leaf| {
                 let parts = time_parts.next().flatten();
                 parts.map_or_else(|| leaf.clone(), TimeParts::get_arrow_type)
@@ -153,8 +160,8 @@ pub(super) fn is_untyped(field: &Field) -> bool {
         .is_null()
 }
 
-/// Reads only as far as a sample of each list of floats, and the first ordinary text of each inferred
-/// string.
+/// Reads only as far as the lists that decide whether a column is a vector, and the first ordinary
+/// text of each inferred string.
 pub(super) fn infer_schema(batches: RawBatches, key: &str) -> Result<Option<Schema>> {
     let mut columns: Option<Vec<InputColumn>> = None;
     for batch in batches {

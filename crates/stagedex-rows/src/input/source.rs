@@ -74,6 +74,7 @@ impl InputSpool {
     pub fn finish(self, name: &str, format: InputFormat) -> Input {
         Input {
             name: name.into(),
+            has_partitions: true,
             format,
             fingerprint: self.hasher.finish_128(),
             source: match self.file {

@@ -3,6 +3,7 @@
 //! Of JSON Lines, only the lines that a pattern selects are parsed.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use arrow_array::ArrayRef;
 use arrow_schema::{DataType, FieldRef};
@@ -15,7 +16,7 @@ use super::json_lines::BATCH_VALUE_COUNT;
 use super::json_numbers::RawEntries;
 use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
 use super::source::Source;
-use super::{Input, InputFormat, ipc, parquet_file};
+use super::{Input, InputFormat, RawBatches, ipc, parquet_file};
 
 /// What the values of one input require of one column. Invalid values are ignored, because decoding
 /// reports them with their rows.
@@ -59,6 +60,7 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
     if input.format == InputFormat::JsonLines {
         visit_json_values(&input.source, &columns, |index, value| {
             surveys[index].add_json_value(value);
+            ControlFlow::Continue(())
         })?;
     } else {
         visit_arrays(input, &columns, |index, field, array| {
@@ -71,6 +73,43 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
     Ok(())
 }
 
+/// Whether any row of `input` has a value other than null in the column `name`.
+pub(super) fn has_values(input: &Input, name: &str) -> Result<bool> {
+    if input.format == InputFormat::JsonLines {
+        let column = SurveyedColumn {
+            schema_index: 0,
+            name: name.into(),
+            value_pattern: r"[^n\s]",
+        };
+        let mut has_value = false;
+        visit_json_values(&input.source, &[column], |_, value| {
+            has_value = !value.is_null();
+            if has_value {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })?;
+        return Ok(has_value);
+    }
+    for batch in read_columns(input, &[name.into()])? {
+        match batch?.rows.column_by_name(name) {
+            None => break,
+            Some(array) if array.logical_null_count() < array.len() => return Ok(true),
+            Some(_) => {}
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the rows of Parquet or Arrow, with at least those of the columns `names` that it has.
+fn read_columns(input: &Input, names: &[String]) -> Result<RawBatches> {
+    if input.format == InputFormat::Parquet {
+        return parquet_file::read_batches(&input.source, None, Some(names));
+    }
+    Ok(ipc::read_batches(&input.source))
+}
+
 /// Calls `visit` with an index into `columns` and each array of that column that has a value.
 fn visit_arrays(
     input: &Input,
@@ -78,12 +117,7 @@ fn visit_arrays(
     mut visit: impl FnMut(usize, &FieldRef, &ArrayRef) -> Result<()>,
 ) -> Result<()> {
     let names: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
-    let batches = if input.format == InputFormat::Parquet {
-        parquet_file::read_batches(&input.source, None, Some(&names))?
-    } else {
-        ipc::read_batches(&input.source)
-    };
-    for batch in batches {
+    for batch in read_columns(input, &names)? {
         let rows = batch?.rows;
         for (index, name) in names.iter().enumerate() {
             if let Some((field_index, field)) = rows.schema_ref().fields().find(name)
@@ -101,7 +135,7 @@ fn visit_arrays(
 fn visit_json_values(
     source: &Source,
     columns: &[SurveyedColumn],
-    mut visit: impl FnMut(usize, &Value),
+    mut visit: impl FnMut(usize, &Value) -> ControlFlow<()>,
 ) -> Result<()> {
     let mut reader = LineChunkReader::new(source, BATCH_VALUE_COUNT)?;
     let line_filter = create_line_filter(columns)?;
@@ -112,7 +146,9 @@ fn visit_json_values(
         }
         for values in map_chunks(&chunks, |chunk| parse_values(chunk, columns, &line_filter)) {
             for (index, value) in values {
-                visit(index, &value);
+                if visit(index, &value).is_break() {
+                    return Ok(());
+                }
             }
         }
     }

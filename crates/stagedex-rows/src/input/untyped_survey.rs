@@ -16,15 +16,16 @@ use super::schema_inference::{
 use super::survey::ColumnSurvey;
 use crate::column_type::{canonicalize_type, format_column_type};
 
-/// Matches every JSON value but null, `""`, and the days 1 to 28 of the years 1700 to 2199.
+/// Matches every JSON value but null and the days 1 to 28 of the years 1700 to 2199.
 const NON_DATE_PATTERN: &str = concat!(
-    r#"[^n"\s]|"(?:[^12"]|1[^7-9]|2[^01]|\d{2,3}\D|\d{4}[^-]"#,
+    r#"[^n"\s]|"(?:[^12]|1[^7-9]|2[^01]|\d{2,3}\D|\d{4}[^-]"#,
     r"|\d{4}-(?:[^01]|0[^1-9]|1[^0-2]|\d\d[^-])",
     r#"|\d{4}-\d\d-(?:[^0-2]|0[^1-9]|1\D|2[^0-8]|\d\d[^"]))"#,
 );
 
 #[derive(Default)]
 pub(super) struct UntypedSurvey {
+    column_name: String,
     stored_limits: WideningLimits,
     has_text: bool,
     exceeds_nanosecond_range: bool,
@@ -37,6 +38,7 @@ pub(super) struct UntypedSurvey {
 impl ColumnSurvey for UntypedSurvey {
     fn new(column: &Column, _: DataType) -> Option<Self> {
         column.is_untyped().then(|| Self {
+            column_name: column.name.clone(),
             stored_limits: column.widening_limits,
             ..Self::default()
         })
@@ -56,7 +58,9 @@ impl ColumnSurvey for UntypedSurvey {
     fn add_json_value(&mut self, value: &Value) {
         let result = self.json_type.add_value(value, &mut self.json_field_count);
         match (result, value) {
-            (Ok(()), Value::Array(items)) => {
+            (Ok(()), Value::Array(items))
+                if self.json_lists.needs_lists(&self.column_name, false) =>
+            {
                 self.json_lists.add_list(items.iter().map(Value::as_f64));
             }
             (Ok(()), Value::String(text)) if self.json_type.is_untyped() => {

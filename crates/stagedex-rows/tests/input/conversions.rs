@@ -139,7 +139,7 @@ fn random_numbers_keep_their_value_in_every_pair_of_types() {
                 if let Some(mut sent) = read_number(&array) {
                     // Unless it is a 64-bit integer, a float stands for its shortest digits.
                     if type_name.starts_with("Decimal")
-                        && (!sent.is_integer() || sent.abs() > BigDecimal::from(1u128 << 64))
+                        && (!sent.is_integer() || sent.abs() > 1u128 << 64)
                     {
                         sent = array_value_to_string(&array, 0).unwrap().parse().unwrap();
                     }

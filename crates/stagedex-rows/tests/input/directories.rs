@@ -38,9 +38,13 @@ fn partitions_become_text_columns_of_a_new_table() {
 }
 
 #[test]
-fn partitions_fill_only_the_columns_that_the_table_has() {
+fn partition_fills_its_column_or_is_refused() {
     let schema = infer_schema(r#"{"id": 0, "year": 1999}"#);
     for input in create_files("run=5/year=2024") {
+        let error = load_rows(&input, &schema).unwrap_err();
+        assert!(error.message.contains("directory run=5"), "{error}");
+    }
+    for input in create_files("year=2024") {
         assert_eq!(
             load_rows(&input, &schema).unwrap(),
             json!([{"id": 1, "year": 2024}])
@@ -49,6 +53,72 @@ fn partitions_fill_only_the_columns_that_the_table_has() {
     for input in create_files("year=1.5") {
         let error = load_rows(&input, &schema).unwrap_err();
         assert!(error.message.contains("directory year=1.5"), "{error}");
+    }
+}
+
+#[test]
+fn root_of_the_input_supplies_only_columns_that_the_table_has() {
+    let schema = infer_schema(r#"{"id": 0, "year": 1999}"#);
+    for input in create_files("year=2024/run=5/./export") {
+        assert_eq!(load_first(&input).unwrap().1, json!([{"id": 1}]));
+        assert_eq!(
+            load_rows(&input, &schema),
+            Ok(json!([{"id": 1, "year": 2024}]))
+        );
+    }
+    let [.., input] = create_files("year=2024/jobs/.");
+    assert_eq!(
+        load_rows(&input, &schema),
+        Ok(json!([{"id": 1, "year": null}]))
+    );
+}
+
+#[test]
+fn partition_replaces_no_null_of_a_file_that_has_values() {
+    let schema = infer_schema(r#"{"id": 0, "year": 1999}"#);
+    for last_year in [Some(2000), None] {
+        let mut years = vec![None; 40_000];
+        years.push(last_year);
+        let lines = years
+            .iter()
+            .map(|year| format!("{}\n", json!({"id": 1, "year": year})));
+        let lines: String = lines.collect();
+        let batch = create_batch([
+            ("id", Arc::new(Int64Array::from(vec![1; years.len()]))),
+            ("year", Arc::new(Int64Array::from(years))),
+        ]);
+        let properties = WriterProperties::builder().set_max_row_group_row_count(Some(10_000));
+        for (format, content) in [
+            (
+                InputFormat::Parquet,
+                encode_parquet(&batch, Some(properties.build())),
+            ),
+            (InputFormat::ArrowStream, encode_stream(&batch)),
+            (InputFormat::JsonLines, lines.into()),
+        ] {
+            let input = Input::from_bytes("year=2024/rows", format, content.into());
+            let rows = load_rows(&input, &schema).unwrap();
+            assert_eq!(
+                rows[0]["year"],
+                json!(last_year.xor(Some(2024))),
+                "{format:?}"
+            );
+            assert_eq!(rows[40_000]["year"], last_year.unwrap_or(2024));
+        }
+    }
+}
+
+#[test]
+fn compressed_file_of_zero_bytes_is_refused() {
+    let schema = infer_schema(r#"{"id": 0}"#);
+    for (name, is_valid) in [
+        ("a.jsonl", true),
+        ("a.jsonl.gz", false),
+        ("a.jsonl.zst", false),
+    ] {
+        let input = Input::from_bytes(name, InputFormat::JsonLines, "".into());
+        assert_eq!(load_first(&input).is_ok(), is_valid, "{name}");
+        assert_eq!(load_rows(&input, &schema).is_ok(), is_valid, "{name}");
     }
 }
 

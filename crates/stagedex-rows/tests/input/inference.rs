@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use arrow_array::types::Float32Type;
+use arrow_array::types::{Float32Type, Float64Type};
 use arrow_array::{Int64Array, ListArray};
 use stagedex_rows::format_column_type;
 
@@ -24,10 +24,17 @@ fn create_list(length: u32, get_value: fn(f64) -> f64) -> Vec<f64> {
 #[test]
 fn number_lists_are_vectors_only_on_evidence() {
     let sines = |length| create_list(length, f64::sin);
+    let narrow_sines = |length| create_list(length, |x| (x as f32).sin().into());
     let cases = [
         ("embedding", json!([[0.1, 0.9]]), "Vector(2)"),
         ("titleVec2", json!([[1], [1, 0], [0, 1]]), "Vector(2)"),
-        ("image", json!([sines(384), sines(383)]), "Vector(384)"),
+        (
+            "image",
+            json!([narrow_sines(384), narrow_sines(383)]),
+            "Vector(384)",
+        ),
+        ("residuals", json!([sines(384)]), "List(Float64)"),
+        ("embedding", json!([sines(384)]), "Vector(384)"),
         (
             "image",
             json!([create_list(16, |x| (x as f32)
@@ -46,7 +53,7 @@ fn number_lists_are_vectors_only_on_evidence() {
         (
             "normalized",
             json!([create_list(16, |x| (x / 120.0).sqrt())]),
-            "Vector(16)",
+            "List(Float64)",
         ),
         (
             "probabilities",
@@ -100,6 +107,54 @@ fn number_lists_are_vectors_only_on_evidence() {
 }
 
 #[test]
+fn one_late_double_keeps_a_list_from_becoming_a_vector() {
+    let untyped = create_rows("image", &json!([null]))
+        .infer_schema("id")
+        .unwrap()
+        .unwrap();
+    for (last_value, expected) in [(0.5, "Vector(16)"), (0.123_456_789_012, "List(Float64)")] {
+        let mut lists = vec![create_list(16, |x| (x as f32).sin().into()); 300];
+        lists[299][15] = last_value;
+        let rows = lists
+            .iter()
+            .map(|list| Some(list.iter().copied().map(Some)));
+        let array = ListArray::from_iter_primitive::<Float64Type, _, _>(rows);
+        let ids = Int64Array::from_iter_values(0..300);
+        let batch = create_batch([("id", Arc::new(ids)), ("image", Arc::new(array))]);
+        for input in create_inputs(&batch)
+            .into_iter()
+            .chain([create_rows("image", &json!(lists))])
+        {
+            assert_eq!(infer_type(&input), expected);
+            let widened = input.choose_schema(&untyped).unwrap();
+            assert_eq!(
+                format_column_type(&widened.columns[1].column_type),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn inference_never_makes_an_empty_string_null() {
+    let time = "2024-01-31 12:00:00";
+    for values in [
+        json!(["", time]),
+        json!([[time, ""]]),
+        json!([{"a": time}, {"a": ""}]),
+    ] {
+        assert_refused(load_first(&create_rows("time", &values)), "empty strings");
+    }
+    let mut schema = Schema::new("id");
+    for text in ["2024-01-31", "", time] {
+        schema = create_rows("time", &json!([text]))
+            .choose_schema(&schema)
+            .unwrap();
+        assert_eq!(format_column_type(&schema.columns[1].column_type), "Text");
+    }
+}
+
+#[test]
 fn short_float32_lists_are_vectors_if_they_have_one_length() {
     for (length, expected) in [(2, "Vector(2)"), (3, "List(Float32)")] {
         let lists = [2, length].map(|length| Some(vec![Some(0.1); length]));
@@ -118,8 +173,11 @@ fn strings_are_times_only_if_all_of_them_are() {
     let cases = [
         (json!(["2024-01-31", null, "9999-12-31"]), "Text"),
         (json!(["2024-01-31", "n/a"]), "Text"),
-        (json!(["", "2024-01-31 12:00:00"]), "Timestamp(µs)"),
-        (json!([["2024-01-31 12:00:00", ""]]), "List(Timestamp(µs))"),
+        (json!(["", "2024-01-31 12:00:00", "later"]), "Text"),
+        (
+            json!([["2024-01-31 12:00:00", null]]),
+            "List(Timestamp(µs))",
+        ),
         (json!(["0001-01-01T00:00:00.0000000"]), "Timestamp(µs)"),
         (
             json!(["2024-01-31", "2024-01-31 12:00:00"]),

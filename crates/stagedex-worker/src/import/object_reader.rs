@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result};
-use stagedex_rows::{Input, InputReader};
-use stagedex_storage::{SourceBucket, SourceObject};
+use stagedex_rows::{Input, InputReader, join_input_path};
+use stagedex_storage::{SourceBucket, SourceObject, SourceUrl};
 
 use super::MIN_TASK_BYTES;
 use crate::context::AttemptFiles;
@@ -29,6 +29,17 @@ const MAX_READ_BYTES: u64 = 256 * MIB;
 /// alternates between the columns of a row group.
 pub(super) fn choose_block_bytes(column_count: usize) -> u64 {
     (CACHE_BYTES / (column_count as u64 + 2)).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
+}
+
+/// The root of an object that is itself the source is its directory.
+fn format_input_name(url: &SourceUrl, key: &str) -> String {
+    let root = match key.strip_prefix(url.key()) {
+        Some("") => key.rsplit_once('/').unwrap_or_default().0,
+        _ => url.key(),
+    };
+    let relative_path = key[root.len()..].trim_start_matches('/');
+    let path = join_input_path(url.format_object(root).as_ref(), relative_path.as_ref());
+    path.display().to_string()
 }
 
 pub(super) struct ObjectReader {
@@ -59,7 +70,7 @@ impl ObjectReader {
             blocks: Mutex::default(),
             error: Mutex::default(),
         });
-        let name = bucket.url().format_object(&object.key);
+        let name = format_input_name(bucket.url(), &object.key);
         let result = decode(&Input::from_reader(
             &name,
             reader.clone(),

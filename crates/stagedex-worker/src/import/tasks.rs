@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Error, Result, Schema, TaskOutput, codec};
-use stagedex_rows::{Input, InputFormat, InputPart, is_input_path};
+use stagedex_rows::{Input, InputFormat, InputPart, is_input_path, list_transaction_log_names};
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
 use stagedex_table::NewFragment;
 use stagedex_writer::{FRAGMENT_BYTES, compute_part_bytes};
@@ -66,6 +66,7 @@ struct ImportAttempt<'a> {
 impl ImportAttempt<'_> {
     fn list_objects(&self, ignore_extensions: bool) -> Result<Vec<SourceObject>> {
         let url = self.bucket.url();
+        self.check_parent_directories()?;
         let has_extension = |object: &SourceObject| {
             InputFormat::from_path(Path::new(&object.key)) == Some(InputFormat::Parquet)
         };
@@ -89,6 +90,12 @@ impl ImportAttempt<'_> {
         if objects.is_empty() {
             return Err(Error::invalid_input(format!("{url} has no data files")));
         }
+        if objects.len() > 1 && objects[0].key == url.key() {
+            return Err(Error::invalid_input(format!(
+                "{url} is both an object and a prefix of {}; move or delete the ones that are not the source",
+                url.format_object(&objects[1].key)
+            )));
+        }
         match objects
             .iter()
             .find(|object| !ignore_extensions && !has_extension(object))
@@ -100,6 +107,28 @@ impl ImportAttempt<'_> {
             ))),
             None => Ok(objects),
         }
+    }
+
+    /// Refuses a part of a table that has a transaction log.
+    fn check_parent_directories(&self) -> Result<()> {
+        let url = self.bucket.url();
+        for directory in Path::new(url.key()).ancestors().skip(1) {
+            let directory = &*directory.to_string_lossy();
+            let checks = list_transaction_log_names().map(|name| async move {
+                let log_path = format!("{directory}/{name}");
+                if self
+                    .bucket
+                    .has_directory(log_path.trim_start_matches('/'))
+                    .await?
+                {
+                    is_input_path(name)
+                        .map_err(|error| error.with_context(url.format_object(directory)))?;
+                }
+                Ok(())
+            });
+            self.files.block_on(futures::future::try_join_all(checks))?;
+        }
+        Ok(())
     }
 
     fn inspect_objects(&self, objects: &[SourceObject]) -> Result<Inspection> {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
-use stagedex_rows::is_input_path;
+use stagedex_rows::{is_input_path, join_input_path, list_transaction_log_names};
 use walkdir::WalkDir;
 
 use super::ClientArgs;
@@ -115,7 +115,7 @@ impl FileArgs {
             !self.file.is_dir(),
             "{file} is a directory; expected a file"
         );
-        describe_file(&self.file, self.format)
+        describe_file(&mark_root(&self.file, 0), self.format)
     }
 }
 
@@ -164,6 +164,7 @@ fn print_result(args: &ClientArgs, verb: &str, response: &WriteResult) -> Result
 pub(crate) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
     let mut files = Vec::new();
     for path in paths {
+        check_parent_directories(path)?;
         let previous_count = files.len();
         let entries = WalkDir::new(path).follow_links(true).sort_by_file_name();
         let mut entries = entries.into_iter();
@@ -174,7 +175,8 @@ pub(crate) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> 
                     .with_context(|| path.display().to_string())?;
             match (is_input, entry.file_type().is_dir()) {
                 (true, false) => {
-                    files.extend(split_large_file(describe_file(entry.path(), format)?)?)
+                    let rows = describe_file(&mark_root(entry.path(), entry.depth()), format)?;
+                    files.extend(split_large_file(rows)?)
                 }
                 (false, true) => entries.skip_current_dir(),
                 _ => {}
@@ -187,6 +189,23 @@ pub(crate) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> 
         );
     }
     Ok(files)
+}
+
+/// Refuses a part of a table that has a transaction log. The walk reports a `path` that is missing.
+fn check_parent_directories(path: &Path) -> Result<()> {
+    let path = path.canonicalize().unwrap_or_default();
+    for directory in path.ancestors().skip(1) {
+        for name in list_transaction_log_names().filter(|name| directory.join(name).exists()) {
+            is_input_path(name).with_context(|| directory.display().to_string())?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the name of the file `path`, which is `depth` levels below the command's argument.
+fn mark_root(path: &Path, depth: usize) -> PathBuf {
+    let root = path.ancestors().nth(depth.max(1)).unwrap_or(Path::new(""));
+    join_input_path(root, path.strip_prefix(root).unwrap_or(path))
 }
 
 fn split_large_file(rows: Rows) -> Result<Vec<Rows>> {

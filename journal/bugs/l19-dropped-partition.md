@@ -1,0 +1,19 @@
+# L19: A later append dropped a partition
+
+Known to the project, and reproduced by an independent test by a model.
+
+**Symptom.** `region=eu/a.parquet` was appended to a table without that column, and the value was lost.
+
+**Cause.** The command sent a file's whole path, so the service could not tell a partition from any directory
+above the data, and ignored unknown ones.
+
+**Fix.** The name of an input marks the end of the argument with `/./`. A partition below it must be a column.
+Taking nothing at all from the argument was rejected: a nightly `append sales/day=5/` would fail, or store
+nulls from JSON. So the partitions that end the argument fill existing columns in an append, and never create
+one. An unnamed pandas index that the table lacks stays ignored, because every filtered frame has one.
+
+**Test.** `test_partitions_are_below_the_source`,
+`root_of_the_input_supplies_only_columns_that_the_table_has`. `partition_fills_its_column_or_is_refused`
+replaces a test that expected the value to be dropped.
+
+**Cost.** A first append of one partition no longer creates its column.
