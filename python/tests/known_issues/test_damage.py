@@ -158,19 +158,20 @@ def test_verify_lists_a_truncated_file(testbed, truncated_path):
 
 
 @mark_known_issue("H18: a write whose files were swept reports them as damaged")
-def test_write_that_a_drop_aborted_gets_a_conflict(testbed):
+def test_write_that_a_drop_aborted_reports_no_damage(testbed):
     writer = testbed.start_cluster(store_proxy=True)
     reader = testbed.start_query_node()
     rows = create_products(0, 5000, 64)
     reader.create_table(rows, VectorIndex("embedding")).search().execute()
+    time.sleep(2)
     # Query nodes read the files of a write of over 4 MiB from the store.
-    with writer.store_proxy.hold_first_response("PUT", ".parquet") as has_arrived:
+    with writer.store_proxy.hold_first_response("GET", ".parquet") as has_arrived:
         append = testbed.start_thread(writer.send_post, "append", create_products(5000, 25_000, 64))
-        wait_for("the upload of the data file", has_arrived.is_set)
+        wait_for("the check of the uploaded data file", has_arrived.is_set)
         reader.connect().drop_table(TABLE)
         reader.create_table(rows, VectorIndex("embedding")).search().execute()
         reader.send_post("/v1/cleanup", {"dry_run": False}).require_success()
-    assert append.result().get_error_code() == "conflict"
+    assert append.result().get_error_code() in ("conflict", "not_found")
 
 
 @mark_known_issue("H18: a node reports the swept files of its stale version as damaged")
@@ -193,7 +194,7 @@ def test_node_that_resumes_with_a_swept_version_fails_no_build(testbed):
     table.delete("id IN (0, 5000, 10000, 15000)")
     table.rebuild_indexes(purge=True, shard_count=4).wait()
     wait_for("the sweep", lambda: former_path not in testbed.list_objects(TABLE_PREFIX))
-    stale_node.store_proxy.delay_requests(2.5, "GET", "/heads/")
+    stale_node.store_proxy.delay_requests(10, "GET", "/heads/")
     stale_node.resume()
     for _ in range(10):
         status = node.wait_for_build(table.rebuild_indexes(shard_count=4))

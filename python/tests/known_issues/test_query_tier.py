@@ -92,7 +92,7 @@ def test_appends_during_a_rebuild_leave_room_for_two_thirds_of_the_query_rate(te
     worker.store_proxy.delay_requests(5, "PUT")
     table.rebuild_indexes()
     rows = create_products(20_000, 3000)
-    appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(100)])
+    appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(40)])
     poll_until(appends.done, 10)
     assert measure_cpu_seconds() <= 1.5 * idle_seconds
 
@@ -175,6 +175,9 @@ def test_coordinator_fails_over_from_a_node_that_the_store_denies(testbed):
     testbed.coordinator.create_table([{"id": 1}])
     for node in nodes:
         node.send_query(consistency="strong").require_success()
+    for _ in range(20):
+        testbed.coordinator.send_query().require_success()
+        time.sleep(0.1)
     nodes[0].store_proxy.handle_http = lambda _: create_store_error(403, "AccessDenied")
     for _ in range(100):
         assert testbed.coordinator.send_query().status == 200
