@@ -85,9 +85,9 @@ impl Writer {
     }
 
     /// Stores the part `part_index`, counted from 0. A repeat with the same bytes has no effect and
-    /// one with other bytes is a conflict, also after the commit. Invalid rows abort the append.
+    /// one with other bytes is a conflict, also after the commit. Invalid rows change nothing.
     ///
-    /// If the table has no schema, the first part with rows to arrive fixes it.
+    /// If the table has no schema, the first part with rows to be stored fixes it.
     pub async fn write_part(
         &self,
         table: &str,
@@ -102,14 +102,7 @@ impl Writer {
                 let write = transaction.keep_alive_during(async {
                     let (input, _memory) = receive.await?;
                     transaction.check_seals(part_index).await?;
-                    let summary = transaction.store_part(part_index, &input).await;
-                    match &summary {
-                        Err(error) if !error.is_retryable() => {
-                            transaction.abort(error.message.clone()).await
-                        }
-                        _ => {}
-                    }
-                    let summary = summary?;
+                    let summary = transaction.store_part(part_index, &input).await?;
                     transaction.check_seals(part_index).await?;
                     Ok::<_, Error>((input, summary))
                 });
@@ -263,17 +256,28 @@ impl WriteTransaction<'_> {
             return Ok(summary);
         }
         let schema_path = self.get_file_path(SCHEMA_RECORD_NAME);
-        let schema: Arc<Schema> = match self.read_record(&schema_path).await? {
-            Some(schema) => schema,
-            None => match self.choose_schema(input).await? {
-                schema if schema.columns.is_empty() => schema,
-                schema => self.propose_record(&schema_path, schema).await?,
-            },
+        let recorded_schema: Option<Arc<Schema>> = self.read_record(&schema_path).await?;
+        let mut schema = match &recorded_schema {
+            Some(schema) => schema.clone(),
+            None => self.choose_schema(input).await?,
         };
-        let part_schema = self.adapt_schema(schema.clone(), input).await?;
-        let uploaded = self
+        let mut part_schema = self.adapt_schema(schema.clone(), input).await?;
+        let mut uploaded = self
             .upload_input(input, part_index, &part_schema, None)
             .await?;
+        // Only the upload shows that the rows are valid, and an invalid part must not fix the schema.
+        if recorded_schema.is_none() && !schema.columns.is_empty() {
+            let proposal = schema.clone();
+            schema = self.propose_record(&schema_path, schema).await?;
+            if schema != proposal {
+                part_schema = self.adapt_schema(schema.clone(), input).await?;
+            }
+            if *part_schema != uploaded.rows.schema {
+                uploaded = self
+                    .upload_input(input, part_index, &part_schema, None)
+                    .await?;
+            }
+        }
         let NewRows {
             fragments,
             segments,

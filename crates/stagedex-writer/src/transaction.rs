@@ -87,10 +87,11 @@ impl<'a> WriteTransaction<'a> {
     }
 
     /// Closes the transaction without a commit. If that fails, the orphan timeout does it.
-    pub fn abort(&self, cause: String) -> impl Future<Output = ()> + Send + use<> {
+    /// `cause` is stored, so it must not be an error's message, which may quote a row.
+    pub fn abort(&self, cause: &'static str) -> impl Future<Output = ()> + Send + use<> {
         let (client, table, id) = (self.writer.client.clone(), self.table.to_owned(), self.id());
         async move {
-            let rejection = Rejection::Aborted(cause);
+            let rejection = Rejection::Aborted(cause.into());
             if let Err(error) = client.abort(&table, id, rejection, Bytes::new()).await {
                 tracing::warn!(table, transaction = %id, %error, "abort failed");
             }
@@ -105,7 +106,7 @@ impl Drop for AbortOnDrop<'_> {
     fn drop(&mut self) {
         // Without a runtime the process is exiting.
         if let (Some(transaction), Ok(runtime)) = (self.0, tokio::runtime::Handle::try_current()) {
-            runtime.spawn(transaction.abort("its request did not complete".into()));
+            runtime.spawn(transaction.abort("its request did not complete"));
         }
     }
 }

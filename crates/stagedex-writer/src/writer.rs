@@ -303,7 +303,7 @@ impl WriteTransaction<'_> {
             Ok(_) => {}
             // The leader may be unreachable, and the caller should not wait for it twice.
             Err(error) if error.is_retryable() => return result,
-            Err(error) => self.abort(error.message.clone()).await,
+            Err(_) => self.abort("its request failed").await,
         }
         guard.0 = None;
         result

@@ -5,7 +5,7 @@ import itertools
 import json
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -13,13 +13,15 @@ import pyarrow as pa
 
 from ._rows import encode_batches, group_batches
 from ._transport import ARROW_MEDIA_TYPE, SCAN_TIMEOUT, Transport, create_write_headers, format_path
-from .errors import ConflictError, InvalidInputError, StagedexError
+from .errors import InvalidInputError, StagedexError
 
 PART_BYTES = 64 << 20
 _CONCURRENT_PART_COUNT = 4
 # The rate below which an upload times out.
 _MIN_BYTES_PER_SECOND = 1 << 20
-_ABORT_TIMEOUT = 2.0
+# The timeout of an abort or a keep-alive, whose failure is ignored.
+_NOTIFICATION_TIMEOUT = 2.0
+_KEEP_ALIVE_INTERVAL = 1.0
 
 
 def post_rows(
@@ -38,28 +40,45 @@ def append_batches(
     idempotency_key: str | None,
 ) -> Any:
     """Append `batches` as one version, holding only a few parts in memory."""
-    parts = group_batches(batches, PART_BYTES)
+    # The path of the transaction, once it is open.
+    segments: list[str] = []
+
+    def read_with_keep_alives() -> Iterator[pa.RecordBatch]:
+        # A source that has stopped sends none, so that cleanup aborts its transaction.
+        last_time = time.monotonic()
+        for batch in batches:
+            if segments and time.monotonic() - last_time >= _KEEP_ALIVE_INTERVAL:
+                _notify_transaction(transport, segments, "keep-alive")
+                last_time = time.monotonic()
+            yield batch
+
+    parts = group_batches(read_with_keep_alives(), PART_BYTES)
     first_parts = list(itertools.islice(parts, 2))
     if len(first_parts) == 1:
         path = format_path("tables", table, "append", file_name="rows")
         return post_rows(transport, path, first_parts[0], create_write_headers(idempotency_key))
 
-    segments = ["tables", table, "transactions"]
-    transaction = transport.post_json(format_path(*segments), {}, idempotency_key)
-    segments.append(transaction["transaction_id"])
+    path = format_path("tables", table, "transactions")
+    transaction = transport.post_json(path, {}, idempotency_key)
+    segments += ["tables", table, "transactions", transaction["transaction_id"]]
     try:
         part_count = _upload_parts(transport, segments, itertools.chain(first_parts, parts))
-    except BaseException:
-        # A caller who has the key can resume the transaction. Cleanup aborts an abandoned one.
-        if idempotency_key is None:
-            with contextlib.suppress(StagedexError):
-                path = format_path(*segments, "abort")
-                transport.send_request(
-                    "POST", path, timeout=_ABORT_TIMEOUT, deadline=time.monotonic()
-                )
+    except BaseException as error:
+        # A caller who has the key can resume the transaction, but not with corrected rows.
+        # Cleanup aborts an abandoned one.
+        if idempotency_key is None or isinstance(error, InvalidInputError):
+            _notify_transaction(transport, segments, "abort")
         raise
     path = format_path(*segments, "commit")
     return transport.post_json(path, {"part_count": part_count}, timeout=SCAN_TIMEOUT)
+
+
+def _notify_transaction(transport: Transport, segments: list[str], action: str) -> None:
+    with contextlib.suppress(StagedexError):
+        path = format_path(*segments, action)
+        transport.send_request(
+            "POST", path, timeout=_NOTIFICATION_TIMEOUT, deadline=time.monotonic()
+        )
 
 
 def _upload_parts(
@@ -70,23 +89,12 @@ def _upload_parts(
     with ThreadPoolExecutor(_CONCURRENT_PART_COUNT) as executor:
         for part in parts:
             if len(uploads) == _CONCURRENT_PART_COUNT:
-                _wait_for_oldest(uploads)
+                uploads.popleft().result()
             file_name = f"rows[{row_count}:]"
             path = format_path(*segments, "parts", str(part_count), file_name=file_name)
             uploads.append(executor.submit(post_rows, transport, path, part, {}))
             part_count += 1
             row_count += sum(batch.num_rows for batch in part)
         while uploads:
-            _wait_for_oldest(uploads)
+            uploads.popleft().result()
     return part_count
-
-
-def _wait_for_oldest(uploads: deque[Future[Any]]) -> None:
-    try:
-        uploads.popleft().result()
-    except ConflictError:
-        # An invalid part aborts the transaction, which fails the concurrent parts with a conflict.
-        for upload in uploads:
-            if isinstance(cause := upload.exception(), InvalidInputError):
-                raise cause from None
-        raise

@@ -119,6 +119,10 @@ where
     }
 }
 
+fn count_bytes(outcomes: &[Outcome]) -> usize {
+    outcomes.iter().map(Outcome::count_bytes).sum()
+}
+
 /// A whole archive, as the leader keeps it in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Archive {
@@ -157,6 +161,23 @@ impl Archive {
     pub fn list_chunks(&self) -> Vec<ObjectId> {
         let outcome_chunks = [&self.build_outcomes, &self.other_outcomes].map(ChunkList::list_ids);
         [self.versions.list_ids(), outcome_chunks.concat()].concat()
+    }
+
+    /// Returns the oldest chunks of builds, without which the others hold at most `max_bytes`.
+    pub fn list_excess_build_chunks(&self, max_bytes: usize) -> Vec<ObjectId> {
+        let mut total_bytes = 0;
+        let excess = self
+            .build_outcomes
+            .0
+            .iter()
+            .rev()
+            .skip_while(|(_, outcomes)| {
+                total_bytes += count_bytes(outcomes);
+                total_bytes <= max_bytes
+            });
+        let mut ids: Vec<_> = excess.map(|(id, _)| *id).collect();
+        ids.reverse();
+        ids
     }
 
     /// Changes `outcomes` from those of `previous` to those of this archive.
@@ -201,9 +222,7 @@ impl Archive {
         objects: &mut NewObjects,
     ) -> Option<Self> {
         let outcomes = &previous.recent_outcomes;
-        let get_size = |o: &Outcome| o.transaction.description.len() + o.summary.len();
-        if outcomes.len() < MAX_HEAD_OUTCOME_COUNT
-            && outcomes.iter().map(get_size).sum::<usize>() < MAX_HEAD_OUTCOME_BYTES
+        if outcomes.len() < MAX_HEAD_OUTCOME_COUNT && count_bytes(outcomes) < MAX_HEAD_OUTCOME_BYTES
         {
             return None;
         }

@@ -115,6 +115,7 @@ impl From<Head> for crate::Head {
             archive: stored.archive,
             ..Self::default()
         };
+        head.erase_legacy_causes();
         head.abort_transactions(ABORT_CAUSE);
         head
     }
@@ -218,7 +219,7 @@ impl From<Outcome> for crate::Outcome {
         };
         Self {
             transaction: outcome.transaction.into(),
-            result,
+            result: result.map_err(crate::Rejection::shorten_message),
             summary: outcome.summary,
         }
     }

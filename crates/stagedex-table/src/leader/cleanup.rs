@@ -13,6 +13,7 @@ use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::committer::Command;
 use super::references::ReferenceCache;
 use crate::format::map_concurrently;
+use crate::protocol::MAX_BUILD_OUTCOME_BYTES;
 use crate::{ArchivedOutcomes, Head, ObjectId, Observation, TableObject, TransactionId, VersionId};
 
 /// Twice the hour for which an idempotency key is promised, as slack for the store's clock.
@@ -114,10 +115,9 @@ pub(super) async fn run_pass(
     let expired = versions.filter(|version| !head.is_retained(version.id.serial()));
     report.expired_versions = expired.map(|version| version.id).collect();
 
-    let live = state
-        .references
-        .compute_live_set(&table.metadata, &after)
-        .await?;
+    let mut dry_run_references = dry_run.then(|| state.references.clone());
+    let references = dry_run_references.as_mut().unwrap_or(&mut state.references);
+    let live = references.compute_live_set(&table.metadata, &after).await?;
     let explain_garbage = |path: &str| {
         let object = layout.parse_path(path)?;
         if let TableObject::File(id, name) = object
@@ -185,6 +185,10 @@ impl Planner<'_> {
             let expired_count = self.count_older(&chunks, retention).await?;
             plan.expired_outcome_chunks.extend(&chunks[..expired_count]);
         }
+        let excess_chunks = archive.list_excess_build_chunks(MAX_BUILD_OUTCOME_BYTES / 2);
+        let expired_count = self.count_older(&excess_chunks, OUTCOME_RETENTION).await?;
+        plan.expired_outcome_chunks
+            .extend(&excess_chunks[..expired_count]);
 
         for object in self.objects {
             let layout = &self.table.metadata.layout;
@@ -192,6 +196,13 @@ impl Planner<'_> {
                 plan.min_sequence = plan.min_sequence.max(id.sequence);
             }
         }
+
+        // The listing may predate a keep-alive, and a store may have throttled the write of one.
+        let now = self.table.metadata.store.environment().now();
+        let mut keep_alive_times = self.table.keep_alive_times.lock();
+        keep_alive_times.retain(|_, time| now.saturating_sub(*time) < settings.orphan_timeout);
+        plan.unresponsive_transactions
+            .retain(|id| !keep_alive_times.contains_key(id));
         Ok(plan)
     }
 

@@ -104,6 +104,8 @@ struct TableHandle {
     last_snapshot: watch::Receiver<Option<Snapshot>>,
     /// Held for a whole cleanup pass.
     cleanup: tokio::sync::Mutex<CleanupState>,
+    /// The monotonic time of each writer's last keep-alive to this leader.
+    keep_alive_times: Mutex<BTreeMap<TransactionId, Duration>>,
 }
 
 impl TableHandle {
@@ -203,7 +205,9 @@ impl Leader {
         let is_keep_alive = matches!(command, TableCommand::KeepAlive(_));
         let response = handle.execute_request(command).await?;
         if is_keep_alive && let TableResponse::Status(TransactionStatus::Open(open)) = &response {
-            handle.record_keep_alive(open.transaction.id).await?;
+            let (id, now) = (open.transaction.id, self.context.store.environment().now());
+            handle.keep_alive_times.lock().insert(id, now);
+            handle.record_keep_alive(id).await?;
         }
         Ok(response)
     }
@@ -331,6 +335,7 @@ impl Leader {
             sender,
             last_snapshot,
             cleanup: tokio::sync::Mutex::default(),
+            keep_alive_times: Mutex::default(),
         });
         tables.insert(table.into(), handle.clone());
         Ok(handle)

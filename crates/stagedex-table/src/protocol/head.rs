@@ -14,6 +14,11 @@ use crate::{
 
 const MAX_OPEN_TRANSACTION_COUNT: usize = 10_000;
 const MAX_DESCRIPTION_BYTES: usize = 64 << 10;
+/// No build opens while the descriptions of a table's open transactions have this size.
+const MAX_OPEN_DESCRIPTION_BYTES: usize = 8 << 20;
+/// No build opens while the outcomes of a table's builds have this size. Cleanup expires those beyond
+/// half of it early.
+pub(crate) const MAX_BUILD_OUTCOME_BYTES: usize = 64 << 20;
 /// The names in [`Head::required_features`] that this release implements. Format 2 itself needs none.
 const SUPPORTED_FEATURES: [&str; 0] = [];
 
@@ -61,6 +66,9 @@ pub struct Head {
     /// The fragments that each version compacted, for as long as `dropped_indexes` would list it.
     #[serde(default)]
     pub compacted_fragments: Vec<(VersionId, Vec<FragmentId>)>,
+    /// Whether [`Self::erase_legacy_causes`] has run. An older node may drop it, which repeats that.
+    #[serde(default)]
+    pub has_erased_causes: bool,
 }
 
 impl Head {
@@ -146,7 +154,23 @@ impl Head {
         (self.epoch, self.leader_id) = (epoch, leader_id);
         self.pin_ttl = pin_ttl;
         self.max_pin_ttl = self.max_pin_ttl.max(pin_ttl);
+        self.erase_legacy_causes();
         Ok(())
+    }
+
+    /// Earlier releases aborted a refused write with its error message, which may quote a row. The
+    /// outcomes of an idle or dropped table never leave the head, so they would outlast the row.
+    pub(crate) fn erase_legacy_causes(&mut self) {
+        if std::mem::replace(&mut self.has_erased_causes, true) {
+            return;
+        }
+        for outcome in &mut self.recent_outcomes {
+            if let Err(Rejection::Aborted(cause)) = &mut outcome.result
+                && !outcome.transaction.operation.is_scheduled()
+            {
+                *cause = "it ended under an earlier release".into();
+            }
+        }
     }
 
     /// Opens a transaction, or returns the one that has the same `request_id` or bound key.
@@ -177,6 +201,9 @@ impl Head {
             };
         }
         self.check_admission(request)?;
+        if request.operation.is_listed_build() {
+            self.check_build_capacity(archived)?;
+        }
         let transaction = Transaction {
             id: TransactionId {
                 number: self.next_transaction_number,
@@ -272,7 +299,7 @@ impl Head {
             .retain(|(version, _)| is_needed(version));
         let outcome = Outcome {
             transaction,
-            result,
+            result: result.map_err(Rejection::shorten_message),
             summary: summary.clone(),
         };
         self.recent_outcomes.push(outcome.clone());
@@ -321,6 +348,28 @@ impl Head {
         let mut outcomes = self.recent_outcomes.iter();
         let outcome = outcomes.find(|outcome| is_closed_match(outcome));
         outcome.or(archived).cloned().map(TransactionState::Closed)
+    }
+
+    /// Every leader holds the requests and the outcomes of all recorded builds.
+    fn check_build_capacity(&self, archived: &ArchivedOutcomes) -> Result<()> {
+        let open = self.transactions.values();
+        let open_bytes = open.map(|open| open.description.len()).sum();
+        let recent = self.recent_outcomes.iter().map(Outcome::count_build_bytes);
+        let closed_bytes = archived.build_bytes + recent.sum::<usize>();
+        for (state, size_bytes, max_bytes) in [
+            ("running", open_bytes, MAX_OPEN_DESCRIPTION_BYTES),
+            ("recently ended", closed_bytes, MAX_BUILD_OUTCOME_BYTES),
+        ] {
+            if size_bytes >= max_bytes {
+                let message = format!(
+                    "the {state} builds of table {:?} take {size_bytes} bytes; the limit is \
+                     {max_bytes}",
+                    self.name
+                );
+                return Err(Error::new(ErrorKind::Overloaded, message));
+            }
+        }
+        Ok(())
     }
 
     fn check_admission(&self, request: &OpenRequest) -> Result<()> {

@@ -21,6 +21,7 @@ pub use change::{
 pub use commit::{CommitContext, IndexCheck};
 pub use expiry::Observation;
 pub use head::Head;
+pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
 pub use shard::Shard;
 pub use transaction::{

@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use stagedex_core::{Error, Result};
 
 use crate::{Fingerprint, ObjectId, TransactionId, VersionId};
+
+/// A stored message keeps this many bytes of its start and of its end.
+const MESSAGE_END_BYTES: usize = 1000;
+const OMISSION_MARK: &str = " ... ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
@@ -139,6 +143,26 @@ pub enum Rejection {
 }
 
 impl Rejection {
+    fn get_message(&self) -> &str {
+        match self {
+            Self::Conflict(message) | Self::Aborted(message) => message,
+            Self::Failed(error) => &error.message,
+        }
+    }
+
+    /// Omits the middle of a long message. Every leader holds the messages of all outcomes.
+    pub(crate) fn shorten_message(mut self) -> Self {
+        let (Self::Conflict(message)
+        | Self::Aborted(message)
+        | Self::Failed(Error { message, .. })) = &mut self;
+        if message.len() > 2 * MESSAGE_END_BYTES + OMISSION_MARK.len() {
+            let start = &message[..message.floor_char_boundary(MESSAGE_END_BYTES)];
+            let end = &message[message.ceil_char_boundary(message.len() - MESSAGE_END_BYTES)..];
+            *message = [start, end].join(OMISSION_MARK);
+        }
+        self
+    }
+
     pub fn to_error(&self) -> Error {
         match self {
             Self::Conflict(message) => Error::conflict(message),
@@ -154,12 +178,36 @@ impl Rejection {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outcome {
     pub transaction: Transaction,
+    #[serde(deserialize_with = "deserialize_result")]
     pub result: Result<Committed, Rejection>,
     /// Defined by the writer, such as a build's final counters. Empty after a drop or a timeout.
     pub summary: Bytes,
 }
 
+/// Earlier releases stored messages of any length. Each is shortened before the next is decoded.
+fn deserialize_result<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Result<Committed, Rejection>, D::Error> {
+    let result = Result::<Committed, Rejection>::deserialize(deserializer)?;
+    Ok(result.map_err(Rejection::shorten_message))
+}
+
 impl Outcome {
+    /// Returns the size of the fields whose length varies.
+    pub(crate) fn count_bytes(&self) -> usize {
+        let message = self
+            .result
+            .as_ref()
+            .err()
+            .map_or("", Rejection::get_message);
+        self.transaction.description.len() + self.summary.len() + message.len()
+    }
+
+    /// Like [`Self::count_bytes`] for a build, and otherwise 0.
+    pub(super) fn count_build_bytes(&self) -> usize {
+        self.count_bytes() * usize::from(self.transaction.operation.is_listed_build())
+    }
+
     /// An append in parts that ends without a commit releases its key, like any other failed write.
     pub fn get_bound_key(&self) -> Option<Fingerprint> {
         let is_released = self.result.is_err() && !self.transaction.operation.is_scheduled();
@@ -204,6 +252,8 @@ impl TransactionState {
 pub struct ArchivedOutcomes {
     by_request_id: BTreeMap<u64, Outcome>,
     request_ids_by_key: BTreeMap<Fingerprint, u64>,
+    /// The sum of [`Outcome::count_build_bytes`].
+    pub(super) build_bytes: usize,
 }
 
 impl ArchivedOutcomes {
@@ -212,15 +262,22 @@ impl ArchivedOutcomes {
         if let Some(key) = outcome.get_bound_key() {
             self.request_ids_by_key.insert(key, request_id);
         }
-        self.by_request_id.insert(request_id, outcome);
+        self.build_bytes += outcome.count_build_bytes();
+        if let Some(replaced) = self.by_request_id.insert(request_id, outcome) {
+            self.build_bytes -= replaced.count_build_bytes();
+        }
     }
 
     pub fn remove(&mut self, outcome: &Outcome) {
         if let Some(key) = outcome.get_bound_key() {
             self.request_ids_by_key.remove(&key);
         }
-        self.by_request_id
-            .remove(&outcome.transaction.id.request_id);
+        if let Some(removed) = self
+            .by_request_id
+            .remove(&outcome.transaction.id.request_id)
+        {
+            self.build_bytes -= removed.count_build_bytes();
+        }
     }
 
     pub fn find_by_request_id(&self, request_id: u64) -> Option<&Outcome> {

@@ -329,3 +329,67 @@ fn table_that_lost_its_head_is_neither_created_nor_swept() {
         assert_eq!(cluster.load_latest().await.count_live_rows(), 4);
     });
 }
+
+#[test]
+fn sweep_is_exact_around_restores_pins_and_dry_runs() {
+    run_scenario(async |cluster| {
+        let (_, reader) = cluster.start_reader();
+        join_all((0..9).map(|_| cluster.append_rows(1))).await;
+        let restored = cluster.build_index("index", &[0]).await;
+        let restored_file = cluster.load_latest().await.fragments[0].file.clone();
+        let held = cluster.replace_rows().await;
+        let restore = cluster.client.restore_table(TABLE, restored.number, None);
+        restore.await.unwrap();
+        cluster.replace_rows().await;
+        cluster.run_cleanup().await;
+
+        // The dry run expires `held`, which the store's head still retains.
+        cluster.simulation.sleep(MINUTE * 16).await;
+        let dry_run = cluster.get_coordinator().spawn_cleanup(true).await;
+        assert!(dry_run.unwrap().unwrap().expired_versions.contains(&held));
+        let lease = reader.resolve_version(TABLE, ReadTarget::Exact(held.number), MINUTE);
+        let lease = lease.await.unwrap();
+        cluster.run_cleanup().await;
+        cluster.check_files(&lease).await;
+        assert!(!cluster.has_object(&restored_file.path));
+        assert_eq!(
+            cluster.list_paths(),
+            cluster.check_retained_versions().await
+        );
+    });
+}
+
+#[test]
+fn sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head() {
+    run_scenario(async |cluster| {
+        let head = cluster.get_head();
+        cluster.append_rows(1).await;
+        cluster.run_cleanup().await;
+        let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+        store.put_record(&path, &head).await.unwrap();
+        cluster.append_rows(1).await;
+        cluster.run_cleanup().await;
+        let file = cluster.load_latest().await.fragments[0].file.clone();
+        assert!(cluster.has_object(&file.path));
+    });
+}
+
+#[test]
+fn keep_alive_during_a_slow_listing_prevents_the_abort() {
+    run_scenario(async |cluster| {
+        let request = cluster.prepare_append(1).await;
+        let keep_alive = || cluster.client.keep_alive(TABLE, request.transaction);
+        keep_alive().await.unwrap();
+        cluster.simulation.sleep(MINUTE * 30 - SECOND * 3).await;
+        let store = cluster.simulation.object_store();
+        let rule = store.add_rule(Fault::HoldResponse, |r| r.operation == StoreOperation::List);
+        let pass = cluster.get_coordinator().spawn_cleanup(false);
+        rule.wait_until_matched().await;
+        cluster.simulation.sleep(SECOND).await;
+        keep_alive().await.unwrap();
+        cluster.simulation.sleep(SECOND * 5).await;
+        rule.release();
+        assert_eq!(pass.await.unwrap().unwrap().aborted_transactions, []);
+        cluster.commit_transaction(request).await.unwrap();
+    });
+}

@@ -6,6 +6,7 @@ mod conflicts;
 mod failover;
 mod freshness;
 mod index_restore;
+mod memory;
 mod publication;
 mod random_faults;
 mod reads;

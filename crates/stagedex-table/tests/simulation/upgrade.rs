@@ -125,3 +125,26 @@ fn node_that_lacks_a_required_feature_neither_swaps_nor_sweeps() {
         assert!(!cluster.has_object(&file.path));
     });
 }
+
+#[test]
+fn leader_erases_the_messages_of_writes_that_an_earlier_release_refused() {
+    run_scenario(async |cluster| {
+        for (operation, cause) in [(Operation::Upsert, "row key"), (Operation::Build, "kept")] {
+            let id = cluster.open_transaction(operation).await.id;
+            let rejection = Rejection::Aborted(cause.into());
+            let abort = cluster.client.abort(TABLE, id, rejection, "".into());
+            abort.await.unwrap();
+        }
+        cluster.client.drop_table(TABLE, None).await.unwrap();
+        let head = Head {
+            has_erased_causes: false,
+            ..cluster.get_head().create_successor()
+        };
+        let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+        store.put_record(&path, &head).await.unwrap();
+        cluster.start_leader(create_settings());
+        cluster.run_cleanup().await;
+        let outcomes = format!("{:?}", cluster.get_head().recent_outcomes);
+        assert!(!outcomes.contains("row key") && outcomes.contains("kept"));
+    });
+}

@@ -333,33 +333,78 @@ async fn parts_from_several_nodes_commit_once_and_in_order() {
 }
 
 #[tokio::test]
-async fn an_invalid_part_or_an_abort_ends_the_whole_append() {
+async fn an_abort_ends_the_whole_append() {
     let cluster = Cluster::new().await;
     let writer = cluster.create_writer();
-    for is_invalid in [true, false] {
-        let id = writer.open_append(TABLE, None).await.unwrap();
-        writer
-            .write_part(TABLE, id, 0, create_body(json!([[1, 1]])))
-            .await
-            .unwrap();
-        if is_invalid {
-            let result = writer
-                .write_part(TABLE, id, 1, create_body(json!([[2, "text"]])))
-                .await;
-            assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidInput);
-        } else {
-            writer.abort_append(TABLE, id).await.unwrap();
-        }
-        assert_eq!(
-            writer.keep_alive(TABLE, id).await.unwrap_err().kind,
-            ErrorKind::Conflict
-        );
-        assert_eq!(
-            writer.commit_append(TABLE, id, 1).await.unwrap_err().kind,
-            ErrorKind::Conflict
-        );
-    }
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    writer
+        .write_part(TABLE, id, 0, create_body(json!([[1, 1]])))
+        .await
+        .unwrap();
+    writer.abort_append(TABLE, id).await.unwrap();
+    assert_eq!(
+        writer.keep_alive(TABLE, id).await.unwrap_err().kind,
+        ErrorKind::Conflict
+    );
+    assert_eq!(
+        writer.commit_append(TABLE, id, 1).await.unwrap_err().kind,
+        ErrorKind::Conflict
+    );
     assert_eq!(cluster.read_manifest(Strong).await.version.number, 1);
+}
+
+#[tokio::test]
+async fn an_invalid_part_changes_nothing() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    // The first would give `value` another type, if it fixed the schema.
+    let parts = [
+        (json!([[1, "text"], [null, "text"]]), json!([[1, 1]])),
+        (json!([[2, "text"]]), json!([[2, 2]])),
+    ];
+    for (index, (invalid_rows, rows)) in (0..).zip(parts) {
+        let write = |rows| writer.write_part(TABLE, id, index, create_body(rows));
+        let error = write(invalid_rows).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::InvalidInput);
+        let error = writer.commit_append(TABLE, id, index + 1).await;
+        assert_eq!(error.unwrap_err().kind, ErrorKind::InvalidInput);
+        write(rows).await.unwrap();
+    }
+    writer.commit_append(TABLE, id, 2).await.unwrap();
+    assert_eq!(cluster.read_rows(Strong).await, json!([[1, 1], [2, 2]]));
+}
+
+#[tokio::test]
+async fn racing_first_parts_are_stored_in_one_schema() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    let lines = [r#"{"id": 1, "value": 0.5}"#, r#"{"value": 2, "id": 2}"#];
+    let writes = (0..).zip(lines).map(|(index, line)| {
+        let body = RowBody::from_bytes("rows.jsonl", InputFormat::JsonLines, line.into());
+        writer.write_part(TABLE, id, index, body)
+    });
+    futures::future::try_join_all(writes).await.unwrap();
+    writer.commit_append(TABLE, id, 2).await.unwrap();
+    assert_eq!(cluster.read_rows(Strong).await, json!([[1, 0.5], [2, 2.0]]));
+}
+
+#[tokio::test]
+async fn a_refused_write_stores_none_of_its_values() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let rows = json!([["private", 1]]);
+    writer.append(TABLE, create_body(rows), None).await.unwrap();
+    let without_value = create_object_body(json!([{"id": "private"}]));
+    for result in [
+        writer.upsert(TABLE, without_value, None).await,
+        writer.delete(TABLE, "value = 'private'", None).await,
+    ] {
+        assert!(result.unwrap_err().message.contains("private"));
+    }
+    let head = cluster.leader.fence_table(TABLE).await.unwrap().head;
+    assert!(!format!("{head:?}").contains("private"), "{head:?}");
 }
 
 #[tokio::test]

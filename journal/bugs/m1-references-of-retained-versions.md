@@ -1,0 +1,15 @@
+# M1: cleanup's memory grew by 100 KiB with each retained delete
+
+Found by an independent test by a model.
+
+**Symptom.** At 640 MiB, 7,000 one-row deletes on a table of 512 data files killed every leader in turn, in its first cleanup pass.
+
+**Cause.** A changed fragment rewrites its chunk of 512, and the leader cached every path of every retained chunk.
+
+**Fix.** The leader scans each version once, in order. It keeps the chunks of the last one, and for each object a 64-bit hash and the range of serials that refer to it. An object is live if one of its ranges has a retained serial. A collision can only keep an object longer. Keeping only each object's last serial was rejected, because a pinned old version would then keep the files of all later ones.
+
+The cache now depends on history, which has two hazards. A dry run works on a clone, since it expires versions that may still be pinned. The cache is reset if an older copy of the head has given its last serial to another version.
+
+**Tests.** table: `retained_delete_costs_a_leader_under_3_kib` (before: 99,747 bytes held and 121,942 at the peak; after: 1,177 and 1,760), `sweep_is_exact_around_restores_pins_and_dry_runs`, `sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head`. With real processes, the 7,000 deletes peak at 151 MiB.
+
+**Cost.** None known. A new leader's first pass still reads every retained manifest and chunk.
