@@ -209,6 +209,7 @@ def test_large_input_is_one_version_or_nothing(table, monkeypatch):
 
 
 def test_invalid_part_is_reported_if_it_overtakes_a_valid_one(table, monkeypatch):
+    table.add(ROWS)
     post_rows, is_aborted = _upload.post_rows, threading.Event()
 
     def post_first_part_last(transport, path, batches, headers):

@@ -1,5 +1,7 @@
 """Appends in parts that fail, or whose source is slow."""
 
+import threading
+
 import pyarrow as pa
 import pytest
 import stagedex
@@ -41,3 +43,20 @@ def test_source_that_yields_no_whole_part_keeps_its_append_alive(cluster, table,
         result = cluster.connect([url]).open_table(table.name).add(create_reader(key_groups))
     assert result["row_count"] == 210
     assert statuses == [204] * 9
+
+
+def test_first_part_decides_the_schema(table, monkeypatch):
+    post_rows, is_overtaken = _upload.post_rows, threading.Event()
+
+    def delay_first_part(transport, path, batches, headers):
+        if "/parts/0" in path:
+            is_overtaken.wait(1)
+        result = post_rows(transport, path, batches, headers)
+        is_overtaken.set()
+        return result
+
+    monkeypatch.setattr(_upload, "post_rows", delay_first_part)
+    signals = [[0.123456789012] * 128, [0.125] * 128]
+    table.add(pa.concat_tables(pa.table({"id": [0], "signal": [signal]}) for signal in signals))
+    assert table.describe()["schema"][1]["type"] == "List(Float64)"
+    assert sorted(table.search().select("signal").to_arrow()["signal"].to_pylist()) == signals

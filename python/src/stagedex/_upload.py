@@ -58,11 +58,14 @@ def append_batches(
         path = format_path("tables", table, "append", file_name="rows")
         return post_rows(transport, path, first_parts[0], create_write_headers(idempotency_key))
 
+    has_schema = bool(transport.get_json(format_path("tables", table))["schema"])
     path = format_path("tables", table, "transactions")
     transaction = transport.post_json(path, {}, idempotency_key)
     segments += ["tables", table, "transactions", transaction["transaction_id"]]
     try:
-        part_count = _upload_parts(transport, segments, itertools.chain(first_parts, parts))
+        part_count = _upload_parts(
+            transport, segments, itertools.chain(first_parts, parts), has_schema
+        )
     except BaseException as error:
         # A caller who has the key can resume the transaction, but not with corrected rows.
         # Cleanup aborts an abandoned one.
@@ -82,7 +85,10 @@ def _notify_transaction(transport: Transport, segments: list[str], action: str) 
 
 
 def _upload_parts(
-    transport: Transport, segments: list[str], parts: Iterable[list[pa.RecordBatch]]
+    transport: Transport,
+    segments: list[str],
+    parts: Iterable[list[pa.RecordBatch]],
+    has_schema: bool,
 ) -> int:
     uploads: deque[Future[Any]] = deque()
     part_count = row_count = 0
@@ -93,6 +99,9 @@ def _upload_parts(
             file_name = f"rows[{row_count}:]"
             path = format_path(*segments, "parts", str(part_count), file_name=file_name)
             uploads.append(executor.submit(post_rows, transport, path, part, {}))
+            # The first part to be stored fixes the schema, which must not depend on a race.
+            if part_count == 0 and not has_schema:
+                uploads.popleft().result()
             part_count += 1
             row_count += sum(batch.num_rows for batch in part)
         while uploads:
