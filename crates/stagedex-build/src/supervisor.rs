@@ -68,6 +68,19 @@ fn observe_table(term: &Arc<Term>, state: TableState) {
     }
 }
 
+async fn fence_and_repair_table(term: &Arc<Term>, table: &str) -> Result<()> {
+    let manifest = fence_table(term, table).await?.manifest;
+    if manifest.is_some_and(|manifest| !manifest.has_valid_column_ids()) {
+        let version = term.client.repair_column_ids(table).await?.version.number;
+        tracing::warn!(
+            table,
+            version,
+            "repaired the ids of columns; rebuild the vector indexes"
+        );
+    }
+    Ok(())
+}
+
 /// Resumes the builds of all tables, and then cleans them up periodically.
 async fn maintain_tables(term: Arc<Term>) -> Infallible {
     let tables = retry_until_available(&term.environment, || term.leader.list_tables());
@@ -78,7 +91,8 @@ async fn maintain_tables(term: Arc<Term>) -> Infallible {
     let take_over_table = |table: String| {
         let term = term.clone();
         async move {
-            let fence = retry_until_available(&term.environment, || fence_table(&term, &table));
+            let fence =
+                retry_until_available(&term.environment, || fence_and_repair_table(&term, &table));
             if let Err(error) = fence.await {
                 tracing::error!(table, %error, "cannot take over a table");
             }

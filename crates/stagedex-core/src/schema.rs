@@ -95,6 +95,16 @@ impl Column {
             && !(limits.exceeds_nanosecond_range && name.starts_with("Timestamp(ns"))
     }
 
+    /// Whether an index that was built for `earlier` serves this column: it is the same column, and
+    /// its type is unchanged or wider.
+    pub fn can_use_index_of(&self, earlier: &Self) -> bool {
+        let is_wider = || {
+            let merged = earlier.merge_column(self);
+            merged.is_some_and(|merged| merged.column_type == self.column_type)
+        };
+        self.id == earlier.id && (self.column_type == earlier.column_type || is_wider())
+    }
+
     /// Returns this column with a type that also holds the values of `other`, if there is one.
     fn merge_column(&self, other: &Self) -> Option<Self> {
         let mut merged = self.clone();
@@ -211,6 +221,14 @@ impl Schema {
             }
         }
         Ok(merged)
+    }
+
+    /// Iterates over the columns whose id another column has too.
+    pub fn iterate_ambiguous_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(|column| {
+            let owners = self.columns.iter().filter(|other| other.id == column.id);
+            owners.count() > 1
+        })
     }
 
     /// Returns the index and definition of the column `name`.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stagedex_core::{
-    Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, Result, RowAddress, Schema,
-    Segment, TaskAssignment, TaskGraph, TaskOutput,
+    ColumnType, Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, Result, RowAddress,
+    Schema, Segment, TaskAssignment, TaskGraph, TaskOutput,
 };
 
 use crate::{FileAccess, RowSource, SharedObject};
@@ -73,6 +73,16 @@ pub trait IndexType: Send + Sync {
         files: &dyn FileSource,
         visit: &mut dyn FnMut(&[RowAddress]),
     ) -> Result<()>;
+
+    /// Fails if `file` was built for a column whose values cannot be read as `column_type`.
+    fn check_column_type(
+        &self,
+        _file: &FileRef,
+        _column_type: &ColumnType,
+        _files: &dyn FileSource,
+    ) -> Result<()> {
+        Ok(())
+    }
 
     /// Returns how query nodes hold `file`. Files are announced before their segment exists, so
     /// this depends only on the file's name, format version and length.

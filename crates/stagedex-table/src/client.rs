@@ -170,6 +170,12 @@ impl TransactionClient {
             .await
     }
 
+    /// Commits [`Change::RepairColumnIds`].
+    pub async fn repair_column_ids(&self, table: &str) -> Result<Committed> {
+        self.run_transaction(table, Operation::Restore, Change::RepairColumnIds, None)
+            .await
+    }
+
     pub async fn drop_index(
         &self,
         table: &str,

@@ -7,6 +7,7 @@ import numbers
 import re
 from collections import UserString
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Set as AbstractSet
 
 from .errors import InvalidInputError
 
@@ -69,7 +70,11 @@ def _format_literal(value: object) -> str:
         case datetime.date() | datetime.time() if value == value:  # noqa: PLR0124
             return _format_literal(value.isoformat())
         case Collection() if getattr(value, "ndim", 1) > 0:
-            return "(" + ", ".join(map(_format_literal, value)) + ")"
+            literals = list(map(_format_literal, value))
+            # A repeat with the same idempotency key needs the same text, in any process.
+            if isinstance(value, AbstractSet):
+                literals.sort()
+            return "(" + ", ".join(literals) + ")"
     raise InvalidInputError(
         f"{value!r:.200} of type {type(value).__name__} cannot be a value in a predicate; pass a "
         "string, a finite number, a boolean, a date, a time, None, or a list or a column of those"

@@ -119,7 +119,6 @@ def test_repeated_add_of_a_duckdb_relation_returns_the_first_result(table):
     }
 
 
-@mark_known_issue("P3: a filter depends on the order of a set", strict=True, raises=ConflictError)
 def test_repeated_delete_of_an_equal_set_returns_the_first_result(products):
     # The elements collide, so the sets differ in order, as sets of strings do between processes.
     results = [

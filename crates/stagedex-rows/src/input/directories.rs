@@ -78,6 +78,14 @@ struct Partition<'a> {
     is_root: bool,
 }
 
+/// Extends `hash` by each partition of `input`. Without any it stays the same, as it was stored before.
+pub(super) fn hash_partitions(input: &Input, hash: u128) -> u128 {
+    parse_partitions(input).fold(hash, |hash, partition| {
+        let text = format!("{hash}/{}/{}", partition.name, partition.text);
+        twox_hash::XxHash3_128::oneshot(text.as_bytes())
+    })
+}
+
 /// Returns the partitions of `input`, innermost first.
 fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
     let path = if input.has_partitions {

@@ -204,9 +204,9 @@ impl Input {
         self.source.len()
     }
 
-    /// A hash of the input's bytes.
+    /// A hash of everything that supplies values: the input's bytes, and the partitions in its name.
     pub fn fingerprint(&self) -> u128 {
-        self.fingerprint
+        directories::hash_partitions(self, self.fingerprint)
     }
 
     /// Returns the schema in which a table with `table_schema` stores this input: the inferred one

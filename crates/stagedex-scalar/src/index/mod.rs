@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stagedex_core::{
-    Error, FileRef, FileSource, Fragment, IndexKind, IndexSpec, PlanRequest, Result, RowAddress,
-    Segment, Stage, TaskAssignment, TaskGraph, TaskOutput, TaskSpec,
+    ColumnType, Error, FileRef, FileSource, Fragment, IndexKind, IndexSpec, PlanRequest, Result,
+    RowAddress, Segment, Stage, TaskAssignment, TaskGraph, TaskOutput, TaskSpec,
 };
 use stagedex_index::{FileAccess, IndexType, SharedObject, TaskContext, get_arrow_type};
 
@@ -122,6 +122,20 @@ impl IndexType for ScalarIndex {
         let file = &segment.files[file_index];
         visit(&Part::open(file, files.read_file(file)?)?.list_addresses()?);
         Ok(())
+    }
+
+    fn check_column_type(
+        &self,
+        file: &FileRef,
+        column_type: &ColumnType,
+        files: &dyn FileSource,
+    ) -> Result<()> {
+        let header = Part::open(file, files.read_file(file)?)?.header;
+        if header.fits_column(&get_arrow_type(column_type)?) {
+            return Ok(());
+        }
+        let cause = "it holds values of another type than its column; rebuild the index";
+        Err(Error::damaged_file(&file.path, cause))
     }
 
     fn get_file_access(&self, file: &FileRef) -> FileAccess {

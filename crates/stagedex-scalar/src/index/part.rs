@@ -67,6 +67,17 @@ impl Header {
         Some(unit_nanoseconds.into())
     }
 
+    /// Whether the part's values can be compared with those of `column_type`. Text always can, since a
+    /// column without a type is indexed as text.
+    pub fn fits_column(self, column_type: &DataType) -> bool {
+        let get_class = |flags| {
+            let is_time = Self::find_unit_nanoseconds(flags).is_some();
+            (flags & (Self::TEXT_FLAG | Self::LIST_FLAG), is_time)
+        };
+        self.flags & (Self::INTEGER_FLAG | Self::FLOAT_FLAG) == 0
+            || get_class(self.flags) == get_class(Self::get_flags(column_type))
+    }
+
     pub fn is_list(self) -> bool {
         self.flags & Self::LIST_FLAG != 0
     }

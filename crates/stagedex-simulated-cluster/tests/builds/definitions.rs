@@ -126,3 +126,19 @@ fn retry_takes_omitted_options_from_the_winner_or_from_the_dropped_index() {
         assert_eq!(get_metric(cluster).await, Some(Metric::Cosine));
     });
 }
+
+#[test]
+fn new_leader_repairs_a_reused_column_id() {
+    run_scenario(SMALL, async |cluster| {
+        let mut schema = stagedex_core::Schema::clone(&cluster.verify_latest().await.schema);
+        schema.columns[1].id = schema.columns[0].id;
+        let client = cluster.create_client(&cluster.simulation.test_node());
+        let create = client.create_table_with_schema("harmed", schema, false, None);
+        create.await.unwrap();
+        cluster.wait_for_leader().await.node.kill();
+        cluster.sleep(PAUSE).await;
+        let repaired = cluster.load_latest_manifest("harmed").await.unwrap();
+        assert_ne!(repaired.schema.columns[0].id, repaired.schema.columns[1].id);
+        assert_eq!(cluster.verify_latest().await.version.number, 2);
+    });
+}

@@ -167,6 +167,9 @@ pub enum Change {
     /// A `Build` or an `AutoIndex` that replaces every segment of the compaction's sources. A segment
     /// whose `first_new_ordinal` is not 0 numbers the new fragments from there, in `fragment_ids` too.
     Compact(Compaction, Box<Change>),
+    /// For [`Operation::Restore`]: a restore of whichever version is the latest, which like any
+    /// other gives it [valid column ids](crate::Manifest::has_valid_column_ids).
+    RepairColumnIds,
 }
 
 impl Change {
@@ -202,6 +205,7 @@ impl Change {
                 | Self::Restore { .. }
                 | Self::RestoreIndexes(_)
                 | Self::Compact(..)
+                | Self::RepairColumnIds
         )
     }
 }

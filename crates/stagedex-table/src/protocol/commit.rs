@@ -250,7 +250,13 @@ impl Head {
                 }
             }
             (Operation::Restore, Change::Restore { version }) => {
-                start_rebase()?.apply_restore(get_source(*version)?)
+                let restored = start_rebase()?.apply_restore(get_source(*version)?);
+                restored.repair_column_ids()
+            }
+            (Operation::Restore, Change::RepairColumnIds) => {
+                let rebase = start_rebase()?;
+                let latest = rebase.latest;
+                rebase.apply_restore(latest).repair_column_ids()
             }
             (Operation::Restore, Change::RestoreIndexes(restore)) => start_rebase()?
                 .apply_index_restore(get_source(restore.version)?, &restore.updates)?,

@@ -8,6 +8,7 @@
 //! ```
 //!
 //! Neither is a text segment of a compacted fragment, whose rows are indexed again at their new addresses.
+//! Nor is any segment of an index whose column a restore has removed, or returned to a narrower type.
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, IndexKind, Result, Segment};
@@ -35,6 +36,17 @@ impl Manifest {
         fragments.collect()
     }
 
+    /// Whether the segments of `index`, an index of `source`, fit the columns of this version.
+    fn can_use_segments(&self, source: &Self, index: &Index) -> bool {
+        let mut names = index.spec.kind.columns().iter().chain([&self.schema.key]);
+        names.all(|name| {
+            match [self, source].map(|manifest| manifest.schema.find_column(name).ok()) {
+                [Some((_, column)), Some((_, earlier))] => column.can_use_index_of(earlier),
+                [column, earlier] => column.is_none() && earlier.is_none(),
+            }
+        })
+    }
+
     /// Returns the fragments of `source` whose rows may be in other fragments of this version. No text
     /// segment covers a compacted fragment, so an absent one that is still covered was deleted.
     fn collect_possibly_compacted_ids(&self, source: &Self) -> RoaringBitmap {
@@ -52,15 +64,16 @@ fn is_text_index(index: &Index) -> bool {
 }
 
 impl IndexRestore {
-    /// Returns a restore that adds no segment, and omits each that covers one of `revived_ids`, and
-    /// each text segment of a fragment that was compacted between `source` and `latest`.
+    /// Returns a restore that adds no segment, and omits each that covers one of `revived_ids`, each of
+    /// a changed column, and each text segment of a fragment that was compacted since `source`.
     ///
     /// Narrowing such a segment would not do: its rows would count twice in the BM25 statistics.
     pub fn new(source: &Manifest, latest: &Manifest, revived_ids: &RoaringBitmap) -> Self {
         let create_update = |index: &Index| {
             let segments = index.segments.iter();
-            let replaced =
-                segments.filter(|entry| !entry.segment.fragment_ids.is_disjoint(revived_ids));
+            let is_usable = latest.can_use_segments(source, index);
+            let replaced = segments
+                .filter(|entry| !is_usable || !entry.segment.fragment_ids.is_disjoint(revived_ids));
             IndexUpdate {
                 name: index.spec.name.clone(),
                 build_id: index.build_id,

@@ -2,6 +2,7 @@
 //! check all call these.
 
 mod change;
+mod column_ids;
 mod commit;
 mod compaction;
 mod expiry;

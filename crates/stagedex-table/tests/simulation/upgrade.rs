@@ -1,10 +1,11 @@
 //! Heads that another release wrote.
 
-use stagedex_core::{ErrorKind, codec};
+use stagedex_core::{ColumnType, DerivedFile, ErrorKind, IndexKind, Metric, codec};
 use stagedex_storage::Payload;
 use stagedex_table::*;
 
 use crate::cluster::*;
+use crate::publication::{create_derived_file, get_new_index};
 use crate::reads::{resolve_number, resolve_version};
 
 /// The outcomes of `head` are omitted.
@@ -146,5 +147,69 @@ fn leader_erases_the_messages_of_writes_that_an_earlier_release_refused() {
         cluster.run_cleanup().await;
         let outcomes = format!("{:?}", cluster.get_head().recent_outcomes);
         assert!(!outcomes.contains("row key") && outcomes.contains("kept"));
+    });
+}
+
+/// Replaces the table by one with `columns`, each a name and an id, and `next_column_id`.
+async fn recreate_table(cluster: &Cluster, columns: &[(&str, u32)], next_column_id: u32) {
+    let mut schema = create_schema(&Vec::from_iter(columns.iter().map(|(name, _)| *name)));
+    for (column, (_, id)) in schema.columns.iter_mut().zip(columns) {
+        (column.id, column.is_optional) = (*id, true);
+    }
+    schema.next_column_id = next_column_id;
+    cluster.client.drop_table(TABLE, None).await.unwrap();
+    let create = (cluster.client).create_table_with_schema(TABLE, schema, true, None);
+    create.await.unwrap();
+}
+
+#[test]
+fn column_that_is_added_after_a_restore_has_an_unused_id() {
+    run_scenario(async |cluster| {
+        // A later schema of format 1 had one column, and each numbered its columns from 0.
+        recreate_table(&cluster, &[("id", 0), ("body", 1)], 1).await;
+        cluster.client.restore_table(TABLE, 1, None).await.unwrap();
+        let id = cluster.open_transaction(Operation::AddColumn).await.id;
+        let change = Change::AddColumn {
+            name: "added".into(),
+            column_type: ColumnType::Text,
+        };
+        let commit = cluster.commit_transaction(CommitRequest::new(id, change));
+        commit.await.unwrap();
+        let schema = cluster.load_latest().await.schema.clone();
+        assert!(schema.columns.iter().map(|column| column.id).eq(0..3));
+    });
+}
+
+#[test]
+fn restore_discards_what_depends_on_a_reused_column_id() {
+    run_scenario(async |cluster| {
+        recreate_table(&cluster, &[("id", 0), ("body", 1), ("added", 1)], 2).await;
+        cluster.append_rows(1).await;
+        cluster.build_index("scalar", &[0]).await;
+        let mut build = cluster.prepare_build("vector", &[0]).await;
+        let file = create_derived_file(cluster.write_file(build.transaction).await, 0..1);
+        let index = get_new_index(&mut build);
+        index.spec.kind = IndexKind::Vector {
+            column: "added".into(),
+            metric: Metric::L2,
+            partition_count: None,
+            quantizer: None,
+            target_recall: None,
+        };
+        index.derived_files = Vec::from_iter([0, 1].map(|column_id| {
+            let file = file.clone();
+            (0, DerivedFile { column_id, ..file })
+        }));
+        let version = cluster.commit_transaction(build).await.unwrap().version;
+
+        let restore = cluster.client.restore_table(TABLE, version.number, None);
+        restore.await.unwrap();
+        let latest = cluster.load_latest().await;
+        let ids = latest.schema.columns.iter().map(|column| column.id);
+        assert_eq!(Vec::from_iter(ids), [0, 2, 3]);
+        assert_eq!(latest.schema.next_column_id, 4);
+        let derived_files = latest.fragments[0].derived_files.iter();
+        assert!(derived_files.map(|file| file.column_id).eq([0]));
+        assert!(latest.indexes.iter().map(|i| i.segments.len()).eq([1, 0]));
     });
 }

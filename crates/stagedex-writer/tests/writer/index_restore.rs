@@ -67,3 +67,42 @@ async fn restore_of_indexes_covers_concurrently_appended_and_revived_rows() {
         assert_eq!(deletion.row_count, 2 + u64::from(is_revived));
     }
 }
+
+#[tokio::test]
+async fn restore_of_indexes_builds_those_again_whose_column_has_changed() {
+    let dates = json!([[1, "2024-01-01"], [2, "2024-01-02"]]);
+    let time = json!([[3, "2024-01-03T10:00:00Z"]]);
+    // The column widens after the index is built, or a restore narrows it or replaces it.
+    for (is_wide_at_build, restored_version, is_kept) in [
+        (false, None, true),
+        (true, Some(2), false),
+        (true, Some(1), false),
+    ] {
+        let cluster = Cluster::new().await;
+        let writer = cluster.create_writer();
+        let append =
+            |rows: &serde_json::Value| writer.append(TABLE, create_body(rows.clone()), None);
+        let restore_indexes = async |version| {
+            let version = writer.restore_indexes(TABLE, version, None).await.unwrap();
+            cluster.read_manifest(ReadTarget::Exact(version)).await
+        };
+        append(&dates).await.unwrap();
+        if is_wide_at_build {
+            append(&time).await.unwrap();
+        }
+        let source = restore_indexes(create_index(&cluster).await).await;
+        match restored_version {
+            Some(version) => writer.restore_table(TABLE, version, None).await.unwrap(),
+            None => append(&time).await.unwrap().version,
+        };
+        if restored_version == Some(1) {
+            append(&dates).await.unwrap();
+        }
+        let latest = restore_indexes(source.version.number).await;
+        let deletion = writer.delete(TABLE, "value = '2024-01-02'", None).await;
+        assert_eq!(deletion.unwrap().row_count, 1);
+        assert_eq!(latest.list_uncovered_fragments(&latest.indexes[0]), []);
+        let segments = &latest.indexes[0].segments;
+        assert_eq!(segments.contains(&source.indexes[0].segments[0]), is_kept);
+    }
+}

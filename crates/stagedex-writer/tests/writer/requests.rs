@@ -516,3 +516,29 @@ async fn a_commit_in_flight_refuses_only_the_parts_that_it_excludes() {
     assert_eq!(held.await, result);
     assert_eq!(result.unwrap().row_count, 1);
 }
+
+#[tokio::test]
+async fn a_repeated_key_with_another_partition_is_a_conflict() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let create_named_body = |name: &str| RowBody {
+        name: name.into(),
+        ..create_object_body(json!([{"id": 1}]))
+    };
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    for (name, expected) in [
+        ("value=US/rows.jsonl", Ok(1)),
+        ("moved/value=US/renamed.jsonl", Ok(1)),
+        ("value=DE/rows.jsonl", Err(ErrorKind::Conflict)),
+        ("rows.jsonl", Err(ErrorKind::Conflict)),
+    ] {
+        let appended = writer.append(TABLE, create_named_body(name), Some("key"));
+        let appended = appended.await.map(|result| result.row_count);
+        let part = writer.write_part(TABLE, id, 0, create_named_body(name));
+        let part = part.await.map(|result| result.row_count);
+        for result in [appended, part] {
+            assert_eq!(result.map_err(|error| error.kind), expected, "{name}");
+        }
+    }
+    assert_eq!(cluster.read_rows(Strong).await, json!([[1, "US"]]));
+}
