@@ -28,21 +28,55 @@ def test_corrected_rows_can_use_the_key_of_a_refused_add(table):
     assert table.add(corrected, idempotency_key="load") == {"version": 2, "row_count": 201}
 
 
-def test_source_that_yields_no_whole_part_keeps_its_append_alive(cluster, table, monkeypatch):
-    monkeypatch.setattr(_upload, "_KEEP_ALIVE_INTERVAL", 0.0, raising=False)
-    statuses = []
+def test_source_that_blocks_keeps_its_append_alive(cluster, table):
+    is_kept_alive = threading.Event()
 
-    def record_keep_alive(path, forward):
+    def observe_keep_alive(path, forward):
         response = forward(cluster.list_urls()[0])
-        if path.endswith("/keep-alive"):
-            statuses.append(response.status)
+        if path.endswith("/keep-alive") and response.status == 204:
+            is_kept_alive.set()
         return response
 
-    key_groups = [range(100), range(100, 200), *([key] for key in range(200, 210))]
-    with start_proxy(record_keep_alive) as url:
-        result = cluster.connect([url]).open_table(table.name).add(create_reader(key_groups))
-    assert result["row_count"] == 210
-    assert statuses == [204] * 9
+    def generate_keys():
+        yield from [range(100), range(100, 200), [200]]
+        is_kept_alive.wait(30)
+
+    with start_proxy(observe_keep_alive) as url:
+        result = cluster.connect([url]).open_table(table.name).add(create_reader(generate_keys()))
+    assert result["row_count"] == 201
+    assert is_kept_alive.is_set()
+
+
+def test_dicts_can_be_repeated_after_the_schema_has_changed(table):
+    rows = [{"id": 1, "title": "red shoes", "embedding": [0.1, 0.9]}]
+    calls = [
+        lambda: table.add(rows, idempotency_key="first"),
+        lambda: table.add([{"id": 2}], idempotency_key="omits columns"),
+        lambda: table.upsert(rows, idempotency_key="upsert"),
+        lambda: table.update([{"id": 1, "title": "blue shoes"}], idempotency_key="update"),
+    ]
+    results = [call() for call in calls]
+    table.add_column("stock", "Int64")
+    assert [call() for call in calls] == results
+    assert table.search().select("title", "embedding").to_list() == [
+        {"id": 1, "title": "blue shoes", "embedding": pytest.approx([0.1, 0.9])},
+        {"id": 2, "title": None, "embedding": None},
+    ]
+    with pytest.raises(stagedex.InvalidInputError, match="title|embedding"):
+        table.upsert([{"id": 1}], idempotency_key="would erase values")
+    with pytest.raises(stagedex.InvalidInputError):
+        table.add([{}], idempotency_key="no key")
+
+
+def test_repeat_ignores_the_bytes_in_the_slots_of_nulls(table):
+    def create_rows(hidden_value):
+        buffers = [pa.py_buffer(b"\x01"), pa.array([7, hidden_value]).buffers()[1]]
+        prices = pa.Array.from_buffers(pa.int64(), 2, buffers)
+        lists = pa.ListArray.from_arrays([0, 1, 2], prices)
+        return pa.table({"id": [1, 2], "price": prices, "prices": lists})
+
+    results = [table.add(create_rows(value), idempotency_key="load") for value in (1, 2)]
+    assert results[0] == results[1]
 
 
 def test_first_part_decides_the_schema(table, monkeypatch):

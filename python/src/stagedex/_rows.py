@@ -1,5 +1,6 @@
 """Conversion of the caller's rows to Arrow IPC streams."""
 
+import contextlib
 import itertools
 import json
 import sys
@@ -7,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._values import convert_values
 from .errors import InvalidInputError
@@ -36,10 +38,13 @@ _ObjectColumns = dict[int, tuple[list[Any], pa.Array]]
 
 
 def read_batches(
-    rows: Rows, get_columns: Callable[[], list[ColumnDescription]]
+    rows: Rows, get_columns: Callable[[], list[ColumnDescription]], *, is_repeatable: bool = False
 ) -> Iterator[pa.RecordBatch]:
-    """Yield at least one batch. `get_columns` returns the table's schema, which dicts need."""
-    reader = pa.RecordBatchReader.from_stream(_convert_to_arrow(rows, get_columns))
+    """Yield at least one batch. `get_columns` returns the table's schema, which dicts use.
+
+    With `is_repeatable`, the bytes depend on `rows` alone, as the caller's idempotency key needs.
+    """
+    reader = pa.RecordBatchReader.from_stream(_convert_to_arrow(rows, get_columns, is_repeatable))
     schema = pa.schema(
         field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type)) for field in reader.schema
     )
@@ -49,7 +54,7 @@ def read_batches(
             batch = batch.cast(schema)
         for batch_slice in _split_batch(batch):
             is_empty = False
-            yield batch_slice
+            yield _clear_null_slots(batch_slice) if is_repeatable else batch_slice
     if is_empty:
         yield pa.RecordBatch.from_pylist([], schema)
 
@@ -88,12 +93,24 @@ def _split_batch(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
         yield batch.slice(offset, slice_row_count)
 
 
+def _clear_null_slots(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """Copy each column that may have nulls, in whose slots DuckDB leaves arbitrary bytes."""
+    indexes, columns = pc.indices_nonzero(pa.repeat(True, batch.num_rows)), batch.columns
+    for index, column in enumerate(columns):
+        if column.null_count or pa.types.is_nested(column.type):
+            with contextlib.suppress(pa.ArrowNotImplementedError):
+                columns[index] = column.take(indexes)
+    return pa.RecordBatch.from_arrays(columns, schema=batch.schema)
+
+
 def _is_instance(rows: object, module_name: str, class_name: str) -> bool:
     module = sys.modules.get(module_name)
     return module is not None and isinstance(rows, getattr(module, class_name))
 
 
-def _convert_to_arrow(rows: Any, get_columns: Callable[[], list[ColumnDescription]]) -> Any:
+def _convert_to_arrow(
+    rows: Any, get_columns: Callable[[], list[ColumnDescription]], is_repeatable: bool
+) -> Any:
     try:
         if _is_instance(rows, "pandas", "DataFrame"):
             return _convert_pandas(_reset_named_index(rows))
@@ -103,7 +120,7 @@ def _convert_to_arrow(rows: Any, get_columns: Callable[[], list[ColumnDescriptio
         raise InvalidInputError("; ".join(map(str, error.args))) from error
     if hasattr(rows, "__arrow_c_stream__") and not _has_objects(rows):
         return rows
-    return _convert_dicts(list(rows), get_columns)
+    return _convert_dicts(list(rows), get_columns, is_repeatable)
 
 
 def _has_objects(values: Any) -> bool:
@@ -160,13 +177,17 @@ def _reset_named_index(frame: Any) -> Any:
 
 
 def _convert_dicts(
-    rows: list[Mapping[str, Any]], get_columns: Callable[[], list[ColumnDescription]]
+    rows: list[Mapping[str, Any]],
+    get_columns: Callable[[], list[ColumnDescription]],
+    is_repeatable: bool,
 ) -> pa.Table:
     # Checking each type once avoids an abstract `isinstance` for each row.
     if not all(issubclass(row_type, Mapping) for row_type in set(map(type, rows))):
         index = next(index for index, row in enumerate(rows) if not isinstance(row, Mapping))
         raise InvalidInputError(f"rows[{index}] has type {type(rows[index]).__name__}, not dict")
-    column_types = {column["name"]: column["type"] for column in get_columns()}
+    # A table without any column cannot carry the number of rows.
+    columns = [] if is_repeatable and any(rows) else get_columns()
+    column_types = {column["name"]: column["type"] for column in columns}
     arrays = {}
     for name in dict.fromkeys(itertools.chain(itertools.chain.from_iterable(rows), column_types)):
         values = [row.get(name) for row in rows]

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -40,32 +41,21 @@ def append_batches(
     idempotency_key: str | None,
 ) -> Any:
     """Append `batches` as one version, holding only a few parts in memory."""
-    # The path of the transaction, once it is open.
-    segments: list[str] = []
-
-    def read_with_keep_alives() -> Iterator[pa.RecordBatch]:
-        # A source that has stopped sends none, so that cleanup aborts its transaction.
-        last_time = time.monotonic()
-        for batch in batches:
-            if segments and time.monotonic() - last_time >= _KEEP_ALIVE_INTERVAL:
-                _notify_transaction(transport, segments, "keep-alive")
-                last_time = time.monotonic()
-            yield batch
-
-    parts = group_batches(read_with_keep_alives(), PART_BYTES)
+    parts = group_batches(batches, PART_BYTES)
     first_parts = list(itertools.islice(parts, 2))
     if len(first_parts) == 1:
         path = format_path("tables", table, "append", file_name="rows")
         return post_rows(transport, path, first_parts[0], create_write_headers(idempotency_key))
 
     has_schema = bool(transport.get_json(format_path("tables", table))["schema"])
-    path = format_path("tables", table, "transactions")
-    transaction = transport.post_json(path, {}, idempotency_key)
-    segments += ["tables", table, "transactions", transaction["transaction_id"]]
+    segments = ["tables", table, "transactions"]
+    transaction = transport.post_json(format_path(*segments), {}, idempotency_key)
+    segments.append(transaction["transaction_id"])
     try:
-        part_count = _upload_parts(
-            transport, segments, itertools.chain(first_parts, parts), has_schema
-        )
+        with _send_keep_alives(transport, segments):
+            part_count = _upload_parts(
+                transport, segments, itertools.chain(first_parts, parts), has_schema
+            )
     except BaseException as error:
         # A caller who has the key can resume the transaction, but not with corrected rows.
         # Cleanup aborts an abandoned one.
@@ -74,6 +64,22 @@ def append_batches(
         raise
     path = format_path(*segments, "commit")
     return transport.post_json(path, {"part_count": part_count}, timeout=SCAN_TIMEOUT)
+
+
+@contextlib.contextmanager
+def _send_keep_alives(transport: Transport, segments: list[str]) -> Iterator[None]:
+    """Keep the transaction open, however long its source takes for a part."""
+    is_finished = threading.Event()
+
+    def send_until_finished() -> None:
+        while not is_finished.wait(_KEEP_ALIVE_INTERVAL):
+            _notify_transaction(transport, segments, "keep-alive")
+
+    threading.Thread(target=send_until_finished, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
 
 
 def _notify_transaction(transport: Transport, segments: list[str], action: str) -> None:

@@ -40,7 +40,7 @@ class Table:
 
     def add(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
         """Append `rows` as one version. Keys are not checked for uniqueness."""
-        batches = self._read_batches(rows)
+        batches = self._read_batches(rows, idempotency_key)
         return self._record_write(
             append_batches(self._transport, self.name, batches, idempotency_key)
         )
@@ -205,11 +205,12 @@ class Table:
     def _post_rows(self, route: str, rows: Rows, idempotency_key: str | None) -> WriteResult:
         path = self._format_path(route, file_name="rows")
         headers = create_write_headers(idempotency_key)
-        batches = list(self._read_batches(rows))
+        batches = list(self._read_batches(rows, idempotency_key))
         return self._record_write(post_rows(self._transport, path, batches, headers))
 
-    def _read_batches(self, rows: Rows) -> Iterator[pa.RecordBatch]:
-        return read_batches(rows, lambda: self.describe()["schema"])
+    def _read_batches(self, rows: Rows, idempotency_key: str | None) -> Iterator[pa.RecordBatch]:
+        is_repeatable = idempotency_key is not None
+        return read_batches(rows, lambda: self.describe()["schema"], is_repeatable=is_repeatable)
 
     def _record_write(self, result: WriteResult) -> WriteResult:
         self._tracker.record_version(result["version"])

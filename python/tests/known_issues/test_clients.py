@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 import stagedex
 from cluster import EXECUTABLE
-from stagedex import ConflictError, TextIndex, UnavailableError
+from stagedex import TextIndex, UnavailableError
 
 from . import mark_known_issue
 from .harness import (
@@ -106,12 +106,10 @@ def test_response_that_is_cut_after_its_status_line_is_retried(testbed, node):
     assert table.add(ROWS) == {"version": 2, "row_count": 1}
 
 
-@mark_known_issue("P3: the bytes of dicts depend on the schema", strict=True, raises=ConflictError)
 def test_repeated_first_add_of_dicts_returns_the_first_result(table):
     assert table.add(ROWS, idempotency_key="key") == table.add(ROWS, idempotency_key="key")
 
 
-@mark_known_issue("P3: the bytes of Arrow rows include the slots of nulls", raises=ConflictError)
 def test_repeated_add_of_a_duckdb_relation_returns_the_first_result(table):
     query = "SELECT range AS id, CASE WHEN range % 3 = 0 THEN range END AS price FROM range(5000)"
     assert {table.add(duckdb.sql(query), idempotency_key="key")["version"] for _ in range(20)} == {
@@ -127,7 +125,6 @@ def test_repeated_delete_of_an_equal_set_returns_the_first_result(products):
     assert results[0] == results[1]
 
 
-@mark_known_issue("P4: the Python client sends no keep-alive", raises=ConflictError)
 def test_add_of_a_stream_may_outlast_the_orphan_timeout(testbed, small_parts):
     table = testbed.start_cluster("--orphan-timeout=4s", "--cleanup-interval=500ms").create_table()
     reader = create_reader(6, lambda index: time.sleep(8 if index == 5 else 0))

@@ -20,7 +20,7 @@ pub(super) fn is_inferred(field: &Field) -> bool {
 }
 
 /// In each inferred column, matches the fields of structs to those of `schema` by name, and replaces
-/// empty strings with null where `schema` has times.
+/// empty strings with null where `schema` has times. The rows omit each column that a batch lacks.
 pub(super) fn align_inferred_columns(batches: RawBatches, schema: &Schema) -> RawBatches {
     let schema = schema.clone();
     Box::new(batches.map(move |batch| align_batch(batch?, &schema)))
@@ -44,6 +44,16 @@ fn align_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
             array = align_array(&array, &target, &path, &mut batch.omissions);
         }
         columns.push((field.name(), array));
+    }
+    let row_count = batch.rows.num_rows();
+    for column in &schema.columns {
+        if fields.find(&column.name).is_none() {
+            let is_omitted = BooleanBuffer::new_set(row_count);
+            batch
+                .omissions
+                .insert(vec![column.name.clone()], is_omitted);
+            columns.push((&column.name, Arc::new(NullArray::new(row_count))));
+        }
     }
     batch.rows = RecordBatch::try_from_iter(columns).map_err(Error::internal)?;
     Ok(batch)
