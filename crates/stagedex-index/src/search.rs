@@ -30,6 +30,12 @@ pub trait RowFilter: Sync {
         }
     }
 
+    /// Replaces the fragment's ordinal in `address` with its id. The result orders rows that tie in
+    /// value and key, so that every segment and the merge agree on their order.
+    fn get_table_address(&self, address: RowAddress) -> RowAddress {
+        address
+    }
+
     /// An estimate of the fraction of the segment's rows that pass, in `0.0..=1.0`.
     fn selectivity(&self) -> f64;
 

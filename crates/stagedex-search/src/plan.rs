@@ -132,6 +132,7 @@ impl Planner<'_> {
                 vector: vector.to_vec(),
                 limit: self.candidate_count,
                 nprobes: request.nprobes,
+                is_repeatable: request.candidate_count.is_some(),
             };
             let column = column.clone();
             Ok(VectorPlan {
@@ -147,7 +148,8 @@ impl Planner<'_> {
         if requested_column.is_some() || request.vector_index.is_some() {
             fitting_columns = Vec::from_iter(requested_column);
         }
-        let plan_with_index = |position, kind: &IndexKind| {
+        let is_exhaustive = request.exhaustive == Some(true);
+        let plan_with_index = |position: usize, kind: &IndexKind, allows_other_metric: bool| {
             let IndexKind::Vector {
                 column,
                 metric: index_metric,
@@ -159,10 +161,12 @@ impl Planner<'_> {
             let metric = request.metric.unwrap_or(*index_metric);
             if !fitting_columns.is_empty() && !fitting_columns.contains(&column) {
                 None
-            } else if request.exhaustive == Some(true) {
-                Some(create_plan(None, column, metric))
-            } else if metric == *index_metric {
-                Some(create_plan(Some(position), column, metric))
+            } else if metric == *index_metric || allows_other_metric {
+                Some(create_plan(
+                    (!is_exhaustive).then_some(position),
+                    column,
+                    metric,
+                ))
             } else {
                 let message = format!(
                     "metric is {metric:?}, but the index uses {index_metric:?}; omit metric or set \
@@ -171,9 +175,17 @@ impl Planner<'_> {
                 Some(Err(Error::invalid_input(message.to_lowercase())))
             }
         };
-        if let Some(plan) =
-            self.choose_index("vector_index", &request.vector_index, plan_with_index)
-        {
+        let choose_plan = |allows_other_metric| {
+            self.choose_index("vector_index", &request.vector_index, |position, kind| {
+                plan_with_index(position, kind, allows_other_metric)
+            })
+        };
+        // `exhaustive` must not change the column of a query that is valid without it.
+        let plan = match choose_plan(false) {
+            Some(Err(_)) if is_exhaustive => choose_plan(true),
+            plan => plan,
+        };
+        if let Some(plan) = plan {
             return plan;
         }
         let column =

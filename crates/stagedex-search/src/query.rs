@@ -159,7 +159,7 @@ impl Query {
     fn create_search_step(&self, plan: Arc<Plan>) -> Result<Step> {
         let cost = Cost::for_search(&self.snapshot, &plan)?;
         let operation = match self.ranking.repeated_request.clone() {
-            Some(request) => Operation::RepeatText(plan, Arc::new(request)),
+            Some(request) => Operation::Repeat(plan, Arc::new(request)),
             None => Operation::Search(plan),
         };
         Ok(self.create_step(operation, (0..self.snapshot.shard_count()).collect(), cost))

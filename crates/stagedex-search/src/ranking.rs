@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Metric, Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_text::{TextOutcome, TextRequest, TextResult, merge_text_results};
+use stagedex_vector::{RepeatOptions, ShardEstimates};
 
 use crate::plan::Plan;
 
@@ -16,14 +17,25 @@ const RANK_OFFSET: f64 = 60.0;
 pub(crate) struct Candidates {
     /// The nearest rows, or those with the smallest keys if nothing ranks the query.
     pub hits: Vec<Hit>,
+    /// With the index of each shard, if a vector index was searched.
+    pub estimates: Vec<(u32, ShardEstimates)>,
     pub text_results: Vec<TextResult>,
+}
+
+/// A search that must run again, because the merged results of the shards do not decide the hits.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum RepeatedRequest {
+    Vector(RepeatOptions),
+    /// It has exact statistics.
+    Text(TextRequest),
 }
 
 #[derive(Default)]
 pub(crate) struct Ranking {
     hits: Vec<Hit>,
-    /// Set if the text must be searched again, with this request.
-    pub repeated_request: Option<TextRequest>,
+    text_results: Vec<TextResult>,
+    vector_options: RepeatOptions,
+    pub repeated_request: Option<RepeatedRequest>,
 }
 
 impl Ranking {
@@ -34,18 +46,31 @@ impl Ranking {
         plan: &Plan,
         shards: Vec<Candidates>,
     ) -> Result<Option<Vec<Hit>>> {
-        let mut text_results = Vec::new();
+        let mut estimates = Vec::new();
         for candidates in shards {
             self.hits.extend(candidates.hits);
-            text_results.extend(candidates.text_results);
+            estimates.extend(candidates.estimates);
+            self.text_results.extend(candidates.text_results);
+        }
+        if let Some(options) = self
+            .vector_options
+            .find_next(&estimates, plan.candidate_count)
+        {
+            self.hits.clear();
+            self.vector_options = options.clone();
+            self.repeated_request = Some(RepeatedRequest::Vector(options));
+            return Ok(None);
         }
         let mut text_hits = None;
         if let Some(text) = &plan.text {
-            let request = self.repeated_request.as_ref().unwrap_or(&text.request);
-            match merge_text_results(request, text_results)? {
+            let request = match &self.repeated_request {
+                Some(RepeatedRequest::Text(request)) => request,
+                _ => &text.request,
+            };
+            match merge_text_results(request, std::mem::take(&mut self.text_results))? {
                 TextOutcome::Hits(hits) => text_hits = Some(hits),
                 TextOutcome::Repeat(request) => {
-                    self.repeated_request = Some(request);
+                    self.repeated_request = Some(RepeatedRequest::Text(request));
                     return Ok(None);
                 }
             }

@@ -6,12 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Cancellation, RowAddress};
 use stagedex_index::Hit;
-use stagedex_text::TextRequest;
 
 use crate::output::{EncodedRows, OutputFormat};
 use crate::plan::Plan;
 use crate::profile::StepProfile;
-use crate::ranking::Candidates;
+use crate::ranking::{Candidates, RepeatedRequest};
 
 /// One step of a query, the same for all shards. It is valid only for the version that planned it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,8 +23,7 @@ pub struct ShardTask {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Search(Arc<Plan>),
-    /// Searches only the plan's text, with exact statistics.
-    RepeatText(Arc<Plan>, Arc<TextRequest>),
+    Repeat(Arc<Plan>, Arc<RepeatedRequest>),
     ReadColumns {
         columns: Arc<[String]>,
         /// Ascending, and of all shards.

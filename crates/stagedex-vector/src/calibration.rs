@@ -9,6 +9,13 @@ pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 /// The 8-bit codes lose up to about 0.03 of recall below this.
 pub const DEFAULT_MAX_CROWDING: f32 = 1.2;
 
+/// A query whose distances are between these multiples of [`Calibration::centroid_distance`] is like
+/// the held-out rows.
+const MIN_USUAL_DISTANCE_RATIO: f32 = 0.25;
+const MAX_USUAL_DISTANCE_RATIO: f32 = 1.5;
+/// The partitions of a dense region still follow its rows, so its drift is limited.
+const MAX_DENSE_RATIO: f32 = 3.0;
+
 /// How much each stage of a search passes on to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Thresholds {
@@ -92,6 +99,23 @@ pub struct Calibration {
 }
 
 impl Calibration {
+    /// Returns the logarithm of how much sparser or denser the region of a query is than that of the
+    /// held-out rows, or zero if it resembles them. It takes the squared Euclidean distances of the
+    /// query's nearest centroid and of its last hit.
+    pub(crate) fn measure_drift(&self, centroid_distance: f32, hit_distance: f32) -> f32 {
+        if self.centroid_distance <= 0.0 {
+            return 0.0;
+        }
+        let sparse_ratio = centroid_distance / (MAX_USUAL_DISTANCE_RATIO * self.centroid_distance);
+        let dense_ratio =
+            MIN_USUAL_DISTANCE_RATIO * self.centroid_distance / centroid_distance.max(hit_distance);
+        sparse_ratio
+            .min(f32::MAX)
+            .max(dense_ratio.min(MAX_DENSE_RATIO))
+            .max(1.0)
+            .ln()
+    }
+
     pub(crate) fn create_exhaustive(target_recall: f32) -> Self {
         Self {
             parameters: SearchParameters {

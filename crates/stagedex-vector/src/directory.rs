@@ -29,7 +29,7 @@ pub struct List {
     pub row_count: u32,
     /// The largest distance of a row from the centroid.
     pub max_radius: f32,
-    /// 1 if all rows have the same codes, so that one distance serves them all; otherwise 0.
+    /// 1 if all rows have the same codes, as copies of one vector do; otherwise 0.
     pub is_uniform: u32,
     /// A sublist is the list's rows in one block, and has a sub-centroid. A short list has none.
     pub first_sublist: u32,
@@ -73,6 +73,8 @@ pub struct Directory {
     /// Sorted by partition.
     pub lists: Vec<List>,
     pub row_count: u64,
+    /// The largest radius of a list. One that overflowed counts as `f32::MAX`.
+    pub max_radius: f32,
     /// One for each partition file. Use one only through [`Layout::match_shape`].
     pub layouts: Vec<Layout>,
     /// The first list of each bucket of partitions, followed by the list count.
@@ -103,6 +105,10 @@ impl Directory {
         }
         Self {
             row_count: lists.iter().map(|list| u64::from(list.row_count)).sum(),
+            max_radius: lists
+                .iter()
+                .map(|list| list.max_radius.min(f32::MAX))
+                .fold(0.0, f32::max),
             lists,
             layouts,
             bucket_starts,

@@ -30,8 +30,8 @@ pub use directory::{Directory, SegmentMetadata, read_calibration};
 pub use model::VectorModel;
 pub use partition_file::PartitionFile;
 pub use search::{
-    ExactSearch, Route, RowPositions, SearchCost, SearchResult, SearchScope, SearchStatistics,
-    SearchedSegment, SegmentRows, VectorQuery, check_query, estimate_exact_nanoseconds,
-    estimate_search_cost, search_segments,
+    ExactSearch, RepeatOptions, Route, RowPositions, SearchCost, SearchResult, SearchScope,
+    SearchStatistics, SearchedSegment, SegmentRows, ShardEstimates, VectorQuery, check_query,
+    estimate_exact_nanoseconds, estimate_search_cost, search_segments,
 };
 pub use vectors::find_omitted_rows;

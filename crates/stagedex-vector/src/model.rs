@@ -19,7 +19,7 @@ use crate::projection::{Projection, ProjectionParameters, get_code_shape};
 use crate::quantizer::{CodeShape, Quantizer};
 use crate::refine_file::RefineCode;
 use crate::simd::{Kernels, prefetch};
-use crate::transform::Transform;
+use crate::transform::{Transform, ZEROS};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ModelHeader {
@@ -107,6 +107,8 @@ pub struct VectorModel {
     /// Built on first use, because a small task or a query needs only a few.
     group_matrices: Vec<OnceLock<CentroidMatrix>>,
     scan_group_centroids: OnceLock<Vec<f32>>,
+    /// The norm of each centroid, and the largest.
+    centroid_norms: OnceLock<(Vec<f32>, f32)>,
 }
 
 impl VectorModel {
@@ -121,6 +123,7 @@ impl VectorModel {
         let count_bytes = |row_count, dimension| row_count * (dimension * 33 / 32 + 20);
         let padded_count = self.partition_count() + 32 * self.group_count();
         count_bytes(padded_count, self.get_routing_dimension())
+            + self.partition_count() * size_of::<f32>()
             + count_bytes(
                 5 * axis_count + 12 * self.group_count() + 64,
                 self.padded_dimension(),
@@ -170,6 +173,7 @@ impl VectorModel {
             centroid_bytes,
             group_matrices: (0..group_count).map(|_| OnceLock::new()).collect(),
             scan_group_centroids: OnceLock::new(),
+            centroid_norms: OnceLock::new(),
         })
     }
 
@@ -240,6 +244,21 @@ impl VectorModel {
         }
     }
 
+    /// Returns the norm of each centroid, and the largest. One that overflowed is `f32::MAX`.
+    pub(crate) fn get_centroid_norms(&self) -> &(Vec<f32>, f32) {
+        self.centroid_norms.get_or_init(|| {
+            let zeros = &ZEROS[..self.padded_dimension()];
+            let compute_norm = |it| {
+                self.compute_centroid_distance(zeros, it)
+                    .sqrt()
+                    .min(f32::MAX)
+            };
+            let norms: Vec<_> = (0..self.partition_count()).map(compute_norm).collect();
+            let max_norm = norms.iter().copied().fold(0.0, f32::max);
+            (norms, max_norm)
+        })
+    }
+
     /// Returns the centroids of `partitions` in the model's space.
     pub(crate) fn decode_centroids(&self, partitions: Range<usize>) -> Cow<'_, [f32]> {
         self.decode_vectors(partitions, |centroid| centroid.full)
@@ -273,8 +292,7 @@ impl VectorModel {
             return -kernels.compute_dot(query, origin)
                 - row.step * kernels.compute_code_dot(query, row.code);
         }
-        (kernels.compute_code_distance(query, origin, row.code, row.step) - row.squared_error)
-            .max(0.0)
+        kernels.compute_code_distance(query, origin, row.code, row.step) - row.squared_error
     }
 
     /// Appends the vector of `code`, in the model's space, to `vectors`.

@@ -10,7 +10,7 @@ use stagedex_core::{DerivedFile, Fragment, Metric, RangeRequest};
 
 use crate::rotation::Rotation;
 use crate::simd::Kernels;
-use crate::transform::{Transform, ZEROS};
+use crate::transform::{MAX_NORM, Transform, ZEROS};
 use crate::vectors::normalize;
 
 /// The [`DerivedFile::encoding`] of refine files.
@@ -115,15 +115,21 @@ impl<'a> RefineCode<'a> {
         let (code, trailer) = record.split_at(record.len() - size_of::<Trailer>());
         let Trailer { factors, magnitude } = pod_read_unaligned(trailer);
         let norm = if transform.metric == Metric::Cosine {
-            (magnitude > 0.0).then_some(transform.scale)
+            // The magnitude of a subnormal vector may be zero too, but its factors are not.
+            (magnitude >= 0.0 && factors.0 != 0).then_some(transform.scale)
         } else {
             (magnitude >= 0.0).then_some(magnitude * transform.scale * (code.len() as f32).sqrt())
         };
-        let step = norm? * factors.get_step();
+        let step = norm?.min(MAX_NORM) * factors.get_step();
+        let mut squared_error = factors.get_squared_error(step, code.len());
+        if magnitude < f32::MIN_POSITIVE && transform.metric != Metric::Cosine {
+            // A subnormal magnitude is rounded to a multiple of the smallest one.
+            squared_error += (f32::from_bits(1) * transform.scale * code.len() as f32).powi(2);
+        }
         Some(Self {
             code: cast_slice(code),
             step,
-            squared_error: factors.get_squared_error(step, code.len()),
+            squared_error,
         })
     }
 }

@@ -12,6 +12,10 @@ pub const MAX_DIMENSION: usize = 4096;
 /// The origin of vectors of any dimension.
 pub static ZEROS: [f32; MAX_DIMENSION] = [0.0; MAX_DIMENSION];
 
+/// A longer vector in the model's space is shortened to this norm, so that no sum of squares
+/// overflows. Its codes then give only its direction.
+pub const MAX_NORM: f32 = (1u64 << 56) as f32;
+
 const MEDIAN_SAMPLE_COUNT: usize = 101;
 /// Rows whose typical magnitude has a binary exponent of at most this size are not scaled.
 const MAX_UNSCALED_EXPONENT: f32 = 16.0;
@@ -79,6 +83,15 @@ impl Transform {
         }
         for (value, center) in output[start..].iter_mut().zip(&self.center) {
             *value = (*value - center) * self.scale;
+        }
+        let row = &mut output[start..];
+        if self.metric != Metric::Cosine && kernels.compute_dot(row, row) > MAX_NORM.powi(2) {
+            // The difference of halves cannot overflow.
+            for ((value, original), center) in row.iter_mut().zip(vector).zip(&self.center) {
+                *value = 0.5 * original - 0.5 * center;
+            }
+            normalize(kernels, row);
+            row.iter_mut().for_each(|value| *value *= MAX_NORM);
         }
         self.rotate_suffix(kernels, output, start);
     }

@@ -149,6 +149,7 @@ fn appended_segments_are_searched_with_their_base() {
         let scope = SearchScope {
             segments: &Vec::from_iter(segments),
             column_id: 1,
+            exact_ranking_bound: None,
             route: None,
             row_fraction: 1.0,
         };
@@ -197,6 +198,7 @@ fn segment_built_before_its_model_was_calibrated_adds_little_work() {
         let scope = SearchScope {
             segments: &segments,
             column_id: 1,
+            exact_ranking_bound: None,
             route: None,
             row_fraction: 1.0,
         };

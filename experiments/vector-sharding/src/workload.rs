@@ -58,6 +58,7 @@ impl Workload<'_> {
         let key_count = (self.selectivity * layout.count_rows() as f64) as u64;
         let expected = self.find_neighbors(&vectors, key_count)?;
         let create_query = |vector| VectorQuery {
+            is_repeatable: false,
             vector,
             limit: self.limit,
             nprobes: None,
@@ -89,6 +90,7 @@ impl Workload<'_> {
             let metadata = SegmentMetadata::decode(segment)?;
             let search = |(query, (route, _)): (_, &(Option<Route>, _))| {
                 let scope = SearchScope {
+                    exact_ranking_bound: None,
                     segments: &[SearchedSegment {
                         segment,
                         metadata,

@@ -11,7 +11,7 @@ mod vector;
 use stagedex_core::Result;
 use stagedex_index::SearchContext;
 use stagedex_scalar::Filter;
-use stagedex_text::TextRequest;
+use stagedex_vector::RepeatOptions;
 
 use self::selection::ShardSelection;
 use self::task_context::{StepCounts, TaskContext};
@@ -19,7 +19,7 @@ use crate::context::JobState;
 use crate::cost::Cost;
 use crate::output::OutputFormat;
 use crate::plan::Plan;
-use crate::ranking::{Candidates, Ranking, list_sorted_addresses};
+use crate::ranking::{Candidates, Ranking, RepeatedRequest, list_sorted_addresses};
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -36,7 +36,7 @@ pub(crate) fn run_task(
             complete_query(&context, plan, task.format)?
         }
         Operation::Search(plan) => ShardOutput::Candidates(find_candidates(&context, plan, None)?),
-        Operation::RepeatText(plan, request) => {
+        Operation::Repeat(plan, request) => {
             ShardOutput::Candidates(find_candidates(&context, plan, Some(request))?)
         }
         Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
@@ -69,33 +69,36 @@ fn complete_query(
     Ok(ShardOutput::Complete(hits, parts))
 }
 
-/// With `repeated_request`, it searches only the text.
+/// With `repeated_request`, it repeats only one of the searches.
 fn find_candidates(
     context: &TaskContext<'_>,
     plan: &Plan,
-    repeated_request: Option<&TextRequest>,
+    repeated_request: Option<&RepeatedRequest>,
 ) -> Result<Candidates> {
     let all_rows = Filter::default();
     let shards = &select_rows(context, plan.filter.as_ref(), &all_rows)?;
-    let hits = match (&plan.vector, &plan.text) {
-        (Some(vector), _) if repeated_request.is_none() => {
-            vector::search_vectors(context, shards, vector)?
-        }
-        (None, None) => key_order::list_smallest_keys(context, shards, plan.candidate_count)?,
-        _ => Vec::new(),
+    let default_options = RepeatOptions::default();
+    let (vector_options, text_request) = match repeated_request {
+        None => (
+            Some(&default_options),
+            plan.text.as_ref().map(|it| &it.request),
+        ),
+        Some(RepeatedRequest::Vector(options)) => (Some(options), None),
+        Some(RepeatedRequest::Text(request)) => (None, Some(request)),
     };
-    let text_results = match &plan.text {
-        Some(text) => text::search_shards(
-            context,
-            shards,
-            text,
-            repeated_request.unwrap_or(&text.request),
-        )?,
-        None => Vec::new(),
-    };
+    let mut candidates = Candidates::default();
+    if let Some((vector, options)) = plan.vector.as_ref().zip(vector_options) {
+        candidates = vector::search_vectors(context, shards, vector, options)?;
+    }
+    if let Some((text, request)) = plan.text.as_ref().zip(text_request) {
+        candidates.text_results = text::search_shards(context, shards, text, request)?;
+    }
+    if plan.vector.is_none() && plan.text.is_none() {
+        candidates.hits = key_order::list_smallest_keys(context, shards, plan.candidate_count)?;
+    }
     // A filter that failed has rejected rows which may match.
     context.cache.check_cancellation()?;
-    Ok(Candidates { hits, text_results })
+    Ok(candidates)
 }
 
 fn select_rows<'a>(

@@ -79,15 +79,6 @@ impl<'a> SegmentFilter<'a> {
         Ok(filters)
     }
 
-    /// Replaces the ordinal in `address` with the fragment's id.
-    #[inline]
-    pub fn get_table_address(&self, address: RowAddress) -> RowAddress {
-        RowAddress::new(
-            self.id_map.get_fragment_id(address.fragment_id()),
-            address.offset(),
-        )
-    }
-
     fn find_segment_address(&self, address: RowAddress) -> Option<RowAddress> {
         Some(RowAddress::new(
             self.id_map.find_ordinal(address.fragment_id())?,
@@ -117,6 +108,14 @@ impl<'a> SegmentFilter<'a> {
 }
 
 impl RowFilter for SegmentFilter<'_> {
+    #[inline]
+    fn get_table_address(&self, address: RowAddress) -> RowAddress {
+        RowAddress::new(
+            self.id_map.get_fragment_id(address.fragment_id()),
+            address.offset(),
+        )
+    }
+
     fn contains(&self, address: RowAddress) -> bool {
         let address = self.get_table_address(address);
         self.shards.iter().any(|shard| {

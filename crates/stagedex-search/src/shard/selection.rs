@@ -33,6 +33,8 @@ pub(super) struct ShardSelection<'a> {
     /// The deleted offsets of all fragments, once those of several were not in the cache.
     all_deletions: OnceLock<Result<HashMap<FragmentId, Arc<RoaringBitmap>>>>,
     listed_rows: OnceLock<Result<Vec<RowAddress>>>,
+    /// The result of [`Self::count_live_matches`].
+    live_match_count: OnceLock<u64>,
 }
 
 impl<'a> ShardSelection<'a> {
@@ -61,6 +63,7 @@ impl<'a> ShardSelection<'a> {
             deletion_miss_count: AtomicUsize::new(0),
             all_deletions: OnceLock::new(),
             listed_rows: OnceLock::new(),
+            live_match_count: OnceLock::new(),
         })
     }
 
@@ -152,6 +155,22 @@ impl<'a> ShardSelection<'a> {
             .map_err(Clone::clone)
     }
 
+    /// Makes the selectivity and the candidate count exact. Their estimates depend on the cache.
+    pub fn count_live_matches(&self) -> Result<()> {
+        if self.filter.is_none() {
+            return Ok(());
+        }
+        let mut count = 0;
+        for (fragment_id, offsets) in self.matcher.get_matches()?.iter_fragments() {
+            if let Some(position) = self.view.fragments.find_position(fragment_id) {
+                let deleted = self.find_deletions(position)?;
+                count += deleted.map_or(offsets.len(), |it| offsets.difference_len(&it));
+            }
+        }
+        self.live_match_count.get_or_init(|| count);
+        Ok(())
+    }
+
     fn is_deleted(&self, position: usize, address: RowAddress) -> bool {
         match self.find_deletions(position) {
             Ok(offsets) => offsets.is_some_and(|offsets| offsets.contains(address.offset())),
@@ -205,6 +224,9 @@ impl RowFilter for ShardSelection<'_> {
 
     /// It ignores deletions.
     fn selectivity(&self) -> f64 {
+        if let Some(&count) = self.live_match_count.get() {
+            return count as f64 / self.view.live_row_count.max(1) as f64;
+        }
         let row_count = self.view.fragments.row_count().max(1);
         (self.matcher.estimate_match_count() / row_count as f64).min(1.0)
     }
@@ -212,7 +234,10 @@ impl RowFilter for ShardSelection<'_> {
     fn count_candidates(&self) -> Option<u64> {
         match self.listed_rows.get() {
             Some(Ok(rows)) => Some(rows.len() as u64),
-            _ => self.filter.map(|_| self.matcher.count_candidates()),
+            _ => self.filter.map(|_| {
+                let count = self.live_match_count.get().copied();
+                count.unwrap_or_else(|| self.matcher.count_candidates())
+            }),
         }
     }
 

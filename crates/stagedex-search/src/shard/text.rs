@@ -23,13 +23,11 @@ struct UncoveredRows<'a> {
     fragment: &'a Fragment,
 }
 
-impl UncoveredRows<'_> {
+impl RowFilter for UncoveredRows<'_> {
     fn get_table_address(&self, address: RowAddress) -> RowAddress {
         RowAddress::new(self.fragment.id, address.offset())
     }
-}
 
-impl RowFilter for UncoveredRows<'_> {
     fn contains(&self, address: RowAddress) -> bool {
         self.shard.contains(self.get_table_address(address))
     }
@@ -136,16 +134,7 @@ fn search_segments(
         scope,
         job,
     )?;
-    let mut hit_count = 0;
-    for (index, hit) in result.iterate_hits_mut() {
-        hit_count += 1;
-        hit.address = match filters.get(index) {
-            Some(filter) => filter.get_table_address(hit.address),
-            None => local_segments[index - filters.len()]
-                .0
-                .get_table_address(hit.address),
-        };
-    }
+    let hit_count = result.iterate_hits_mut().count();
     context.finish_step(step, "text_index", || StepCounts::from_rows(hit_count));
     Ok(result)
 }

@@ -1,31 +1,39 @@
 //! Vector search through an index's segments, and an exact scan of the rows that they do not cover.
 
 use stagedex_core::{FragmentSlice, Result};
-use stagedex_index::{Hit, RowSource, scan_in_parallel};
+use stagedex_index::{Hit, RowFilter, RowSource, scan_in_parallel};
 use stagedex_vector::{
-    ExactSearch, SearchScope, SearchedSegment, estimate_exact_nanoseconds, search_segments,
+    ExactSearch, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
+    estimate_exact_nanoseconds, search_segments,
 };
 
 use super::segment_filter::SegmentFilter;
 use super::selection::{ShardSelection, cover_matches};
 use super::task_context::{StepCounts, TaskContext};
 use crate::plan::VectorPlan;
-use crate::ranking::keep_lowest_hits;
+use crate::ranking::{Candidates, keep_lowest_hits};
 
 pub(super) fn search_vectors<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
     plan: &VectorPlan,
-) -> Result<Vec<Hit>> {
-    let mut hits = Vec::new();
+    options: &RepeatOptions,
+) -> Result<Candidates> {
+    let mut candidates = Candidates::default();
     for shard in shards {
-        if let Some(position) = plan.index_position {
-            hits.extend(search_index(context, shard, plan, position)?);
-        }
-        hits.extend(scan_uncovered_rows(context, shard, plan)?);
+        let mut hits = scan_uncovered_rows(context, shard, plan)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
+        if let Some(position) = plan.index_position {
+            let (index_hits, mut estimates) =
+                search_index(context, shard, plan, position, options)?;
+            estimates.add_scanned_hits(&hits);
+            candidates.estimates.push((shard.shard_index, estimates));
+            hits.extend(index_hits);
+        }
+        candidates.hits.extend(hits);
+        keep_lowest_hits(&mut candidates.hits, plan.query.limit);
     }
-    Ok(hits)
+    Ok(candidates)
 }
 
 /// The search is approximate, so it must not use the hits of other shards. Its result would then depend
@@ -35,8 +43,12 @@ fn search_index<'a>(
     shard: &'a ShardSelection<'a>,
     plan: &VectorPlan,
     index_position: usize,
-) -> Result<Vec<Hit>> {
+    options: &RepeatOptions,
+) -> Result<(Vec<Hit>, ShardEstimates)> {
     let step = context.start_step();
+    if plan.query.is_repeatable {
+        shard.count_live_matches()?;
+    }
     let filters = SegmentFilter::create_all(context, std::slice::from_ref(shard), index_position)?;
     let segments = filters.iter().map(|filter| {
         Ok(SearchedSegment {
@@ -45,11 +57,16 @@ fn search_index<'a>(
             rows: filter,
         })
     });
+    let row_fraction = if options.concentrated_shards.contains(&shard.shard_index) {
+        1.0
+    } else {
+        shard.view.live_row_count as f64 / context.snapshot.count_live_rows().max(1) as f64
+    };
     let scope = SearchScope {
         segments: &segments.collect::<Result<Vec<_>>>()?,
         column_id: context.snapshot.schema().find_column(&plan.column)?.1.id,
-        row_fraction: shard.view.live_row_count as f64
-            / context.snapshot.count_live_rows().max(1) as f64,
+        row_fraction,
+        exact_ranking_bound: options.exact_ranking_bound,
         route: plan.route.as_ref(),
     };
     let result = search_segments(&plan.query, &scope, &context.cache)?;
@@ -62,7 +79,7 @@ fn search_index<'a>(
         address: filters[index].get_table_address(hit.address),
         ..hit
     });
-    Ok(hits.collect())
+    Ok((hits.collect(), result.estimates))
 }
 
 fn scan_uncovered_rows(

@@ -8,3 +8,4 @@ mod requests;
 mod resources;
 mod results;
 mod routing;
+mod vector_recall;

@@ -142,3 +142,67 @@ fn approximate_results_do_not_depend_on_the_grouping_of_shards() {
         }
     }
 }
+
+#[test]
+fn rows_with_equal_keys_and_values_are_in_table_order_in_all_segments() {
+    let (mut fixture, mut rows) = (Fixture::new(), generate_rows(0..50));
+    rows[49].title = "red shoes".into();
+    let vector = generate_vector(&mut StdRng::seed_from_u64(1));
+    rows[49].vector = Some(vector.clone());
+    fixture.append_rows(&rows, 20);
+    fixture
+        .table
+        .build_indexes(&create_all_specs(Metric::L2), 1);
+    rows[49].category = 100;
+    // Each is nearer to the start of its fragment than the last. No segment covers the last two.
+    for copy_index in 0..24 {
+        let mut appended = generate_rows(100..124 - copy_index);
+        appended.push(rows[49].clone());
+        fixture.append_rows(&appended, usize::MAX);
+        if copy_index < 22 {
+            fixture.table.index_last_fragment(0);
+        }
+        rows[49].category += 1;
+    }
+    let node = TestNode::create_cold(&fixture.table, 1 << 30);
+    for mut request in [json!({"text": "shoes"}), json!({"vector": vector})] {
+        (request["columns"], request["limit"]) = (json!(["category"]), 1.into());
+        for offset in 1..25 {
+            request["offset"] = offset.into();
+            let rows: Value = serde_json::from_str(node.run_query(&request).rows.get()).unwrap();
+            assert_eq!(rows[0]["category"], 99 + offset, "{request}");
+        }
+    }
+}
+
+#[test]
+fn result_with_candidate_count_does_not_depend_on_the_cache() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut draw_vector = || Vec::from_iter((0..DIMENSION).map(|_| random.random::<f32>()));
+    let (mut fixture, mut rows) = (Fixture::new(), generate_rows(0..60_000));
+    rows.iter_mut()
+        .for_each(|row| row.vector = Some(draw_vector()));
+    fixture.append_rows(&rows, 10_000);
+    fixture.table.task_row_count = None;
+    fixture
+        .table
+        .build_indexes(&create_all_specs(Metric::L2), 1);
+    let mut warm_node = TestNode::create_warm(&fixture.table);
+    warm_node.may_read_store = true;
+    let cold_nodes = [0, 1 << 30].map(|bytes| TestNode::create_cold(&fixture.table, bytes));
+    let filters = [
+        None,
+        Some("category < 30"),
+        Some("category = 1"),
+        Some("category = 1 AND brand = 'Brand2'"),
+        Some("category < 5 AND price < 50"),
+    ];
+    for filter in filters.into_iter().cycle().take(200) {
+        let request =
+            json!({"vector": draw_vector(), "filter": filter, "candidate_count": 30, "limit": 30});
+        let expected = warm_node.run_query(&request).rows;
+        for node in &cold_nodes {
+            assert_eq!(node.run_query(&request).rows.get(), expected.get());
+        }
+    }
+}

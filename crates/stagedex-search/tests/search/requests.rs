@@ -6,7 +6,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use arrow_ipc::reader::StreamReader;
 use serde_json::{Value, json};
-use stagedex_core::{ColumnType, ErrorKind, Metric};
+use stagedex_core::{ColumnType, ErrorKind, Metric, Schema};
 use stagedex_search::{OutputFormat, QueryOutput};
 
 use crate::brute_force::decode_ids;
@@ -264,4 +264,23 @@ fn profile_has_the_plan_and_the_steps_of_each_shard() {
             .sum::<u64>(),
         10
     );
+}
+
+#[test]
+fn exhaustive_query_scans_the_column_of_the_index_that_fits_its_metric() {
+    let mut fixture = Fixture::new();
+    fixture.append_rows(&generate_rows(0..100), 100);
+    let table = &mut fixture.table;
+    let schema = Schema::clone(&table.manifest.schema);
+    let null_column = ("older", ColumnType::new_vector(DIMENSION as u32));
+    table.manifest.schema = Arc::new(schema.with_columns([null_column]));
+    table.build_indexes(&[create_vector_spec("a", "older", Metric::Cosine)], 1);
+    table.build_indexes(&[create_vector_spec("b", "embedding", Metric::Dot)], 1);
+    let node = TestNode::create_cold(table, 1 << 30);
+    // No index has l2, so the oldest one gives the column.
+    for (metric, expected_count) in [("dot", 10), ("cosine", 0), ("l2", 0)] {
+        let request = json!({"vector": VECTOR, "metric": metric, "exhaustive": true});
+        let row_count = decode_ids(&node.run_query(&request)).len();
+        assert_eq!(row_count, expected_count, "{metric}");
+    }
 }

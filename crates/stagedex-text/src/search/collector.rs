@@ -185,10 +185,11 @@ impl HitCollector {
                 .zip(keys)
                 .map(|((document, row), key)| {
                     let part = &parts[document.part_index];
+                    let address = part.header.addresses.get_address(row);
                     TextHit {
                         segment_index: part.location.segment_index,
                         hit: Hit {
-                            address: part.header.addresses.get_address(row),
+                            address: part.location.segment.filter.get_table_address(address),
                             key,
                             value: document.score.into(),
                         },

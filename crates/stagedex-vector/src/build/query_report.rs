@@ -157,7 +157,8 @@ pub fn find_neighbors(
             let is_far = norm.max(list.max_radius) > max_norms[index]
                 || max_distance.is_finite()
                     && query.compute_centroid_distance(list.partition) > max_distance;
-            if !is_far {
+            // A search for a query that is out of range is exact.
+            if !is_far && !query.is_out_of_range() {
                 let surveyor =
                     surveyors[index].get_or_insert_with(|| Surveyor::new(query, &context));
                 surveyor.add_list(&file, list)?;

@@ -102,7 +102,7 @@ pub fn rescore_candidates(step: Step<'_>) -> Result<TaskOutput> {
     let rescored = rows.into_iter().zip(&records).filter_map(|(row, record)| {
         let code = RefineCode::decode(record, &model.header.transform)?;
         let distance = model.compute_refined_distance(&queries[row.query_index].vector, code);
-        let distance = queries[row.query_index].finish_distance(distance, code.squared_error);
+        let distance = queries[row.query_index].finish_distance(distance, code.squared_error, None);
         Some(RescoredRow { row, distance })
     });
     step.write_value("rescored", &rescored.collect::<Vec<_>>())

@@ -155,8 +155,9 @@ impl ShuffledRows {
                 .take_while(|it| self.get_distance_key(it) == key)
                 .count();
             if length >= MIN_UNIFORM_ROW_COUNT {
-                positions[start..][..length]
-                    .sort_by_cached_key(|it| self.get_keys(it).get_key(it.row as usize));
+                positions[start..][..length].sort_by_cached_key(|it| {
+                    (self.get_keys(it).get_key(it.row as usize), it.address)
+                });
                 (0..length).for_each(|index| positions.swap(uniform_count + index, start + index));
                 uniform_count += length;
                 lists.push((length, true));

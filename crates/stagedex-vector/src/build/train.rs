@@ -28,7 +28,7 @@ use crate::model::{ModelHeader, VectorModel, convert_to_scan_space, encode_centr
 use crate::projection::{Projection, get_code_shape};
 use crate::quantizer::Quantizer;
 use crate::simd::Kernels;
-use crate::transform::Transform;
+use crate::transform::{Transform, ZEROS};
 
 /// The number of sampled rows that are grouped at once.
 const CHUNK_ROW_COUNT: usize = 1024;
@@ -134,7 +134,10 @@ fn cluster_rows(
 /// Draws a part of the sample, and writes it transformed, with one section for each group.
 pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
     let (plan, model, mut row_count) = (step.plan, step.open_model()?, 0u64);
-    let matrix = CentroidMatrix::new(model.kernels, model.group_centroids());
+    // The origin is that of `Assigner`. With other rounding errors, the rows of a tight cluster could be
+    // assigned to groups that have no centroid in it.
+    let origin = &ZEROS[..model.padded_dimension()];
+    let matrix = CentroidMatrix::with_origin(model.kernels, model.group_centroids(), origin);
     let (mut groups, mut scratch) = (
         vec![Vec::new(); plan.group_count],
         DistanceScratch::default(),

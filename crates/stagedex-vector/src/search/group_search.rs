@@ -16,6 +16,7 @@ use super::pool::Neighbor;
 use super::prepared_query::PreparedQuery;
 use super::probe_rule::{MIN_RANK_RATIO, ProbeRule};
 use super::ranking::Ranking;
+use super::refine::refine_neighbors;
 use super::request::VectorQuery;
 use super::route::Route;
 use super::router::{RoutedList, Router};
@@ -54,6 +55,23 @@ const NARROWING_PER_DECADE: f32 = 0.4;
 const MAX_NARROWING: f32 = 1.0;
 /// The time of a search apart from its scans.
 const FIXED_NANOSECONDS: f64 = 50_000.0;
+/// Hits are dense if their centroids are this many times as far, relative to them, as is typical,
+const DENSE_DISTANCE_FACTOR: f32 = 3.0;
+/// or this many times as far as they are,
+const DENSE_DISTANCE_RATIO: f32 = 10.0;
+/// or if the scan passes this share of the rows, and this many for each hit.
+const DENSE_CANDIDATE_SHARE: f64 = 0.25;
+const DENSE_CANDIDATES_PER_HIT: f64 = 20.0;
+/// A rotated vector of few dimensions repeats its values, so the rounding errors of a lookup add up.
+const DENSE_SCAN_DEVIATIONS: f32 = 8.0;
+/// The lowest of many estimates are too low, so a bound among dense rows adds this many deviations.
+const DENSE_BOUND_DEVIATION_COUNT: f32 = 3.0;
+/// What the projection drops of a query and a row of one cluster is aligned, which makes the row's
+/// estimate too far. Calibration misses that if all neighbors of its queries have the same bias.
+const MIN_PROJECTED_SCAN_DEVIATIONS: f32 = 2.3;
+const MIN_EXTENSION_DEVIATIONS: f32 = 3.5;
+/// The centroids say less about the neighbors of a drifted query, so its probing widens.
+const SCORE_PER_DRIFT: f32 = 2.0;
 
 struct GroupSearch<'a, 'b> {
     request: &'a VectorQuery,
@@ -63,6 +81,9 @@ struct GroupSearch<'a, 'b> {
     parameters: &'a SearchParameters,
     row_fraction: f32,
     route: Option<&'a Route>,
+    /// Whether an earlier search found the neighbors closer together than the codes resolve. Their
+    /// errors are then correlated, and the calibrated thresholds do not apply.
+    is_dense: bool,
     scanner: Scanner<'a>,
     /// For each segment. Without positions, listed rows are scored by their original vectors.
     positions: OnceCell<Vec<Option<Arc<RowPositions>>>>,
@@ -80,8 +101,14 @@ pub fn search_group(
         .route
         .filter(|it| it.fits_segment(&segments[0]));
     let query = &PreparedQuery::new(&segments[0].model, &request.vector);
-    let bound = query.convert_to_bound(ranking.bound);
-    let mut search = GroupSearch {
+    if query.is_out_of_range() {
+        ranking.needs_exact_search = true;
+        return Ok(());
+    }
+    for segment in segments {
+        ranking.add_unbounded_lists(query, segment)?;
+    }
+    let create_search = |ranking: &Ranking<'_>, is_dense| GroupSearch {
         request,
         query,
         segments,
@@ -90,20 +117,116 @@ pub fn search_group(
         row_fraction: ranking.scope.row_fraction as f32,
         route,
         positions: OnceCell::new(),
-        scanner: Scanner::new(query, ranking.limit, bound, context),
+        is_dense,
+        scanner: create_scanner(request, query, ranking, context),
     };
-    search.scanner.set_thresholds(&search.parameters.table);
+    let mut search = create_search(ranking, false);
     // The cost of probing depends on how far the filter's rows are, which only probing shows.
-    if search.is_listing_cheaper(2.0 * search.estimate_unfiltered_nanoseconds())
-        || !search.probe_lists()?
-    {
-        search.score_listed_rows(ranking)?;
+    let is_listed = search.is_listing_cheaper(2.0 * search.estimate_unfiltered_nanoseconds());
+    let is_listed = search.scan_rows(is_listed, ranking)?;
+    let has_dense_hits = search.has_dense_hits();
+    let mut rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
+    if has_dense_hits || rows.is_bound_uncertain(ranking.limit) {
+        ranking.statistics += search.scanner.statistics;
+        search = create_search(ranking, true);
+        search.scanner.pool.bound_deviation_count = DENSE_BOUND_DEVIATION_COUNT;
+        search.scan_rows(is_listed, ranking)?;
+        rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
     }
-    search.scanner.rescore_deferred()?;
-    ranking.add_neighbors(query, &mut search.scanner)
+    ranking.add_neighbors(query, &search.scanner, rows)
+}
+
+/// Scans the lists that the searches of `segments` skipped in the partitions of the hits. A copy of a
+/// hit is in the same partition, and may have a smaller key.
+pub fn search_hit_partitions(
+    request: &VectorQuery,
+    segments: &[OpenSegment<'_>],
+    ranking: &mut Ranking<'_>,
+    context: &dyn SearchContext,
+) -> Result<()> {
+    for (segment, lists) in ranking.list_skipped_lists(segments) {
+        let query = &PreparedQuery::new(&segment.model, &request.vector);
+        let mut scanner = create_scanner(request, query, ranking, context);
+        scanner.set_thresholds(&Thresholds::EXHAUSTIVE);
+        for list in lists.into_iter().filter(|list| !query.is_unbounded(list)) {
+            let index = scanner.open_list(segment.get_file(list.file)?, list, 1.0, None);
+            if scanner.can_have_hits(index) {
+                scanner.queue_list(index)?;
+            }
+        }
+        scanner.scan_queued_rows()?;
+        scanner.rescore_deferred()?;
+        let rows = refine_neighbors(&mut scanner, ranking.scope)?;
+        ranking.add_neighbors(query, &scanner, rows)?;
+    }
+    Ok(())
+}
+
+fn create_scanner<'a>(
+    request: &VectorQuery,
+    query: &'a PreparedQuery<'a>,
+    ranking: &Ranking<'_>,
+    context: &'a dyn SearchContext,
+) -> Scanner<'a> {
+    let bound = query.convert_to_bound(ranking.bound);
+    let mut scanner = Scanner::new(query, ranking.limit, bound, context);
+    scanner.is_repeatable = request.is_repeatable;
+    scanner
 }
 
 impl GroupSearch<'_, '_> {
+    /// Fills the pool. Returns whether it listed the filter's rows, as it does if `is_listed`.
+    fn scan_rows(&mut self, is_listed: bool, ranking: &mut Ranking<'_>) -> Result<bool> {
+        self.set_thresholds(self.parameters.table);
+        let is_listed = is_listed || !self.probe_lists()?;
+        if is_listed {
+            self.score_listed_rows(ranking)?;
+        } else {
+            ranking.hit_share = ranking.hit_share.min(self.estimate_hit_share());
+        }
+        ranking.record_probed_lists(self.segments, (!is_listed).then_some(&self.scanner));
+        self.scanner.rescore_deferred()?;
+        Ok(is_listed)
+    }
+
+    /// Widens the calibrated deviations where they hold only for queries like the calibration's.
+    fn set_thresholds(&mut self, mut thresholds: Thresholds) {
+        let (calibrated_count, table) = (thresholds.extension_deviations, self.parameters.table);
+        if self.query.model.shape.is_projected {
+            thresholds.scan_deviations +=
+                (MIN_PROJECTED_SCAN_DEVIATIONS - table.scan_deviations).max(0.0);
+            thresholds.extension_deviations +=
+                (MIN_EXTENSION_DEVIATIONS - table.extension_deviations).max(0.0);
+        }
+        if self.is_dense {
+            thresholds = thresholds.combine_with(Thresholds::EXHAUSTIVE, f32::max);
+            thresholds.scan_deviations = thresholds.scan_deviations.max(DENSE_SCAN_DEVIATIONS);
+        }
+        self.scanner.alignment_weight = calibrated_count / thresholds.extension_deviations;
+        self.scanner.set_thresholds(&thresholds);
+    }
+
+    fn has_dense_hits(&mut self) -> bool {
+        let selectivities = self.segments.iter().map(|it| it.filter.selectivity());
+        let Scanner {
+            pool,
+            lists,
+            bounded_counts,
+            ..
+        } = &mut self.scanner;
+        let match_count = bounded_counts.candidate_count as f64 * selectivities.fold(0.0, f64::max);
+        // A projected scan passes as many rows if the query has a long tail.
+        let has_many_candidates = !self.query.model.shape.is_projected
+            && bounded_counts.compute_share() > DENSE_CANDIDATE_SHARE
+            && match_count > DENSE_CANDIDATES_PER_HIT * pool.limit as f64;
+        let ratio =
+            DENSE_DISTANCE_RATIO.min(DENSE_DISTANCE_FACTOR * (1.0 - self.parameters.min_excess));
+        let max_distance = ratio.powi(2) * pool.bound;
+        let is_far =
+            |hit: &Neighbor| lists[hit.candidate.list as usize].centroid_distance > max_distance;
+        has_many_candidates || !self.query.is_dot && pool.select_hits().iter().any(is_far)
+    }
+
     fn estimate_unfiltered_nanoseconds(&self) -> f64 {
         let estimate = |segment: &OpenSegment<'_>| {
             estimate_scan_nanoseconds(self.request, &segment.metadata, segment.directory.row_count)
@@ -144,7 +267,7 @@ impl GroupSearch<'_, '_> {
             let row_count = candidate_count
                 .min(segment.filter.selectivity() * segment.directory.row_count as f64);
             nanoseconds += candidate_count * CANDIDATE_NANOSECONDS;
-            nanoseconds += if self.get_positions()[index].is_some() {
+            nanoseconds += if self.request.is_repeatable || self.get_positions()[index].is_some() {
                 let list_count = row_count.min(segment.directory.lists.len() as f64);
                 let bytes = row_count * (get_sparse_row_bytes(self.query.model.shape) as f64)
                     + list_count * self.query.model.centroid_bytes as f64;
@@ -159,14 +282,20 @@ impl GroupSearch<'_, '_> {
     /// Replaces the rows found so far.
     fn score_listed_rows(&mut self, ranking: &mut Ranking<'_>) -> Result<()> {
         self.scanner.clear_rows();
-        self.scanner.set_thresholds(
-            &self
-                .parameters
+        self.set_thresholds(
+            self.parameters
                 .table
                 .combine_with(self.parameters.shard, f32::max),
         );
         for (segment, positions) in self.segments.iter().zip(self.get_positions().to_vec()) {
             let addresses = segment.filter.list_rows()?;
+            let positions = match positions {
+                None if self.request.is_repeatable && !addresses.is_empty() => {
+                    Some(RowPositions::get_or_create(segment.segment, self.context)?)
+                        .filter(|it| it.is_usable())
+                }
+                positions => positions,
+            };
             let Some(positions) = positions else {
                 ranking.add_exact_rows(segment.index, addresses)?;
                 continue;
@@ -183,6 +312,9 @@ impl GroupSearch<'_, '_> {
                     self.query.model.prefetch_centroid(
                         segment.directory.lists[upcoming as usize].partition as usize,
                     );
+                }
+                if self.query.is_unbounded(list) {
+                    continue;
                 }
                 let list = self
                     .scanner
@@ -236,7 +368,9 @@ impl GroupSearch<'_, '_> {
             if !has_partitions && sublist_count == 0 {
                 break;
             }
+            let earlier_counts = self.scanner.bounded_counts;
             self.scanner.scan_queued_rows()?;
+            let round_counts = self.scanner.bounded_counts.subtract(earlier_counts);
             // Without enough hits yet, most of the probing is still to come.
             let factor = if self.scanner.pool.bound.is_finite() {
                 1.0
@@ -246,7 +380,20 @@ impl GroupSearch<'_, '_> {
             if self.is_listing_cheaper(f64::from(factor) * self.estimate_elapsed_nanoseconds()) {
                 return Ok(false);
             }
-            rules = self.create_rules(&sublists);
+            let calibration = &self.segments[0].metadata.calibration;
+            rules = self.create_rules(
+                &sublists,
+                router.get_nearest_distance().map_or(0.0, |it| {
+                    calibration.measure_drift(it, self.scanner.pool.bound)
+                }),
+            );
+            // Sub-centroids do not resolve rows that the scan does not, so such rows may be in any sublist.
+            if self.is_dense
+                && (sublist_count == 0
+                    || round_counts.compute_share() > DENSE_CANDIDATE_SHARE / 4.0)
+            {
+                rules[1].hit_distance = f32::INFINITY;
+            }
             probed_sublist_count += sublist_count;
             partition_count = (ROUND_GROWTH * partition_count).min(MAX_ROUND_PARTITION_COUNT);
         }
@@ -255,7 +402,7 @@ impl GroupSearch<'_, '_> {
     }
 
     fn estimate_elapsed_nanoseconds(&self) -> f64 {
-        let factor = if self.scanner.is_reading {
+        let factor = if self.scanner.is_reading && !self.request.is_repeatable {
             READ_COST_FACTOR
         } else {
             1.0
@@ -315,15 +462,15 @@ impl GroupSearch<'_, '_> {
     }
 
     /// Returns the rules for partitions and for sublists.
-    fn create_rules(&mut self, sublists: &SublistQueue) -> [ProbeRule; 2] {
+    fn create_rules(&mut self, sublists: &SublistQueue, drift: f32) -> [ProbeRule; 2] {
         let (hit_count, mut thresholds) = self.choose_thresholds();
-        let narrowing = self.compute_filter_narrowing();
+        let narrowing = self.compute_filter_narrowing() - SCORE_PER_DRIFT * drift;
         thresholds.partition_score -= narrowing;
         thresholds.sublist_score -= narrowing;
         if self.request.nprobes.is_some() {
             thresholds.partition_score = f32::NEG_INFINITY;
         }
-        self.scanner.set_thresholds(&thresholds);
+        self.set_thresholds(thresholds);
         let Scanner { pool, lists, .. } = &mut self.scanner;
         let (is_dot, (hits, bound)) = (self.query.is_dot, pool.select_first_hits(hit_count));
         let hits = hits.iter();
@@ -410,7 +557,7 @@ impl GroupSearch<'_, '_> {
                 }
                 let is_clustered =
                     sublists.is_some() && list.sublist_count > 0 && !self.is_sparse(file, list);
-                if !self.scanner.may_have_matches(file, list) {
+                if self.query.is_unbounded(list) || !self.scanner.may_have_matches(file, list) {
                     continue;
                 }
                 let index = self

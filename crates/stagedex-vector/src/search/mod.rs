@@ -20,6 +20,7 @@ mod row_positions;
 mod scanner;
 mod sublist_queue;
 mod survey;
+mod uncertainty;
 
 use std::cmp::Reverse;
 
@@ -39,6 +40,7 @@ pub use request::{
 };
 pub use route::Route;
 pub use row_positions::RowPositions;
+pub use uncertainty::{RepeatOptions, ShardEstimates};
 
 pub(crate) use open_segment::OpenFile;
 pub(crate) use prepared_query::{Estimate, PreparedQuery};
@@ -63,10 +65,13 @@ pub fn search_segments(
             segments.extend(OpenSegment::open(index, segment, metadata, rows, context)?);
         }
     }
+    for segment in &mut segments {
+        segment.uses_prefilter = !query.is_repeatable;
+    }
     let Some(first) = segments.first() else {
         return Ok(SearchResult::default());
     };
-    let mut ranking = Ranking::new(query, scope, &first.metadata, context);
+    let mut ranking = Ranking::new(query, scope, first.metadata.metric, context);
     // The hits of the largest segment bound the search of the others most tightly.
     segments.sort_by_key(|segment| Reverse(segment.directory.row_count));
     let mut searched = Vec::with_capacity(segments.len());
@@ -79,9 +84,12 @@ pub fn search_segments(
             other.segment.files[MODEL_FILE_INDEX] == *model_file
                 && can_use_calibration(&other.metadata, &calibration)
         }));
-        group_search::search_group(query, &searched[start..], &mut ranking, context)?;
+        if !ranking.needs_exact_search {
+            group_search::search_group(query, &searched[start..], &mut ranking, context)?;
+        }
     }
-    if ranking.is_out_of_range {
+    group_search::search_hit_partitions(query, &searched, &mut ranking, context)?;
+    if ranking.needs_exact_search {
         ranking.search_exactly(&searched)?;
     }
     ranking.finish()

@@ -28,6 +28,8 @@ pub struct OpenSegment<'a> {
     pub metadata: SegmentMetadata,
     pub model: Arc<VectorModel>,
     pub directory: Arc<Directory>,
+    /// Whether a file may have a prefilter, which only some nodes hold.
+    pub uses_prefilter: bool,
     context: &'a dyn SearchContext,
     files: Vec<OnceCell<Box<OpenFile<'a>>>>,
 }
@@ -63,7 +65,30 @@ impl<'a> OpenFile<'a> {
     }
 
     pub fn read_addresses(&self, files: &dyn FileSource) -> Result<Vec<RowAddress>> {
-        let range = self.layout.find_details(&self.layout.all_rows());
+        self.read_row_addresses(&self.layout.all_rows(), files)
+    }
+
+    /// Returns the addresses of those of `rows` that pass the filter.
+    pub fn select_addresses(
+        &self,
+        rows: Range<u32>,
+        files: &dyn FileSource,
+    ) -> Result<Vec<RowAddress>> {
+        let mut addresses =
+            self.read_row_addresses(&(rows.start as usize..rows.end as usize), files)?;
+        let mut matches = vec![false; addresses.len()];
+        self.filter.test_rows(&addresses, &mut matches);
+        let mut matches = matches.into_iter();
+        addresses.retain(|_| matches.next() == Some(true));
+        Ok(addresses)
+    }
+
+    fn read_row_addresses(
+        &self,
+        rows: &Range<usize>,
+        files: &dyn FileSource,
+    ) -> Result<Vec<RowAddress>> {
+        let range = self.layout.find_details(rows);
         let batch = RangeBatch::read(files, [(self, range.clone())].into_iter(), |_, it| it)?;
         let content = batch.create_cursor().take_range(self, range);
         let starts = (0..content.len()).step_by(self.layout.get_details_bytes());
@@ -108,6 +133,7 @@ impl<'a> OpenSegment<'a> {
             metadata,
             model,
             directory,
+            uses_prefilter: true,
             context,
             files: (0..file_count).map(|_| OnceCell::new()).collect(),
         }))
@@ -148,7 +174,10 @@ impl<'a> OpenSegment<'a> {
             return Err(create_error());
         }
         let selectivity = self.filter.selectivity();
-        let prefilter = self.filter.open_prefilter(file_index);
+        let prefilter = self
+            .uses_prefilter
+            .then(|| self.filter.open_prefilter(file_index))
+            .flatten();
         Ok(OpenFile {
             segment_index: self.index,
             file,

@@ -8,8 +8,8 @@ use super::prepared_query::Estimate;
 use super::priority_queue::Item;
 use crate::kernels::Candidate;
 
-/// Bounds the rows beyond twice the limit whose original vectors a search may read.
-const MAX_EXTRA_ROW_COUNT: usize = 1000;
+/// Bounds the memory of the rows beyond twice the limit.
+const MAX_EXTRA_ROW_COUNT: usize = 1 << 18;
 /// Rows within this many standard deviations of the last hit count as crowding it. They are more than
 /// can change places with it, so that their number varies little by chance.
 pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
@@ -26,8 +26,12 @@ pub struct Pool {
     pub limit: usize,
     /// A row is kept if its distance is within this many standard deviations of the bound.
     pub deviation_count: f32,
-    /// The most rows that are kept, apart from ties.
+    /// The standard deviations that the bound adds to the distance of the last hit.
+    pub bound_deviation_count: f32,
+    /// The most rows that are kept.
     pub max_row_count: usize,
+    /// The smallest distance that a row which was dropped because of that may have.
+    min_dropped_distance: f32,
     neighbors: Vec<Neighbor>,
     /// `neighbors` is pruned when it reaches this length.
     max_length: usize,
@@ -44,7 +48,9 @@ impl Pool {
         Self {
             limit,
             deviation_count: CROWDING_DEVIATION_COUNT,
+            bound_deviation_count: 1.0,
             max_row_count: 2 * limit + MAX_EXTRA_ROW_COUNT,
+            min_dropped_distance: f32::INFINITY,
             neighbors: Vec::new(),
             max_length: 4 * limit,
             upper_estimates: BinaryHeap::new(),
@@ -68,7 +74,10 @@ impl Pool {
             let item = Item::new(lower_bound, neighbor.distance.value.to_bits());
             self.overestimates.push(item);
         }
-        let upper_estimate = neighbor.distance.add_deviations(1.0).min(f32::MAX);
+        let upper_estimate = neighbor
+            .distance
+            .add_deviations(self.bound_deviation_count)
+            .min(f32::MAX);
         self.upper_estimates.push(Item::new(upper_estimate, 0));
         if self.upper_estimates.len() > self.limit {
             self.upper_estimates.pop();
@@ -109,7 +118,9 @@ impl Pool {
         if !has_more_hits || self.bound == f32::INFINITY {
             return (hits, self.bound);
         }
-        let upper_estimates = hits.iter().map(|hit| hit.distance.add_deviations(1.0));
+        let upper_estimates = hits
+            .iter()
+            .map(|hit| hit.distance.add_deviations(self.bound_deviation_count));
         (
             hits,
             upper_estimates.fold(f32::MIN, f32::max).min(self.bound),
@@ -127,6 +138,11 @@ impl Pool {
         std::mem::take(&mut self.neighbors)
     }
 
+    /// Returns whether a row that may be a hit was dropped, because there were too many.
+    pub fn has_overflowed(&self) -> bool {
+        self.min_dropped_distance < self.bound
+    }
+
     /// Moves the nearest `count` rows to the front, and returns the distance of the next.
     fn select_nearest(&mut self, count: usize) -> Option<f32> {
         let compare = |a: &Neighbor, b: &Neighbor| a.distance.value.total_cmp(&b.distance.value);
@@ -141,13 +157,15 @@ impl Pool {
     }
 
     fn prune_neighbors(&mut self) {
-        let next_distance = self.select_nearest(self.max_row_count);
-        // Overflowing distances all tie, and are not ranked by their keys.
-        let max_distance = next_distance.map_or(f32::MAX, |it| it.min(f32::MAX.next_down()));
         let mut neighbors = std::mem::take(&mut self.neighbors);
-        neighbors
-            .retain(|neighbor| neighbor.distance.value <= max_distance && self.admits(neighbor));
-        self.max_length = self.max_length.max(2 * neighbors.len());
+        neighbors.retain(|neighbor| self.admits(neighbor));
         self.neighbors = neighbors;
+        if self.select_nearest(self.max_row_count).is_some() {
+            for dropped in self.neighbors.drain(self.max_row_count..) {
+                let distance = dropped.distance.add_deviations(-self.deviation_count);
+                self.min_dropped_distance = self.min_dropped_distance.min(distance);
+            }
+        }
+        self.max_length = self.max_length.max(2 * self.neighbors.len());
     }
 }

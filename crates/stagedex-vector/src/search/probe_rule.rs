@@ -215,7 +215,7 @@ pub struct Frontier {
     queue: PriorityQueue,
     /// Under dot, the order depends on the bound, so each round fills `queue` from these.
     wide_clusters: Vec<WideCluster>,
-    nearest_distance: f32,
+    pub nearest_distance: f32,
     /// The threshold plus the widening.
     max_score: f32,
     /// A cluster up to this priority is admitted while the rank is at most `safe_rank`.

@@ -2,28 +2,47 @@
 //! cannot.
 
 use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stagedex_core::{Key, Metric, Result, RowAddress};
 use stagedex_index::{AllRows, Hit, SearchContext, StoredKeyColumn, read_stored_keys};
 
 use super::exact::ExactSearch;
 use super::open_segment::{OpenFile, OpenSegment};
-use super::pool::CROWDING_DEVIATION_COUNT;
-use super::prepared_query::PreparedQuery;
-use super::refine::refine_neighbors;
-use super::request::{SearchResult, SearchScope, SearchStatistics, VectorQuery, compare_hits};
+use super::pool::{CROWDING_DEVIATION_COUNT, Neighbor};
+use super::prepared_query::{MAX_PRECISE_DISTANCE, PreparedQuery};
+use super::refine::RefinedRows;
+use super::request::{SearchResult, SearchScope, SearchStatistics, VectorQuery};
 use super::scanner::Scanner;
-use crate::calibration::{CALIBRATED_LIMIT, SearchParameters};
-use crate::directory::SegmentMetadata;
+use super::uncertainty::{ShardEstimates, ValueEstimate, compute_hit_bound, is_order_uncertain};
+use crate::calibration::CALIBRATED_LIMIT;
+use crate::directory::{List, MODEL_FILE_INDEX};
+use crate::transform::MAX_NORM;
 
 /// The standard deviation of a distance, relative to it, up to which it counts as precise.
 const MAX_RELATIVE_DEVIATION: f64 = 0.01;
+/// An inner product beyond this many times the middle hit's does not excuse the errors of others.
+const MAX_MAGNITUDE_RATIO: f64 = 10.0;
+/// Bounds the reads that check a uniform list whose first rows are equal.
+const MAX_CHECKED_COPY_COUNT: u32 = 4096;
 
 struct RankedRow {
     segment_index: usize,
     hit: Hit,
+    table_address: RowAddress,
     /// The standard deviation of the hit's value.
     deviation: f64,
+    /// `None` if the value is exact.
+    partition: Option<u32>,
+}
+
+impl RankedRow {
+    fn get_estimate(&self) -> ValueEstimate {
+        ValueEstimate {
+            value: self.hit.value,
+            deviation: self.deviation,
+        }
+    }
 }
 
 pub struct Ranking<'a> {
@@ -35,30 +54,38 @@ pub struct Ranking<'a> {
     pub limit: usize,
     /// The estimated value of the last hit so far.
     pub bound: f64,
-    parameters: SearchParameters,
+    /// The smallest share of the table's hits for which a search probed.
+    pub hit_share: f32,
     rows: Vec<RankedRow>,
-    /// Whether the distance of a hit was outside the range of `f32`.
-    pub is_out_of_range: bool,
-    statistics: SearchStatistics,
+    /// The file and the first row of each list that was probed, by the index of its segment. A segment
+    /// whose selected rows were all scored has no entry.
+    probed_lists: BTreeMap<usize, Vec<(u32, u32)>>,
+    /// Whether the distance of a hit was out of range, or more rows may be hits than a pool holds.
+    pub needs_exact_search: bool,
+    /// Whether a uniform list had near-duplicates. Those in other lists need exact values too.
+    has_near_duplicates: bool,
+    pub statistics: SearchStatistics,
 }
 
 impl<'a> Ranking<'a> {
     pub fn new(
         request: &'a VectorQuery,
         scope: &'a SearchScope<'a>,
-        metadata: &SegmentMetadata,
+        metric: Metric,
         context: &'a dyn SearchContext,
     ) -> Self {
         Self {
             request,
             scope,
             context,
-            metric: metadata.metric,
+            metric,
             bound: f64::INFINITY,
-            parameters: metadata.calibration.parameters,
+            hit_share: 1.0,
             limit: request.limit.max(CALIBRATED_LIMIT),
             rows: Vec::new(),
-            is_out_of_range: false,
+            probed_lists: BTreeMap::new(),
+            needs_exact_search: false,
+            has_near_duplicates: false,
             statistics: SearchStatistics::default(),
         }
     }
@@ -66,44 +93,142 @@ impl<'a> Ranking<'a> {
     pub fn add_neighbors(
         &mut self,
         query: &PreparedQuery<'_>,
-        scanner: &mut Scanner<'_>,
+        scanner: &Scanner<'_>,
+        rows: RefinedRows,
     ) -> Result<()> {
-        self.is_out_of_range |=
-            scanner.pool.bound == f32::MAX || query.has_underflow(scanner.pool.bound);
-        self.bound = self.bound.min(query.convert_to_value(scanner.pool.bound));
-        if query.model.shape.is_projected {
-            self.rank_exactly(refine_neighbors(scanner, self.scope)?)?;
+        let (mut neighbors, bound) = (rows.neighbors, rows.bound);
+        let is_precise = |distance: f32| distance <= MAX_PRECISE_DISTANCE;
+        self.needs_exact_search |= bound.is_finite() && !is_precise(bound)
+            || query.has_underflow(bound)
+            || scanner.pool.has_overflowed();
+        if self.needs_exact_search {
+            self.statistics += scanner.statistics;
+            return Ok(());
         }
-        let neighbors = scanner.pool.take_neighbors();
-        let candidates = neighbors.iter().map(|neighbor| neighbor.candidate);
-        let rows = candidates.map(|it| (scanner.lists[it.list as usize].file, it.row as usize));
-        let rows: Vec<_> = rows.collect();
-        let keys = read_keys(&rows, self.context)?;
-        for ((neighbor, (file, _)), key) in neighbors.iter().zip(rows).zip(keys) {
-            self.is_out_of_range |= neighbor.distance.value.abs() == f32::MAX
-                && neighbor.distance.value <= scanner.pool.bound;
+        self.bound = self.bound.min(query.convert_to_value(bound));
+        self.rank_exactly(rows.missing_rows)?;
+        self.check_truncated_lists(query, scanner, &mut neighbors)?;
+        let get_list = |neighbor: &Neighbor| &scanner.lists[neighbor.candidate.list as usize];
+        let is_undecided = |neighbor: &mut Neighbor| {
+            let metadata = &self.scope.segments[get_list(neighbor).file.segment_index].metadata;
+            let (distance, typical_distance) =
+                (neighbor.distance, metadata.calibration.centroid_distance);
+            // The code of a row far from its centroid is also that of rows at a typical distance.
+            let is_coarse_copy = !query.is_dot
+                && distance.value == 0.0
+                && typical_distance > 0.0
+                && distance.deviation > MAX_RELATIVE_DEVIATION as f32 * typical_distance;
+            is_coarse_copy || !is_precise(distance.value)
+        };
+        let undecided = neighbors.extract_if(.., is_undecided);
+        let undecided = undecided
+            .map(|it| (get_list(&it).file.segment_index, it.address))
+            .collect();
+        self.rank_exactly(undecided)?;
+        let rows = neighbors
+            .iter()
+            .map(|it| (get_list(it).file, it.candidate.row as usize));
+        let keys = read_keys(&rows.collect::<Vec<_>>(), self.context)?;
+        for (neighbor, key) in neighbors.iter().zip(keys) {
+            let list = get_list(neighbor);
             self.rows.push(RankedRow {
-                segment_index: file.segment_index,
+                segment_index: list.file.segment_index,
                 hit: Hit {
                     address: neighbor.address,
                     key,
                     value: query.convert_to_value(neighbor.distance.value),
                 },
+                table_address: list.file.filter.get_table_address(neighbor.address),
                 deviation: query.value_factor * f64::from(neighbor.distance.deviation),
+                partition: Some(list.list.partition),
             });
         }
         self.statistics += scanner.statistics;
         Ok(())
     }
 
+    /// The rows of a uniform list have equal codes, but may be near-duplicates. Unless the original
+    /// vectors of its `neighbors` show copies, this replaces those with the list's nearest rows.
+    fn check_truncated_lists(
+        &mut self,
+        query: &PreparedQuery<'_>,
+        scanner: &Scanner<'_>,
+        neighbors: &mut Vec<Neighbor>,
+    ) -> Result<()> {
+        for &index in &scanner.truncated_lists {
+            let is_in_list = |neighbor: &Neighbor| neighbor.candidate.list == index;
+            let Some(first) = neighbors.iter().find(|it| is_in_list(it)) else {
+                continue;
+            };
+            let (file, list) = (scanner.get_file(index), &scanner.lists[index as usize].list);
+            let deviation = query.value_factor * f64::from(first.distance.deviation);
+            let addresses = neighbors
+                .iter()
+                .filter(|it| is_in_list(it))
+                .map(|it| it.address);
+            let hits = self.find_exact_hits(file.segment_index, addresses.collect())?;
+            let value = hits.first().map_or(0.0, |hit| hit.value);
+            // A later row may equal a query that is this near, unless the first ones do.
+            let may_have_query = !query.is_dot && value > 0.0 && value < deviation;
+            if hits.iter().any(|hit| hit.value != value)
+                || may_have_query && list.row_count <= MAX_CHECKED_COPY_COUNT
+            {
+                neighbors.retain(|neighbor| !is_in_list(neighbor));
+                self.has_near_duplicates = true;
+                self.add_exact_list(file, list)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the lists of `segment` for which [`PreparedQuery::is_unbounded`] holds.
+    pub fn add_unbounded_lists(
+        &mut self,
+        query: &PreparedQuery<'_>,
+        segment: &OpenSegment<'_>,
+    ) -> Result<()> {
+        let directory = &segment.directory;
+        if query.is_dot
+            && query.model.get_centroid_norms().1 + directory.max_radius >= MAX_NORM / 2.0
+        {
+            for list in directory.lists.iter().filter(|it| query.is_unbounded(it)) {
+                self.add_exact_list(segment.get_file(list.file)?, list)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_exact_list(&mut self, file: &OpenFile<'_>, list: &List) -> Result<()> {
+        let addresses = file.select_addresses(list.rows(), self.context.files())?;
+        self.add_exact_rows(file.segment_index, addresses)
+    }
+
     /// Adds the nearest of `addresses` by their original vectors.
     pub fn add_exact_rows(
         &mut self,
         segment_index: usize,
-        mut addresses: Vec<RowAddress>,
+        addresses: Vec<RowAddress>,
     ) -> Result<()> {
+        let rows = self.scope.segments[segment_index].rows;
+        let create_row = |hit: Hit| RankedRow {
+            segment_index,
+            table_address: rows.get_table_address(hit.address),
+            hit,
+            deviation: 0.0,
+            partition: None,
+        };
+        let hits = self.find_exact_hits(segment_index, addresses)?;
+        self.rows.extend(hits.into_iter().map(create_row));
+        Ok(())
+    }
+
+    fn find_exact_hits(
+        &mut self,
+        segment_index: usize,
+        mut addresses: Vec<RowAddress>,
+    ) -> Result<Vec<Hit>> {
         if addresses.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         addresses.sort_unstable();
         self.statistics.exact_row_count += addresses.len() as u64;
@@ -113,78 +238,171 @@ impl<'a> Ranking<'a> {
             self.context.check_cancellation()?;
             search.add_batch(&batch, &AllRows)
         })?;
-        let create_row = |hit| RankedRow {
-            segment_index,
-            hit,
-            deviation: 0.0,
-        };
-        self.rows
-            .extend(search.finish().into_iter().map(create_row));
-        Ok(())
+        Ok(search.finish())
     }
 
     /// Replaces the rows with the result of an exact search of `segments`.
     pub fn search_exactly(&mut self, segments: &[OpenSegment<'_>]) -> Result<()> {
         self.rows.clear();
+        self.hit_share = 1.0;
         for segment in segments {
             for file_number in 0..segment.file_count() {
-                let mut addresses = segment
-                    .get_file(file_number)?
-                    .read_addresses(self.context.files())?;
-                addresses.retain(|&address| segment.filter.contains(address));
+                let file = segment.get_file(file_number)?;
+                let addresses =
+                    file.select_addresses(0..file.layout.row_count, self.context.files())?;
                 self.add_exact_rows(segment.index, addresses)?;
-                self.truncate_rows(self.limit);
+                self.sort_rows();
+                self.rows.truncate(self.limit);
             }
         }
         Ok(())
     }
 
+    /// `scanner` is `None` if all selected rows of `segments` were scored.
+    pub fn record_probed_lists(
+        &mut self,
+        segments: &[OpenSegment<'_>],
+        scanner: Option<&Scanner<'_>>,
+    ) {
+        for segment in segments {
+            self.probed_lists.remove(&segment.index);
+        }
+        // One Euclidean search probes a partition in all of its segments.
+        let has_other_searches = segments.len() < self.scope.segments.len()
+            || segments.len() > 1 && self.metric == Metric::Dot;
+        if let Some(scanner) = scanner.filter(|_| has_other_searches) {
+            self.probed_lists
+                .extend(segments.iter().map(|it| (it.index, Vec::new())));
+            for it in &scanner.lists {
+                let lists = self.probed_lists.entry(it.file.segment_index).or_default();
+                lists.push((it.list.file, it.list.first_row));
+            }
+        }
+    }
+
+    /// Returns the lists that were not probed, although another segment has a hit in their partition.
+    pub fn list_skipped_lists<'b, 'c>(
+        &mut self,
+        segments: &'b [OpenSegment<'c>],
+    ) -> Vec<(&'b OpenSegment<'c>, Vec<&'b List>)> {
+        if self.probed_lists.is_empty() || self.needs_exact_search {
+            return Vec::new();
+        }
+        self.sort_rows();
+        let get_model_file =
+            |index: usize| &self.scope.segments[index].segment.files[MODEL_FILE_INDEX];
+        let mut skipped = Vec::new();
+        for segment in segments {
+            let Some(probed_lists) = self.probed_lists.get_mut(&segment.index) else {
+                continue;
+            };
+            probed_lists.sort_unstable();
+            let hits = self.rows.iter().take(self.limit).filter(|row| {
+                row.segment_index != segment.index
+                    && get_model_file(row.segment_index) == get_model_file(segment.index)
+            });
+            let partitions: BTreeSet<_> = hits.filter_map(|row| row.partition).collect();
+            let lists: Vec<_> = partitions
+                .into_iter()
+                .flat_map(|partition| segment.directory.find_list_indexes(partition))
+                .map(|index| &segment.directory.lists[index as usize])
+                .filter(|list| {
+                    probed_lists
+                        .binary_search(&(list.file, list.first_row))
+                        .is_err()
+                })
+                .collect();
+            skipped.extend((!lists.is_empty()).then_some((segment, lists)));
+        }
+        skipped
+    }
+
     pub fn finish(mut self) -> Result<SearchResult> {
-        self.rows.sort_by(compare_rows);
-        let is_order_uncertain = self.measure_crowding() > self.parameters.max_crowding;
-        if !is_order_uncertain {
-            self.rows.truncate(self.limit);
-        }
-        // An inner product can be arbitrarily near zero, so its error is relative to the largest.
-        let mut min_magnitude = 0.0f64;
-        for row in self.rows.iter().filter(|_| self.metric == Metric::Dot) {
-            let value = row.hit.value;
-            min_magnitude = min_magnitude.max(value.abs()).max((1.0 + value).abs());
-        }
-        let is_uncertain = |row: &mut RankedRow| {
-            let magnitude = row.hit.value.max(min_magnitude);
-            is_order_uncertain || row.deviation > MAX_RELATIVE_DEVIATION * magnitude
+        self.sort_rows();
+        let estimates: Vec<_> = self.rows.iter().map(RankedRow::get_estimate).collect();
+        // The merge tests the order of the rows of several shards.
+        let has_all_rows = self.scope.row_fraction >= 1.0;
+        let is_uncertain = self.has_near_duplicates
+            || self.is_crowded()
+            || has_all_rows && is_order_uncertain(&estimates, self.limit);
+        let hit_bound = compute_hit_bound(&estimates, self.limit);
+        let max_exact_value = match self.scope.exact_ranking_bound {
+            _ if is_uncertain => hit_bound,
+            Some(bound) => bound.min(hit_bound),
+            None => f64::NEG_INFINITY,
         };
-        let uncertain = self.rows.extract_if(.., is_uncertain);
+        // An inner product can be arbitrarily near zero, so its error is relative to the largest.
+        let get_magnitude = |value: f64| value.abs().max((1.0 + value).abs());
+        let hits = &estimates[..self.limit.min(estimates.len())];
+        let max_magnitude = hits
+            .iter()
+            .map(|it| get_magnitude(it.value))
+            .fold(0.0, f64::max);
+        let middle_magnitude = hits
+            .get(hits.len() / 2)
+            .map_or(0.0, |it| get_magnitude(it.value));
+        let typical_magnitude = max_magnitude.min(MAX_MAGNITUDE_RATIO * middle_magnitude);
+        let needs_exact_value = |row: &mut RankedRow| {
+            let (value, deviation) = (row.hit.value, row.deviation);
+            let is_imprecise = match self.metric {
+                Metric::Dot => {
+                    deviation > MAX_RELATIVE_DEVIATION * get_magnitude(value).max(typical_magnitude)
+                }
+                _ => {
+                    deviation > MAX_RELATIVE_DEVIATION * value && !row.get_estimate().may_be_copy()
+                }
+            };
+            let min_value = value - f64::from(CROWDING_DEVIATION_COUNT) * deviation;
+            row.partition.is_some()
+                && (min_value <= max_exact_value || is_imprecise && min_value <= hit_bound)
+        };
+        let uncertain = self.rows.extract_if(.., needs_exact_value);
         let uncertain = uncertain
             .map(|row| (row.segment_index, row.hit.address))
             .collect();
         self.rank_exactly(uncertain)?;
-        self.truncate_rows(self.request.limit);
+        self.sort_rows();
         // A filter reports a failed test this way.
         self.context.check_cancellation()?;
-        let hits = self
+        let estimates = self
             .rows
-            .into_iter()
-            .map(|row| (row.segment_index, row.hit));
+            .iter()
+            .take(2 * self.limit)
+            .map(RankedRow::get_estimate);
+        let estimates = ShardEstimates::new(estimates.collect(), self.hit_share);
+        let hits = self.rows.into_iter().take(self.request.limit);
         Ok(SearchResult {
-            hits: hits.collect(),
+            hits: hits.map(|row| (row.segment_index, row.hit)).collect(),
+            estimates,
             statistics: self.statistics,
         })
     }
 
-    /// Returns the number of rows that closely follow the last hit, divided by the limit. It is large
-    /// if the nearest rows are deleted, for example. Copies of one vector count once.
-    fn measure_crowding(&self) -> f32 {
-        let Some(rows @ [last, ..]) = self.rows.get(self.limit - 1..) else {
-            return 0.0;
+    /// Returns whether more rows closely follow the last hit than their segments' calibrations allow,
+    /// as when the nearest rows are deleted. Copies of one vector count once.
+    fn is_crowded(&self) -> bool {
+        let get_max_crowding = |row: &RankedRow| {
+            let metadata = &self.scope.segments[row.segment_index].metadata;
+            metadata.calibration.parameters.max_crowding
         };
-        let is_close = |row: &RankedRow| {
+        // The hits of a shard may be crowded by those of others.
+        let mut hits = self.rows.iter().take(self.limit);
+        if self.scope.row_fraction < 1.0 && hits.any(|row| get_max_crowding(row) == 0.0) {
+            return true;
+        }
+        let Some(rows @ [last, ..]) = self.rows.get(self.limit - 1..) else {
+            return false;
+        };
+        let is_close = |row: &&RankedRow| {
             let deviation = row.deviation.max(last.deviation);
             row.hit.value - last.hit.value < f64::from(CROWDING_DEVIATION_COUNT) * deviation
         };
         let distinct = rows.chunk_by(|a, b| a.hit.value == b.hit.value).skip(1);
-        distinct.filter(|copies| is_close(&copies[0])).count() as f32 / self.limit as f32
+        let close_rows = distinct.map(|copies| &copies[0]).filter(is_close);
+        close_rows
+            .map(|row| get_max_crowding(row).recip())
+            .sum::<f32>()
+            > self.limit as f32
     }
 
     /// Like [`Self::add_exact_rows`], for rows of any segments.
@@ -196,14 +414,19 @@ impl<'a> Ranking<'a> {
         Ok(())
     }
 
-    fn truncate_rows(&mut self, limit: usize) {
+    /// Also removes the repeats of a row that was ranked exactly twice.
+    fn sort_rows(&mut self) {
         self.rows.sort_by(compare_rows);
-        self.rows.truncate(limit);
+        self.rows.dedup_by(|a, b| compare_rows(a, b).is_eq());
     }
 }
 
 fn compare_rows(a: &RankedRow, b: &RankedRow) -> Ordering {
-    compare_hits(&a.hit, &b.hit).then(a.segment_index.cmp(&b.segment_index))
+    let [first, second] = [a, b].map(|row| (&row.hit.key, row.table_address, row.segment_index));
+    a.hit
+        .value
+        .total_cmp(&b.hit.value)
+        .then_with(|| first.cmp(&second))
 }
 
 fn read_keys(rows: &[(&OpenFile<'_>, usize)], context: &dyn SearchContext) -> Result<Vec<Key>> {

@@ -10,16 +10,43 @@ use crate::simd::prefetch_unaligned;
 
 /// The size of the codes that one read fetches at most.
 const MAX_READ_BYTES: usize = 2 << 20;
+/// With more rows within their errors of the hits, the lowest estimates are mostly error.
+const MAX_NEIGHBORS_PER_HIT: usize = 4;
 
-/// Replaces the pool of `scanner` with one of refined distances. Returns the segment's index and the
-/// address of each row that has no refine file.
-pub fn refine_neighbors(
-    scanner: &mut Scanner<'_>,
-    scope: &SearchScope<'_>,
-) -> Result<Vec<(usize, RowAddress)>> {
+/// The result of a scan, with the most precise distances that codes give.
+pub struct RefinedRows {
+    pub neighbors: Vec<Neighbor>,
+    /// The segment's index and the address of each projected row that has no refine file.
+    pub missing_rows: Vec<(usize, RowAddress)>,
+    /// The bound by which the scan rejected rows.
+    pub bound: f32,
+    /// The bound according to the refine codes, if enough rows have them.
+    refined_bound: Option<f32>,
+}
+
+impl RefinedRows {
+    /// Returns whether `bound` may be nearer than the last hit is, because it came from the lowest of
+    /// many estimates.
+    pub fn is_bound_uncertain(&self, limit: usize) -> bool {
+        self.neighbors.len() > MAX_NEIGHBORS_PER_HIT * limit
+            || self.refined_bound.is_some_and(|it| it > self.bound)
+    }
+}
+
+/// Takes the rows from the pool of `scanner`, and refines their distances if they are projected.
+pub fn refine_neighbors(scanner: &mut Scanner<'_>, scope: &SearchScope<'_>) -> Result<RefinedRows> {
     let (query, model) = (scanner.query, scanner.query.model);
+    let (candidates, bound) = (scanner.pool.take_neighbors(), scanner.pool.bound);
+    if !model.shape.is_projected {
+        return Ok(RefinedRows {
+            neighbors: candidates,
+            missing_rows: Vec::new(),
+            bound,
+            refined_bound: None,
+        });
+    }
     let (mut neighbors, mut requests, mut missing_rows) = (Vec::new(), Vec::new(), Vec::new());
-    for neighbor in scanner.pool.take_neighbors() {
+    for neighbor in candidates {
         let segment_index = scanner.get_file(neighbor.candidate.list).segment_index;
         let (rows, offset) = (
             scope.segments[segment_index].rows,
@@ -39,7 +66,7 @@ pub fn refine_neighbors(
     }
     scanner.statistics.refined_row_count += neighbors.len() as u64;
     scanner.statistics.scanned_bytes += (neighbors.len() * query.vector.len()) as u64;
-    scanner.pool = Pool::new(scanner.pool.limit, f32::INFINITY);
+    let mut pool = Pool::new(scanner.pool.limit, f32::INFINITY);
     let batch_length = MAX_READ_BYTES / query.vector.len();
     for (neighbors, requests) in neighbors
         .chunks(batch_length)
@@ -55,13 +82,18 @@ pub fn refine_neighbors(
             prefetch_unaligned(records.get(index + 2).map_or(&[][..], |next| next));
             if let Some(code) = RefineCode::decode(record, &model.header.transform) {
                 let distance = model.compute_refined_distance(&query.vector, code);
-                let distance = query.finish_distance(distance, code.squared_error);
-                scanner.pool.push(Neighbor {
+                let distance = query.finish_distance(distance, code.squared_error, None);
+                pool.push(Neighbor {
                     distance,
                     ..neighbor
                 });
             }
         }
     }
-    Ok(missing_rows)
+    Ok(RefinedRows {
+        neighbors: pool.take_neighbors(),
+        missing_rows,
+        bound,
+        refined_bound: Some(pool.bound).filter(|it| it.is_finite()),
+    })
 }

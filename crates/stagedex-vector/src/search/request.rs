@@ -7,6 +7,7 @@ use stagedex_core::{DerivedFile, Error, Metric, Result, RowAddress, Segment};
 use stagedex_index::{Hit, RowBatch, RowFilter};
 
 use super::route::Route;
+use super::uncertainty::ShardEstimates;
 use crate::directory::SegmentMetadata;
 use crate::vectors::{check_query_dimension, check_query_values};
 
@@ -17,6 +18,9 @@ pub struct VectorQuery {
     /// The number of partitions to scan, in place of the calibrated default. More are scanned only
     /// if these hold fewer than `limit` matching rows.
     pub nprobes: Option<u32>,
+    /// Whether the result must not depend on what the cache holds, which costs time. The
+    /// selectivities and candidate counts of the filters must then not depend on it either.
+    pub is_repeatable: bool,
 }
 
 /// The selected rows of one segment, and their data outside the index. Addresses hold the segment's
@@ -50,6 +54,8 @@ pub struct SearchScope<'a> {
     pub row_fraction: f64,
     /// The work that those calls share.
     pub route: Option<&'a Route>,
+    /// The original vectors rank every row whose value may be at most this.
+    pub exact_ranking_bound: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +84,7 @@ pub struct SearchResult {
     /// [`SearchScope::segments`]. A value is the squared Euclidean distance, `1 - cosine`, or minus
     /// the inner product, because small products would tie in `1 - dot`.
     pub hits: Vec<(usize, Hit)>,
+    pub estimates: ShardEstimates,
     pub statistics: SearchStatistics,
 }
 

@@ -93,6 +93,11 @@ impl<'a> Router<'a> {
         lists.len() > list_count
     }
 
+    /// Returns the distance of the nearest centroid so far, or `None` under dot.
+    pub fn get_nearest_distance(&self) -> Option<f32> {
+        (!self.query.is_dot).then_some(self.frontier.nearest_distance)
+    }
+
     /// Returns the size of the centroids that this search compared with the query.
     pub fn count_compared_bytes(&self) -> usize {
         if self.query.is_dot {

@@ -3,6 +3,8 @@
 //! A search with a rare filter then scores only the matching rows, without routing. See
 //! `journal/vector-cascade.md`.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use stagedex_core::{Result, RowAddress, Segment};
 use stagedex_index::{AllRows, SearchContext, compute_object_key};
@@ -82,6 +84,18 @@ impl RowPositions {
         Ok(Self {
             fragments,
             list_starts,
+        })
+    }
+
+    /// Creates the positions of `segment` unless the cache has them.
+    pub(super) fn get_or_create(
+        segment: &Segment,
+        context: &dyn SearchContext,
+    ) -> Result<Arc<Self>> {
+        context.get_typed_object(Self::get_key(segment), |_| {
+            let positions = Self::create(segment, context)?;
+            let size_bytes = positions.heap_bytes();
+            Ok((positions, size_bytes))
         })
     }
 

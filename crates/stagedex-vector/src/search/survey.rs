@@ -20,6 +20,8 @@ use crate::kernels::SublistScores;
 const NEIGHBOR_COUNT: usize = 20;
 /// The most rows that may be among those, given the errors of their distances.
 const MAX_CANDIDATE_COUNT: usize = 160;
+/// Bounds the memory of one of the hundreds of surveys that run together.
+const MAX_POOL_ROW_COUNT: usize = 1024;
 const DEVIATION_COUNT: f32 = 3.0;
 /// A sampled cluster stands for at most this fraction of the clusters before it.
 const SAMPLE_RESOLUTION: f32 = 0.2;
@@ -126,6 +128,7 @@ impl<'a> Surveyor<'a> {
             extension_deviations: DEVIATION_COUNT,
             ..Thresholds::EXHAUSTIVE
         });
+        scanner.pool.max_row_count = MAX_POOL_ROW_COUNT;
         let survey = Survey::default();
         Self { scanner, survey }
     }

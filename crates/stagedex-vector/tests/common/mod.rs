@@ -258,6 +258,7 @@ pub fn create_query(vector: &[f32], limit: usize) -> VectorQuery {
         vector: vector.to_vec(),
         limit,
         nprobes: None,
+        is_repeatable: false,
     }
 }
 

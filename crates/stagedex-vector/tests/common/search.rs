@@ -189,6 +189,7 @@ impl TestIndex {
                 rows,
             }],
             column_id: 1,
+            exact_ranking_bound: None,
             route,
             row_fraction: segment.fragment_ids.len() as f64 / self.table.batches.len() as f64,
         };

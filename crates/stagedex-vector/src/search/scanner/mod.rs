@@ -40,8 +40,8 @@ pub const MAX_BATCH_BYTES: usize = 32 << 20;
 /// Reading this many bytes takes about as long as a round trip to a cloud store.
 const MAX_READ_AHEAD_BYTES: usize = 16 << 20;
 const CANCELLATION_CHECK_BYTES: usize = 1 << 20;
-/// Bounds the reads of refine codes for rows that their projections do not tell apart.
-const MAX_REFINED_ROW_COUNT: usize = 1 << 15;
+/// The scan lowers its bounds by this many times [`OpenList::input_deviation`].
+const INPUT_DEVIATION_COUNT: f32 = 3.0;
 /// A squared tail norm up to this many times the typical one is ordinary.
 const MAX_ORDINARY_TAIL_RATIO: f32 = 2.5;
 /// The norm of a projected residual, divided by its scale.
@@ -68,7 +68,9 @@ pub struct OpenList<'a> {
     tail_square: f32,
     /// The result of [`compute_excess_tail`] for the query.
     excess_tail: f32,
-    /// What the scan subtracts from every lower bound because of that.
+    /// The result of [`PreparedQuery::compute_input_deviation`].
+    input_deviation: f32,
+    /// What the scan subtracts from every lower bound because of those two.
     scan_slack: f32,
 }
 
@@ -97,6 +99,27 @@ impl QueuedBlock {
     }
 }
 
+/// The rows that were scanned under a finite bound, and those that passed it.
+#[derive(Clone, Copy, Default)]
+pub struct ScanCounts {
+    row_count: usize,
+    pub candidate_count: usize,
+}
+
+impl ScanCounts {
+    pub fn subtract(self, earlier: Self) -> Self {
+        Self {
+            row_count: self.row_count - earlier.row_count,
+            candidate_count: self.candidate_count - earlier.candidate_count,
+        }
+    }
+
+    /// Returns the share of the rows that passed, which is 1 if none was scanned.
+    pub fn compute_share(self) -> f64 {
+        (self.candidate_count + 1) as f64 / (self.row_count + 1) as f64
+    }
+}
+
 pub struct Scanner<'a> {
     pub query: &'a PreparedQuery<'a>,
     pub context: &'a dyn SearchContext,
@@ -118,8 +141,15 @@ pub struct Scanner<'a> {
     has_empty_list: bool,
     /// Whether the file of any list is not loaded.
     pub is_reading: bool,
+    /// See [`super::VectorQuery::is_repeatable`].
+    pub is_repeatable: bool,
+    /// The uniform lists that have more selected rows than were queued.
+    pub truncated_lists: Vec<u32>,
     /// The number of rows that were passed to a filter.
     pub tested_row_count: usize,
+    pub bounded_counts: ScanCounts,
+    /// The share of the uncertainty from aligned tails that counts as a standard deviation.
+    pub alignment_weight: f32,
     pub pool: Pool,
     pub statistics: SearchStatistics,
 }
@@ -155,7 +185,11 @@ impl<'a> Scanner<'a> {
             deferred: Vec::new(),
             has_empty_list: false,
             is_reading: false,
+            is_repeatable: false,
+            truncated_lists: Vec::new(),
             tested_row_count: 0,
+            bounded_counts: ScanCounts::default(),
+            alignment_weight: 1.0,
             pool: Pool::new(limit, bound),
             statistics: SearchStatistics::default(),
         }
@@ -181,7 +215,6 @@ impl<'a> Scanner<'a> {
         self.scan_deviations = thresholds.scan_deviations;
         if self.extension_query.is_some() {
             self.pool.deviation_count = thresholds.extension_deviations;
-            self.pool.max_row_count = self.pool.max_row_count.max(MAX_REFINED_ROW_COUNT);
         }
     }
 
@@ -189,6 +222,14 @@ impl<'a> Scanner<'a> {
     pub fn clear_rows(&mut self) {
         self.pool.clear();
         self.deferred.clear();
+        self.truncated_lists.clear();
+    }
+
+    /// Returns whether rows are rescored in large batches, which saves round trips. The batches
+    /// decide which rows pass a bound, so a repeatable search has them even if its files are loaded.
+    #[inline]
+    fn uses_large_batches(&self) -> bool {
+        self.is_reading || self.is_repeatable
     }
 
     /// Returns `false` if the prefilter rejects all rows of `list`, which then needs no centroid.
@@ -235,10 +276,20 @@ impl<'a> Scanner<'a> {
             Some(&previous) => previous,
             None => self.measure_partition(file, list, ranked),
         };
+        let input_deviation = self
+            .query
+            .compute_input_deviation(list, opened.centroid_distance);
+        let tail_factor = if self.query.is_dot {
+            list.max_radius
+        } else {
+            self.query.get_product_weight()
+        };
         self.lists.push(OpenList {
             file,
             list: *list,
             partition_rank,
+            input_deviation,
+            scan_slack: opened.excess_tail * tail_factor + INPUT_DEVIATION_COUNT * input_deviation,
             ..opened
         });
         self.lists.len() as u32 - 1
@@ -292,19 +343,20 @@ impl<'a> Scanner<'a> {
             tail_deviation: weight * tail_deviation,
             tail_square: (full_square - scan_square).max(0.0),
             excess_tail,
-            scan_slack: excess_tail
-                * if query.is_dot {
-                    list.max_radius
-                } else {
-                    weight
-                },
+            input_deviation: 0.0,
+            scan_slack: 0.0,
         }
     }
 
     /// Returns `false` if the radius of an open list excludes all its rows.
     pub fn can_have_hits(&self, list: u32) -> bool {
-        let cluster = self.lists[list as usize].get_cluster();
-        let reachable_distance = RADIUS_MARGIN * (self.pool.bound.max(0.0).sqrt() + cluster.radius);
+        let list = &self.lists[list as usize];
+        let (cluster, bound) = (
+            list.get_cluster(),
+            self.pool.bound + INPUT_DEVIATION_COUNT * list.input_deviation,
+        );
+        let reachable_distance =
+            RADIUS_MARGIN * (bound.max(0.0).sqrt() + cluster.radius.min(f32::MAX));
         self.query.is_dot || cluster.distance.min(f32::MAX) <= reachable_distance.powi(2)
     }
 
@@ -475,7 +527,7 @@ impl<'a> Scanner<'a> {
 
     fn scan_blocks(&mut self, mut blocks: &[ScanBlock<'_>], sum_factor: f32) -> Result<()> {
         let kernels = self.query.model.kernels;
-        let min_rescored_count = if self.is_reading {
+        let min_rescored_count = if self.uses_large_batches() {
             MAX_CANDIDATE_COUNT
         } else {
             MIN_RESCORED_COUNT
@@ -489,7 +541,15 @@ impl<'a> Scanner<'a> {
                 UNBOUNDED_CHUNK_BLOCK_COUNT
             });
             let (table, candidates) = (&self.table, &mut self.candidates);
+            let earlier_count = candidates.len();
             kernels.scan_masked_blocks(table, blocks, count, sum_factor, bound, candidates);
+            if bound < f32::INFINITY {
+                let row_counts = blocks[..count]
+                    .iter()
+                    .map(|it| it.mask.count_ones() as usize);
+                self.bounded_counts.row_count += row_counts.sum::<usize>();
+                self.bounded_counts.candidate_count += candidates.len() - earlier_count;
+            }
             blocks = &blocks[count..];
             if self.candidates.len() >= min_rescored_count {
                 self.rescore_candidates()?;

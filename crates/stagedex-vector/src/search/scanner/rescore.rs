@@ -35,11 +35,11 @@ type RowValues<T> = SmallVec<[T; MAX_UNFILTERED_COUNT]>;
 
 impl<'a> Scanner<'a> {
     /// Queues the first copies of one vector that pass the filter. They are in order of key, so no
-    /// later one can be a hit.
+    /// later one can be a hit. Near-duplicates have equal codes too, which the ranking checks for.
     pub(super) fn queue_copies(&mut self, list: u32) -> Result<()> {
         let mut rows = self.lists[list as usize].list.rows();
-        let (mut selected, mut chunk_length) = (Vec::new(), self.pool.limit);
-        while selected.len() < self.pool.limit && !rows.is_empty() {
+        let (mut selected, mut chunk_length) = (Vec::new(), self.pool.limit + 1);
+        while selected.len() <= self.pool.limit && !rows.is_empty() {
             self.context.check_cancellation()?;
             let chunk = rows.by_ref().take(chunk_length);
             let chunk: Vec<_> = chunk
@@ -48,6 +48,9 @@ impl<'a> Scanner<'a> {
             let copies = chunk.iter().zip(self.filter_rows(&chunk)?);
             selected.extend(copies.filter_map(|(copy, address)| address.map(|_| copy.row)));
             chunk_length = (RESCORED_GROWTH * chunk_length).min(MAX_FILTERED_COUNT);
+        }
+        if selected.len() > self.pool.limit {
+            self.truncated_lists.push(list);
         }
         selected.truncate(self.pool.limit);
         self.queue_listed_rows(list, &selected);
@@ -58,7 +61,7 @@ impl<'a> Scanner<'a> {
     /// the final bound excludes most of them.
     pub(super) fn rescore_candidates(&mut self) -> Result<()> {
         // A deferred row of a file that is not loaded could take another round trip.
-        let deferred_deviations = if self.is_reading {
+        let deferred_deviations = if self.uses_large_batches() {
             0.0
         } else {
             (self.scan_deviations - EAGER_DEVIATIONS).max(0.0)
@@ -84,7 +87,12 @@ impl<'a> Scanner<'a> {
             let mut addresses = self.filter_rows(&candidates)?.into_iter();
             candidates.retain(|_| addresses.next().flatten().is_some());
         }
-        let mut count = self.pool.limit + if self.is_reading { MIN_READ_COUNT } else { 0 };
+        let mut count = self.pool.limit
+            + if self.uses_large_batches() {
+                MIN_READ_COUNT
+            } else {
+                0
+            };
         while !candidates.is_empty() {
             let mut start = 0;
             if candidates.len() / 4 > count && candidates.iter().any(Candidate::has_estimate) {
@@ -165,7 +173,7 @@ impl<'a> Scanner<'a> {
             };
             if self.pool.admits(&neighbor) {
                 neighbors.push(neighbor);
-                if neighbors.len() >= MAX_UNFILTERED_COUNT && !self.is_reading {
+                if neighbors.len() >= MAX_UNFILTERED_COUNT && !self.uses_large_batches() {
                     self.add_neighbors(&mut neighbors)?;
                 }
             }
@@ -262,7 +270,8 @@ impl<'a> Scanner<'a> {
         let product =
             self.query.get_product_weight() * candidate.scale * query.compute_product(extension);
         let variance = (candidate.scale * list.extension_deviation).powi(2)
-            + (factors.tail_norm * list.tail_deviation).powi(2);
+            + (factors.tail_norm * list.tail_deviation).powi(2)
+            + list.input_deviation.powi(2);
         let distance = self.get_scan_estimate(candidate) + factors.bias - product;
         let mut uncertainty = 0.0;
         if !self.query.is_dot {
@@ -281,7 +290,10 @@ impl<'a> Scanner<'a> {
             let product = self.query.get_product_weight() * (list.excess_tail * row_excess).sqrt();
             uncertainty = uncertainty.max(0.5 * product);
         }
-        Estimate::new(distance - uncertainty, variance.sqrt() + uncertainty)
+        Estimate::new(
+            distance - uncertainty,
+            variance.sqrt() + self.alignment_weight * uncertainty,
+        )
     }
 
     #[inline]
@@ -298,6 +310,7 @@ impl<'a> Scanner<'a> {
                 .compute_code_distance(query, centroid, code, details.step)
                 - details.squared_error
         };
-        self.query.finish_distance(distance, details.squared_error)
+        self.query
+            .finish_distance(distance, details.squared_error, Some(list.list.partition))
     }
 }

@@ -1,0 +1,441 @@
+//! Indexed vector search against exact search, after appends that the model does not describe.
+
+use std::sync::{Arc, Mutex};
+
+use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
+use arrow_schema::{DataType, Field};
+use rand::prelude::*;
+use serde_json::{Value, json};
+use stagedex_core::{ColumnType, Metric, Schema};
+use stagedex_rows::create_arrow_schema;
+
+use crate::common::*;
+
+const MIN_RECALL: f64 = 0.95;
+const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
+/// Only the last gets a projection.
+const DIMENSIONS: [usize; 4] = [2, 16, 64, 384];
+const BASE_ROW_COUNT: usize = 6000;
+const QUERY_COUNT: usize = 300;
+/// If this many queries have `CLEAR_RECALL`, the others do not run.
+const FIRST_QUERY_COUNT: usize = 25;
+const CLEAR_RECALL: f64 = 0.98;
+
+type Vector = Vec<f32>;
+
+fn draw_normal(random: &mut StdRng) -> f32 {
+    let radius = (-2.0 * (1.0 - random.random::<f32>()).ln()).sqrt();
+    radius * (std::f32::consts::TAU * random.random::<f32>()).cos()
+}
+
+fn draw_vectors(random: &mut StdRng, count: usize, dimension: usize) -> Vec<Vector> {
+    let draw_vector = |_| (0..dimension).map(|_| draw_normal(random)).collect();
+    (0..count).map(draw_vector).collect()
+}
+
+/// Returns `first + factor * second`.
+fn add_scaled(first: &[f32], factor: f32, second: &[f32]) -> Vector {
+    let pairs = first.iter().zip(second);
+    pairs.map(|(a, b)| a + factor * b).collect()
+}
+
+fn scale_vector(vector: &[f32], factor: f32) -> Vector {
+    vector.iter().map(|value| value * factor).collect()
+}
+
+/// Clusters in a random subspace, with a little noise outside it.
+struct Distribution {
+    basis: Vec<Vector>,
+    centers: Vec<Vector>,
+}
+
+impl Distribution {
+    fn new(random: &mut StdRng, dimension: usize) -> Self {
+        let rank = dimension.min(24);
+        Self {
+            basis: draw_vectors(random, rank, dimension),
+            centers: draw_vectors(random, 40, rank),
+        }
+    }
+
+    fn draw_row(&self, random: &mut StdRng) -> Vector {
+        let noise = draw_vectors(random, 1, self.basis[0].len()).remove(0);
+        let (mut row, center) = (scale_vector(&noise, 0.03), self.centers.choose(random));
+        for (axis, weight) in self.basis.iter().zip(center.unwrap()) {
+            let weight = (weight + 0.7 * draw_normal(random)) / (self.basis.len() as f32).sqrt();
+            row = add_scaled(&row, weight, axis);
+        }
+        row
+    }
+
+    fn draw_rows(&self, random: &mut StdRng, count: usize) -> Vec<Vector> {
+        (0..count).map(|_| self.draw_row(random)).collect()
+    }
+}
+
+/// How appended rows differ from those that the model was trained for.
+#[derive(Clone, Copy, Debug)]
+enum Append {
+    /// Other clusters in another subspace, multiplied by `scale`.
+    Drifted { scale: f32 },
+    /// One cluster with a relative radius of `spread`, at `scale` times the usual norm.
+    Dense { scale: f32, spread: f32 },
+    /// The usual rows, multiplied by `scale`.
+    Scaled { scale: f32 },
+    /// Groups of `group_size` rows with relative differences of `spread`.
+    Duplicated { group_size: usize, spread: f32 },
+    /// The usual rows. In one of 50, `value` replaces one element or all of them.
+    Extreme { value: f32 },
+}
+
+impl Append {
+    /// Returns `row_count` rows, and `QUERY_COUNT` further ones.
+    fn draw_rows(self, random: &mut StdRng, base: &Distribution, row_count: usize) -> Vec<Vector> {
+        let dimension = base.basis[0].len();
+        let other = Distribution::new(random, dimension);
+        let centers = base.draw_rows(random, row_count);
+        let draw_row = |index: usize| match self {
+            Self::Drifted { scale } => scale_vector(&other.draw_row(random), scale),
+            Self::Dense { scale, spread } => {
+                let row = add_scaled(&centers[0], spread, &base.draw_row(random));
+                scale_vector(&row, scale)
+            }
+            Self::Scaled { scale } => scale_vector(&base.draw_row(random), scale),
+            Self::Duplicated { group_size, spread } => {
+                let center = &centers[index % row_count.div_ceil(group_size)];
+                add_scaled(center, spread, &base.draw_row(random))
+            }
+            Self::Extreme { value } => {
+                let mut row = base.draw_row(random);
+                match index % 100 {
+                    0 => row[random.random_range(0..dimension)] = value,
+                    50 => row.fill(value),
+                    _ => {}
+                }
+                row
+            }
+        };
+        (0..row_count + QUERY_COUNT).map(draw_row).collect()
+    }
+}
+
+fn create_table(dimension: usize) -> TestTable {
+    let integer_type = ColumnType::Arrow("Int64".into());
+    let mut table = TestTable::new(Schema::new("id").with_columns([
+        ("id", integer_type.clone()),
+        ("embedding", ColumnType::new_vector(dimension as u32)),
+        ("category", integer_type),
+    ]));
+    table.task_row_count = None;
+    table
+}
+
+/// Appends one fragment. A row's key is its position in the table.
+fn append_vectors(table: &mut TestTable, vectors: &[Vector]) {
+    let fragments = table.manifest.fragments.iter();
+    let first_id: i64 = fragments.map(|it| i64::from(it.row_count)).sum();
+    let ids = first_id..first_id + vectors.len() as i64;
+    let columns: Vec<ArrayRef> = vec![
+        Arc::new(Int64Array::from_iter_values(ids.clone())),
+        Arc::new(FixedSizeListArray::new(
+            Arc::new(Field::new_list_field(DataType::Float32, false)),
+            vectors[0].len() as i32,
+            Arc::new(Float32Array::from(vectors.concat())),
+            None,
+        )),
+        Arc::new(Int64Array::from_iter_values(ids.map(|id| id % 7))),
+    ];
+    let schema = create_arrow_schema(&table.manifest.schema).unwrap();
+    table.append_batch(&RecordBatch::try_new(schema, columns).unwrap());
+}
+
+fn build_index(table: &mut TestTable, metric: Metric, shard_count: usize) {
+    let spec = create_vector_spec("vectors", "embedding", metric);
+    table.build_indexes(&[spec], shard_count);
+}
+
+fn create_node(table: &TestTable) -> TestNode {
+    let mut node = TestNode::create_warm(table);
+    (node.may_read_store, node.group_length) = (true, 1);
+    node
+}
+
+/// Returns the key and the distance of each hit.
+fn find_hits(node: &TestNode, request: &Value) -> Vec<(i64, f64)> {
+    let rows: Vec<Value> = serde_json::from_str(node.run_query(request).rows.get()).unwrap();
+    let decode_row = |row: &Value| {
+        let distance = row["_distance"].as_f64().unwrap_or(f64::INFINITY);
+        (row["id"].as_i64().unwrap(), distance)
+    };
+    rows.iter().map(decode_row).collect()
+}
+
+/// Returns the mean recall of `request` with each of `queries`.
+fn measure_recall(node: &TestNode, queries: &[Vector], mut request: Value) -> f64 {
+    let (mut found_count, mut expected_count) = (0, 0);
+    for query in queries {
+        (request["vector"], request["exhaustive"]) = (json!(query), false.into());
+        let actual = find_hits(node, &request);
+        request["exhaustive"] = true.into();
+        let expected = find_hits(node, &request);
+        assert_eq!(actual.len(), expected.len());
+        let is_found = |hit: &&(i64, f64)| actual.iter().any(|it| it.0 == hit.0);
+        found_count += expected.iter().filter(is_found).count();
+        expected_count += expected.len();
+    }
+    found_count as f64 / expected_count as f64
+}
+
+/// Returns a description of each kind of query that misses the target. `seed` also selects the
+/// number of shards and of appended rows.
+fn find_failures(append: Append, metric: Metric, dimension: usize, seed: u64) -> Vec<String> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let shard_count = *[1, 4].choose(random).unwrap();
+    let row_count = *[400, 3000, 6000].choose(random).unwrap();
+    let (base, mut table) = (
+        Distribution::new(random, dimension),
+        create_table(dimension),
+    );
+    for _ in 0..4 {
+        append_vectors(&mut table, &base.draw_rows(random, BASE_ROW_COUNT / 4));
+    }
+    build_index(&mut table, metric, shard_count);
+    let mut rows = append.draw_rows(random, &base, row_count);
+    // Unless the rows are long and of one norm, all queries near one vector have the same hits.
+    if metric == Metric::Dot && matches!(append, Append::Dense { .. } | Append::Duplicated { .. }) {
+        for row in &mut rows {
+            let norm = row.iter().map(|value| value * value).sum::<f32>().sqrt();
+            *row = scale_vector(row, 100.0 / norm);
+        }
+    }
+    let similar_queries = rows.split_off(row_count);
+    for (rows, shard_index) in rows.chunks(row_count / shard_count).zip(0..) {
+        append_vectors(&mut table, rows);
+        table.index_last_fragment(shard_index);
+    }
+    let stored_queries = Vec::from_iter(rows.choose_multiple(random, QUERY_COUNT).cloned());
+    let usual_queries = base.draw_rows(random, QUERY_COUNT);
+    let mut failures = Vec::new();
+    for stage in ["append", "rebuild"] {
+        if stage == "rebuild" {
+            build_index(&mut table, metric, shard_count);
+        }
+        let node = create_node(&table);
+        for (kind, queries, request) in [
+            ("similar", &similar_queries, json!({})),
+            (
+                "filtered",
+                &similar_queries,
+                json!({"filter": "category < 3"}),
+            ),
+            ("stored", &stored_queries, json!({})),
+            ("usual", &usual_queries, json!({})),
+        ] {
+            let mut recall = measure_recall(&node, &queries[..FIRST_QUERY_COUNT], request.clone());
+            if recall < CLEAR_RECALL {
+                recall = measure_recall(&node, queries, request);
+            }
+            if recall < MIN_RECALL {
+                failures.push(format!(
+                    "{recall:.3}: {append:?}, {metric:?}, dimension {dimension}, {row_count} rows, \
+                     {shard_count} shards, seed {seed}, {kind} queries after the {stage}"
+                ));
+            }
+        }
+    }
+    failures
+}
+
+#[track_caller]
+fn check_appends(appends: &[Append]) {
+    let failures = Mutex::new(Vec::new());
+    std::thread::scope(|scope| {
+        for (metric, first_seed) in METRICS.into_iter().zip((0..).step_by(100)) {
+            let failures = &failures;
+            scope.spawn(move || {
+                let cases = appends.iter().flat_map(|&it| DIMENSIONS.map(|d| (it, d)));
+                for ((append, dimension), seed) in cases.zip(first_seed..) {
+                    let found = find_failures(append, metric, dimension, seed);
+                    failures.lock().unwrap().extend(found);
+                }
+            });
+        }
+    });
+    let failures = failures.into_inner().unwrap();
+    assert!(failures.is_empty(), "recall is too low: {failures:#?}");
+}
+
+#[test]
+fn drifted_appends_keep_recall() {
+    check_appends(&[1.0, 30.0].map(|scale| Append::Drifted { scale }));
+}
+
+#[test]
+fn dense_appends_keep_recall() {
+    let cases = [(1.0, 0.1), (1.0, 0.003), (50.0, 0.001)];
+    check_appends(&cases.map(|(scale, spread)| Append::Dense { scale, spread }));
+}
+
+#[test]
+fn scaled_appends_keep_recall() {
+    check_appends(&[1e-42, 1e-3, 1e25].map(|scale| Append::Scaled { scale }));
+}
+
+#[test]
+fn duplicated_appends_keep_recall() {
+    let cases = [(20, 1e-4), (200, 1e-6), (15, 0.0)];
+    check_appends(&cases.map(|(group_size, spread)| Append::Duplicated { group_size, spread }));
+}
+
+#[test]
+fn extreme_appends_keep_recall() {
+    check_appends(&[1e12, -1e23, 3e38].map(|value| Append::Extreme { value }));
+}
+
+/// Each query is the mean of two rows, and each partition has rows of several clusters.
+#[test]
+fn queries_between_clusters_keep_recall() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let centers = draw_vectors(random, 1000, 384);
+    let add_center = |noise: &Vector| add_scaled(centers.choose(random).unwrap(), 0.7, noise);
+    let noise = draw_vectors(&mut StdRng::seed_from_u64(2), 60_400, 384);
+    let mut rows: Vec<_> = noise.iter().map(add_center).collect();
+    let pairs = rows.split_off(60_000);
+    let compute_mean = |pair: &[Vector]| scale_vector(&add_scaled(&pair[0], 1.0, &pair[1]), 0.5);
+    let queries: Vec<_> = pairs.chunks(2).map(compute_mean).collect();
+    let mut table = create_table(384);
+    append_vectors(&mut table, &rows);
+    let recalls = METRICS.map(|metric| {
+        build_index(&mut table, metric, 1);
+        measure_recall(&create_node(&table), &queries, json!({}))
+    });
+    assert!(recalls.iter().all(|&it| it >= MIN_RECALL), "{recalls:?}");
+}
+
+#[test]
+fn shard_with_all_hits_in_many_fragments_keeps_recall() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let topics = draw_vectors(random, 16, 16);
+    let mut draw_rows = |topic: &Vector, count| -> Vec<_> {
+        let noise = draw_vectors(random, count, 16);
+        noise.iter().map(|it| add_scaled(it, 2.0, topic)).collect()
+    };
+    let mut table = create_table(16);
+    for topic in topics.iter().cycle().take(256) {
+        append_vectors(&mut table, &draw_rows(topic, 2500));
+    }
+    let queries: Vec<_> = topics.iter().flat_map(|it| draw_rows(it, 5)).collect();
+    build_index(&mut table, Metric::L2, topics.len());
+    let recall = measure_recall(&create_node(&table), &queries, json!({"limit": 100}));
+    assert!(recall >= MIN_RECALL, "recall is {recall}");
+}
+
+#[test]
+fn row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards() {
+    for (metric, dimension) in [(Metric::L2, 64), (Metric::Cosine, 384)] {
+        let random = &mut StdRng::seed_from_u64(1);
+        let (base, mut table) = (
+            Distribution::new(random, dimension),
+            create_table(dimension),
+        );
+        let originals = base.draw_rows(random, BASE_ROW_COUNT);
+        let perturb_row = |row: &Vector| add_scaled(row, 1e-5, &base.draw_row(random));
+        let variants: Vec<_> = originals[..50].iter().map(perturb_row).collect();
+        append_vectors(&mut table, &originals);
+        append_vectors(&mut table, &variants);
+        for shard_count in [1, 2] {
+            build_index(&mut table, metric, shard_count);
+            let node = create_node(&table);
+            for (variant, id) in variants.iter().zip(BASE_ROW_COUNT as i64..) {
+                let hits = find_hits(&node, &json!({"vector": variant, "limit": 1}));
+                assert_eq!(hits, [(id, 0.0)], "{metric:?}, {shard_count} shards");
+            }
+        }
+    }
+}
+
+#[test]
+fn copy_in_an_appended_segment_does_not_displace_its_original() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let (mut table, rows) = (create_table(16), draw_vectors(random, 20_000, 16));
+    append_vectors(&mut table, &rows);
+    build_index(&mut table, Metric::Dot, 1);
+    append_vectors(&mut table, &rows[..5000]);
+    table.index_last_fragment(0);
+    let node = create_node(&table);
+    for query in draw_vectors(random, 500, 16) {
+        let hits = find_hits(&node, &json!({"vector": query, "limit": 300}));
+        let has_original = |id| hits.iter().any(|hit| hit.0 == id % 20_000);
+        assert!(hits.iter().all(|hit| has_original(hit.0)));
+    }
+}
+
+#[test]
+fn only_row_far_from_the_model_has_its_distance() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut table = create_table(64);
+    let base = Distribution::new(random, 64);
+    append_vectors(&mut table, &base.draw_rows(random, BASE_ROW_COUNT));
+    build_index(&mut table, Metric::L2, 1);
+    let mut row = scale_vector(&draw_vectors(random, 1, 64)[0], 1e5);
+    row[0] = 0.0;
+    append_vectors(&mut table, &[row.clone()]);
+    table.index_last_fragment(0);
+    row[0] = 3.0;
+    // With other rows, the errors of their distances would cause a read of this one too.
+    let request = json!({"vector": row, "filter": format!("id >= {BASE_ROW_COUNT}")});
+    let hits = find_hits(&create_node(&table), &request);
+    assert_eq!(hits, [(BASE_ROW_COUNT as i64, 9.0)]);
+}
+
+#[test]
+fn more_undecided_rows_than_a_search_holds_are_all_ranked() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut table = create_table(16);
+    append_vectors(&mut table, &draw_vectors(random, BASE_ROW_COUNT, 16));
+    build_index(&mut table, Metric::L2, 1);
+    let center = scale_vector(&draw_vectors(random, 1, 16)[0], 1e3);
+    let noise = draw_vectors(random, 600_003, 16);
+    let mut rows: Vec<_> = noise
+        .iter()
+        .map(|it| add_scaled(&center, 1.0, it))
+        .collect();
+    let queries = rows.split_off(600_000);
+    append_vectors(&mut table, &rows);
+    table.index_last_fragment(0);
+    assert_eq!(
+        measure_recall(&create_node(&table), &queries, json!({})),
+        1.0
+    );
+}
+
+#[test]
+fn projected_cosine_index_has_a_subnormal_vector() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut rows = Distribution::new(random, 384).draw_rows(random, BASE_ROW_COUNT);
+    let mut query = vec![0.0; 384];
+    query[0] = 1.0;
+    rows[7] = scale_vector(&query, f32::from_bits(2));
+    let mut table = create_table(384);
+    append_vectors(&mut table, &rows);
+    build_index(&mut table, Metric::Cosine, 1);
+    assert!(!table.manifest.fragments[0].derived_files.is_empty());
+    let request = json!({"vector": query, "limit": BASE_ROW_COUNT});
+    assert_eq!(find_hits(&create_node(&table), &request)[0].0, 7);
+}
+
+/// The cluster spans several groups of the model in only some tables.
+#[test]
+fn tight_cluster_is_assigned_to_its_own_centroids() {
+    for seed in 0..4 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (base, mut table) = (Distribution::new(random, 16), create_table(16));
+        let mut rows = Append::Scaled { scale: 1e-3 }.draw_rows(random, &base, BASE_ROW_COUNT);
+        let queries = rows.split_off(BASE_ROW_COUNT);
+        append_vectors(&mut table, &base.draw_rows(random, BASE_ROW_COUNT));
+        append_vectors(&mut table, &rows);
+        build_index(&mut table, Metric::L2, 1);
+        let recall = measure_recall(&create_node(&table), &queries, json!({}));
+        assert!(recall >= MIN_RECALL, "recall is {recall} for seed {seed}");
+    }
+}

@@ -1,0 +1,191 @@
+//! Decides whether estimated distances determine the hits, in one shard and in the merge of all.
+
+use serde::{Deserialize, Serialize};
+use stagedex_index::Hit;
+
+use super::pool::CROWDING_DEVIATION_COUNT;
+use crate::calibration::CALIBRATED_LIMIT;
+
+/// The codes may be expected to misrank this many rows, as they do if five rows tie,
+const MAX_MISRANKED_COUNT: f64 = 1.25;
+/// or this many if at least `MIN_DENSE_ROW_COUNT` rows crowd the last hit, so that it is not chance,
+const MAX_DENSE_MISRANKED_COUNT: f64 = 0.6;
+const MIN_DENSE_ROW_COUNT: usize = 12;
+/// and also this share of the hits beyond the calibrated limit.
+const MAX_MISRANKED_SHARE: f64 = 0.025;
+/// Two values are apart if they differ by this many times the sum of their deviations.
+const APART_DEVIATION_COUNT: f64 = 4.0;
+/// Chance rarely gives a shard this many standard deviations more hits than its share.
+const HIT_COUNT_DEVIATION_COUNT: f64 = 5.0;
+
+/// A row's value, and the standard deviation of its error, which is zero if the value is exact.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValueEstimate {
+    pub value: f64,
+    pub deviation: f64,
+}
+
+impl ValueEstimate {
+    /// Returns whether the row has the query's code, as a copy and a near-duplicate both do.
+    pub fn may_be_copy(self) -> bool {
+        self.value == 0.0 && self.deviation > 0.0
+    }
+
+    fn overlaps(self, other: Self) -> bool {
+        (self.value - other.value).abs()
+            < APART_DEVIATION_COUNT * (self.deviation + other.deviation)
+    }
+}
+
+/// Returns whether the original vectors must rank the ascending `rows`.
+pub fn is_order_uncertain(rows: &[ValueEstimate], limit: usize) -> bool {
+    let copy = rows.iter().take(limit).find(|row| row.may_be_copy());
+    let has_near_duplicate =
+        copy.is_some_and(|copy| rows.iter().filter(|row| copy.overlaps(**row)).count() > 1);
+    has_near_duplicate || has_too_many_misranked_rows(rows, limit)
+}
+
+/// Estimates how many of the first `limit` of the ascending `rows` are not hits.
+fn has_too_many_misranked_rows(rows: &[ValueEstimate], limit: usize) -> bool {
+    let Some([last, next, ..]) = rows.get(limit - 1..) else {
+        return false;
+    };
+    let cutoff = last.value.midpoint(next.value);
+    let (mut misranked_count, mut close_count) = (0.0, 0);
+    for row in rows.iter().filter(|row| row.deviation > 0.0) {
+        let deviation_count = (row.value - cutoff).abs() / row.deviation;
+        if deviation_count < f64::from(CROWDING_DEVIATION_COUNT) {
+            // A logistic function approximates the probability that the row is on the other side.
+            // Two such rows make one wrong hit.
+            misranked_count += 0.5 / (1.0 + (1.7 * deviation_count).exp());
+            close_count += 1;
+        }
+    }
+    let max_count = if close_count >= MIN_DENSE_ROW_COUNT {
+        MAX_DENSE_MISRANKED_COUNT
+    } else {
+        MAX_MISRANKED_COUNT
+    };
+    misranked_count
+        > max_count + MAX_MISRANKED_SHARE * limit.saturating_sub(CALIBRATED_LIMIT) as f64
+}
+
+/// Returns the value up to which a row may be among the first `limit` of the ascending `rows`.
+pub fn compute_hit_bound(rows: &[ValueEstimate], limit: usize) -> f64 {
+    let upper_values = rows
+        .iter()
+        .take(limit)
+        .map(|row| row.value + APART_DEVIATION_COUNT * row.deviation);
+    upper_values.fold(f64::MIN, f64::max)
+}
+
+/// What the merge needs to check the result of one shard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardEstimates {
+    /// The hits from the index, and the rows that closely follow them.
+    pub(super) indexed_rows: Vec<ValueEstimate>,
+    scanned_rows: Vec<ValueEstimate>,
+    /// The share of the table's hits for which the shard searched.
+    pub(super) hit_share: f32,
+}
+
+impl ShardEstimates {
+    pub(super) fn new(indexed_rows: Vec<ValueEstimate>, hit_share: f32) -> Self {
+        Self {
+            indexed_rows,
+            scanned_rows: Vec::new(),
+            hit_share,
+        }
+    }
+
+    /// Adds the exact hits among the rows that no segment covers.
+    pub fn add_scanned_hits(&mut self, hits: &[Hit]) {
+        let create_row = |hit: &Hit| ValueEstimate {
+            value: hit.value,
+            deviation: 0.0,
+        };
+        self.scanned_rows.extend(hits.iter().map(create_row));
+    }
+
+    /// Returns whether far more rows are within `bound` than the shard searched for.
+    fn is_concentrated(&self, bound: f64, limit: usize) -> bool {
+        let share = f64::from(self.hit_share);
+        let mean = share * limit as f64;
+        let hit_count = self
+            .indexed_rows
+            .iter()
+            .filter(|row| row.value < bound)
+            .count();
+        hit_count as f64 > mean + 1.0 + HIT_COUNT_DEVIATION_COUNT * (mean * (1.0 - share)).sqrt()
+    }
+}
+
+/// How the shards search again. The default is that of the first search.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RepeatOptions {
+    /// The shards that search as if they had all hits.
+    pub concentrated_shards: Vec<u32>,
+    /// See [`super::SearchScope::exact_ranking_bound`].
+    pub exact_ranking_bound: Option<f64>,
+}
+
+impl RepeatOptions {
+    /// Takes the result of each shard under these options, after its index. Returns `None` if they
+    /// decide the hits, which is so after at most two repeats.
+    pub fn find_next(&self, shards: &[(u32, ShardEstimates)], limit: usize) -> Option<Self> {
+        if self.exact_ranking_bound.is_some() {
+            return None;
+        }
+        let limit = limit.max(CALIBRATED_LIMIT);
+        let shard_rows = shards
+            .iter()
+            .flat_map(|(_, it)| [&it.indexed_rows, &it.scanned_rows]);
+        let mut rows: Vec<_> = shard_rows.flatten().copied().collect();
+        rows.sort_by(|a, b| {
+            a.value
+                .total_cmp(&b.value)
+                .then(a.deviation.total_cmp(&b.deviation))
+        });
+        let mut next = self.clone();
+        if let Some(first_omitted) = rows
+            .get(limit)
+            .filter(|_| self.concentrated_shards.is_empty())
+        {
+            let concentrated = shards
+                .iter()
+                .filter(|(_, it)| it.is_concentrated(first_omitted.value, limit));
+            next.concentrated_shards
+                .extend(concentrated.map(|&(index, _)| index));
+            if !next.concentrated_shards.is_empty() {
+                return Some(next);
+            }
+        }
+        let bound = compute_hit_bound(&rows, limit);
+        next.exact_ranking_bound = Some(bound);
+        (is_order_uncertain(&rows, limit) || has_mixed_values(shards, bound)).then_some(next)
+    }
+}
+
+/// Returns whether an exact value within `bound` overlaps an estimate from another shard. If the two
+/// rows are copies, their keys must order them.
+fn has_mixed_values(shards: &[(u32, ShardEstimates)], bound: f64) -> bool {
+    let mut rows = Vec::new();
+    for (index, shard) in shards {
+        let is_near =
+            |row: &&ValueEstimate| row.value - APART_DEVIATION_COUNT * row.deviation <= bound;
+        rows.extend(
+            shard
+                .indexed_rows
+                .iter()
+                .filter(is_near)
+                .map(|&row| (row, *index)),
+        );
+    }
+    rows.sort_by(|a, b| a.0.value.total_cmp(&b.0.value).then(a.1.cmp(&b.1)));
+    rows.windows(2).any(|pair| {
+        let ((first, first_shard), (second, second_shard)) = (pair[0], pair[1]);
+        first_shard != second_shard
+            && (first.deviation == 0.0) != (second.deviation == 0.0)
+            && first.overlaps(second)
+    })
+}
