@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, Schema, codec, format_1};
+use stagedex_core::{Column, Error, Result, Schema, codec, format_1};
 use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
@@ -63,7 +63,7 @@ struct PartRecord {
     summary: PartSummary,
     fragments: Vec<NewFragment>,
     segments: Vec<RowSegments>,
-    /// The schema of the fragments, if this part widened that of the transaction.
+    /// The schema of the fragments, if this part widened or extended that of the transaction.
     widened_schema: Option<Arc<Schema>>,
 }
 
@@ -227,6 +227,17 @@ fn decode_summaries(outcome: &Outcome) -> Result<Vec<PartSummary>> {
     codec::decode_versioned::<format_1::List<(u64, u64)>, _>(format_version, &outcome.summary)
 }
 
+/// Appends the optional columns of `other` whose name and id `schema` lacks.
+fn extend_schema(schema: &mut Schema, other: &Schema) {
+    for column in other.columns.iter().filter(|column| column.is_optional) {
+        let is_distinct = |own: &Column| own.name != column.name && own.id != column.id;
+        if schema.columns.iter().all(is_distinct) {
+            schema.columns.push(column.clone());
+            schema.next_column_id = schema.next_column_id.max(column.id + 1);
+        }
+    }
+}
+
 fn find_committed_part(outcome: &Outcome, part_index: u32) -> Result<PartSummary> {
     let summaries = decode_summaries(outcome)?;
     summaries.get(part_index as usize).copied().ok_or_else(|| {
@@ -249,6 +260,14 @@ impl WriteTransaction<'_> {
         format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
     }
 
+    /// Returns the transaction's `schema` with the columns that the table has gained since it was
+    /// recorded, widened as `input` requires.
+    async fn choose_part_schema(&self, schema: &Schema, input: &Input) -> Result<Arc<Schema>> {
+        let mut schema = schema.clone();
+        extend_schema(&mut schema, self.get_schema()?);
+        self.adapt_schema(Arc::new(schema), input).await
+    }
+
     /// Returns the summary of whichever attempt at this part was recorded first.
     async fn store_part(&self, part_index: u32, input: &Input) -> Result<PartSummary> {
         let path = self.get_part_path(part_index);
@@ -261,7 +280,7 @@ impl WriteTransaction<'_> {
             Some(schema) => schema.clone(),
             None => self.choose_schema(input).await?,
         };
-        let mut part_schema = self.adapt_schema(schema.clone(), input).await?;
+        let mut part_schema = self.choose_part_schema(&schema, input).await?;
         let mut uploaded = self
             .upload_input(input, part_index, &part_schema, None)
             .await?;
@@ -270,7 +289,7 @@ impl WriteTransaction<'_> {
             let proposal = schema.clone();
             schema = self.propose_record(&schema_path, schema).await?;
             if schema != proposal {
-                part_schema = self.adapt_schema(schema.clone(), input).await?;
+                part_schema = self.choose_part_schema(&schema, input).await?;
             }
             if *part_schema != uploaded.rows.schema {
                 uploaded = self
@@ -368,12 +387,25 @@ impl WriteTransaction<'_> {
             None => Schema::clone(self.get_schema()?),
         };
         let (mut summaries, mut rows) = (Vec::new(), UploadedRows::new(&schema).rows);
-        for record in records {
+        for part_schema in records.iter().flat_map(|record| &record.widened_schema) {
+            extend_schema(&mut rows.schema, part_schema);
+            rows.schema = rows.schema.merge_types(part_schema)?;
+        }
+        for mut record in records {
+            let part_schema = record.widened_schema.as_deref().unwrap_or(&schema);
+            let columns = rows.schema.columns.iter();
+            let positions = Vec::from_iter(columns.map(|column| {
+                let mut own_columns = part_schema.columns.iter();
+                own_columns.position(|own| own.name == column.name)
+            }));
+            for fragment in &mut record.fragments {
+                let sizes = positions.iter();
+                let sizes =
+                    sizes.map(|position| position.map_or(0, |at| fragment.column_bytes[at]));
+                fragment.column_bytes = sizes.collect();
+            }
             summaries.push(record.summary);
             rows.extend_rows(record.fragments, record.segments);
-            if let Some(part_schema) = record.widened_schema {
-                rows.schema = rows.schema.merge_types(&part_schema)?;
-            }
         }
         limit_segments(&mut rows);
         Ok(CommitRequest {

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use serde_json::{Value, json};
-use stagedex_core::{Error, ErrorKind};
+use stagedex_core::{ColumnType, Error, ErrorKind};
 use stagedex_rows::InputFormat;
 use stagedex_table::ReadTarget::Strong;
 use stagedex_writer::{RowBody, WriteResult, Writer, WriterOptions};
@@ -373,6 +373,31 @@ async fn an_invalid_part_changes_nothing() {
     }
     writer.commit_append(TABLE, id, 2).await.unwrap();
     assert_eq!(cluster.read_rows(Strong).await, json!([[1, 1], [2, 2]]));
+}
+
+#[tokio::test]
+async fn a_part_may_have_a_column_that_was_added_after_an_earlier_part() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    let first = create_object_body(json!([{"id": 0}]));
+    writer.append(TABLE, first, None).await.unwrap();
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    let write = |index, row| writer.write_part(TABLE, id, index, create_object_body(json!([row])));
+    let add_column = |name: &str| writer.add_column(TABLE, name.into(), ColumnType::Text, None);
+    write(1, json!({"id": 2})).await.unwrap();
+    add_column("value").await.unwrap();
+    write(2, json!({"id": 3, "value": "c"})).await.unwrap();
+    add_column("other").await.unwrap();
+    write(0, json!({"id": 1, "value": "a", "other": "b"}))
+        .await
+        .unwrap();
+    writer.commit_append(TABLE, id, 3).await.unwrap();
+    let expected = json!([[0, null], [1, "a"], [2, null], [3, "c"]]);
+    assert_eq!(cluster.read_rows(Strong).await, expected);
+    let manifest = cluster.read_manifest(Strong).await;
+    let fragments = manifest.fragments.iter();
+    let column_counts = fragments.map(|f| f.column_bytes.iter().filter(|&&size| size > 0).count());
+    assert_eq!(Vec::from_iter(column_counts), [1, 3, 1, 2]);
 }
 
 #[tokio::test]
