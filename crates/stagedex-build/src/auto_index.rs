@@ -34,10 +34,9 @@ pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
 
 fn iterate_due_indexes(manifest: &Manifest) -> impl Iterator<Item = &Index> {
     let mut shard_map = ShardMap::from_manifest(manifest);
-    manifest
-        .indexes
-        .iter()
-        .filter(move |index| !select_fragments(manifest, index, &mut shard_map).is_empty())
+    manifest.indexes.iter().filter(move |index| {
+        !select_fragments(manifest, index, index.count_shards(), &mut shard_map).is_empty()
+    })
 }
 
 pub(crate) struct AutoIndex {
@@ -98,7 +97,8 @@ impl BuildKind for AutoIndex {
         let plan_jobs = |manifest: &Manifest, mut shard_map| {
             let mut plans = Vec::new();
             for (index, base_index) in manifest.indexes.iter().zip(&self.base.indexes) {
-                let shards = select_fragments(manifest, index, &mut shard_map);
+                let shards =
+                    select_fragments(manifest, index, base_index.count_shards(), &mut shard_map);
                 plans.extend(planner.plan_extension(&self.base, base_index, &shards)?);
             }
             Ok(plans)

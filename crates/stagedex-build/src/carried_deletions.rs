@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use stagedex_core::{DeletionFile, Fragment, FragmentId, Result};
+use stagedex_core::{DeletionFile, Error, ErrorKind, Fragment, FragmentId, Result};
 use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{CarriedDeletions, Compaction, Manifest, TableLayout};
 
@@ -14,6 +14,7 @@ use crate::compaction::Rewrite;
 use crate::retry::retry_until_available;
 
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 64;
+const FILE_NAME_PREFIX: &str = "deletions-";
 
 /// Everything that determines the deletion files of one rewrite. Without a restore, which ends the
 /// build, a fragment's deletions only grow, so their number identifies them.
@@ -73,6 +74,18 @@ impl<'a> DeletionTranslator<'a> {
             .collect();
         compaction.deletions = self.written_files.values().flatten().cloned().collect();
         Ok(())
+    }
+
+    /// If `error` names one of the deletion files, makes the next update write it again, and returns true.
+    pub fn discard_damaged_file(&mut self, error: &Error) -> bool {
+        let ErrorKind::DamagedFile { path } = &error.kind else {
+            return false;
+        };
+        self.written_files
+            .retain(|_, files| files.iter().all(|it| *it.file.path != **path));
+        let layout = TableLayout::new(&self.scope.table);
+        let file_name = path.rsplit('/').next().unwrap_or_default();
+        layout.is_file_of(path, self.scope.transaction) && file_name.starts_with(FILE_NAME_PREFIX)
     }
 
     async fn get_files(
@@ -149,7 +162,7 @@ impl<'a> DeletionTranslator<'a> {
                 continue;
             }
             let name = format!(
-                "deletions-{:016x}",
+                "{FILE_NAME_PREFIX}{:016x}",
                 self.store.environment().generate_random()
             );
             let path = layout.get_file_path(self.scope.transaction, &name);

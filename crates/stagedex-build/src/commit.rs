@@ -183,6 +183,7 @@ impl PendingCommit<'_> {
             }
             _ => self.release_rows().await?,
         }
+        damage.retain(|error| !self.deletions.discard_damaged_file(error));
         if !damage.is_empty() {
             self.driver.invalidate_files(damage).await?;
         }

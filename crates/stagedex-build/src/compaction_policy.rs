@@ -6,7 +6,9 @@ use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, split_by_bytes};
 use stagedex_table::Manifest;
 
-use crate::merge_policy::{count_segment_rows, is_lowest_tier};
+use crate::merge_policy::{
+    count_segment_rows, find_size_limit, is_lowest_tier, list_dominant_segments,
+};
 use crate::sharding::{ShardMap, count_live_bytes};
 
 /// In decoded bytes. Writers produce up to 120 MiB. Fragments only shrink afterwards, so with that
@@ -33,6 +35,8 @@ const MERGE_GAIN_DIVISOR: usize = 4;
 
 /// `auto_index` merges this many tiny fragments of a shard.
 const MIN_TINY_FRAGMENT_COUNT: usize = 8;
+/// For [`find_size_limit`].
+const MAX_FREE_FRAGMENT_BYTES: u64 = 256 << 10;
 
 /// Fragments of one shard, in ascending order of id, whose live rows one task rewrites.
 pub(crate) type SourceGroup = Vec<Arc<Fragment>>;
@@ -76,6 +80,11 @@ pub(crate) fn select_rebuild_groups(
 /// every few appends anyway.
 pub(crate) fn select_tiny_groups(manifest: &Manifest) -> Vec<SourceGroup> {
     let mut excluded_ids = RoaringBitmap::new();
+    for index in &manifest.indexes {
+        for segment in list_dominant_segments(manifest, index) {
+            excluded_ids |= &segment.fragment_ids;
+        }
+    }
     for entry in manifest.indexes.iter().flat_map(|index| &index.segments) {
         if !is_lowest_tier(count_segment_rows(manifest, &entry.segment)) {
             excluded_ids |= &entry.segment.fragment_ids;
@@ -89,6 +98,13 @@ pub(crate) fn select_tiny_groups(manifest: &Manifest) -> Vec<SourceGroup> {
         return Vec::new();
     }
     let mut groups = group_sources(&sources, &mut ShardMap::from_manifest(manifest));
+    for group in &mut groups {
+        let limit_bytes = find_size_limit(
+            group.iter().map(|it| count_live_bytes(it)),
+            MAX_FREE_FRAGMENT_BYTES,
+        );
+        group.retain(|fragment| count_live_bytes(fragment) <= limit_bytes);
+    }
     groups.retain(|group| group.len() >= MIN_TINY_FRAGMENT_COUNT);
     groups
 }

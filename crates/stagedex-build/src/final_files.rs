@@ -50,7 +50,8 @@ fn list_files(change: &Change) -> BTreeSet<&FileRef> {
             .into_iter()
             .flat_map(|segment| &segment.files),
     );
-    if let Change::Compact(_, change) = change {
+    if let Change::Compact(compaction, change) = change {
+        files.extend(compaction.deletions.iter().map(|deletions| &deletions.file));
         files.extend(list_files(change));
     }
     files.extend(derived_files.into_iter().map(|derived| &derived.file));

@@ -12,7 +12,7 @@ use stagedex_table::{Change, Index, NewRows, RowSegments};
 use crate::build_kind::{BuildKind, BuildView};
 use crate::job::Job;
 use crate::planning::RoundPlanner;
-use crate::sharding::ShardMap;
+use crate::sharding::{ShardMap, fold_shards};
 use crate::{CoordinatorOptions, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs};
 
 /// A rebuild that commits first makes an import index its rows again. After this many rounds, the
@@ -47,6 +47,7 @@ impl Import {
         let planner = get_import_planner(view.options)?;
         let mut rows = planner.collect_rows(&self.base_schema, &list_outputs(view.logged))?;
         rows.fragments.retain(|fragment| fragment.row_count > 0);
+        rows.add_optional_columns(&view.latest.schema);
         Ok(rows)
     }
 
@@ -76,6 +77,7 @@ impl Import {
             .group_fragments(&fragments);
         let mut plans = Vec::new();
         for index in indexes {
+            let shards = fold_shards(shards.clone(), index.count_shards());
             plans.extend(planner.plan_extension(latest, index, &shards)?);
         }
         Ok(plans)

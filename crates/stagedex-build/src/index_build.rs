@@ -233,6 +233,8 @@ impl BuildKind for IndexBuild {
     }
 
     fn plan_compaction(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        // The submission passed this check, so another build has added an index since.
+        self.check_purge(&view.latest).map_err(Error::conflict)?;
         let Some(compaction) = self.plan_compaction_job(view.options, &view.latest)? else {
             return Ok(Vec::new());
         };

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_table::{Manifest, Operation, Rejection, TableState, Transaction};
 
 use crate::announcer::Announcer;
@@ -16,7 +16,10 @@ use crate::driver::Driver;
 use crate::import::Import;
 use crate::index_build::IndexBuild;
 use crate::retry::retry_until_available;
+use crate::scheduler::Scheduler;
 use crate::term::{OpenBuild, Term};
+
+const FLEET_CHECK_COUNT: u32 = 4;
 
 /// Runs the build until a head shows it closed, whoever closed it.
 pub(crate) async fn run_build(term: &Term, build: OpenBuild) {
@@ -88,11 +91,30 @@ async fn commit_build(
             .check_build_conflict(latest, base_version, &index_names)
             .err()
     };
+    let operation = build.transaction.operation;
     let conflict = term.wait_for_table(&build.scope.table, find_conflict);
     tokio::select! {
         biased;
         error = conflict => Err(Rejection::Conflict(error.message)),
-        result = run_to_commit(driver, announcer) => result.map_err(Rejection::Failed),
+        result = run_to_commit(driver, announcer) => result.map_err(|error| match error.kind {
+            ErrorKind::Conflict if operation == Operation::Build => Rejection::Conflict(error.message),
+            _ => Rejection::Failed(error),
+        }),
+        // It would hold every later version against expiry, and no client can abort it.
+        () = wait_for_empty_fleet(term), if operation == Operation::AutoIndex => {
+            Err(Rejection::Aborted("no worker is connected".into()))
+        }
+    }
+}
+
+/// Returns once no worker has been connected for about a lease timeout.
+async fn wait_for_empty_fleet(term: &Term) {
+    let mut empty_count = 0;
+    while empty_count < FLEET_CHECK_COUNT {
+        let interval = term.options.settings.lease_timeout / FLEET_CHECK_COUNT;
+        term.environment.sleep(interval).await;
+        let has_workers = term.dispatcher.inspect(Scheduler::has_workers);
+        empty_count = if has_workers { 0 } else { empty_count + 1 };
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stagedex_core::{Fragment, Segment};
 use stagedex_table::{Index, Manifest};
 
-use crate::sharding::{ShardFragments, ShardMap};
+use crate::sharding::{ShardFragments, ShardMap, count_live_bytes, fold_shards};
 
 /// This many segments of one tier merge into one, and each tier's segments have this many times
 /// more rows. A row is therefore indexed again about once for each tier.
@@ -17,6 +17,48 @@ const MIN_TIER_ROW_COUNT: u64 = 4096;
 
 /// Larger segments are never merged: new rows would wait too long, and a rebuild retrains too.
 const MAX_MERGED_SEGMENT_ROW_COUNT: u64 = 16 << 20;
+
+/// For [`find_size_limit`], in decoded bytes of a segment's rows.
+const MAX_FREE_SEGMENT_BYTES: u64 = 4 << 20;
+
+/// Returns the largest of `sizes` that a merge of them may include. An item of over `max_free_bytes`
+/// needs at least as many other bytes, or every few appended rows would leave a retained copy of it.
+pub(crate) fn find_size_limit(sizes: impl Iterator<Item = u64>, max_free_bytes: u64) -> u64 {
+    let mut sizes = Vec::from_iter(sizes);
+    sizes.sort_unstable();
+    let (mut limit_bytes, mut smaller_bytes) = (max_free_bytes, 0);
+    for bytes in sizes {
+        if bytes <= smaller_bytes {
+            limit_bytes = limit_bytes.max(bytes);
+        }
+        smaller_bytes += bytes;
+    }
+    limit_bytes
+}
+
+/// Returns the segments of the lowest tier that are too large for a merge with the others of their shard.
+pub(crate) fn list_dominant_segments<'a>(
+    manifest: &Manifest,
+    index: &'a Index,
+) -> Vec<&'a Segment> {
+    let mut shards = BTreeMap::<u32, Vec<(&Segment, u64)>>::new();
+    for segment in index.segments.iter().map(|entry| &*entry.segment) {
+        if is_lowest_tier(count_segment_rows(manifest, segment)) {
+            let sizes = iterate_live_fragments(manifest, segment).map(|it| count_live_bytes(it));
+            let segments = shards.entry(segment.shard_index).or_default();
+            segments.push((segment, sizes.sum()));
+        }
+    }
+    let select_dominant = |segments: Vec<(&'a Segment, u64)>| {
+        let limit_bytes = find_size_limit(
+            segments.iter().map(|&(_, bytes)| bytes),
+            MAX_FREE_SEGMENT_BYTES,
+        );
+        let segments = segments.into_iter();
+        segments.filter_map(move |(segment, bytes)| (bytes > limit_bytes).then_some(segment))
+    };
+    shards.into_values().flat_map(select_dominant).collect()
+}
 
 fn compute_tier(row_count: u64) -> u32 {
     (row_count / MIN_TIER_ROW_COUNT)
@@ -66,17 +108,26 @@ pub(crate) fn count_segment_rows(manifest: &Manifest, segment: &Segment) -> u64 
 }
 
 /// Returns the fragments of the next segment of `index`, for each shard that needs one.
+/// `shard_count` is that of the committed index.
 pub(crate) fn select_fragments(
     manifest: &Manifest,
     index: &Index,
+    shard_count: u32,
     shard_map: &mut ShardMap,
 ) -> Vec<ShardFragments> {
     let mut shards = BTreeMap::<u32, (Vec<Arc<Fragment>>, Vec<&Segment>)>::new();
     let uncovered = manifest.list_uncovered_fragments(index);
-    for group in shard_map.group_fragments(&uncovered) {
+    for group in fold_shards(shard_map.group_fragments(&uncovered), shard_count) {
         shards.insert(group.shard_index, (group.fragments, Vec::new()));
     }
+    let dominant_segments = list_dominant_segments(manifest, index);
     for entry in &index.segments {
+        if dominant_segments
+            .iter()
+            .any(|it| std::ptr::eq(*it, &*entry.segment))
+        {
+            continue;
+        }
         let (_, segments) = shards.entry(entry.segment.shard_index).or_default();
         segments.push(&entry.segment);
     }
@@ -129,6 +180,15 @@ mod tests {
             assert_eq!(row_counts[0], 100_000_000);
             assert!(indexed_row_count <= 10 * append_count * append_row_count);
         }
+    }
+
+    #[test]
+    fn large_item_is_merged_only_with_as_many_other_bytes() {
+        const LARGE: u64 = 40;
+        let find_limit = |sizes: &[u64]| find_size_limit(sizes.iter().copied(), 10);
+        assert_eq!(find_limit(&[LARGE, 1, 1, 1]), 10);
+        assert_eq!(find_limit(&[LARGE, LARGE / 2, LARGE / 2]), LARGE);
+        assert_eq!(find_limit(&[4 * LARGE, LARGE, LARGE]), LARGE);
     }
 
     #[test]

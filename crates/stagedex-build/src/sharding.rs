@@ -25,6 +25,28 @@ impl ShardFragments {
     }
 }
 
+/// Merges `shards` into those of an index that has `shard_count`, unless it has none. With more, that
+/// index could become the one that assigns all fragments to shards.
+pub(crate) fn fold_shards(shards: Vec<ShardFragments>, shard_count: u32) -> Vec<ShardFragments> {
+    let mut groups = BTreeMap::<u32, Vec<Arc<Fragment>>>::new();
+    for ShardFragments {
+        shard_index,
+        fragments,
+    } in shards
+    {
+        let shard_index = shard_index.checked_rem(shard_count).unwrap_or(shard_index);
+        groups.entry(shard_index).or_default().extend(fragments);
+    }
+    let create_shard = |(shard_index, mut fragments): (u32, Vec<Arc<Fragment>>)| {
+        fragments.sort_by_key(|fragment| fragment.id);
+        ShardFragments {
+            shard_index,
+            fragments,
+        }
+    };
+    groups.into_iter().map(create_shard).collect()
+}
+
 /// Returns the decoded size of the live rows of `fragment`.
 pub(crate) fn count_live_bytes(fragment: &Fragment) -> u64 {
     let bytes: u64 = fragment.column_bytes.iter().sum();

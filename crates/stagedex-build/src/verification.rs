@@ -28,7 +28,7 @@ pub struct VerifyJob {
     pub tasks: Vec<(Bytes, u64)>,
 }
 
-/// Returns the output of each task, in order. Fails as soon as no worker responds.
+/// Returns the output of each task, in order. Fails as soon as no worker responds and progresses.
 pub(crate) async fn run_verify_job(term: &Term, job: VerifyJob) -> Result<Vec<Bytes>> {
     let job = UnloggedJob {
         scope: BuildScope {
@@ -47,13 +47,13 @@ pub(crate) async fn run_verify_job(term: &Term, job: VerifyJob) -> Result<Vec<By
         tasks: job.tasks,
     };
     let wait_for_empty_fleet = async {
-        while term.dispatcher.inspect(Scheduler::has_workers) {
+        while term.dispatcher.inspect(Scheduler::has_healthy_workers) {
             term.environment.sleep(WORKER_CHECK_INTERVAL).await;
         }
     };
     tokio::select! {
         biased;
         result = job.run_tasks(term) => result,
-        () = wait_for_empty_fleet => Err(Error::not_found("the leader has no responsive worker")),
+        () = wait_for_empty_fleet => Err(Error::not_found("the leader has no healthy worker")),
     }
 }

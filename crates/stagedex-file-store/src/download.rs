@@ -13,6 +13,7 @@ use s3s::dto::{self, ETagCondition, GetObjectInput, GetObjectOutput, StreamingBl
 use s3s::{S3Result, s3_error};
 
 use crate::bucket::{Bucket, matches_etag};
+use crate::error::convert_io_error;
 use crate::object::Object;
 
 /// Small enough to stay in the CPU's cache between the read and the send.
@@ -118,6 +119,19 @@ fn prepare_chunk_read(range: Range<u64>) -> impl FnOnce(&File) -> io::Result<Byt
     }
 }
 
+/// Clients repeat a request whose body breaks off or that gets a 500, but no repeat brings back the
+/// bytes of a truncated file.
+fn check_length(file: &File, end: u64) -> S3Result<()> {
+    let length = file.metadata().map_err(convert_io_error)?.len();
+    if length < end {
+        return Err(s3_error!(
+            InvalidRange,
+            "the object's file is truncated to {length} bytes"
+        ));
+    }
+    Ok(())
+}
+
 pub(crate) async fn read_object(
     bucket: &Arc<Bucket>,
     request: ReadRequest,
@@ -125,10 +139,14 @@ pub(crate) async fn read_object(
     let mut object = bucket.get_object(&request.key)?;
     let mut range = request.resolve_range(&object)?;
     let (sequence, read_chunk) = (object.sequence, prepare_chunk_read(range.clone()));
-    let opened = bucket.run_io(move |bucket| match bucket.directory.open_file(sequence) {
-        Ok(file) => Ok(Some((read_chunk(&file)?, file))),
+    let end = range.end;
+    let opened = bucket.run_blocking(move |bucket| match bucket.directory.open_file(sequence) {
+        Ok(file) => {
+            check_length(&file, end)?;
+            Ok(Some((read_chunk(&file).map_err(convert_io_error)?, file)))
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error),
+        Err(error) => Err(convert_io_error(error)),
     });
     let (first_chunk, file) = match opened.await? {
         Some(opened) => opened,

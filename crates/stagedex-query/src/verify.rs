@@ -39,7 +39,7 @@ pub(crate) struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
-    /// Returns up to 100 defects of `version`, which is that of the session. It fails only if it cannot
+    /// Returns the defects of `version`, which is that of the session. It fails only if it cannot
     /// tell, as in an outage.
     pub async fn verify_version(&self, table: &str, version: VersionRecord) -> Result<Vec<String>> {
         let mut verification = Verification::new(self.session.snapshot().manifest().clone());

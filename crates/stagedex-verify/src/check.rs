@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use roaring::RoaringBitmap;
 use stagedex_core::{
-    Error, ErrorKind, FileSource, Fragment, FragmentId, IndexKind, Result, RowAddress, RowChecksum,
+    Error, ErrorKind, FileRef, FileSource, Fragment, FragmentId, IndexKind, Result, RowAddress,
+    RowChecksum,
 };
 use stagedex_index::RowSource;
 use stagedex_rows::{FragmentCache, RowReader};
@@ -45,12 +46,11 @@ pub fn run_task(
         TaskInput::IndexFiles(position, file_positions) => {
             let fragments = checker.read_deletions(*position, stored_files)?;
             for &file in file_positions {
-                let result = checker.check_index_file(
-                    &VerifiedFiles::new(read_object),
-                    *position,
-                    file,
-                    &fragments,
-                );
+                let files = VerifiedFiles::new(read_object);
+                let result = checker.check_index_file(&files, *position, file, &fragments);
+                checker.record_result(result, &[*position])?;
+                // The check may have stopped at another file of the segment.
+                let result = files.verify_file(&position.get_segment(manifest).files[file]);
                 checker.record_result(result, &[*position])?;
             }
         }
@@ -67,13 +67,32 @@ pub fn run_task(
                             .contains(fragment.id)
                     })
                     .collect();
-                let result =
-                    checker.check_fragment(&VerifiedFiles::new(read_object), fragment, &segments);
+                let files = VerifiedFiles::new(read_object);
+                let result = checker.check_fragment(&files, fragment, &segments);
                 checker.record_result(result, &segments)?;
+                // The check stops at the first damaged file, and reads no derived file.
+                for file in iterate_own_files(manifest, fragment) {
+                    checker.record_result(files.verify_file(file), &[])?;
+                }
             }
         }
     }
     read_error.into_inner().map_or(Ok(checker.output), Err)
+}
+
+/// Iterates over the files of `fragment`, except derived ones that an earlier fragment shares.
+fn iterate_own_files<'a>(
+    manifest: &'a Manifest,
+    fragment: &'a Arc<Fragment>,
+) -> impl Iterator<Item = &'a FileRef> {
+    fragment.iterate_files().filter(move |file| {
+        let has_file = |other: &&Arc<Fragment>| {
+            let mut others = other.derived_files.iter();
+            others.any(|other| other.file.checksum == file.checksum && other.file == **file)
+        };
+        let first = has_file(&fragment).then(|| manifest.fragments.iter().find(has_file));
+        first.flatten().is_none_or(|first| first.id == fragment.id)
+    })
 }
 
 fn is_damage(error: &Error) -> bool {
@@ -95,7 +114,7 @@ impl Checker<'_> {
                 message,
             }) => {
                 self.output.incomplete_segments.extend(segments);
-                self.output.add_error(|| message);
+                self.output.file_errors.insert(message);
                 Ok(())
             }
             result => result,
@@ -176,8 +195,7 @@ impl Checker<'_> {
                 self.output
                     .add_error(|| position.describe_row(manifest, "holds", address) + problem);
             }
-        })?;
-        files.verify_file(&segment.files[file])
+        })
     }
 
     fn check_fragment(
@@ -190,10 +208,7 @@ impl Checker<'_> {
             schema, indexes, ..
         } = self.manifest;
         let reader = RowReader::new(schema.clone(), files, FragmentCache::new(64 << 20));
-        if let Err(error) = reader.read_deletions(fragment) {
-            // The damage of the rows themselves matters more.
-            return files.verify_file(&fragment.file).and(Err(error));
-        }
+        reader.read_deletions(fragment)?;
         let columns = Vec::from_iter(schema.columns.iter().map(|column| column.name.as_str()));
         let mut checksum = RowChecksum::default();
         reader.scan_rows(&[fragment.clone().into()], &columns, &mut |batch| {
@@ -218,18 +233,6 @@ impl Checker<'_> {
         if checksum != fragment.compute_live_checksum() {
             let cause = "its live rows differ from those that the manifest records";
             return Err(Error::damaged_file(&fragment.file.path, cause));
-        }
-        for derived in &fragment.derived_files {
-            // Of the fragments that share a file, the first verifies it.
-            let has_file = |other: &&Arc<Fragment>| {
-                other.derived_files.iter().any(|other| {
-                    other.file.checksum == derived.file.checksum && other.file == derived.file
-                })
-            };
-            let first = self.manifest.fragments.iter().find(has_file);
-            if first.is_some_and(|first| first.id == fragment.id) {
-                files.verify_file(&derived.file)?;
-            }
         }
         Ok(())
     }

@@ -148,7 +148,11 @@ pub(crate) struct GroupChecksums {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct VerifyOutput {
+    /// At most one for each file that cannot be read.
+    pub(crate) file_errors: BTreeSet<String>,
+    /// The first other defects, of which each row may have one.
     pub(crate) errors: BTreeSet<String>,
+    pub(crate) has_omitted_errors: bool,
     /// The segments whose checksums lack the rows of a damaged file.
     pub(crate) incomplete_segments: BTreeSet<SegmentPosition>,
     pub(crate) checksums: BTreeMap<(SegmentPosition, RowAddress), GroupChecksums>,
@@ -158,6 +162,8 @@ impl VerifyOutput {
     pub(crate) fn add_error(&mut self, create_message: impl FnOnce() -> String) {
         if self.errors.len() < MAX_ERROR_COUNT {
             self.errors.insert(create_message());
+        } else {
+            self.has_omitted_errors = true;
         }
     }
 
@@ -165,6 +171,8 @@ impl VerifyOutput {
         for message in other.errors {
             self.add_error(|| message);
         }
+        self.file_errors.extend(other.file_errors);
+        self.has_omitted_errors |= other.has_omitted_errors;
         self.incomplete_segments.extend(other.incomplete_segments);
         for (group, checksums) in other.checksums {
             let total = self.checksums.entry(group).or_default();

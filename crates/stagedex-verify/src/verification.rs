@@ -88,9 +88,12 @@ impl Verification {
         self.total.merge_output(output);
     }
 
-    /// Returns up to 100 defects.
+    /// Returns every damaged file, and up to 100 other defects. A last element says if there are more.
     pub fn list_errors(&self) -> Vec<String> {
-        self.total.errors.iter().cloned().collect()
+        let errors = self.total.file_errors.iter().chain(&self.total.errors);
+        let notice = "further defects of the indexes are not listed";
+        let notice = self.total.has_omitted_errors.then(|| notice.into());
+        errors.cloned().chain(notice).collect()
     }
 
     /// Returns the groups that the next round divides, and reports all other mismatches.

@@ -93,15 +93,21 @@ fn list_costly_fragments(fragments: &[Arc<Fragment>], key_position: usize) -> Ve
 }
 
 /// Returns the fragments of each lookup that a build writes, so that no later write has to merge
-/// them. There are none if no key costs too much.
+/// them. They replace every existing lookup, which repairs a damaged one. There are none if the table
+/// has no lookup and no key costs too much.
 pub fn plan_build_lookups(schema: &Schema, fragments: &[Arc<Fragment>]) -> Vec<Vec<Arc<Fragment>>> {
     let Ok((key_position, _)) = schema.find_column(&schema.key) else {
         return Vec::new();
     };
-    if plan_lookup(fragments, key_position).is_empty() {
+    let has_lookup = |fragment: &&Arc<Fragment>| find_key_lookup(fragment).is_some();
+    let mut selected = Vec::from_iter(fragments.iter().filter(has_lookup).cloned());
+    if selected.is_empty() && plan_lookup(fragments, key_position).is_empty() {
         return Vec::new();
     }
-    let fragments = list_costly_fragments(fragments, key_position);
+    selected.extend(list_costly_fragments(fragments, key_position));
+    selected.sort_by_key(|fragment| fragment.id);
+    selected.dedup_by_key(|fragment| fragment.id);
+    let fragments = selected;
     let row_counts = fragments
         .iter()
         .map(|fragment| u64::from(fragment.row_count));

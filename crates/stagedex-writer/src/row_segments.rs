@@ -108,6 +108,7 @@ impl WriteTransaction<'_> {
     ) -> Result<()> {
         rows.segments
             .retain(|entry| entry.is_current(manifest, self.table, self.id()));
+        rows.add_optional_columns(&manifest.schema);
         let targets = IndexTargets::new(manifest.clone());
         let schema = &Arc::new(rows.schema.clone());
         let shards = group_by_shard(rows, discarded_rows, &targets)?;

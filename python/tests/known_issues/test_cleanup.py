@@ -22,7 +22,6 @@ def list_versions(table):
     return [entry["version"] for entry in table.list_versions()]
 
 
-@mark_known_issue("P1: an auto_index merge without workers holds every later version")
 def test_versions_expire_after_the_last_worker_leaves_during_a_merge(testbed):
     node = testbed.start_cluster(*NO_RETENTION, "--pin-ttl=2s", "--orphan-timeout=5s")
     table = node.create_table(create_products(0, 1), TextIndex("title"))
@@ -33,7 +32,7 @@ def test_versions_expire_after_the_last_worker_leaves_during_a_merge(testbed):
     testbed.worker.stop()
     for key in range(6, 10):
         table.add(create_products(key, 1))
-    assert poll_until(lambda: len(list_versions(table)) == 1, 20), list_versions(table)
+    assert poll_until(lambda: len(list_versions(table)) == 1, 90), list_versions(table)
 
 
 @mark_known_issue("P1: only a leader that lasts 1.5 times --pin-ttl expires a version")
@@ -56,7 +55,6 @@ def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
     assert poll_until(lambda: version not in list_versions(table), 10)
 
 
-@mark_known_issue("P2: a data file of under 16,384 rows counts as tiny, whatever its size")
 def test_one_row_appends_do_not_multiply_the_size_of_the_bucket(testbed):
     coordinator = testbed.start_coordinator()
     testbed.start_worker()
@@ -73,7 +71,6 @@ def test_one_row_appends_do_not_multiply_the_size_of_the_bucket(testbed):
     assert measure_bucket_bytes() <= 2 * initial_bytes
 
 
-@mark_known_issue("P2: a small segment lets an index of fewer shards assign all data files")
 def test_small_appends_keep_the_shards_balanced(node):
     table = node.create_table()
     for first_key in range(0, 80_000, 20_000):

@@ -38,7 +38,6 @@ def create_table_with_key_lookup(node):
     return table, next(path for path in list_paths(table, "index") if path.endswith("keys"))
 
 
-@mark_known_issue("A15: verify cuts its list at 100 errors without saying so", strict=True)
 def test_verify_lists_every_missing_file(testbed, node):
     table = node.create_table(auto_index=False)
     for key in range(120):
@@ -49,7 +48,21 @@ def test_verify_lists_every_missing_file(testbed, node):
     assert list_unreported_paths(table, paths) == []
 
 
-@mark_known_issue("A15: verify skips the derived files of a damaged data file", strict=True)
+def test_verify_lists_a_damaged_partition_file_behind_a_damaged_directory(testbed, node):
+    table = node.create_table(create_products(0, 1000), VectorIndex("embedding"))
+    paths = list_paths(table, "index")
+    for path in paths:
+        testbed.damage_object(path)
+    assert list_unreported_paths(table, paths) == []
+
+
+def test_query_node_verifies_while_the_worker_lacks_the_store(testbed):
+    testbed.start_coordinator("--lease-timeout=3s")
+    table = testbed.start_query_node().create_table([{"id": 1}])
+    testbed.start_worker(store_proxy=True).store_proxy.refuse_requests()
+    assert table.verify()["ok"]
+
+
 def test_verify_lists_a_damaged_data_file_and_its_damaged_key_lookup(testbed, node):
     table, lookup_path = create_table_with_key_lookup(node)
     paths = [*list_paths(table, "data"), lookup_path]
@@ -144,13 +157,11 @@ def truncated_path(testbed):
     return path
 
 
-@mark_known_issue("H13: a read of a truncated file is retried until the query times out")
 def test_query_of_a_truncated_file_reports_the_damage(testbed, truncated_path):
     response = testbed.start_query_node().send_query(columns=["embedding"], timeout_ms=15_000)
     assert response.get_error_code() == "damaged_file"
 
 
-@mark_known_issue("H13: the task that verifies a truncated file is repeated without limit")
 def test_verify_lists_a_truncated_file(testbed, truncated_path):
     response = testbed.start_query_node().send_post("verify", {})
     assert response.status == 200
@@ -201,7 +212,6 @@ def test_node_that_resumes_with_a_swept_version_fails_no_build(testbed):
         assert status["state"] == "committed", status["error"]
 
 
-@mark_known_issue("P6: no build reads the existing key lookups", strict=True)
 def test_rebuild_repairs_a_damaged_key_lookup(testbed, node):
     table, lookup_path = create_table_with_key_lookup(node)
     testbed.damage_object(lookup_path)

@@ -215,7 +215,6 @@ def test_part_may_have_a_column_that_was_added_after_an_earlier_part(node):
     assert rows == [{"id": 0, "stock": None}, {"id": 1, "stock": 5}]
 
 
-@mark_known_issue("P5: segments are built with the schema of the uploaded rows", strict=True)
 def test_append_is_indexed_although_a_column_was_added_and_indexed_meanwhile(node):
     table = node.create_table([{"id": 1, "title": "shoes"}])
     path = node.open_append([{"id": 2, "title": "hats"}])
@@ -225,7 +224,6 @@ def test_append_is_indexed_although_a_column_was_added_and_indexed_meanwhile(nod
     assert table.describe(version)["indexes"][0]["unindexed_row_count"] == 0
 
 
-@mark_known_issue("P5: an import plans the latest indexes with the schema of its base")
 def test_import_commits_although_a_column_was_added_and_indexed_meanwhile(testbed):
     coordinator = testbed.start_coordinator()
     table = coordinator.create_table([{"id": 1}])
@@ -239,13 +237,13 @@ def test_import_commits_although_a_column_was_added_and_indexed_meanwhile(testbe
     assert status["state"] == "committed", status["error"]
 
 
-@mark_known_issue("P5: a purge resolves its indexes before it waits for an earlier build")
-def test_purge_commits_after_an_earlier_build_of_a_new_index(testbed, node):
+def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves(testbed, node):
     table = node.create_table(create_products(0, 1000), TextIndex("title"))
     table.delete("id = 7")
     testbed.worker.pause()
     table.create_index(ScalarIndex("title"))
     purge = table.rebuild_indexes(purge=True)
     testbed.worker.resume()
-    status = node.wait_for_build(purge)
+    assert node.wait_for_build(purge)["state"] == "conflict"
+    status = node.wait_for_build(purge.retry())
     assert status["state"] == "committed", status["error"]

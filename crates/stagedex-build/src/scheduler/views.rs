@@ -126,6 +126,11 @@ impl Scheduler {
         self.count_workers() > 0
     }
 
+    /// Whether a responsive worker has neither stalled nor been sidelined since its last success.
+    pub fn has_healthy_workers(&self) -> bool {
+        self.fleet.has_healthy_workers()
+    }
+
     pub fn summarize_fleet(&self) -> FleetSummary {
         let workers = self.fleet.list_workers().map(|(_, worker)| worker);
         let smallest_bytes = workers

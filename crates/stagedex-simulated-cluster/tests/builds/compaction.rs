@@ -9,6 +9,7 @@ use stagedex_build::{BuildRequest, LogEntry};
 use stagedex_core::{DeletionFile, ErrorKind, RowAddress};
 use stagedex_simulated_cluster::{Row, create_build_request, read_fragment, read_rows};
 use stagedex_simulation::Fault;
+use stagedex_simulation::Operation::{Get, Put};
 use stagedex_table::{
     Change, CommitRequest, Manifest, OpenRequest, Operation, RowUpdate, TableLayout,
     TransactionStatus,
@@ -62,6 +63,30 @@ async fn read_latest_rows(cluster: &Fixture) -> Vec<Row> {
 
 fn count_stored_rows(manifest: &Manifest) -> u32 {
     manifest.fragments.iter().map(|f| f.row_count).sum()
+}
+
+#[test]
+fn carried_deletion_file_that_is_lost_before_the_commit_is_written_again() {
+    // The first read of the file follows its upload, and the second precedes the commit.
+    for read_count in [0, 1] {
+        run_scenario(SMALL, async |cluster| {
+            cluster.time_build().await;
+            delete_rows(cluster, 0, 100..200).await;
+            let store = cluster.simulation.object_store();
+            let operation = [Put, Get][read_count];
+            let request = store.add_rule(Fault::HoldResponse, move |request| {
+                request.operation == operation && request.path().contains("/deletions-")
+            });
+            let build_id = cluster.submit_default_build().await;
+            cluster.wait_for_stage("compact").await;
+            delete_rows(cluster, 0, 50..250).await;
+            let expected = read_latest_rows(cluster).await;
+            assert!(store.remove_object(request.wait_until_matched().await.path()));
+            request.release();
+            cluster.expect_commit(&build_id).await;
+            assert_eq!(read_latest_rows(cluster).await, expected);
+        });
+    }
 }
 
 #[test]

@@ -394,6 +394,9 @@ impl Model {
                 "unresponsive writer aborted"
             }
             (Rejection::Aborted(cause), _) if cause.contains("dropped") => "aborted by a drop",
+            (Rejection::Aborted(cause), Operation::AutoIndex) if cause.contains("no worker") => {
+                "auto_index aborted without workers"
+            }
             (Rejection::Aborted(_), Operation::Build) => "build aborted",
             (Rejection::Failed(error), _) => match &error.kind {
                 ErrorKind::NotFound if operation == Operation::DropIndex => {

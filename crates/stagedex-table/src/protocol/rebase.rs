@@ -434,6 +434,20 @@ impl NewRows {
         fragments.collect()
     }
 
+    /// Declares as null the columns that `table` has gained since the rows were written, so that
+    /// their segments can be built for an index of such a column.
+    pub fn add_optional_columns(&mut self, table: &Schema) {
+        for column in table.columns.iter().filter(|column| column.is_optional) {
+            let is_distinct = |own: &Column| own.name != column.name && own.id != column.id;
+            if !self.fragments.is_empty() && self.schema.columns.iter().all(is_distinct) {
+                self.schema.columns.push(column.clone());
+                for fragment in &mut self.fragments {
+                    fragment.column_bytes.push(0);
+                }
+            }
+        }
+    }
+
     /// Concurrent first appends each infer a schema, and may number the same columns differently.
     fn translate_column_id(&self, id: u32, schema: &Schema) -> Result<u32> {
         let column = self.schema.columns.iter().find(|column| column.id == id);

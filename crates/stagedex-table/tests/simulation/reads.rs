@@ -197,7 +197,10 @@ fn pin_of_a_distant_node_outlasts_steady_commits() {
         let query = async {
             let target = ReadTarget::Exact(version.number);
             let lease = reader.resolve_version(TABLE, target, SECOND * 10).await;
-            let work = async { Result::Ok(cluster.run_cleanup_for(MINUTE * 25).await) };
+            let work = async {
+                cluster.run_cleanup_for(MINUTE * 25).await;
+                Ok(())
+            };
             lease.unwrap().protect(work).await.unwrap();
         };
         tokio::select! {

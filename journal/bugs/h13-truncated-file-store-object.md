@@ -1,0 +1,13 @@
+# H13: a truncated file of the file store was never reported
+
+Found by an independent test by a model.
+
+**Symptom.** Queries timed out, and `verify` and rebuilds never ended.
+
+**Cause.** The store answered 500, or broke off the body. Both mean an outage, which is retried without limit.
+
+**Fix.** The store compares the file's length with the requested range before it answers, and answers 416. Clients already report that as `damaged_file`.
+
+**Test.** `test_query_of_a_truncated_file_reports_the_damage`, `test_verify_lists_a_truncated_file`.
+
+**Cost.** One `fstat` for each GET of the file store.
