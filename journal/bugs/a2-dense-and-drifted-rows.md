@@ -16,6 +16,8 @@ All of these act at search time, on the evidence of one query, so they repair ex
 
 **What failed.** Starting the second search at the refined bound lowered recall, because the probing rule is calibrated for the looser one. Calling a projected search dense by its share of candidates tripled the refine codes of real questions.
 
+**Left.** The calibrated probing reaches its target as a mean over the table. Of 504 tables with new seeds, one had 0.92 near a tight cluster of half of its rows, in 2 dimensions and after a rebuild, and 1.0 elsewhere. About 3% of those rows were not assigned to their nearest centroid.
+
 **Test.** `drifted_appends_keep_recall`, `dense_appends_keep_recall`, `scaled_appends_keep_recall`, `more_undecided_rows_than_a_search_holds_are_all_ranked`.
 
 ## Cost
@@ -32,4 +34,8 @@ All fixes of A2 to A5 together, from `measure_index`: before and after, as means
 | 60k x 384, 1,000 isotropic clusters | 0.9858, 0.9879 | 1,084, 1,062 | 279, 282 | 46, 55 | 0, 0.2% |
 | The same, means of two rows | 0.9193, 0.9727 | 2,084, 2,212 | 334, 356 | 49, 82 | 0, 0.2% |
 
-Single builds differ by up to 0.005 in either direction, because [the training sample is grouped differently](a2-sample-grouped-unlike-rows.md). A query near a dense append may read all of its original vectors until a rebuild.
+With 8 shards (one build each), the questions read 406 refine codes instead of 244, and 2% more bytes; 1M x 64 is unchanged. With filters, the questions read 35 to 70% more refine codes.
+
+Indexes that 0.3.0 built, with dense or near-duplicate appends at 64 and 384 dimensions, went from as low as 0.16 to 1.0 without a rebuild.
+
+Single builds differ by up to 0.005 in either direction, because [the training sample is grouped differently](a2-sample-grouped-unlike-rows.md). A query near a dense append may read all of its original vectors.

@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Test.** `queries_between_clusters_keep_recall`.
 
-**Cost.** [10 to 55% more refine codes](a2-dense-and-drifted-rows.md#cost) for ordinary queries.
+**Cost.** [10 to 70% more refine codes](a2-dense-and-drifted-rows.md#cost) for ordinary queries.

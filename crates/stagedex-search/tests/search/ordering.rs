@@ -187,8 +187,18 @@ fn result_with_candidate_count_does_not_depend_on_the_cache() {
     fixture
         .table
         .build_indexes(&create_all_specs(Metric::L2), 1);
+    check_cache_independence(&fixture, &mut draw_vector);
+    for metric in [Metric::Cosine, Metric::Dot] {
+        check_cache_independence(
+            &Fixture::create_aged(metric, [2, 2, 3, 1]),
+            &mut draw_vector,
+        );
+    }
+}
+
+fn check_cache_independence(fixture: &Fixture, draw_vector: &mut dyn FnMut() -> Vec<f32>) {
     let mut warm_node = TestNode::create_warm(&fixture.table);
-    warm_node.may_read_store = true;
+    (warm_node.may_read_store, warm_node.group_length) = (true, 1);
     let cold_nodes = [0, 1 << 30].map(|bytes| TestNode::create_cold(&fixture.table, bytes));
     let filters = [
         None,
