@@ -47,4 +47,4 @@ Ranges of ids, not of positions, keep the removal of a fragment inside one chunk
 
 ## Limits
 
-The leader keeps a table's whole archive, and cleanup the references of every retained manifest, in memory. Both grow with the number of commits within the retention time, and a new leader's first pass reads every retained manifest. This was run with 10,000 versions, not with the 600,000 of one commit a second for seven days.
+The leader keeps a table's whole archive, and cleanup the references of every retained manifest, in memory. Both grow with the number of commits within the retention time, and a new leader's first pass reads every retained manifest. [M1](bugs/m1-references-of-retained-versions.md) has the measurements, up to the 600,000 versions of one commit a second for seven days.

@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** The restore keeps an index's segments only if its columns and the key have the same ids, and the same or wider types. Otherwise it indexes the current rows again, as it does for revived ones; a refusal would have broken restores that worked. `verify` compares the dimension of each vector segment, and the value type of each scalar file, with the column.
 
-**Test.** writer: `restore_of_indexes_builds_those_again_whose_column_has_changed`.
+**Tests.** writer: `restore_of_indexes_builds_those_again_whose_column_has_changed`; query: `index_of_another_column_type_and_a_reused_column_id_are_reported`.
 
 **Cost.** Such a restore builds the whole index on the node that receives it.

@@ -10,6 +10,15 @@ Found by an independent test by a model.
 
 The cache now depends on history, which has two hazards. A dry run works on a clone, since it expires versions that may still be pinned. The cache is reset if an older copy of the head has given its last serial to another version.
 
-**Tests.** table: `retained_delete_costs_a_leader_under_3_kib` (before: 99,747 bytes held and 121,942 at the peak; after: 1,177 and 1,760), `sweep_is_exact_around_restores_pins_and_dry_runs`, `sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head`. With real processes, the 7,000 deletes peak at 151 MiB.
+**Tests.** table: `retained_delete_costs_a_leader_under_3_kib` (before: 99,747 bytes held and 121,942 at the peak; after: 1,177 and 1,760), `sweep_is_exact_around_restores_pins_and_dry_runs`, `sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head`.
+
+| A new leader's takeover and first pass, one run each, on a loaded machine | Peak |
+| --- | --- |
+| Processes: 7,000 deletes under the real 0.3.0, whose leader died at 640 MiB | 158 MiB resident |
+| Processes: 23,000 deletes | 160 MiB resident; 61 s |
+| Processes: 66,000 restores | 167 MiB resident; 20 s |
+| Simulation: 600,000 restores, one a second for a week | 306 MiB allocated, 130 MiB held |
+
+The runs with processes stopped after 1,000 s, short of the 70,000 deletes that were planned. By extrapolation from the test, a week of one delete a second peaks at 1 GiB, mostly in the listing. The leader still loads a table's whole archive before its first write (K19).
 
 **Cost.** None known. A new leader's first pass still reads every retained manifest and chunk.

@@ -205,6 +205,17 @@ impl Schema {
         self.next_column_id += 1;
     }
 
+    /// Appends the optional columns of `other` whose name and id this schema lacks.
+    pub fn add_optional_columns(&mut self, other: &Self) {
+        for column in other.columns.iter().filter(|column| column.is_optional) {
+            let is_distinct = |own: &Column| own.name != column.name && own.id != column.id;
+            if self.columns.iter().all(is_distinct) {
+                self.columns.push(column.clone());
+                self.next_column_id = self.next_column_id.max(column.id + 1);
+            }
+        }
+    }
+
     /// Returns this schema with types that also hold rows written in `other`. It keeps its columns,
     /// which are matched by name.
     pub fn merge_types(&self, other: &Self) -> Result<Self> {

@@ -195,7 +195,12 @@ impl Checker<'_> {
                 self.output
                     .add_error(|| position.describe_row(manifest, "holds", address) + problem);
             }
-        })
+        })?;
+        let column_names = manifest.indexes[position.index].spec.kind.columns().iter();
+        for (_, column) in column_names.flat_map(|name| manifest.schema.find_column(name)) {
+            index_type.check_column_type(&segment.files[file], &column.column_type, files)?;
+        }
+        Ok(())
     }
 
     fn check_fragment(

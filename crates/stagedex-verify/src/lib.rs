@@ -4,6 +4,7 @@
 //! blocks, and whose output is a few checksums. See `journal/verify.md`.
 
 mod check;
+mod columns;
 mod files;
 mod task;
 mod verification;

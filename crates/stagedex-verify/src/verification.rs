@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use stagedex_core::RowAddress;
 use stagedex_table::Manifest;
 
+use crate::columns::list_column_errors;
 use crate::task::{
     GroupChecksums, Grouping, SegmentPosition, VerifyOutput, VerifyTask, plan_tasks,
 };
@@ -26,6 +27,9 @@ pub struct Verification {
 impl Verification {
     pub fn new(manifest: Arc<Manifest>) -> Self {
         let mut total = VerifyOutput::default();
+        for message in list_column_errors(&manifest) {
+            total.add_error(|| message);
+        }
         for index in &manifest.indexes {
             let (name, mut coverage) = (&index.spec.name, RoaringBitmap::new());
             for id in index

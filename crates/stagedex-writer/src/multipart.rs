@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Column, Error, Result, Schema, codec, format_1};
+use stagedex_core::{Error, Result, Schema, codec, format_1};
 use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
@@ -227,17 +227,6 @@ fn decode_summaries(outcome: &Outcome) -> Result<Vec<PartSummary>> {
     codec::decode_versioned::<format_1::List<(u64, u64)>, _>(format_version, &outcome.summary)
 }
 
-/// Appends the optional columns of `other` whose name and id `schema` lacks.
-fn extend_schema(schema: &mut Schema, other: &Schema) {
-    for column in other.columns.iter().filter(|column| column.is_optional) {
-        let is_distinct = |own: &Column| own.name != column.name && own.id != column.id;
-        if schema.columns.iter().all(is_distinct) {
-            schema.columns.push(column.clone());
-            schema.next_column_id = schema.next_column_id.max(column.id + 1);
-        }
-    }
-}
-
 fn find_committed_part(outcome: &Outcome, part_index: u32) -> Result<PartSummary> {
     let summaries = decode_summaries(outcome)?;
     summaries.get(part_index as usize).copied().ok_or_else(|| {
@@ -264,7 +253,7 @@ impl WriteTransaction<'_> {
     /// recorded, widened as `input` requires.
     async fn choose_part_schema(&self, schema: &Schema, input: &Input) -> Result<Arc<Schema>> {
         let mut schema = schema.clone();
-        extend_schema(&mut schema, self.get_schema()?);
+        schema.add_optional_columns(self.get_schema()?);
         self.adapt_schema(Arc::new(schema), input).await
     }
 
@@ -388,7 +377,7 @@ impl WriteTransaction<'_> {
         };
         let (mut summaries, mut rows) = (Vec::new(), UploadedRows::new(&schema).rows);
         for part_schema in records.iter().flat_map(|record| &record.widened_schema) {
-            extend_schema(&mut rows.schema, part_schema);
+            rows.schema.add_optional_columns(part_schema);
             rows.schema = rows.schema.merge_types(part_schema)?;
         }
         for mut record in records {

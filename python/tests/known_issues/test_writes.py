@@ -160,7 +160,6 @@ def test_commit_of_an_unknown_transaction_is_refused_at_once(node):
     assert 400 <= response.status < 500
 
 
-@mark_known_issue("P4: a part that gets 400 aborts its transaction", strict=True)
 def test_refused_part_can_be_corrected(node):
     node.create_table(schema={"id": "Int64"})
     path = node.open_append([{"id": 0}])
@@ -179,7 +178,6 @@ def silent_append(testbed):
     return path
 
 
-@mark_known_issue("P4: a 429 for the keep-alive object counts as a recent write")
 def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed, silent_append):
     coordinator = testbed.coordinator
 
@@ -193,7 +191,6 @@ def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed,
     assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
 
 
-@mark_known_issue("P4: cleanup compares a listed timestamp with the time after the listing")
 def test_keep_alive_during_a_slow_listing_counts(testbed, silent_append):
     coordinator = testbed.coordinator
     with coordinator.store_proxy.hold_first_response("GET", f"%2F{TABLE}%2F") as has_arrived:
@@ -204,7 +201,6 @@ def test_keep_alive_during_a_slow_listing_counts(testbed, silent_append):
     assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
 
 
-@mark_known_issue("P5: each part is checked against the schema of the first", strict=True)
 def test_part_may_have_a_column_that_was_added_after_an_earlier_part(node):
     table = node.create_table(schema={"id": "Int64"})
     path = node.open_append([{"id": 0}])
@@ -237,7 +233,9 @@ def test_import_commits_although_a_column_was_added_and_indexed_meanwhile(testbe
     assert status["state"] == "committed", status["error"]
 
 
-def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves(testbed, node):
+def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves(
+    testbed, node
+):
     table = node.create_table(create_products(0, 1000), TextIndex("title"))
     table.delete("id = 7")
     testbed.worker.pause()

@@ -1,8 +1,11 @@
 //! Damaged files, in queries and in `verify`.
 
+use std::sync::Arc;
+
 use serde_json::json;
-use stagedex_core::{ErrorKind, IndexKind, Metric};
-use stagedex_table::Change;
+use stagedex_core::{ColumnType, ErrorKind, IndexKind, Metric};
+use stagedex_table::{Change, Manifest};
+use stagedex_verify::Verification;
 
 use crate::fixture::*;
 
@@ -126,4 +129,26 @@ async fn verify_reports_every_defective_segment_and_names_the_rows_of_one_fragme
     ];
     let expected = expected.map(|problem| format!(r#"index "words" {problem}"#));
     assert_eq!(list_errors(&fixture).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn index_of_another_column_type_and_a_reused_column_id_are_reported() {
+    let mut fixture = Fixture::new().await;
+    fixture.append(&generate_rows(0..300), 300).await;
+    let specs = create_all_specs(Metric::L2);
+    let (transaction, mut indexes) = fixture.prepare_build(specs, usize::MAX).await;
+    let column = "title".into();
+    indexes[2].spec.kind = IndexKind::Scalar { column };
+    fixture.commit(transaction, Change::Build(indexes)).await;
+    let errors = list_errors(&fixture).await;
+    let is_reported = errors.len() == 1 && errors[0].contains("another type");
+    assert!(is_reported, "{errors:?}");
+
+    let mut manifest = Manifest::clone(&*fixture.load_manifest().await);
+    let columns = &mut Arc::make_mut(&mut manifest.schema).columns;
+    columns[1].column_type = ColumnType::new_vector(DIMENSION as u32 + 1);
+    columns[3].id = columns[2].id;
+    let errors = Verification::new(Arc::new(manifest)).list_errors();
+    assert_eq!(errors.len(), 2, "{errors:?}");
+    assert!(errors[0].contains("same id") && errors[1].contains("dimension"));
 }

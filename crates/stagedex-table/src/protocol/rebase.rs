@@ -437,14 +437,11 @@ impl NewRows {
     /// Declares as null the columns that `table` has gained since the rows were written, so that
     /// their segments can be built for an index of such a column.
     pub fn add_optional_columns(&mut self, table: &Schema) {
-        for column in table.columns.iter().filter(|column| column.is_optional) {
-            let is_distinct = |own: &Column| own.name != column.name && own.id != column.id;
-            if !self.fragments.is_empty() && self.schema.columns.iter().all(is_distinct) {
-                self.schema.columns.push(column.clone());
-                for fragment in &mut self.fragments {
-                    fragment.column_bytes.push(0);
-                }
-            }
+        if !self.fragments.is_empty() {
+            self.schema.add_optional_columns(table);
+        }
+        for fragment in &mut self.fragments {
+            fragment.column_bytes.resize(self.schema.columns.len(), 0);
         }
     }
 
