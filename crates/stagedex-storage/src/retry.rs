@@ -165,6 +165,7 @@ pub(crate) struct Retry<'a> {
 
 impl<'a> Retry<'a> {
     pub fn new(store: &'a Store, initial_timeout: Duration) -> Self {
+        let initial_timeout = initial_timeout.max(store.min_attempt_timeout);
         Self {
             store,
             initial_timeout,

@@ -68,6 +68,7 @@ pub(crate) struct Location<'a> {
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) retry_timeout: Duration,
+    pub(crate) min_attempt_timeout: Duration,
     /// The counters of this handle's label.
     pub(crate) counters: Arc<AtomicCounters>,
     pub(crate) read_goal: ReadGoal,
@@ -117,6 +118,7 @@ impl Store {
         Self {
             shared: Arc::new(shared),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            min_attempt_timeout: Duration::ZERO,
             counters,
             read_goal: ReadGoal::Throughput,
         }
@@ -132,6 +134,15 @@ impl Store {
     pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
         Self {
             retry_timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a handle whose every attempt waits at least `min_attempt_timeout` for the store.
+    #[must_use]
+    pub fn with_min_attempt_timeout(&self, min_attempt_timeout: Duration) -> Self {
+        Self {
+            min_attempt_timeout,
             ..self.clone()
         }
     }

@@ -8,6 +8,7 @@
 //! | Queue or refuse work | `admission` |
 //! | Send a task to one replica of each shard | `routing`, `session`, `failover`, `hedging` |
 //! | Delay a commit until its files are loaded | `publisher`, `readiness` |
+//! | End the service of a dropped table | `invalidation` |
 //!
 //! Assignment and readiness are hints: any node can answer any task from the store. The tier knows
 //! index formats only through a [`Backend`], and takes time and the network from an `Environment`
@@ -20,6 +21,7 @@ mod backend;
 mod catalog;
 mod failover;
 mod hedging;
+mod invalidation;
 mod load_limit;
 mod load_plan;
 mod loader;

@@ -26,6 +26,11 @@ pub trait Transport: Send + Sync + 'static {
     /// or retry, and dropping the future should cancel the request. An exchange that `is_large`
     /// must not delay the others.
     async fn send_request(&self, url: &str, request: Bytes, is_large: bool) -> Result<Bytes>;
+
+    /// Returns true only with evidence that no node of this cluster runs at `url`. Silence is none.
+    async fn is_address_vacant(&self, _url: &str) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +49,8 @@ struct State {
     suspicion_time: Option<Duration>,
     has_connection_failed: bool,
     is_ping_pending: bool,
+    /// Whether another process has answered at the node's URL.
+    is_replaced: bool,
     /// Moving averages, of pings and of cheap tasks.
     round_trip_time: Duration,
     task_latency: Duration,
@@ -102,6 +109,12 @@ impl Peer {
         self.get_health() == Health::Down && status.is_some_and(|status| status.is_leaving)
     }
 
+    /// Whether the process is known to have ended, rather than to be paused or cut off.
+    pub async fn has_exited(&self) -> bool {
+        let is_replaced = self.state.lock().is_replaced;
+        is_replaced || self.transport.is_address_vacant(&self.address.url).await
+    }
+
     /// Returns for how long the node has been suspected.
     pub fn get_outage_duration(&self) -> Duration {
         let suspicion_time = self.state.lock().suspicion_time;
@@ -137,7 +150,10 @@ impl Peer {
         let message = codec::encode(&(instance_id, request));
         let response = self.transport.send_request(url, message, is_large).await;
         let response = response.and_then(|response| {
-            let report_restart = || Error::unavailable(format!("query node {url} has restarted"));
+            let report_restart = || {
+                self.state.lock().is_replaced = true;
+                Error::unavailable(format!("query node {url} has restarted"))
+            };
             codec::decode::<Option<Result<T>>>(&response)?.ok_or_else(report_restart)
         });
         let (mut state, now) = (self.state.lock(), self.environment.now());

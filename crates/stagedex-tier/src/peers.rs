@@ -136,6 +136,11 @@ impl Peers {
             .collect()
     }
 
+    /// Like [`Self::list_live_peers`], with the nodes that count as dead but may only be cut off.
+    pub(crate) fn list_known_peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.read().values().cloned().collect()
+    }
+
     pub(crate) fn is_available(&self, key: NodeKey) -> bool {
         let is_match = |peer: &Arc<Peer>| peer.key == key && peer.is_available();
         self.peers.read().values().any(is_match)

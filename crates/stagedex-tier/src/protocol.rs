@@ -103,6 +103,8 @@ pub(crate) enum Request {
     },
     /// Returns [`TaskResponse`].
     RunTask(TaskRequest),
+    /// The table was dropped, so its next query must read the head.
+    InvalidateTable(Arc<str>),
 }
 
 /// Announces a change, or renews its announcement, and waits briefly for progress.

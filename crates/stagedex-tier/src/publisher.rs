@@ -84,7 +84,7 @@ impl Publisher for TierPublisher {
 }
 
 /// Sends a hint to every node once.
-fn broadcast_request(peers: &Peers, request: Request) {
+pub(crate) fn broadcast_request(peers: &Peers, request: Request) {
     let (request, timeout) = (Arc::new(request), peers.get_settings().lease_timeout);
     for peer in peers.list_live_peers() {
         let (request, environment) = (request.clone(), peers.environment().clone());

@@ -62,6 +62,10 @@ impl<B: Backend> Node<B> {
                 encode_response(Ok(()))
             }
             Request::RunTask(request) => encode_response(self.run_task(request).await),
+            Request::InvalidateTable(table) => {
+                self.catalog.reader.invalidate_table(&table);
+                encode_response(Ok(()))
+            }
         }
     }
 

@@ -212,4 +212,8 @@ impl<B: Backend> Transport for LoopbackTransport<B> {
         }
         self.remote.send_request(url, request, is_large).await
     }
+
+    async fn is_address_vacant(&self, url: &str) -> bool {
+        self.remote.is_address_vacant(url).await
+    }
 }

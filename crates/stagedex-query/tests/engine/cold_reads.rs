@@ -30,6 +30,8 @@ async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
     ] {
         request["version"] = manifest.version.number.into();
         let engine = fixture.start_engine(16 << 20).await;
+        // Until the node has seen the latest version, it would load the queried one.
+        wait_until(async || engine.is_ready()).await;
         let mut read_bytes = Vec::new();
         for _ in 0..2 {
             let actual = run_query(&engine, request.clone()).await.unwrap();

@@ -21,6 +21,8 @@ pub const MAX_STALENESS: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A store that takes this long is slow. That is known one tick before [`MAX_STALENESS`] is reached.
 const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
+/// The latency of a store may vary, so a slow read of the head counts for this long.
+const SLOW_PERIOD: Duration = Duration::from_secs(10);
 /// A tick that is later than this shows a pause of the process.
 const MAX_TICK_DELAY: Duration = Duration::from_millis(500);
 
@@ -73,6 +75,10 @@ pub(super) struct PollHistory {
     /// Polls up to this number are not served.
     invalidated_number: u64,
     last_success: Option<SuccessfulPoll>,
+    /// The start of the latest poll that has read the head, and the latency of that read.
+    last_head_read: Option<(Timestamp, Duration)>,
+    /// The end and the latency of each slow read of the head in the last [`SLOW_PERIOD`].
+    slow_reads: Vec<(Duration, Duration)>,
     /// The number and the error of the last poll that failed since `last_success`.
     last_failure: Option<(u64, Error)>,
     /// Whether such a failure was retryable, and no pause of this process can have caused it.
@@ -153,6 +159,24 @@ impl PollHistory {
         start
     }
 
+    /// The poll may still have to read the manifest.
+    pub fn record_head_read(&mut self, start: Timestamp, now: Duration) {
+        // This read also ends the wait for earlier ones, which may have been slower.
+        let wait_time = self
+            .last_head_read
+            .map(|(previous, _)| self.measure_next_poll(previous));
+        let latency = wait_time.unwrap_or_default().max(now - start.time);
+        self.slow_reads
+            .retain(|&(time, _)| now < time + SLOW_PERIOD);
+        if latency >= SLOW_READ_LATENCY {
+            self.slow_reads.push((now, latency));
+        }
+        let is_earlier = |(other, _): (Timestamp, _)| other.poll_number < start.poll_number;
+        if self.last_head_read.is_none_or(is_earlier) {
+            self.last_head_read = Some((start, now - start.time));
+        }
+    }
+
     pub fn record_success(&mut self, start: Timestamp, mut loaded: LoadedHead) {
         self.finished_number = self.finished_number.max(start.poll_number);
         // The store may reorder concurrent reads. The higher head was then read after `start` too.
@@ -230,11 +254,7 @@ impl PollHistory {
 
     /// Returns how stale a bounded read may get the result of the poll that began at `start`.
     fn compute_staleness_limit(&self, start: Timestamp, now: Duration) -> Duration {
-        let resumption_time = self
-            .resumption
-            .map_or(Duration::ZERO, |resumption| resumption.running_time);
-        let next_poll_time = resumption_time.max(start.running_time + POLL_INTERVAL);
-        let min_latency = self.running_time.saturating_sub(next_poll_time);
+        let min_latency = self.estimate_read_latency(start);
         let is_refused = self
             .get_last_error()
             .is_some_and(|error| !error.is_retryable());
@@ -246,6 +266,30 @@ impl PollHistory {
         } else {
             MAX_STALENESS + 2 * min_latency
         }
+    }
+
+    /// Returns the latency of one read, from the polls after `start`.
+    fn estimate_read_latency(&self, start: Timestamp) -> Duration {
+        let poll_duration = self.measure_next_poll(start);
+        match self.last_head_read {
+            // Without a push, a poll goes on to two more reads: the manifest, and then its chunks.
+            Some((head_start, latency)) if head_start.poll_number > start.poll_number => {
+                let latencies = self.slow_reads.iter().map(|&(_, latency)| latency);
+                let latency = latency.max(self.measure_next_poll(head_start));
+                let latency = latencies.fold(latency, Duration::max).min(poll_duration);
+                latency.max((poll_duration - latency) / 2)
+            }
+            _ => poll_duration,
+        }
+    }
+
+    /// Returns for how long this process has run since the first periodic poll after `start`.
+    fn measure_next_poll(&self, start: Timestamp) -> Duration {
+        let resumption_time = self
+            .resumption
+            .map_or(Duration::ZERO, |resumption| resumption.running_time);
+        let next_poll_time = resumption_time.max(start.running_time + POLL_INTERVAL);
+        self.running_time.saturating_sub(next_poll_time)
     }
 
     fn is_tick_overdue(&self, interval: Duration, now: Duration) -> bool {

@@ -24,6 +24,7 @@ use crate::{ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
 const HEAD_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
+const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 const MIN_VERSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -99,6 +100,21 @@ impl TableReader {
     pub fn invalidate_table(&self, table: &str) {
         let watcher = self.watchers.lock().get(table).cloned();
         watcher.inspect(|watcher| watcher.invalidate_view());
+    }
+
+    /// Returns for how much longer a node without the store may serve `table` if that was dropped,
+    /// and otherwise zero. It is an upper bound, from the store's clock.
+    pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Duration> {
+        let metadata = MetadataStore::new(self.store.clone(), table);
+        let stored = metadata.read_head(None).await?;
+        if stored.version.is_none() || stored.head.latest.is_some() {
+            return Ok(Duration::ZERO);
+        }
+        let path = metadata.layout.get_head_path();
+        let now = self.store.get_store_time(&path).await?;
+        let object = self.store.get_object_info(&path).await?;
+        let drop_time = object.map_or(now, |object| object.modified_time) + STORE_CLOCK_RESOLUTION;
+        Ok((drop_time + stored.head.get_lease_duration()).saturating_sub(now))
     }
 
     /// Starts a read of the head of `table` now, if it is in use or followed. No reader waits for it.

@@ -23,6 +23,10 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// A request starts a poll only while fewer than this many run. Otherwise it shares the next one.
 const MAX_REQUESTED_POLL_COUNT: usize = 2;
 const MAX_POLL_COUNT: usize = 32;
+/// One poll in this many has [`LONG_POLL_TIMEOUT`], so that a very slow store is still read. The
+/// others show an outage sooner.
+const LONG_POLL_PERIOD: u64 = 4;
+const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) type Watchers = Mutex<BTreeMap<String, Arc<HeadWatcher>>>;
 
@@ -214,6 +218,8 @@ impl HeadWatcher {
         let previous = self.get_loaded_head().map(|loaded| loaded.stored);
         let load_latest = |stored: StoredHead| async move {
             self.pins.observe_head(&stored.head, start.time);
+            let now = self.environment().now();
+            self.state.lock().history.record_head_read(start, now);
             let latest = match stored.head.latest {
                 Some(record) => Some(
                     self.loader
@@ -224,7 +230,11 @@ impl HeadWatcher {
             };
             Ok(LoadedHead { stored, latest })
         };
-        self.metadata
+        let mut metadata = self.metadata.clone();
+        if start.poll_number.is_multiple_of(LONG_POLL_PERIOD) {
+            metadata.store = metadata.store.with_min_attempt_timeout(LONG_POLL_TIMEOUT);
+        }
+        metadata
             .read_with_head(previous.as_ref(), load_latest)
             .await
     }

@@ -51,11 +51,16 @@ async fn measure_staleness(cluster: &Cluster, latency: Duration, is_pushed: bool
         for _ in 0..1000 {
             simulation.sleep(MILLISECOND * 20).await;
             history.push((simulation.now(), cluster.get_head().latest.unwrap().id));
-            let lease = read_without_waiting(&reader);
+            let arrival_time = simulation.now();
+            let lease = if is_pushed || latency < MILLISECOND * 250 {
+                read_without_waiting(&reader)
+            } else {
+                resolve_version(&reader, ReadTarget::Bounded).await.unwrap()
+            };
+            // A read waits only for polls that are already running, or for the next one.
+            assert!(simulation.now() - arrival_time <= latency * 3 + MILLISECOND * 400);
             let successor = history.iter().find(|(_, id)| *id > lease.record().id);
-            assert!(
-                successor.is_none_or(|(time, _)| simulation.now() - *time <= lease.staleness())
-            );
+            assert!(successor.is_none_or(|(time, _)| arrival_time - *time <= lease.staleness()));
             max_staleness = max_staleness.max(lease.staleness());
         }
         max_staleness
@@ -73,6 +78,8 @@ fn bounded_reads_do_not_wait_for_a_slow_store() {
         (470, 1000),
         (700, 2400),
         (2000, 5000),
+        (3500, 8000),
+        (7000, 15_000),
     ] {
         run_scenario(async move |cluster| {
             let staleness = measure_staleness(&cluster, MILLISECOND * latency_ms, true).await;
@@ -82,17 +89,41 @@ fn bounded_reads_do_not_wait_for_a_slow_store() {
 }
 
 #[test]
-fn bounded_reads_do_not_wait_for_a_manifest_that_was_not_pushed() {
-    for latency in [MILLISECOND * 400, SECOND * 2] {
+fn staleness_keeps_its_limit_if_a_manifest_was_not_pushed() {
+    // The delay is added to the store's own latency of up to 30 ms.
+    for (latency_ms, limit_ms) in [(200, 1000), (400, 1000), (460, 1000), (1970, 5000)] {
         run_scenario(async move |cluster| {
             // The head, the manifest and a new chunk are read in sequence.
-            let staleness = measure_staleness(&cluster, latency, false).await;
-            assert!(
-                staleness <= latency * 3 + MILLISECOND * 400,
-                "{staleness:?}"
-            );
+            let staleness = measure_staleness(&cluster, MILLISECOND * latency_ms, false).await;
+            assert!(staleness <= MILLISECOND * limit_ms, "{staleness:?}");
         });
     }
+}
+
+#[test]
+fn bounded_reads_are_served_while_only_the_manifest_is_unreadable() {
+    run_scenario(async |cluster| {
+        let (node, reader) = start_warm_reader(&cluster).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        objects.add_persistent_rule(Fault::Delay(SECOND * 1000), move |request| {
+            request.node == id && request.path().contains("/metadata/")
+        });
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(SECOND * 2).await;
+        for _ in 0..1000 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            assert_eq!(read_without_waiting(&reader).record().id.number, 1);
+        }
+    });
+}
+
+#[test]
+fn strong_read_succeeds_on_a_very_slow_store() {
+    run_scenario(async |cluster| {
+        let (node, reader) = start_warm_reader(&cluster).await;
+        delay_requests(&cluster, &node, SECOND * 8);
+        assert_eq!(resolve_number(&reader, ReadTarget::Strong).await, 1);
+    });
 }
 
 #[test]

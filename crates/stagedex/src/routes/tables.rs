@@ -22,6 +22,7 @@ use crate::api::{
 use crate::http::{ApiResult, IdempotencyHeader, JsonBody, Path, Query};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const DROP_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 const LIST_CONCURRENCY: usize = 16;
 
 #[derive(Deserialize, IntoParams)]
@@ -70,6 +71,7 @@ async fn create_table(
     if let Some(idempotency_key) = &idempotency_key {
         claim_key(&node.store, idempotency_key, &name).await?;
     }
+    wait_for_reusable_name(&node, &name).await?;
     let create = node.transactions.create_table_with_schema(
         &name,
         schema,
@@ -89,6 +91,25 @@ async fn create_table(
         indexes: Vec::new(),
     };
     Ok((StatusCode::CREATED, Json(table)))
+}
+
+/// If a table `name` was dropped, waits until no query node can serve it: each has confirmed the
+/// drop or has exited, or the leases on the table's last version have ended.
+async fn wait_for_reusable_name(node: &ApiNode, name: &str) -> Result<()> {
+    let lease_duration = limit_duration(node.tables.measure_lease_after_drop(name)).await?;
+    if lease_duration.is_zero() {
+        return Ok(());
+    }
+    let timeout = lease_duration.min(DROP_CONFIRMATION_TIMEOUT);
+    let urls = node.queries.peers().confirm_drop(name, timeout).await?;
+    if urls.is_empty() || timeout == lease_duration {
+        return Ok(());
+    }
+    let seconds = (lease_duration - timeout).as_secs() + 1;
+    Err(Error::unavailable(format!(
+        "the query nodes {urls:?} do not answer, and may still serve the dropped table {name:?}; \
+         its name can be reused once they answer, or in {seconds} s"
+    )))
 }
 
 /// Lists the tables.
@@ -133,6 +154,7 @@ async fn drop_table(
 ) -> ApiResult<StatusCode> {
     node.transactions.drop_table(&table, key.as_deref()).await?;
     node.tables.invalidate_table(&table);
+    node.queries.peers().announce_drop(&table);
     Ok(StatusCode::NO_CONTENT)
 }
 

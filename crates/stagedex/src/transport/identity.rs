@@ -37,7 +37,8 @@ const CHALLENGE_DIRECTORY: &str = "cluster/challenges";
 /// Requests share a challenge for this long. Later ones do not depend on one that stalled or failed.
 const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
-const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// It allows a slow store further attempts, whose timeouts are longer.
+const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// An older challenge belongs to a process that died, or could not delete it.
 const ABANDONED_AGE: Duration = Duration::from_mins(10);
 
@@ -93,7 +94,7 @@ async fn delete_challenges_after(store: &Store, delay: impl Future<Output = ()>)
 struct Challenge {
     instance_id: u64,
     start_time: Instant,
-    result: Shared<BoxFuture<'static, Result<()>>>,
+    result: Shared<BoxFuture<'static, Result<bool>>>,
 }
 
 #[derive(Default)]
@@ -122,7 +123,7 @@ impl InstanceVerifier {
         self.addresses.lock().get(url)?.verified_instance_id
     }
 
-    /// Succeeds if the process `instance_id` at `url` uses this node's store. `send_challenge`
+    /// Returns whether the process `instance_id` at `url` uses this node's store. `send_challenge`
     /// sends its argument to [`CHALLENGE_PATH`] of that process.
     ///
     /// The challenge outlives the call, so it also completes if the store is slower than the
@@ -132,12 +133,12 @@ impl InstanceVerifier {
         url: &str,
         instance_id: u64,
         send_challenge: impl FnOnce(Bytes) -> BoxFuture<'static, Result<Bytes>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let result = {
             let mut addresses = self.addresses.lock();
             let address = addresses.entry(url.into()).or_default();
             if address.verified_instance_id == Some(instance_id) {
-                return Ok(());
+                return Ok(true);
             }
             address.latest_challenge.take_if(|challenge| {
                 challenge.instance_id != instance_id
@@ -168,7 +169,7 @@ impl InstanceVerifier {
         instance_id: u64,
         challenge_id: u64,
         response: BoxFuture<'static, Result<Bytes>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (store, path) = (self.store, get_challenge_path(challenge_id));
         let exchange = async {
             store.put_record(&path, &()).await?;
@@ -181,13 +182,11 @@ impl InstanceVerifier {
         let is_same_store = result.map_err(|error| {
             Error::unavailable(format!("cannot verify that {url} uses this store: {error}"))
         })?;
-        if !is_same_store {
-            let message = format!("node {url} belongs to a cluster with another --store");
-            return Err(Error::unavailable(message));
+        if is_same_store {
+            let mut addresses = self.addresses.lock();
+            addresses.entry(url).or_default().verified_instance_id = Some(instance_id);
         }
-        let mut addresses = self.addresses.lock();
-        addresses.entry(url).or_default().verified_instance_id = Some(instance_id);
-        Ok(())
+        Ok(is_same_store)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Requests to the internal routes of other nodes.
 
+use std::io;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -96,11 +97,16 @@ impl NodeClient {
                 return Ok(response);
             }
         }
-        send(self.identify_instance(url).await?).await
+        let instance_id = self.identify_instance(url).await?.ok_or_else(|| {
+            Error::unavailable(format!(
+                "node {url} belongs to a cluster with another --store"
+            ))
+        })?;
+        send(instance_id).await
     }
 
     /// Returns the instance id of the process at `url`, if it uses the same store.
-    async fn identify_instance(&self, url: &str) -> Result<u64> {
+    async fn identify_instance(&self, url: &str) -> Result<Option<u64>> {
         let response =
             send_request(url, self.create_post(url, INSTANCE_PATH, Bytes::new())).await?;
         let instance_id = codec::decode::<u64>(&read_response(url, response).await?)
@@ -120,7 +126,7 @@ impl NodeClient {
         let verification = self
             .verifier
             .verify_instance(url, instance_id, send_challenge);
-        verification.await.map(|()| instance_id)
+        Ok(verification.await?.then_some(instance_id))
     }
 
     fn create_post(&self, url: &str, path: &str, message: Bytes) -> RequestBuilder {
@@ -139,6 +145,23 @@ impl NodeClient {
     /// Like [`Self::send_message`], for a route that answers with [`encode_result`].
     pub async fn call_route(&self, url: &str, path: &str, message: Bytes) -> Result<Bytes> {
         codec::decode::<Result<Bytes>>(&self.send_message(url, path, message).await?)?
+    }
+
+    /// Whether nothing listens at `url`, or a process that is no node of this cluster.
+    pub(super) async fn is_address_vacant(&self, url: &str) -> bool {
+        let is_refusal = |cause: &(dyn std::error::Error + 'static)| {
+            let cause = cause.downcast_ref::<io::Error>();
+            cause.is_some_and(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
+        };
+        match self
+            .create_post(url, INSTANCE_PATH, Bytes::new())
+            .send()
+            .await
+        {
+            Err(error) => anyhow::Chain::new(&error).any(is_refusal),
+            Ok(response) if matches!(response.status().as_u16(), 401 | 403 | 404) => true,
+            Ok(_) => matches!(self.identify_instance(url).await, Ok(None)),
+        }
     }
 
     /// Tells a node that is busy with a slow request from one that is paused or cut off.

@@ -60,6 +60,10 @@ impl Transport for TierTransport {
             self.sockets.send_request(&self.client, url, request).await
         }
     }
+
+    async fn is_address_vacant(&self, url: &str) -> bool {
+        self.client.is_address_vacant(url).await
+    }
 }
 
 /// The body of a query's response.

@@ -17,6 +17,7 @@ mod cleanup;
 mod damage;
 mod imports;
 mod leader_failover;
+mod name_reuse;
 mod reported_failures;
 mod slow_queries;
 mod store_faults;

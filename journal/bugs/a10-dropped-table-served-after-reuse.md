@@ -1,0 +1,17 @@
+# A10: a dropped table was served after its name was reused
+
+Found by three independent tests by a model.
+
+**How it showed.** A query node whose store was slow or unreachable answered `bounded` queries with the dropped table's rows, for up to half of `--pin-ttl`, although a new table had the name.
+
+**Cause.** The creation waited a fixed second, which is the staleness of a node with a healthy store. Nothing told the other nodes of the drop.
+
+**Fix.** A drop is announced to the query nodes, which then read the head before their next answer. The creation of a name that was dropped within half of `--pin-ttl`, by the store's clock, repeats that to every node that is registered or was known in the last 10 minutes. It waits until each has confirmed or has exited, or until that lease has ended. A node has exited if it said that it was leaving, its address refuses connections, or another process answers there. After 20 s the request gets a retryable 503 that names the nodes.
+
+Waiting only for the nodes that count as live was rejected: a node that is cut off counts as dead after a lease timeout, and still serves its clients.
+
+**Tests.** `tests/faults/name_reuse.rs`. `node_without_the_store_stops_serving_a_dropped_table` and `reuse_of_a_name_waits_for_the_lease_of_an_unreachable_node` failed without the fix.
+
+**Cost.** A creation reads the head once more. While a query node is paused, cut off or on a machine that has vanished in the last 10 minutes, a dropped name cannot be reused for up to half of `--pin-ttl`, 5 minutes by default.
+
+**Left.** A node that reaches clients, but neither the store nor the creating node, is missed in two cases: a firewall refuses connections in its place, or the creating node started after the cut-off node's record was deleted (an expected failure in `python/tests/known_issues/test_freshness.py`). A creation that arrives before the drop has committed, and succeeds, relies on the drop's announcement alone.

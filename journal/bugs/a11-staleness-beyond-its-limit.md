@@ -1,0 +1,17 @@
+# A11, K9: answers were staler than their limit
+
+Found by independent tests by a model.
+
+**How it showed.** With a store that answered after 3.5 s, a node never saw another version, and `strong` queries failed. A node that missed the leader's pushes was 1.17 s stale at a latency of 470 ms and 5.8 s stale at 2 s, where the limits are 1 s and 5 s.
+
+**Causes.** A poll of the head made one attempt, which timed out after 3 s. And without a push, a poll reads the head, the manifest and its chunks in sequence, which the limit counted as one latency of the store.
+
+**Fix.** Every fourth poll waits for up to 60 s; the others still show an outage after 3 s. The limit now follows the latency of the head's read, or half of the rest of the poll if that is more, so a manifest that cannot be read still blocks no query.
+
+Using only the latest read of the head failed: on a store whose latency varies from 1 ms to 1 s, queries waited whenever a fast head preceded a slow manifest. A flag for a recently slow store failed in one seed of seven. The largest latency of the last 10 s passed 600 seeds.
+
+**Tests.** In the table's simulation: `strong_read_succeeds_on_a_very_slow_store`, `bounded_reads_do_not_wait_for_a_slow_store` with 3.5 and 7 s, and `staleness_keeps_its_limit_if_a_manifest_was_not_pushed`. All failed without the fix. The last replaces `bounded_reads_do_not_wait_for_a_manifest_that_was_not_pushed`, which accepted three latencies of staleness.
+
+On real processes with a delay of 470 ms, three of four runs measured 0.6 s. One, on an overloaded machine, measured 1.17 s; probably a read took over 500 ms there, which raises the limit.
+
+**Cost.** On a node without pushes whose store takes over about 250 ms, a `bounded` query after a commit may wait for a running poll. During an outage in which requests hang, a table in use holds up to 32 reads instead of 12. A store that takes over 60 s counts as unreachable.
