@@ -157,6 +157,8 @@ impl QueryEngine {
                 }) => errors.push(message),
                 result => result?,
             }
+            let archive_errors = lease.verify_archive().await?;
+            errors.extend(archive_errors.into_iter().map(|error| error.message));
             errors.extend(verifier.verify_version(table, *lease.record()).await?);
             Ok(())
         };

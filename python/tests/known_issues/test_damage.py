@@ -71,7 +71,6 @@ def test_verify_lists_a_damaged_data_file_and_its_damaged_key_lookup(testbed, no
     assert list_unreported_paths(table, paths) == []
 
 
-@mark_known_issue("A15: verify does not read the archive, which every write needs")
 def test_table_that_passes_verify_accepts_writes(testbed):
     node = testbed.start_cluster(*SHORT_RETENTION)
     table = node.create_table()

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 
-use super::{MetadataObject, MetadataStore, NewObjects, map_concurrently};
+use super::{MetadataObject, MetadataStore, NewObjects, StoredHead, map_concurrently};
 use crate::{ArchivedOutcomes, Head, ObjectId, Outcome, VersionId, VersionRecord};
 
 /// The head spills once it holds this many outcomes, or this many bytes of writers' data in them.
@@ -33,6 +33,47 @@ impl ArchiveRecord {
             Some(id) => metadata.read_object(id).await,
             None => Ok(Self::default()),
         }
+    }
+
+    async fn read_latest(metadata: &MetadataStore) -> Result<Self> {
+        let read = |stored: StoredHead| async move { Self::read(metadata, &stored.head).await };
+        metadata.read_with_head(None, read).await
+    }
+
+    fn iterate_chunks(&self) -> impl Iterator<Item = ObjectId> {
+        let version_chunks = self.versions.iter().map(|(_, id)| id);
+        let outcome_chunks = self.build_outcomes.iter().chain(&self.other_outcomes);
+        version_chunks.chain(outcome_chunks).copied()
+    }
+}
+
+impl MetadataStore {
+    /// Returns the error of each damaged object of the archive, which a leader needs for any commit.
+    pub async fn verify_archive(&self) -> Result<Vec<Error>> {
+        let is_damage = |error: &Error| matches!(error.kind, ErrorKind::DamagedFile { .. });
+        let record = match ArchiveRecord::read_latest(self).await {
+            Err(error) if is_damage(&error) => return Ok(vec![error]),
+            result => result?,
+        };
+        let mut errors = BTreeMap::new();
+        for (index, id) in record.iterate_chunks().enumerate() {
+            let result = if index < record.versions.len() {
+                self.read_object::<Vec<VersionRecord>>(id).await.map(drop)
+            } else {
+                self.read_object::<Vec<Outcome>>(id).await.map(drop)
+            };
+            match result {
+                Err(error) if is_damage(&error) => _ = errors.insert(id, error),
+                result => result?,
+            }
+        }
+        if errors.is_empty() {
+            return Ok(Vec::new());
+        }
+        // A chunk that the archive has replaced meanwhile may have been swept.
+        let latest = ArchiveRecord::read_latest(self).await?;
+        let errors = latest.iterate_chunks().filter_map(|id| errors.remove(&id));
+        Ok(errors.collect())
     }
 }
 

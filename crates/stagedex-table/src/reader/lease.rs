@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{ErrorKind, FileRef, Result};
+use stagedex_core::{Error, ErrorKind, FileRef, Result};
 
 use super::pins::Pins;
 use crate::format::{StoredManifest, map_concurrently};
@@ -152,6 +152,11 @@ impl VersionLease {
     pub async fn verify_manifest(&self) -> Result<()> {
         StoredManifest::load(&self.pins.metadata, self.stored.id, None).await?;
         Ok(())
+    }
+
+    /// Returns the error of each damaged object of the table's archive of versions and outcomes.
+    pub async fn verify_archive(&self) -> Result<Vec<Error>> {
+        self.pins.metadata.verify_archive().await
     }
 
     async fn run_renewals(&self) -> Infallible {

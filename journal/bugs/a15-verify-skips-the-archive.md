@@ -1,0 +1,13 @@
+# A15: `verify` passed although a damaged archive stopped every write
+
+Found by an independent test by a model.
+
+**Symptom.** One bit changed in a chunk of old outcomes. After the next change of leader, every write got 503, and `verify` said `ok`.
+
+**Cause.** It read only the objects of one version. The archive belongs to the head.
+
+**Fix.** It also reads each object of the archive, and reports a damaged one that the head still refers to afterwards. The damage itself has no repair yet (H12).
+
+**Test.** `test_table_that_passes_verify_accepts_writes`.
+
+**Cost.** One read for each 1,024 archived versions or outcomes.
