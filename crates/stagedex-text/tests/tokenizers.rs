@@ -268,3 +268,125 @@ fn index_of_version_1_keeps_its_tokens() {
         [3]
     );
 }
+
+#[test]
+fn ngram_phrase_matches_word_boundaries_exactly() {
+    let texts = [
+        "the end",
+        "Southend",
+        "the x end",
+        "thexend",
+        "the hen x end",
+    ];
+    assert_eq!(find_rows("ngram3", &texts, Phrase, "the end"), [0]);
+    assert_eq!(find_rows("ngram3", &texts, Phrase, "thend"), [1]);
+    assert_eq!(
+        find_rows("ngram2", &["into", "in to"], Phrase, "in to"),
+        [1]
+    );
+}
+
+#[test]
+fn accented_query_finds_the_unaccented_stop_word() {
+    let tokenizer = "spanish+ascii_folding";
+    let texts = ["té verde", "te verde", "limón verde", "como"];
+    assert_eq!(find_rows(tokenizer, &texts, Phrase, "té verde"), [0, 1]);
+    assert_eq!(find_rows(tokenizer, &texts, Words, "té"), [0, 1]);
+    // `comer` has the stem of the stop word `como`.
+    assert!(find_rows(tokenizer, &texts, Words, "te como comer").is_empty());
+}
+
+#[test]
+fn whitespace_tokenizer_splits_at_a_vertical_tab() {
+    assert_found("whitespace", "red\u{B}shoes", "red shoes");
+}
+
+#[test]
+fn word_is_found_with_and_without_its_attached_symbol() {
+    let cases = [
+        ("see footnote¹", "see footnote"),
+        ("see footnote¹", "footnote1"),
+        ("step① step", "step"),
+        ("❶step", "step"),
+        ("price₨", "price"),
+        ("₨500", "500"),
+        ("chapterⅣ", "chapter"),
+        ("noteᵃ", "note"),
+        ("5¹⁰ 1¹", "5"),
+        ("H₂O", "h2o"),
+        ("北京⼤学", "大学"),
+    ];
+    for tokenizer in TOKENIZERS {
+        for (text, query) in cases {
+            assert_found(tokenizer, text, query);
+            assert_found(tokenizer, text, text);
+        }
+    }
+    assert_found("default", "footnote¹ here", "footnote here");
+}
+
+#[test]
+fn phrase_matches_exactly_the_rows_with_its_characters() {
+    let texts = [
+        "กินข้าวที่นี่",
+        "กินขาวทีนี",
+        "မြန်မာစာ",
+        "ភាសាខ្មែរ",
+        "배송ㅋㅋㅠㅠ가ㄳ",
+        "큐갃",
+    ];
+    for characters in texts.map(|text| Vec::from_iter(text.chars())) {
+        for window in (1..=characters.len()).flat_map(|length| characters.windows(length)) {
+            let query = String::from_iter(window);
+            let expected = (0..).zip(texts).filter(|(_, text)| text.contains(&query));
+            let expected: Vec<u32> = expected.map(|(row, _)| row).collect();
+            assert_eq!(
+                find_rows("default", &texts, Phrase, &query),
+                expected,
+                "{query}"
+            );
+        }
+    }
+}
+
+#[test]
+fn chinese_finds_every_substring_as_words() {
+    for text in [
+        "正品格力大号加厚",
+        "智能大疆壳包邮",
+        "我买了倍思很好用",
+        "李小福是研究生命的",
+    ] {
+        let characters = Vec::from_iter(text.chars());
+        for window in (1..=characters.len()).flat_map(|length| characters.windows(length)) {
+            let query = String::from_iter(window);
+            assert_eq!(find_rows("chinese", &[text], Words, &query), [0], "{query}");
+        }
+    }
+    assert!(find_rows("chinese", &["价格和力量"], Words, "格力").is_empty());
+}
+
+#[test]
+fn index_of_version_2_keeps_its_tokens() {
+    let cases = [
+        ("ngram3", "Southend", Phrase, "the end", true),
+        (
+            "spanish+ascii_folding",
+            "te verde",
+            Phrase,
+            "té verde",
+            false,
+        ),
+        ("whitespace", "red\u{B}shoes", Words, "shoes", false),
+        ("default", "footnote¹", Words, "footnote", false),
+        ("default", "กินข้าว", Phrase, "กินข", false),
+        ("default", "ㅋㅋㅠㅠ", Phrase, "큐", true),
+        ("chinese", "正品格力大号加厚", Words, "格力", false),
+    ];
+    for (tokenizer, text, mode, query, is_found) in cases {
+        for (version, expected) in [(2, is_found), (3, !is_found)] {
+            let rows = find_rows_in_version(version, tokenizer, &[text], mode, query);
+            assert_eq!(!rows.is_empty(), expected, "version {version}: {query:?}");
+        }
+    }
+}

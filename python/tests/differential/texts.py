@@ -105,9 +105,11 @@ def tokenize_text(text: str, tokenizer: str) -> list[str | None]:
 
 
 def list_ngrams(token: str) -> list[str | None]:
-    """Return the trigrams of `token`, and the gap that follows a word of a script with spaces."""
+    """Return the trigrams of `token`, with the gaps of a word of a script with spaces."""
     ngrams = [token[start : start + 3] for start in range(max(1, len(token) - 2))]
-    return [*ngrams, None] if next(classify_characters(token))[0] == -1 else [*ngrams]
+    if next(classify_characters(token))[0] != -1:
+        return [*ngrams]
+    return [*(item for ngram in ngrams for item in (ngram, None)), None]
 
 
 def tokenize_query(text: str, tokenizer: str) -> list[str | None]:

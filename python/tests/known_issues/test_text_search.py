@@ -104,31 +104,26 @@ def test_score_after_a_delete_is_independent_of_the_shard_count(node):
     assert scores[1] == pytest.approx(scores[0])
 
 
-@mark_known_issue("A13: an n-gram of a longer word fills the gap between words", strict=True)
 def test_ngram_phrase_of_two_words_does_not_match_one_word(table):
     index_titles(table, ["the end", "Southend"], "ngram3")
     assert list_keys(table.search().phrase("the end")) == [0]
 
 
-@mark_known_issue("A13: a row drops the stop word that a folded phrase requires", strict=True)
 def test_folded_phrase_matches_a_row_whose_unaccented_word_is_a_stop_word(table):
     index_titles(table, ["té verde", "te verde"], "spanish+ascii_folding")
     assert list_keys(table.search().phrase("té verde")) == [0, 1]
 
 
-@mark_known_issue("A13: the whitespace tokenizer does not split at U+000B", strict=True)
 def test_whitespace_tokenizer_splits_at_a_vertical_tab(table):
     index_titles(table, ["red\x0bshoes"], "whitespace")
     assert list_keys(table.search("shoes")) == [0]
 
 
-@mark_known_issue("A13: some symbols join the word before them", strict=True)
 def test_word_before_a_symbol_is_found(table):
     index_titles(table, ["footnote¹", "step①", "price₨"])
     assert list_keys(table.search("footnote step price")) == [0, 1, 2]
 
 
-@mark_known_issue("A13: Thai is indexed by whole clusters", strict=True)
 def test_thai_phrase_that_ends_before_a_mark_is_found(table):
     index_titles(table, ["กินข้าว"])
     assert list_keys(table.search().phrase("กินข")) == [0]

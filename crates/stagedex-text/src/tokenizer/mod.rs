@@ -10,6 +10,7 @@ mod unspaced;
 mod word_filters;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 use stagedex_core::{Error, Result, TOKENIZER_VERSION};
@@ -17,13 +18,16 @@ use tantivy::tokenizer::Language;
 
 use self::ascii::{Span, visit_spans};
 use self::names::{BaseTokenizer, parse_name};
-use self::normalization::{normalize_text, remove_accents};
-use self::runs::{RunClass, visit_runs, visit_runs_version_1};
+use self::normalization::{PART_SEPARATOR, normalize_text, remove_accents};
+use self::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
 pub use self::short_term::ShortTerm;
 use self::token::TokenSink;
 pub use self::token::{ELEMENT_GAP, MAX_TERM_BYTES, TextRole, TextToken};
 use self::unspaced::Clusters;
 use self::word_filters::{LanguageFilters, fold_to_ascii};
+
+/// Ends the term of a stop word, which therefore equals no stem.
+const STOP_WORD_SUFFIX: char = ' ';
 
 #[derive(Clone)]
 pub struct Tokenizer {
@@ -44,6 +48,7 @@ impl Tokenizer {
         let rules = WordRules {
             folds_accents,
             is_version_1: version == 1,
+            has_version_3_rules: version >= 3,
         };
         Ok(Self { base, rules })
     }
@@ -93,10 +98,49 @@ impl Tokenizer {
     fn split_unicode_text(&mut self, text: &str, sink: &mut TokenSink<'_>) {
         if self.rules.is_version_1 {
             visit_runs_version_1(text, |class, run| self.emit_run(class, run, sink));
+        } else if self.rules.has_version_3_rules {
+            let text = normalize_text(text, self.is_turkic(), true);
+            visit_runs_version_3(&text, |class, run| {
+                self.emit_run_with_parts(class, run, sink)
+            });
         } else {
-            let text = normalize_text(text, self.is_turkic());
+            let text = normalize_text(text, self.is_turkic(), false);
             visit_runs(&text, |class, run| self.emit_run(class, run, sink));
         }
+    }
+
+    /// A document has the parts of a word such as `footnote¹` too, at the position of the word.
+    fn emit_run_with_parts(&mut self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
+        if !run.contains(PART_SEPARATOR) {
+            return self.emit_run(class, run, sink);
+        }
+        let joined = run.replace(PART_SEPARATOR, "");
+        if class != RunClass::Word || sink.role != TextRole::Document {
+            return self.emit_run(class, &joined, sink);
+        }
+        let mut tokens = BTreeSet::new();
+        let mut buffer = TokenSink {
+            role: sink.role,
+            position: 0,
+            visit: &mut |token| {
+                tokens.insert((token.position, token.term.to_owned()));
+            },
+        };
+        for part in run.split(PART_SEPARATOR).filter(|part| !part.is_empty()) {
+            // The n-grams of a longer part are among those of the word.
+            if !matches!(self.base, BaseTokenizer::Ngram { length }
+                if self.rules.fold_word(part).chars().count() >= length)
+            {
+                self.emit_run(class, part, &mut buffer);
+                buffer.position = 0;
+            }
+        }
+        self.emit_run(class, &joined, &mut buffer);
+        let position_count = buffer.position;
+        for (offset, term) in tokens {
+            sink.emit_term(&term, offset as usize);
+        }
+        sink.position += position_count;
     }
 
     fn emit_run(&mut self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
@@ -117,8 +161,23 @@ impl Tokenizer {
 
     fn emit_unspaced_run(&self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
         let is_version_1 = self.rules.is_version_1;
-        let clusters = Clusters::new(run, !is_version_1 && class != RunClass::Han);
+        let (has_version_3_rules, role) = (self.rules.has_version_3_rules, sink.role);
+        let joins_marks = match class {
+            RunClass::Han => false,
+            RunClass::Hangul => true,
+            _ => !is_version_1 && !has_version_3_rules,
+        };
+        let clusters = Clusters::new(run, joins_marks);
         let ranges = match (class, &self.base) {
+            (RunClass::Han, BaseTokenizer::Chinese) if has_version_3_rules => {
+                clusters.list_chinese_words_version_3(role)
+            }
+            (RunClass::Dictionary(_), _) if has_version_3_rules => {
+                clusters.list_words_and_characters(role, |whole| whole.list_dictionary_words(role))
+            }
+            (RunClass::Syllables, _) if has_version_3_rules => {
+                clusters.list_words_and_characters(role, |whole| whole.list_unigrams())
+            }
             (RunClass::Han, BaseTokenizer::Chinese) if is_version_1 => clusters.list_jieba_words(),
             (RunClass::Han, BaseTokenizer::Chinese) => clusters.list_chinese_words(sink.role),
             (RunClass::Hangul, _) => clusters.list_bigrams(sink.role),
@@ -139,6 +198,7 @@ impl Tokenizer {
 struct WordRules {
     folds_accents: bool,
     is_version_1: bool,
+    has_version_3_rules: bool,
 }
 
 impl WordRules {
@@ -164,6 +224,7 @@ impl WordRules {
     fn split_at_whitespace(self, text: &str, sink: &mut TokenSink<'_>) {
         let is_separator = |character: char| {
             character.is_ascii_whitespace()
+                || self.has_version_3_rules && character.is_whitespace()
                 || !self.is_version_1 && !character.is_ascii() && character.is_whitespace()
         };
         let text = if self.is_version_1 {
@@ -177,15 +238,18 @@ impl WordRules {
         }
     }
 
-    /// The n-grams have consecutive positions, so that a phrase matches a substring. The gap after
+    /// The n-grams have equidistant positions, so that a phrase matches a substring. The gap after
     /// each word keeps it from matching across two words. A short word stays whole.
+    ///
+    /// From version 3 the distance is 2 inside a word and 3 between words. Neither is a multiple of
+    /// the other, so the n-grams of one word cannot match those of two.
     fn emit_ngrams(self, word: &str, length: usize, sink: &mut TokenSink<'_>) {
         let word = self.fold_input_word(word);
         let starts = word.char_indices().map(|(offset, _)| offset);
         let ends = starts.clone().skip(length).chain([word.len()]);
         for (start, end) in starts.zip(ends) {
             sink.emit_term(&self.fold_word(&word[start..end]), 0);
-            sink.position += 1;
+            sink.position += 1 + u32::from(self.has_version_3_rules);
         }
     }
 
@@ -193,6 +257,17 @@ impl WordRules {
     /// from the stemmer. So the result of stemming first is a second term, if it differs.
     fn emit_stems(self, word: &str, filters: &mut LanguageFilters, sink: &mut TokenSink<'_>) {
         let folded = self.fold_input_word(word);
+        if self.has_version_3_rules && self.folds_accents && filters.is_stop_word(&folded) {
+            // The query `té` must find `te`, so a document keeps the stop word, but not its stem.
+            let is_stop_word = filters.is_stop_word(word);
+            if sink.role == TextRole::Document || !is_stop_word {
+                sink.emit_term(&format!("{folded}{STOP_WORD_SUFFIX}"), 0);
+            }
+            if !is_stop_word {
+                sink.emit_alternative(&self.fold_word(&filters.stem_word(word)));
+            }
+            return;
+        }
         // A document keeps a stop word whose unaccented spelling a phrase would look up.
         if filters.is_stop_word(word)
             && (sink.role != TextRole::Document || folded == word || filters.is_stop_word(&folded))

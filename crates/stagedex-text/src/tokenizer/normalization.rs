@@ -9,6 +9,10 @@ use icu_properties::{CodePointMapData, CodePointSetData};
 
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
 
+/// Marks a boundary inside a run of normalized text, across which nothing is composed. It is
+/// default-ignorable, so none remains from the input.
+pub const PART_SEPARATOR: char = '\u{2063}';
+
 /// Sequences that NFKC and case folding produce, with the spelling that queries and the Thai and
 /// Lao dictionaries use.
 const RECOMPOSITIONS: [(char, char, char); 5] = [
@@ -20,14 +24,24 @@ const RECOMPOSITIONS: [(char, char, char); 5] = [
 ];
 
 /// Applies NFKC and case folding, and removes the characters that do not distinguish words.
-/// `is_turkic` pairs `I` with `ı` instead of `i`.
-pub fn normalize_text(text: &str, is_turkic: bool) -> String {
+/// `is_turkic` pairs `I` with `ı` instead of `i`. `separates_parts` inserts [`PART_SEPARATOR`] around
+/// each sequence of attached symbols and each Korean letter outside a syllable.
+pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> String {
     if text.is_ascii() && !is_turkic {
         return text.to_ascii_lowercase();
     }
     let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
     let mut visible = String::with_capacity(text.len());
+    let mut follows_symbol = false;
     for character in text.chars() {
+        if separates_parts && !is_mark(character) && !ignorable.contains(character) {
+            let is_letter = is_compatibility_jamo(character);
+            let is_symbol = is_letter || is_attached_symbol(character);
+            if is_letter || is_symbol != follows_symbol {
+                visible.push(PART_SEPARATOR);
+            }
+            follows_symbol = is_symbol;
+        }
         if character.is_ascii() {
             visible.push(character);
         } else if character == ZERO_WIDTH_SPACE {
@@ -63,6 +77,27 @@ pub fn normalize_text(text: &str, is_turkic: bool) -> String {
 fn is_separate_symbol(character: char) -> bool {
     matches!(character, '℠' | '№' | '℡' | '℻' | '¼'..='¾' | '⅐'..='⅞')
         || CodePointSetData::new::<ExtendedPictographic>().contains(character)
+}
+
+/// Whether `character` may continue the adjacent word, as in `H₂O`, or not, as in `footnote¹`.
+fn is_attached_symbol(character: char) -> bool {
+    match CodePointMapData::<GeneralCategory>::new().get(character) {
+        GeneralCategory::OtherNumber | GeneralCategory::LetterNumber => true,
+        // The halfwidth voicing signs must compose with their kana.
+        _ if matches!(character, '\u{FF9E}' | '\u{FF9F}') => false,
+        category => {
+            let categories =
+                GeneralCategoryGroup::Symbol.union(GeneralCategoryGroup::ModifierLetter);
+            categories.contains(category)
+                && !ComposingNormalizerBorrowed::new_nfkc()
+                    .is_normalized(character.encode_utf8(&mut [0; 4]))
+        }
+    }
+}
+
+/// Whether `character` is a Korean letter that NFKC would compose into a syllable with its neighbors.
+fn is_compatibility_jamo(character: char) -> bool {
+    matches!(character, '\u{3131}'..='\u{318E}' | '\u{FFA1}'..='\u{FFDC}')
 }
 
 /// Whether `character` is the Arabic elongation, or a vowel sign that most Arabic or Hebrew text

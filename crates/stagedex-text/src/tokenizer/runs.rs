@@ -4,6 +4,8 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
 
+use super::normalization::{PART_SEPARATOR, is_mark};
+
 const WORD_CATEGORIES: GeneralCategoryGroup = GeneralCategoryGroup::Letter
     .union(GeneralCategoryGroup::Number)
     .union(GeneralCategoryGroup::Mark);
@@ -44,6 +46,23 @@ fn classify_character(character: char, previous: Option<RunClass>) -> Option<Run
         GeneralCategory::DecimalNumber => return Some(RunClass::Word),
         _ => {}
     }
+    classify_script(character)
+}
+
+/// Like [`classify_character`], but a mark of a script without spaces may start a run, because a
+/// phrase may start inside a cluster.
+fn classify_character_version_3(character: char, previous: Option<RunClass>) -> Option<RunClass> {
+    if character == PART_SEPARATOR {
+        previous
+    } else if previous.is_none() && is_mark(character) {
+        classify_script(character)
+            .filter(|class| matches!(class, RunClass::Dictionary(_) | RunClass::Syllables))
+    } else {
+        classify_character(character, previous)
+    }
+}
+
+fn classify_script(character: char) -> Option<RunClass> {
     let class = classify_character_version_1(character)?;
     Some(match CodePointMapData::<Script>::new().get(character) {
         Script::Hangul => RunClass::Hangul,
@@ -85,6 +104,11 @@ fn split_runs(
 /// Passes each run of `normalized_text` to `visit`.
 pub fn visit_runs(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
     split_runs(normalized_text, classify_character, visit);
+}
+
+/// Like [`visit_runs`], as tokenizer version 3 defines. A run may contain [`PART_SEPARATOR`].
+pub fn visit_runs_version_3(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
+    split_runs(normalized_text, classify_character_version_3, visit);
 }
 
 /// Passes each run of `text` to `visit`, in NFC and lowercased, as tokenizer version 1 defines.

@@ -2,7 +2,8 @@
 //!
 //! A segmenter may split a query and the same characters inside a sentence differently. So a
 //! document has every token that a query for any of its substrings can have, and the position of
-//! a token is that of its first cluster: a character with its marks.
+//! a token is that of its first cluster: a character with its marks. From version 3 it is that of
+//! its first character, except in Korean.
 
 use std::sync::LazyLock;
 
@@ -87,6 +88,72 @@ impl<'a> Clusters<'a> {
                 ranges
             }
         }
+    }
+
+    /// Like [`Self::list_chinese_words`], but independent of how jieba splits a document, which has
+    /// every pair of characters and every dictionary word. A longer guessed word is queried as pairs.
+    pub fn list_chinese_words_version_3(&self, role: TextRole) -> Vec<ClusterRange> {
+        let is_indexed = |&(start, end): &ClusterRange| {
+            end - start <= 2
+                || end - start <= MAX_WORD_CLUSTER_COUNT
+                    && JIEBA.has_word(self.get_text((start, end)))
+        };
+        let mut ranges = Vec::new();
+        match role {
+            TextRole::Phrase => return self.list_unigrams(),
+            TextRole::Words => {
+                for (start, end) in self.list_jieba_words() {
+                    if is_indexed(&(start, end)) {
+                        ranges.push((start, end));
+                    } else {
+                        ranges.extend((start + 2..=end).map(|end| (end - 2, end)));
+                    }
+                }
+                ranges.sort_unstable();
+            }
+            TextRole::Document => {
+                for start in 0..self.cluster_count() {
+                    let max_end = self.cluster_count().min(start + MAX_WORD_CLUSTER_COUNT);
+                    ranges.extend(
+                        (start + 1..=max_end)
+                            .map(|end| (start, end))
+                            .filter(is_indexed),
+                    );
+                }
+            }
+        }
+        ranges
+    }
+
+    /// Returns the tokens that `list_words` finds among whole clusters, as ranges of characters. A
+    /// phrase may start or end inside a cluster, so it has the characters of those clusters instead,
+    /// and a document also has every character. Each character must be a cluster of `self`.
+    pub fn list_words_and_characters(
+        &self,
+        role: TextRole,
+        list_words: impl Fn(&Clusters<'_>) -> Vec<ClusterRange>,
+    ) -> Vec<ClusterRange> {
+        let is_start = |&index: &usize| !self.get_text((index, index + 1)).starts_with(is_mark);
+        let mut boundaries: Vec<_> = (0..self.cluster_count()).filter(is_start).collect();
+        if role != TextRole::Phrase || boundaries.is_empty() {
+            boundaries.push(self.cluster_count());
+        }
+        let (start, end) = (boundaries[0], boundaries[boundaries.len() - 1]);
+        let mut ranges = self.list_unigrams();
+        ranges.retain(|(index, _)| match role {
+            TextRole::Document => true,
+            TextRole::Words => false,
+            TextRole::Phrase => !(start..end).contains(index),
+        });
+        let words = list_words(&Clusters::new(self.get_text((start, end)), true));
+        ranges.extend(
+            words
+                .iter()
+                .map(|word| (boundaries[word.0], boundaries[word.1])),
+        );
+        ranges.sort_unstable();
+        ranges.dedup();
+        ranges
     }
 
     /// A query has consecutive longest words. A document has every word at every cluster.
