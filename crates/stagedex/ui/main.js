@@ -17,10 +17,13 @@ const MAX_VERSION_COUNT = 100;
 let table = null;
 // Null follows the newest build.
 let selectedBuildId = null;
+// The number and time of each version of `table` at the last refresh.
+let versionKeys = new Set();
 
 function showKeyForm(error) {
   if (getApiKey()) showError("key-error", error.message);
   setApiKey(null);
+  updateChildren("cluster");
   getElement("content").hidden = getElement("forget-key").hidden = true;
   getElement("key-form").hidden = false;
   getElement("key-form").elements.key.focus();
@@ -57,6 +60,10 @@ function renderTable() {
 }
 
 function renderVersions(versions) {
+  // A table that replaced another of the same name has no version in common with it.
+  const keys = versions.map(({ version, timestamp }) => `${version} ${timestamp}`);
+  if (versionKeys.size > 0 && !keys.some((key) => versionKeys.has(key))) clearQuery();
+  versionKeys = new Set(keys);
   const rows = versions.slice(-MAX_VERSION_COUNT).reverse().map((version) => [
     String(version.version),
     version.operation,
@@ -113,7 +120,7 @@ function renderBuild(builds, build, timeline) {
   ];
   updateChildren("build-summary", summary?.join(" · ") ?? "None");
   showError("build-error", build?.error);
-  renderTimeline(build?.stages ?? [], timeline);
+  renderTimeline(build?.stages ?? [], timeline, build?.attempt_count);
 }
 
 async function refreshBuild(request) {

@@ -7,7 +7,7 @@ import { showError } from "./dom.js";
 const MAX_WAIT_MS = 2500;
 const CHECK_INTERVAL_MS = 250;
 
-// For each refresh: its last success, its last error, and since when it has waited for an answer.
+// For each refresh: its last success, its last error, and since when it has waited for a response.
 const polls = [];
 
 function renderStaleness() {
@@ -16,7 +16,7 @@ function renderStaleness() {
   document.body.classList.toggle("stale", stale.length > 0);
   if (stale.length === 0) return showError("error", null);
   const time = new Date(Math.min(...stale.map((poll) => poll.successTime)));
-  const cause = stale.find((poll) => poll.error)?.error ?? "the node does not answer";
+  const cause = stale.find((poll) => poll.error)?.error ?? "the node or its store is slow or down";
   showError("error", `This page is stale since ${time.toISOString().slice(11, 19)} UTC: ${cause}`);
 }
 
@@ -34,6 +34,7 @@ export function startPolling(refresh, intervalMs, handleUnauthorized) {
     const request = async (...segments) => {
       const response = await sendRequest(segments);
       if (runIndex !== runCount) throw new Error("a later refresh has started");
+      poll.waitTime = Date.now();
       return response;
     };
     poll.waitTime = document.hidden ? null : (poll.waitTime ?? Date.now());

@@ -34,8 +34,12 @@ export function renderIndexChoices(table) {
   for (const type of ["text", "vector"]) {
     const names = table.indexes.filter((index) => index.type === type).map(({ name }) => name);
     const options = names.map((name) => new Option(name, name));
-    updateChildren(`${type}-index`, new Option("Oldest", ""), ...options);
-    getElement(`${type}-index`).parentElement.hidden = names.length < 2;
+    const select = getElement(`${type}-index`);
+    const value = names.length > 1 && names.includes(select.value) ? select.value : "";
+    // Replacing the options changes the selection.
+    updateChildren(select.id, new Option("Oldest", ""), ...options);
+    if (select.value !== value) select.value = value;
+    select.parentElement.hidden = names.length < 2;
   }
 }
 
@@ -47,7 +51,7 @@ function renderResult(result, elapsedMs) {
   updateChildren(
     "query-summary",
     `${formatCount(rows.length, "row")} from version ${result.version} in ` +
-      `${Math.round(elapsedMs)} ms · ${formatCount(result.flat_scan_row_count, "unindexed row")}`,
+      `${Math.round(elapsedMs)} ms · ${formatCount(result.flat_scan_row_count, "scanned row")}`,
   );
 }
 

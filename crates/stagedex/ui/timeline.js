@@ -120,8 +120,9 @@ function createLegendItem(color, text) {
   return createElement("li", {}, swatch, text);
 }
 
-// `timeline` is null if the leader does not have it.
-export function renderTimeline(stages, timeline) {
+// `timeline` is null if the leader does not have it. Of the build's `attemptCount` attempts, it has
+// only those that the current leader granted.
+export function renderTimeline(stages, timeline, attemptCount) {
   const getColor = (index) => STAGE_COLORS[index % STAGE_COLORS.length];
   const stageColors = new Map(stages.map((stage, index) => [stage.name, getColor(index)]));
   const legend = stages.map(({ name, completed_task_count, task_count }) =>
@@ -134,11 +135,12 @@ export function renderTimeline(stages, timeline) {
   } else {
     drawAttempts(timeline, stageColors);
     const count = (outcome) => attempts.filter((attempt) => attempt.outcome === outcome).length;
+    const omittedCount = Math.max(timeline.omitted_attempt_count, attemptCount - attempts.length);
+    const scope = omittedCount ? " among the attempts shown" : " under this leader";
     legend.push(createLegendItem(CANCELLED_COLOR, `${count("cancelled")} cancelled`));
     const failures = count("failed") ? `, ${count("failed")} failed` : "";
-    legend.push(createLegendItem(LOST_COLOR, formatCount(count("lost"), "lost lease") + failures));
+    legend.push(createLegendItem(LOST_COLOR, formatCount(count("lost"), "lost lease") + failures + scope));
     if (!canvas.matches(":hover")) {
-      const omittedCount = timeline.omitted_attempt_count;
       const omission = omittedCount ? ` Not shown: ${formatCount(omittedCount, "older attempt")}.` : "";
       updateChildren("attempt", HINT + omission);
     }

@@ -8,7 +8,6 @@ from operations import test_ui
 from playwright.sync_api import expect
 from stagedex import TextIndex
 
-from . import mark_known_issue
 from .harness import TABLE, create_products, poll_until, wait_for
 
 browser, page = test_ui.browser, test_ui.page
@@ -28,7 +27,6 @@ def run_query(page, **fields):
     page.locator("#query-summary", has_text="from version").wait_for()
 
 
-@mark_known_issue("A17: the page selects the last index by itself", strict=True)
 def test_query_box_uses_the_oldest_index_by_default(products, table_page):
     products.create_index(TextIndex("title", name="plain")).wait()
     products.create_index(TextIndex("title", name="stems", tokenizer="english")).wait()
@@ -38,7 +36,6 @@ def test_query_box_uses_the_oldest_index_by_default(products, table_page):
     assert keys == [str(row["id"]) for row in products.search("hats").to_list()]
 
 
-@mark_known_issue("A17: a new index replaces the user's choice", strict=True)
 def test_chosen_index_stays_selected_when_an_index_is_added(products, table_page):
     products.create_index(
         TextIndex("title", name="first"), TextIndex("title", name="second")
@@ -49,7 +46,6 @@ def test_chosen_index_stays_selected_when_an_index_is_added(products, table_page
     assert table_page.get_by_label("Text index").input_value() == "first"
 
 
-@mark_known_issue("A17: the header keeps the cluster's last state beside the key form")
 def test_header_shows_no_cluster_state_while_the_page_asks_for_a_key(table_page):
     table_page.evaluate("sessionStorage.setItem('stagedex-api-key', 'revoked')")
     table_page.get_by_label("API key").wait_for()
@@ -57,7 +53,6 @@ def test_header_shows_no_cluster_state_while_the_page_asks_for_a_key(table_page)
     expect(leader).to_be_hidden(timeout=REFRESH_TIMEOUT_MS)
 
 
-@mark_known_issue("A17: results outlive their table")
 def test_results_disappear_when_their_table_is_replaced(connection, products, table_page):
     run_query(table_page, text="hat")
     # No refresh sees the time without the table.
@@ -69,7 +64,6 @@ def test_results_disappear_when_their_table_is_replaced(connection, products, ta
     expect(table_page.locator("#rows")).to_be_empty(timeout=REFRESH_TIMEOUT_MS)
 
 
-@mark_known_issue("A17: the page counts only the attempts that the current leader saw")
 def test_timeline_does_not_deny_leases_that_were_lost_before_a_failover(testbed, browser):
     node = testbed.start_cluster("--lease-timeout=2s")
     table = node.create_table(create_products(0, 200))
@@ -89,7 +83,6 @@ def test_timeline_does_not_deny_leases_that_were_lost_before_a_failover(testbed,
         assert "0 lost leases" not in page.locator("#stages li").all_inner_texts()
 
 
-@mark_known_issue("A17: the notice scrolls with the page")
 def test_stale_notice_is_in_view_at_the_end_of_the_page(table_page):
     run_query(table_page, limit="100")
     table_page.evaluate("scrollTo(0, document.body.scrollHeight)")
@@ -98,14 +91,12 @@ def test_stale_notice_is_in_view_at_the_end_of_the_page(table_page):
     expect(table_page.locator("#error")).to_be_in_viewport(timeout=REFRESH_TIMEOUT_MS)
 
 
-@mark_known_issue("A17: the notice blames the node for every slow response")
 def test_stale_notice_does_not_blame_the_node_for_a_paused_store(cluster, table_page):
     with pause_processes(cluster.list_processes("store")):
         table_page.locator("#error", has_text="stale since").wait_for()
         assert "the node does not answer" not in table_page.locator("#error").inner_text()
 
 
-@mark_known_issue("A17: the notice times a refresh of three requests as one")
 def test_page_is_not_stale_at_a_latency_of_900_ms(testbed, node, browser):
     node.create_table(create_products(0, 10), TextIndex("title"))
     proxy = testbed.create_proxy(node)
