@@ -70,7 +70,6 @@ def test_drop_of_a_rebuilt_text_index_keeps_the_scores(table):
     assert get_best_score(table, "red") == pytest.approx(indexed_score)
 
 
-@mark_known_issue("A9: an index restore counts revived and compacted rows twice")
 def test_index_restore_counts_each_row_once(node):
     table = node.create_table()
     # A purge does not merge the second file, of 50 MB, with the first.

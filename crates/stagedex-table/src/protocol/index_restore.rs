@@ -49,8 +49,21 @@ impl Manifest {
 
     /// Returns the fragments of `source` whose rows may be in other fragments of this version. No text
     /// segment covers a compacted fragment, so an absent one that is still covered was deleted.
-    fn collect_possibly_compacted_ids(&self, source: &Self) -> RoaringBitmap {
-        let ids = source.fragments.iter().map(|fragment| fragment.id);
+    ///
+    /// A restore since `source` may have revived a fragment that `source` lacks, so those of
+    /// `covered_ids` are then candidates too.
+    fn collect_possibly_compacted_ids(
+        &self,
+        source: &Self,
+        covered_ids: &RoaringBitmap,
+    ) -> RoaringBitmap {
+        let is_restored = self.restore_version > source.version.number;
+        let revived_ids = covered_ids.iter().filter(|_| is_restored);
+        let ids = source
+            .fragments
+            .iter()
+            .map(|fragment| fragment.id)
+            .chain(revived_ids);
         let mut ids: RoaringBitmap = ids.filter(|&id| self.find_fragment(id).is_none()).collect();
         for index in self.indexes.iter().filter(|index| is_text_index(index)) {
             ids -= index.compute_coverage();
@@ -95,7 +108,14 @@ impl IndexRestore {
     /// fragment that was compacted between them.
     pub fn rebase(&mut self, source: &Manifest, previous: &Manifest, latest: &Manifest) {
         self.evaluated_version = latest.version.number;
-        let compacted_ids = latest.collect_possibly_compacted_ids(previous);
+        let mut covered_ids = RoaringBitmap::new();
+        for (index, update) in source.indexes.iter().zip(&self.updates) {
+            covered_ids |= index.compute_coverage();
+            for segment in &update.new_segments {
+                covered_ids |= &segment.fragment_ids;
+            }
+        }
+        let compacted_ids = latest.collect_possibly_compacted_ids(previous, &covered_ids);
         let is_kept = |segment: &Segment| segment.fragment_ids.is_disjoint(&compacted_ids);
         let updates = source.indexes.iter().zip(&mut self.updates);
         for (index, update) in updates.filter(|(index, _)| is_text_index(index)) {
