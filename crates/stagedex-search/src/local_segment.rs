@@ -1,18 +1,20 @@
 //! The text segment that a node builds in its own memory for a fragment that no index covers.
 //!
-//! It includes deleted rows, which queries mask, so it is right for every version with the fragment.
+//! It omits deleted rows, which must not count in the BM25 statistics, so it belongs to one deletion
+//! file of the fragment.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use stagedex_core::{
-    FileSource, Fragment, IndexKind, IndexSpec, MemoryFiles, PlanRequest, Result, RowSpace, Schema,
-    Segment,
+    DeletionFile, FileSource, Fragment, FragmentSlice, IndexKind, IndexSpec, MemoryFiles,
+    PlanRequest, Result, RowAddress, RowSpace, Schema, Segment,
 };
 use stagedex_index::{
-    CreateObject, FileAccess, IndexType, LayeredFiles, SearchContext, SharedObject,
-    build_segment_locally, compute_object_key, get_file_key,
+    CreateObject, FileAccess, IndexType, LayeredFiles, RowBatch, RowSource, SearchContext,
+    SharedObject, build_segment_locally, compute_object_key, get_file_key,
 };
+use stagedex_rows::RowReader;
 use stagedex_text::TextIndex;
 
 use crate::context::CachedRows;
@@ -35,6 +37,28 @@ pub(crate) struct LocalContext<'a> {
     pub job: &'a dyn SearchContext,
 }
 
+/// Yields only live rows, and checks for cancellation before each batch.
+struct LiveRows<'a>(&'a CachedRows<'a>);
+
+impl RowSource for LiveRows<'_> {
+    fn scan_rows(
+        &self,
+        slices: &[FragmentSlice],
+        columns: &[&str],
+        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
+    ) -> Result<()> {
+        let CachedRows { context, schema } = self.0;
+        RowReader::new(Arc::clone(schema), context, *context).scan_rows(
+            slices,
+            columns,
+            &mut |batch| {
+                context.check_cancellation()?;
+                visit(batch)
+            },
+        )
+    }
+}
+
 impl LocalSegment {
     /// Identifies the tokenization and the columns of `kind`.
     pub fn compute_definition_key(kind: &IndexKind, schema: &Schema) -> u128 {
@@ -46,7 +70,9 @@ impl LocalSegment {
     }
 
     pub fn get_key(definition_key: u128, fragment: &Fragment) -> u128 {
-        definition_key ^ get_file_key(&fragment.file)
+        let deletions = fragment.deletions.as_ref();
+        let deletions_key = deletions.map_or(0, |deletions| get_file_key(&deletions.file));
+        definition_key ^ get_file_key(&fragment.file) ^ deletions_key
     }
 
     /// Returns the size of the fragment's text, which is about that of its segment.
@@ -60,9 +86,17 @@ impl LocalSegment {
         fragment: &Fragment,
         rows: &CachedRows<'_>,
     ) -> Result<(Self, u64)> {
+        let offsets = rows.create_reader().read_deletions(fragment)?;
+        let deletions = fragment.deletions.as_ref().map(|deletions| DeletionFile {
+            file: deletions.file.clone(),
+            rows: offsets
+                .iter()
+                .map(|offset| RowAddress::new(0, offset))
+                .collect(),
+        });
         let space = RowSpace::new(vec![Arc::new(Fragment {
             id: 0,
-            deletions: None,
+            deletions,
             ..fragment.clone()
         })]);
         let request = PlanRequest {
@@ -84,7 +118,8 @@ impl LocalSegment {
             memory: &files,
             fallback: &rows.context,
         };
-        let segment = build_segment_locally(&TextIndex, &request, rows, &layers, "memory")?;
+        let segment =
+            build_segment_locally(&TextIndex, &request, &LiveRows(rows), &layers, "memory")?;
         files.retain(&segment.files);
         let (mut open_files, mut size_bytes) = (HashMap::default(), 0);
         for file in &segment.files {

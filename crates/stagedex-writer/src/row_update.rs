@@ -175,7 +175,7 @@ impl WriteTransaction<'_> {
     }
 
     /// Whether `effect` is that of a small update with a merged row that `latest` makes obsolete.
-    /// A text search without an index would count that row in its statistics, even if deleted.
+    /// Starting over avoids storing that row.
     async fn should_restart_update(&self, effect: &mut Effect, latest: &Manifest) -> Result<bool> {
         let fragments = effect.new_rows.iter().flat_map(|rows| &rows.fragments);
         let merged_bytes: u64 = fragments.flat_map(|fragment| &fragment.column_bytes).sum();

@@ -70,8 +70,6 @@ class TableModel:
             version = version.delete_rows(convert_to_mask(pc.is_in(self.rows["id"], rows["id"])))
             last_rows = pa.table(rows).group_by("id").aggregate([("serial", "max")])
             serials = last_rows["serial_max"].to_numpy()
-            if len(serials) < len(rows):  # The earlier rows of a key are stored as deleted.
-                version = replace(version, has_exact_statistics=False)
         return self.add_rows(version, rows, serials)
 
     def add_rows(

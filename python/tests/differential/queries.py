@@ -156,7 +156,7 @@ class QueryCheck:
         is_match = self.is_match & (scores > 0)
         serials, costs = self.run_query(ranking, "_score", is_match)
         self.check_page(ranking, serials)
-        if not self.version.has_exact_statistics:
+        if not self.version.has_exact_statistics and "text" in self.version.indexes:
             if is_match.sum() > MAX_LIMIT:
                 return
             # The server's complete ranking replaces the oracle's scores, so pruning is checked.

@@ -32,7 +32,6 @@ def list_keys(query):
     return sorted(row["id"] for row in query.to_list())
 
 
-@mark_known_issue("A9: BM25 counts the earlier rows of a key that an upsert repeats", strict=True)
 def test_score_ignores_rows_that_an_upsert_replaced_within_itself(node):
     scores = []
     for repeat_count in (1, 1000):
@@ -42,7 +41,6 @@ def test_score_ignores_rows_that_an_upsert_replaced_within_itself(node):
     assert scores[1] == pytest.approx(scores[0])
 
 
-@mark_known_issue("A9: BM25 counts the rows that an overtaken update discarded")
 def test_score_after_overlapping_updates_equals_that_after_serial_ones(testbed):
     node = testbed.start_cluster(store_proxy=True)
     first_rows = [{"id": key, "stock": 1} for key in range(5, 1000)]
@@ -59,7 +57,6 @@ def test_score_after_overlapping_updates_equals_that_after_serial_ones(testbed):
     assert get_best_score(table, "red") == pytest.approx(get_best_score(reference, "red"))
 
 
-@mark_known_issue("A9: without the text index, BM25 counts deleted rows again", strict=True)
 def test_drop_of_a_rebuilt_text_index_keeps_the_scores(table):
     table.add(create_rows(5000))
     table.create_index(TextIndex("title"), ScalarIndex("stock")).wait()
