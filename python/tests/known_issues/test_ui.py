@@ -1,5 +1,6 @@
 """/ui in a real browser."""
 
+import re
 import signal
 
 import pytest
@@ -8,7 +9,7 @@ from operations import test_ui
 from playwright.sync_api import expect
 from stagedex import TextIndex
 
-from .harness import TABLE, create_products, poll_until, wait_for
+from .harness import TABLE, create_products, wait_for
 
 browser, page = test_ui.browser, test_ui.page
 # The page refreshes every 3 s.
@@ -80,7 +81,8 @@ def test_timeline_does_not_deny_leases_that_were_lost_before_a_failover(testbed,
     with browser.new_page() as page:
         page.goto(f"{node.url}/ui#table={TABLE}")
         page.locator("#build-state", has_text="committed").wait_for()
-        assert "0 lost leases" not in page.locator("#stages li").all_inner_texts()
+        legend = page.locator("#stages li", has_text="lost lease").inner_text()
+        assert legend.endswith(("among the attempts shown", "under this leader"))
 
 
 def test_stale_notice_is_in_view_at_the_end_of_the_page(table_page):
@@ -97,11 +99,23 @@ def test_stale_notice_does_not_blame_the_node_for_a_paused_store(cluster, table_
         assert "the node does not answer" not in table_page.locator("#error").inner_text()
 
 
-def test_page_is_not_stale_at_a_latency_of_900_ms(testbed, node, browser):
+def test_page_is_not_stale_while_each_request_takes_a_second(node, browser):
     node.create_table(create_products(0, 10), TextIndex("title"))
-    proxy = testbed.create_proxy(node)
     with browser.new_page() as page:
-        page.goto(f"{proxy.url}/ui#table={TABLE}")
+        # Only `run_for` advances the page's clock, so the machine's load adds no latency.
+        page.clock.install(time=0)
+        page.clock.pause_at(86_400)
+        page.goto(f"{node.url}/ui#table={TABLE}")
         page.locator("#build-state", has_text="committed").wait_for()
-        proxy.delay_requests(0.9)
-        assert not poll_until(page.locator("#error").is_visible, 15)
+        page.locator("#versions td").first.wait_for()
+        routes = []
+        page.route(re.compile("/(cluster|builds|timeline)$"), lambda route: routes.append(route))
+        page.clock.run_for(1000)
+        for name in ("cluster", "builds", "timeline"):
+            # Playwright runs the route handler only during one of its calls.
+            wait_for(f"the request for {name}", lambda: page.title() and routes)
+            route = routes.pop()
+            assert route.request.url.endswith(name)
+            page.clock.run_for(1000)
+            assert page.locator("#error").is_hidden()
+            route.continue_()
