@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import signal
 import time
 from concurrent.futures import wait
 
@@ -170,34 +171,46 @@ def test_refused_part_can_be_corrected(node):
 
 @pytest.fixture
 def silent_append(testbed):
-    """The path of a transaction that has been silent for 7 s of an orphan timeout of 10 s."""
-    timers = ("--orphan-timeout=10s", "--cleanup-interval=500ms")
+    """The path of a transaction that has been silent for 13 s of an orphan timeout of 20 s."""
+    timers = ("--orphan-timeout=20s", "--cleanup-interval=500ms")
     testbed.start_coordinator(*timers, store_proxy=True).create_table()
     path = testbed.coordinator.open_append([{"id": 1}])
-    time.sleep(7)
+    time.sleep(13)
     return path
 
 
-def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed, silent_append):
-    coordinator = testbed.coordinator
-
+def send_throttled_keep_alive(coordinator, path):
     def throttle_once(request):
         coordinator.store_proxy.clear_fault()
         return create_store_error(429, "SlowDown")
 
     coordinator.store_proxy.intercept_requests("PUT", "/keep-alive", throttle_once)
-    wait_for("204", lambda: coordinator.send_post(f"{silent_append}/keep-alive").status == 204, 2)
-    time.sleep(7)
+    wait_for("204", lambda: coordinator.send_post(f"{path}/keep-alive").status == 204)
+
+
+def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed, silent_append):
+    coordinator = testbed.coordinator
+    send_throttled_keep_alive(coordinator, silent_append)
+    time.sleep(13)
+    assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
+
+
+@mark_known_issue("P4: only the leader's memory has a keep-alive whose write was throttled")
+def test_throttled_keep_alive_counts_after_a_leader_change(testbed, silent_append):
+    coordinator = testbed.coordinator
+    send_throttled_keep_alive(coordinator, silent_append)
+    coordinator.restart(signal.SIGTERM)
+    time.sleep(13)
     assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
 
 
 def test_keep_alive_during_a_slow_listing_counts(testbed, silent_append):
     coordinator = testbed.coordinator
     with coordinator.store_proxy.hold_first_response("GET", f"%2F{TABLE}%2F") as has_arrived:
-        wait_for("a listing of the table", has_arrived.is_set, 2)
+        wait_for("a listing of the table", has_arrived.is_set)
         coordinator.send_post(f"{silent_append}/keep-alive").require_success()
-        time.sleep(5.5)
-    time.sleep(1.5)
+        time.sleep(8.5)
+    time.sleep(3)
     assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
 
 
@@ -245,3 +258,14 @@ def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_
     assert node.wait_for_build(purge)["state"] == "conflict"
     status = node.wait_for_build(purge.retry())
     assert status["state"] == "committed", status["error"]
+
+
+@mark_known_issue("M2: the stored error of a failed import quotes its invalid value")
+def test_head_of_a_dropped_table_has_no_value_of_a_failed_import(testbed, node):
+    table = node.create_table(schema={"id": "Int64", "birth_time": "Timestamp(us)"})
+    rows = pa.table({"id": [1], "birth_time": ["private-value"]})
+    testbed.write_object("incoming/rows.parquet", encode_parquet(rows))
+    status = node.wait_for_build(table.import_parquet(IMPORT_PREFIX))
+    require_condition(status["state"] == "failed", "a failed import")
+    node.connect().drop_table(TABLE)
+    assert b"private-value" not in testbed.read_object(f"data/heads/{TABLE}")
