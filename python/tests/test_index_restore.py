@@ -3,6 +3,7 @@
 import uuid
 
 import numpy as np
+import pyarrow as pa
 import pytest
 import stagedex
 from stagedex import ScalarIndex, TextIndex, VectorIndex
@@ -99,3 +100,23 @@ def test_repeats_and_missing_versions_change_nothing(shoes):
         500,
         [],
     )
+
+
+def test_restore_attaches_no_refine_files_of_another_dimension(table):
+    def add_vectors(dimension):
+        generator = np.random.default_rng(dimension)
+        vectors = generator.normal(size=(5000, 24)) @ generator.normal(size=(24, dimension))
+        column = pa.FixedSizeListArray.from_arrays(vectors.astype("float32").ravel(), dimension)
+        table.add(pa.table({"id": range(100, 5100), "title": ["a"] * 5000, "embedding": column}))
+
+    table.add({"id": key, "title": "a", "embedding": None} for key in range(100))
+    untyped_version = table.create_index(TextIndex("title")).wait()["committed_version"]
+    add_vectors(384)
+    table.create_index(VectorIndex("embedding", name="vectors")).wait()
+    text_only_version = table.drop_index("vectors")["version"]
+    table.restore(untyped_version)
+    add_vectors(320)
+    table.restore(text_only_version, indexes_only=True)
+    table.create_index(VectorIndex("embedding")).wait()
+    assert min(row["id"] for row in table.search([0.01] * 320).to_list()) >= 100
+    assert table.verify()["errors"] == []

@@ -163,13 +163,20 @@ impl<'a> Rebase<'a> {
         self.next.restore_version = self.next.version.number;
         // A restore of the whole table may have removed derived files that these indexes need.
         let mut missing_files = Vec::new();
+        let is_unchanged = |earlier: &&Column| {
+            let column = self.latest.schema.find_column(&earlier.name);
+            column.is_ok_and(|(_, column)| column.can_use_index_of(earlier))
+        };
+        let unchanged_columns = source.schema.columns.iter().filter(is_unchanged);
+        let column_ids = Vec::from_iter(unchanged_columns.map(|column| column.id));
         for fragment in &self.latest.fragments {
             let earlier = source.find_fragment(fragment.id).into_iter();
             for file in earlier.flat_map(|earlier| &earlier.derived_files) {
-                if fragment
-                    .find_derived_files(file.column_id, &file.encoding)
-                    .next()
-                    .is_none()
+                if column_ids.contains(&file.column_id)
+                    && fragment
+                        .find_derived_files(file.column_id, &file.encoding)
+                        .next()
+                        .is_none()
                 {
                     missing_files.push((fragment.id, file.clone()));
                 }
