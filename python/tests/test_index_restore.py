@@ -113,7 +113,7 @@ def test_restore_attaches_no_refine_files_of_another_dimension(table):
     untyped_version = table.create_index(TextIndex("title")).wait()["committed_version"]
     add_vectors(384)
     table.create_index(VectorIndex("embedding", name="vectors")).wait()
-    text_only_version = table.drop_index("vectors")["version"]
+    text_only_version = table.drop_index("vectors")
     table.restore(untyped_version)
     add_vectors(320)
     table.restore(text_only_version, indexes_only=True)
