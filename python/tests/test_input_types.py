@@ -4,7 +4,9 @@ import contextlib
 import datetime
 import gzip
 import json
+import os
 import subprocess
+import sys
 
 import numpy as np
 import pandas as pd
@@ -558,3 +560,82 @@ def test_directory_never_supplies_a_value_that_a_change_omits(cluster, table, tm
     with pytest.raises(subprocess.CalledProcessError):
         cluster.run_command("upsert", table.name, str(path))
     assert (read_column(table, "status"), read_column(table, "price")) == (["live"], [12])
+
+
+@pytest.mark.parametrize("day_count", [2**31 - 1, -(2**31) + 1])
+def test_infinite_date_keeps_its_column_from_widening(table, day_count):
+    table.add([{"id": 0, "day": datetime.date(2024, 1, 31)}])
+    table.add(pa.table({"id": [1], "day": pa.array([day_count], pa.date32())}))
+    with pytest.raises(stagedex.InvalidInputError):
+        table.add([{"id": 2, "day": datetime.datetime(2024, 2, 1, 12)}])
+    assert table.search().select("day").to_arrow()["day"][1].value == day_count
+    assert table.verify()["ok"]
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize("value", [42, 0.5, True, "text", {"a": 1}, datetime.date(2024, 1, 31)])
+def test_null_lists_stay_readable_in_any_later_type(table, value, has_index):
+    table.add(pa.table({"id": [0], "size": pa.array([None], pa.list_(pa.null()))}))
+    if has_index:
+        table.create_index(stagedex.ScalarIndex("size")).wait()
+    if has_index and isinstance(value, dict):
+        with pytest.raises(stagedex.InvalidInputError):
+            table.add([{"id": 1, "size": value}])
+        return
+    table.add([{"id": 1, "size": value}])
+    assert read_column(table, "size") == [None, value]
+    assert read_column(table, "id", "size IS NULL") == [0]
+    if not isinstance(value, dict):
+        assert table.search().where("size = ?", value).to_list() == [{"id": 1}]
+    assert table.verify()["ok"]
+
+
+def test_null_lists_are_compacted_and_indexed_as_vectors(table):
+    table.add(pa.table({"id": [0, 1], "embedding": pa.array([None, None], pa.list_(pa.null()))}))
+    table.add([{"id": 2, "embedding": [0.5, 1.5]}])
+    table.delete("id = 0")
+    table.create_index(stagedex.VectorIndex("embedding")).wait()
+    table.rebuild_indexes(purge=True).wait()
+    assert read_column(table, "embedding") == [None, [0.5, 1.5]]
+
+
+@pytest.mark.parametrize(
+    ("column_type", "valid", "invalid"),
+    [
+        ("Time32(s)", "09:30", "0930"),
+        ("Time64(us)", "09:30:00", "093000"),
+        ("Time32(s)", 0, -1),
+        ("Time32(s)", 86_399, 100_000),
+        ("Time64(us)", "12:00:59", "12:00:60"),
+        ('Timestamp(us, "UTC")', "2016-12-31T23:59:59.60Z", "2016-12-31T23:59:60Z"),
+        ("Timestamp(s)", "1960-12-31 23:59:59", "2016-12-31 23:59:60"),
+        ('Timestamp(us, "America/New_York")', "2024-11-03T01:30:00", "2024-03-10T02:30:00"),
+        ('Timestamp(us, "America/New_York")', "2024-03-10T02:30:00Z", "2024-03-10T02:00:00"),
+        ('Timestamp(s, "UTC")', "2024-03-31 03:30:00 CET", "2024-03-31 02:30:00 CET"),
+    ],
+)
+def test_time_that_would_become_another_is_refused(table, append_json, column_type, valid, invalid):
+    append_json([{"id": 0}])
+    table.add_column("at", column_type)
+    append_json([{"id": 1, "at": valid}])
+    for append in (append_json, table.add):
+        with pytest.raises(stagedex.InvalidInputError):
+            append([{"id": 2, "at": invalid}])
+
+
+def test_partition_that_a_path_leaves_supplies_nothing(cluster, table):
+    table.add([{"id": 0, "city": "Ulm"}])
+    for key, path in [(1, "city=Bonn/../rows"), (2, "city=Bonn/city=Hof/../rows")]:
+        body, operation = encode_json([{"id": key}]), f"append?file_name={path}"
+        post_body(cluster, table, "application/x-ndjson", body, operation)
+    assert read_column(table, "city") == ["Ulm", None, "Bonn"]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems require UTF-8 in file names")
+def test_partition_that_is_not_utf8_is_refused(cluster, table, tmp_path):
+    directory = tmp_path / os.fsdecode("city=München".encode("latin-1"))
+    directory.mkdir()
+    (directory / "rows.jsonl").write_bytes(encode_json([{"id": 1}]))
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("append", table.name, tmp_path)
+    assert table.count_rows() == 0

@@ -307,6 +307,10 @@ fn decode_generic_column(
                     let message = format!("a column has type {stored_type}, expected {data_type}");
                     return Err(ParquetError::General(message));
                 }
+                // A column of only null lists can widen to any type.
+                if stored_type != data_type && rows.column(0).null_count() == rows.num_rows() {
+                    return Ok(new_null_array(data_type, rows.num_rows()));
+                }
                 // No cast exists from the untyped elements of empty lists to structs, for example.
                 if let (Some(lists), DataType::List(item)) =
                     (rows.column(0).as_list_opt::<i32>(), data_type)

@@ -94,7 +94,7 @@ fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
         ""
     };
     let (root, path) = path.rsplit_once(ROOT_MARKER).unwrap_or(("", path));
-    let below_root = path.rsplit('/').skip(1).filter_map(parse_partition);
+    let below_root = list_directories(path).filter_map(parse_partition);
     let root_names = root.rsplit('/').filter(|name| !matches!(*name, "" | "."));
     let in_root = root_names.map_while(parse_partition);
     let create = |is_root| {
@@ -109,9 +109,23 @@ fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
         .chain(in_root.map(create(true)))
 }
 
+/// Returns the directories above the file `path`, innermost first, without those that `..` leaves.
+fn list_directories(path: &str) -> impl Iterator<Item = &str> {
+    let mut directories = Vec::new();
+    for name in path.rsplit_once('/').unwrap_or_default().0.split('/') {
+        match name {
+            "" | "." => {}
+            ".." => drop(directories.pop()),
+            _ => directories.push(name),
+        }
+    }
+    directories.into_iter().rev()
+}
+
 fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
     let (name, value) = directory.split_once('=')?;
-    let name = urlencoding::decode(name).ok()?;
+    // A name that is not UTF-8 stays encoded.
+    let name = urlencoding::decode(name).unwrap_or(name.into());
     (!name.is_empty() && !name.starts_with('.')).then_some((name, value))
 }
 

@@ -1,5 +1,7 @@
 //! Recognizes dates and timestamps among JSON strings.
 
+use arrow_array::timezone::Tz;
+use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit};
 use serde_json::Value;
 use stagedex_core::{Error, Result};
@@ -117,6 +119,33 @@ pub(super) fn has_offset(text: &str) -> bool {
     let zone = get_zone(text);
     !zone.is_empty()
         && parse_instant(text[..text.len() - zone.len()].trim_end()) != parse_instant(text)
+}
+
+/// Whether `text` is a leap second, or a local time that its zone or that of `data_type` skips. The
+/// parsers would return another time.
+pub(super) fn is_nonexistent_time(text: &str, data_type: &DataType) -> bool {
+    if matches!(data_type, DataType::Time32(_) | DataType::Time64(_)) {
+        let seconds = text.split(':').nth(2);
+        return seconds.is_some_and(|seconds| seconds.starts_with("60"));
+    }
+    let text_zone = get_zone(text);
+    let local_text = text[..text.len() - text_zone.len()].trim_end();
+    let zone = match (text_zone, data_type) {
+        ("", DataType::Timestamp(_, Some(zone))) => &**zone,
+        _ => text_zone,
+    };
+    let is_fixed_zone = matches!(zone, "" | "Z" | "z" | "UTC") || zone.starts_with(['+', '-']);
+    let parse_in_zone = |zone: &str| string_to_datetime(&zone.parse::<Tz>().ok()?, local_text).ok();
+    (!is_fixed_zone || local_text.contains("60"))
+        && parse_in_zone("+00:00").is_some_and(|time| {
+            // The parser gives a skipped time an offset that does not apply at its instant.
+            let is_skipped = || {
+                parse_in_zone(zone).is_some_and(|zoned| {
+                    zoned.with_timezone(&zoned.timezone()).naive_local() != time.naive_local()
+                })
+            };
+            time.timestamp_subsec_nanos() >= 1_000_000_000 || (!is_fixed_zone && is_skipped())
+        })
 }
 
 /// Whether `text` has a fraction of a nanosecond, which the parsers would drop.

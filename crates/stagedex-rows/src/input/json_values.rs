@@ -14,7 +14,9 @@ use stagedex_index::time_text::parse_instant;
 
 use super::ValueError;
 use super::conversion::keeps_digits;
-use super::json_times::{exceeds_nanosecond_range, exceeds_nanoseconds, has_offset};
+use super::json_times::{
+    exceeds_nanosecond_range, exceeds_nanoseconds, has_offset, is_nonexistent_time,
+};
 use super::vectors::is_exact_element;
 use crate::column_type::is_instant_type;
 use crate::leaves::list_child_types;
@@ -82,6 +84,9 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
     let has_nanoseconds = matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _));
     let remedy = match value.as_str().filter(|_| is_instant_type(data_type)) {
         Some(text) if parse_instant(text).is_none() => "send an RFC 3339 time or null",
+        Some(text) if is_nonexistent_time(text, data_type) => {
+            "send a time that is no leap second and that its zone does not skip"
+        }
         Some(text) if has_nanoseconds && exceeds_nanosecond_range(text) => {
             "nanoseconds cover only the years 1678 to 2261, so send null for this time"
         }
@@ -91,6 +96,9 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
         Some(_) => "round the time to the column's unit",
         None if is_instant_type(data_type) => {
             r#"send an ISO 8601 string such as "2024-01-31" or "2024-01-31T14:00:00Z""#
+        }
+        None if matches!(data_type, DataType::Time32(_) | DataType::Time64(_)) => {
+            r#"send a time of day such as "09:30:00", in the column's unit"#
         }
         None => "change the value",
     };
@@ -150,11 +158,15 @@ fn is_valid_number(number: &Number, data_type: &DataType) -> bool {
         DataType::Float16 => keeps_digits(float, half::f16::from_f64(float).into()),
         DataType::Float32 => keeps_digits(float, (float as f32).into()),
         DataType::Float64 => true,
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            let unit_count = NANOSECONDS_IN_DAY / 10i64.pow(count_nanosecond_digits(*unit));
+            (0.0..=unit_count as f64).contains(&float)
+        }
         _ => data_type.is_integer() || data_type.is_temporal(),
     }
 }
 
-/// Text that is not a time at all passes here, and fails in [`create_array`].
+/// Text that is not a date or a timestamp at all passes here, and fails in [`create_array`].
 pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
     if let Some(scale) = get_decimal_scale(data_type) {
         return parse_decimal(text, scale).is_some();
@@ -169,14 +181,16 @@ pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
         |unit| parse_instant(text).is_none_or(|nanoseconds| is_whole_units(nanoseconds, unit));
     match data_type {
         _ if data_type.is_temporal() && exceeds_nanoseconds(text) => false,
+        _ if data_type.is_temporal() && is_nonexistent_time(text, data_type) => false,
         _ if lacks_zone(data_type) && has_offset(text) => false,
         DataType::Timestamp(unit, _) => has_precision(*unit),
         DataType::Date64 => has_precision(TimeUnit::Millisecond),
         DataType::Date32 => parse_instant(text)
             .is_none_or(|nanoseconds| nanoseconds % i128::from(NANOSECONDS_IN_DAY) == 0),
         DataType::Time32(unit) | DataType::Time64(unit) => {
-            let nanoseconds = string_to_time_nanoseconds(text).ok();
-            nanoseconds.is_none_or(|nanoseconds| is_whole_units(nanoseconds.into(), *unit))
+            // The decoders would take digits such as `0930` for a count of units.
+            string_to_time_nanoseconds(text)
+                .is_ok_and(|nanoseconds| is_whole_units(nanoseconds.into(), *unit))
         }
         DataType::Boolean => false,
         // The decoder would take a last, single hexadecimal digit for a byte.

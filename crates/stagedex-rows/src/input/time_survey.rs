@@ -2,8 +2,9 @@
 
 use arrow_array::ArrayRef;
 use arrow_array::cast::AsArray;
-use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
-use arrow_array::types::Int64Type;
+use arrow_array::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY};
+use arrow_array::types::{Date32Type, Int64Type};
+use arrow_cast::parse::Parser;
 use arrow_schema::{DataType, FieldRef, TimeUnit};
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result};
@@ -24,6 +25,8 @@ pub(super) struct TimeSurvey {
     data_type: DataType,
     parts: TimeParts,
     exceeds_nanosecond_range: bool,
+    /// Such a date, like DuckDB's `infinity`, fits no timestamp to which a column can widen.
+    exceeds_microsecond_range: bool,
     /// A JSON number counts the column's unit, which must therefore not change.
     has_number: bool,
 }
@@ -34,6 +37,12 @@ impl TimeSurvey {
         self.parts = parts.unwrap_or(self.parts);
         // A date column also takes spellings such as `+10999-12-31`, whose range is unknown here.
         self.exceeds_nanosecond_range |= parts.is_none() || exceeds_nanosecond_range(text);
+        if parts.is_none()
+            && let Some(days) = Date32Type::parse(text.trim())
+        {
+            self.exceeds_microsecond_range |=
+                MICROSECONDS_IN_DAY.checked_mul(days.into()).is_none();
+        }
     }
 }
 
@@ -43,6 +52,7 @@ impl ColumnSurvey for TimeSurvey {
             data_type,
             parts: TimeParts::default(),
             exceeds_nanosecond_range: false,
+            exceeds_microsecond_range: false,
             has_number: false,
         })
     }
@@ -88,14 +98,18 @@ impl ColumnSurvey for TimeSurvey {
         for time in times.as_primitive::<Int64Type>().iter().flatten() {
             match time.checked_mul(unit_nanoseconds) {
                 Some(nanoseconds) => self.parts.has_nanoseconds |= nanoseconds % 1000 != 0,
-                None => self.exceeds_nanosecond_range = true,
+                None => {
+                    self.exceeds_nanosecond_range = true;
+                    self.exceeds_microsecond_range |=
+                        time.checked_mul(unit_nanoseconds / 1000).is_none();
+                }
             }
         }
         Ok(())
     }
 
     fn widen_column(self, column: &mut Column) -> Result<()> {
-        if self.has_number {
+        if self.has_number || self.exceeds_microsecond_range {
             column.can_widen = false;
             return Ok(());
         }

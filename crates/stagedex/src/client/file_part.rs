@@ -14,6 +14,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 
+use super::request::format_input_path;
 use crate::api::RowFormat;
 
 /// Consecutive rows of a file.
@@ -73,7 +74,7 @@ impl FilePart {
 
     /// Names the file and the position from which the server's messages count rows.
     pub(super) fn get_name(&self) -> String {
-        let path = self.path.display();
+        let path = format_input_path(&self.path);
         match &self.extent {
             Extent::Lines(range) => format!("{path} (from byte {})", range.start),
             Extent::RowGroups(metadata, range) => {

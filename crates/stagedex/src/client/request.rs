@@ -1,6 +1,6 @@
 //! A request that can be sent more than once.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +30,16 @@ impl Rows {
         let lines: String = rows.into_iter().map(|row| format!("{row}\n")).collect();
         Self::Memory(RowFormat::JsonLines, lines.into())
     }
+}
+
+/// Percent-encodes the bytes that are not UTF-8, so that a node refuses them in a partition's value.
+pub(super) fn format_input_path(path: &Path) -> String {
+    let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
+    let format_chunk = |chunk: std::str::Utf8Chunk<'_>| {
+        let escapes = chunk.invalid().iter().map(|byte| format!("%{byte:02X}"));
+        format!("{}{}", chunk.valid(), String::from_iter(escapes))
+    };
+    chunks.map(format_chunk).collect()
 }
 
 enum Body {
@@ -95,7 +105,7 @@ impl Request {
     pub fn with_rows(mut self, rows: Rows) -> Self {
         let file_name = match &rows {
             Rows::Memory(..) => None,
-            Rows::File(_, path) => Some(path.display().to_string()),
+            Rows::File(_, path) => Some(format_input_path(path)),
             Rows::FilePart(part) => Some(part.get_name()),
         };
         self.body = Body::Rows(rows);
