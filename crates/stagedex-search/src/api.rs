@@ -224,6 +224,7 @@ pub struct TableDescription {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ColumnDescription {
     pub name: String,
     /// `string`, `vector`, or the name of an Arrow type, such as `Int64`.

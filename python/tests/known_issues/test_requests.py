@@ -88,10 +88,23 @@ def test_tls_node_without_an_api_key_accepts_its_own_origin(testbed):
         assert pool.request("GET", f"{origin}/v1/tables", headers={"Origin": origin}).status == 200
 
 
-@mark_known_issue("P10: unknown fields of a column are ignored", strict=True)
 def test_column_with_an_unknown_field_is_refused(node):
     node.create_table([{"id": 1}])
     column = {"name": "stock", "type": "Int64", "default": 0}
     assert node.send_post("columns", column).status == 400
     schema = [{"name": "id", "type": "Int64"}, column]
     assert node.send_post("/v1/tables", {"name": "other", "schema": schema}).status == 400
+
+
+def test_route_without_parameters_refuses_a_query_string(node):
+    table = node.create_table([{"id": 1}])
+    for route, body in [
+        ("delete?dry_run=true", {"filter": "id = 1"}),
+        ("restore?indexes_only=true", {"version": 1}),
+        ("query?version=1", {}),
+    ]:
+        assert node.send_post(route, body).status == 400
+    path = f"/v1/tables/{table.name}?version=1"
+    assert node.send_request("DELETE", path).status == 400
+    assert node.send_request("GET", path).status == 200
+    assert table.count_rows() == 1

@@ -4,6 +4,7 @@ mod builds;
 mod cluster;
 mod creation_keys;
 mod openapi;
+mod parameters;
 mod queries;
 mod rows;
 mod tables;
@@ -110,7 +111,8 @@ impl ApiNode {
             .merge(queries::create_routes())
             .merge(cluster::create_routes())
             .split_for_parts();
-        let router = router.with_state(Arc::new(self));
+        let router =
+            parameters::refuse_undeclared_queries(router.with_state(Arc::new(self)), &document);
         router
             .merge(openapi::create_route(document))
             .merge(ui::create_routes())

@@ -1,0 +1,14 @@
+# L33: routes ignored query parameters
+
+Found by an independent test by a model.
+
+**Symptom.** `delete?dry_run=true` deleted, and `restore?indexes_only=true` restored the rows.
+
+**Cause.** Only routes that have parameters parsed the query string.
+
+**Fix.** One layer refuses a query string on each route of the API for which the OpenAPI document declares no
+parameter. A check of JSON bodies would have missed routes such as the drop of a table.
+
+**Test.** `test_route_without_parameters_refuses_a_query_string`.
+
+**Cost.** Such requests get 400.
