@@ -120,6 +120,40 @@ def test_connection_reads_its_writes_on_another_node(lagging_cluster: tuple[Clus
     assert stale_count > 0, "the query node never lagged, so the test proves nothing"
 
 
+@pytest.mark.parametrize("call", ["query", "list_versions", "list_files", "verify"])
+def test_connection_never_reads_a_version_before_one_that_it_saw(cluster, table, call):
+    old_version = table.add([{"id": 1}])["version"]
+    responses = []
+
+    def replay_first_response(path, forward):
+        if not path.endswith("/query"):
+            return forward(cluster.list_urls()[0])
+        responses.append(forward(cluster.list_urls()[0]))
+        # The last query first gets the answer of a node that lags.
+        return responses[0] if len(responses) == (3 if call == "query" else 2) else responses[-1]
+
+    with start_proxy(replay_first_response) as url:
+        reader = cluster.connect([url]).open_table(table.name)
+        query = reader.search()
+        query.version(old_version).execute()
+        new_version = table.add([{"id": 2}])["version"]
+        (query.version(new_version).execute if call == "query" else getattr(reader, call))()
+        assert query.execute().version == new_version
+
+
+def test_restore_may_take_longer_than_the_request_timeout(cluster, table):
+    def delay_restore(path, forward):
+        response = forward(cluster.list_urls()[0])
+        time.sleep(0.5 if path.endswith("/restore") else 0)
+        return response
+
+    table.add([{"id": 1}])
+    with start_proxy(delay_restore) as url:
+        slow_table = cluster.connect([url], retry_timeout=0).open_table(table.name)
+        slow_table._transport.request_timeout = 0.2
+        assert slow_table.restore(1) == 3
+
+
 def test_connection_reads_its_new_columns_on_another_node(lagging_cluster):
     cluster, lagging_url = lagging_cluster
 

@@ -6,6 +6,8 @@ import fractions
 import itertools
 import math
 import random
+import subprocess
+import sys
 import types
 import uuid
 from decimal import Decimal
@@ -208,3 +210,118 @@ def test_placeholder_in_a_nested_comment_is_not_bound(table):
     with pytest.raises(stagedex.InvalidInputError, match="0 placeholders"):
         table.delete("id = 1 /* /* */ ? */", "*/ OR TRUE --")
     assert table.delete("/* /* ' */ ? */ id = ?", 1)["row_count"] == 1
+
+
+@pytest.mark.parametrize(
+    "columns", [{"id": [2], "stock": [7.0], "price": [9]}, {"id": [2], "price": [9], "stock": [7]}]
+)
+@pytest.mark.parametrize("operation", ["add", "upsert"])
+def test_batch_that_differs_from_its_reader_is_refused(table, columns, operation):
+    first = pa.record_batch({"id": [1], "stock": [5], "price": [8]})
+    reader = pa.RecordBatchReader.from_batches(first.schema, [first, pa.record_batch(columns)])
+    with pytest.raises(stagedex.InvalidInputError, match="its reader has"):
+        getattr(table, operation)(reader)
+    assert table.count_rows() == 0
+
+
+def test_batch_may_differ_from_its_reader_in_nullability(table):
+    schema = pa.schema([pa.field("id", pa.int64(), nullable=False)])
+    batches = [pa.record_batch({"id": [1]}, schema), pa.record_batch({"id": [2]})]
+    assert table.add(pa.RecordBatchReader.from_batches(schema, batches))["row_count"] == 2
+
+
+def test_missing_time_deletes_nothing(table):
+    table.add([{"id": 1, "day": "2024-01-31"}])
+    with pytest.raises(stagedex.InvalidInputError, match="cannot be a value"):
+        table.delete("day < ?", pd.NaT)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [np.datetime64(NOON, "10s")],
+        [np.timedelta64(3, "10s")],
+        [np.array([NOON], "M8[10s]")],
+        [[np.datetime64(NOON, "10s")]],
+        [{"a": 2, b"b": 3}],
+        [[0.25], b"xy"],
+        [7, np.True_],
+        [np.datetime64(NOON), np.int64(0)],
+    ],
+)
+def test_values_that_pyarrow_would_misread_are_refused(values):
+    with pytest.raises(stagedex.InvalidInputError):
+        list(_rows.read_batches(CONTAINERS["dicts"](values), list))
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ([[1.5, math.nan], math.nan], [[1.5, math.nan], None]),
+        ([np.array([1.5, math.nan]), None], [[1.5, math.nan], None]),
+        ([{"a": math.nan}, {"a": pd.NA}], [{"a": math.nan}, {"a": None}]),
+        ([["a", math.nan]], [["a", None]]),
+        ([np.array(["NaT"], "M8[s]")], [[None]]),
+    ],
+)
+def test_nan_among_the_numbers_of_a_cell_is_kept(values, expected):
+    (batch,) = _rows.read_batches(CONTAINERS["pandas"](values), list)
+    assert repr(batch["value"].to_pylist()) == repr(expected)
+
+
+def test_pandas_result_keeps_nested_nulls_and_nans(table):
+    floats = [math.nan, None]
+    rows = [
+        {"id": 1, "items": floats, "entry": {"a": math.nan}, "boxes": [{"b": floats}]},
+        {"id": 2, "items": None, "entry": {"a": None}, "boxes": []},
+    ]
+    table.add(pa.Table.from_pylist(rows))
+    query = table.search().select("items", "entry", "boxes")
+    table.upsert(query.to_pandas())
+    assert repr(query.to_list()) == repr(rows)
+
+
+def test_polars_result_has_any_offset_and_decimal(table):
+    time = NOON.replace(tzinfo=datetime.timezone(datetime.timedelta(hours=5, minutes=30)))
+    rows = {
+        "id": [1],
+        "at": [time],
+        "events": [[{"at": time, "name": "a"}]],
+        "narrow": pa.array([Decimal("1.5")], pa.decimal256(20, 1)),
+        "wide": pa.array([Decimal(10**50)], pa.decimal256(60, 0)),
+    }
+    table.add(pa.table(rows))
+    assert table.search().select(list(rows)).to_polars().rows() == [
+        (1, time, [{"at": time, "name": "a"}], Decimal("1.5"), str(10**50))
+    ]
+
+
+def test_null_struct_omits_none_of_its_fields(table):
+    table.add([{"id": 1, "package": {"size": {"width": 1, "height": 2}}}])
+    table.upsert([{"id": 1, "package": None}, {"id": 2, "package": {"size": {"width": 1}}}])
+    assert table.search().select("package").to_list()[0] == {"id": 1, "package": None}
+
+
+SLOW_PANDAS = """
+import time, __main__
+
+__main__.has_started.set()
+time.sleep(1)
+DataFrame = Series = Index = type("Placeholder", (), {})
+NaT = NA = DataFrame()
+"""
+CONCURRENT_IMPORT_PROGRAM = """
+import threading
+from stagedex import _rows
+
+has_started = threading.Event()
+threading.Thread(target=__import__, args=["pandas"]).start()
+has_started.wait()
+assert not _rows._has_objects([])
+"""
+
+
+def test_conversion_waits_for_an_import_by_another_thread(tmp_path):
+    (tmp_path / "pandas.py").write_text(SLOW_PANDAS)
+    command = [sys.executable, "-B", "-c", CONCURRENT_IMPORT_PROGRAM]
+    subprocess.run(command, cwd=tmp_path, check=True, timeout=120)

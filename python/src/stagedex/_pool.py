@@ -4,7 +4,7 @@ import contextlib
 import os
 import ssl
 from collections.abc import Mapping
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPSConnection, IncompleteRead
 from urllib.parse import urlsplit
 
 _CONNECT_TIMEOUT = 5.0
@@ -42,7 +42,11 @@ class ConnectionPool:
                 with contextlib.suppress(ConnectionError):
                     connection.request(method, self._path_prefix + path, body, headers)
                 response = connection.getresponse()
+                has_length = response.chunked or response.length is not None
                 content = response.read()
+                # `http.client` takes the end of the connection for the end of the headers.
+                if not (has_length or content):
+                    raise IncompleteRead(content)
             except BaseException:
                 connection.close()
                 raise

@@ -3,13 +3,13 @@
 import contextlib
 import itertools
 import json
-import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from ._modules import get_imported_module
 from ._values import convert_values
 from .errors import InvalidInputError
 from .responses import ColumnDescription
@@ -44,19 +44,31 @@ def read_batches(
 
     With `is_repeatable`, the bytes depend on `rows` alone, as the caller's idempotency key needs.
     """
-    reader = pa.RecordBatchReader.from_stream(_convert_to_arrow(rows, get_columns, is_repeatable))
+    reader = _convert_to_arrow(rows, get_columns, is_repeatable)
+    # The C stream interface passes only the buffers of a batch, and would hide its own schema.
+    if not isinstance(reader, pa.RecordBatchReader):
+        reader = pa.RecordBatchReader.from_stream(reader)
     schema = pa.schema(
         field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type)) for field in reader.schema
     )
     is_empty = True
     for batch in reader:
-        if schema != reader.schema:
-            batch = batch.cast(schema)
+        _check_batch_schema(batch.schema, reader.schema)
+        if not batch.schema.equals(schema):
+            batch = pa.RecordBatch.from_arrays(batch.columns, schema=schema)
         for batch_slice in _split_batch(batch):
             is_empty = False
             yield _clear_null_slots(batch_slice) if is_repeatable else batch_slice
     if is_empty:
         yield pa.RecordBatch.from_pylist([], schema)
+
+
+def _check_batch_schema(actual: pa.Schema, expected: pa.Schema) -> None:
+    if (actual.names, actual.types) != (expected.names, expected.types):
+        raise InvalidInputError(
+            f"a batch has the columns {pa.struct(actual)}, but its reader has "
+            f"{pa.struct(expected)}; select and cast each batch to the reader's schema"
+        )
 
 
 def group_batches(
@@ -104,7 +116,7 @@ def _clear_null_slots(batch: pa.RecordBatch) -> pa.RecordBatch:
 
 
 def _is_instance(rows: object, module_name: str, class_name: str) -> bool:
-    module = sys.modules.get(module_name)
+    module = get_imported_module(module_name)
     return module is not None and isinstance(rows, getattr(module, class_name))
 
 
@@ -126,7 +138,9 @@ def _convert_to_arrow(
 def _has_objects(values: Any) -> bool:
     """Whether `values` is a series or an index of Python objects, which have no Arrow type yet."""
     if _is_instance(values, "polars", "Series"):
-        return bool(values.dtype == sys.modules["polars"].Object)
+        import polars
+
+        return bool(values.dtype == polars.Object)
     if _is_instance(values, "pandas", "Series") or _is_instance(values, "pandas", "Index"):
         return bool(getattr(values.dtype, "categories", values).dtype == object)
     return False

@@ -1,6 +1,7 @@
 """HTTP requests with failover and retries."""
 
 import json
+import math
 import random
 import time
 import uuid
@@ -16,6 +17,8 @@ ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 # The timeout in seconds of requests whose duration grows with the table.
 SCAN_TIMEOUT = 3600.0
 
+# The time in seconds that an attempt gets at or after the `end_time` of its request.
+_MIN_ATTEMPT_TIMEOUT = 2.0
 _MIN_RETRY_DELAY = 0.02
 _MAX_RETRY_DELAY = 1.0
 _RETRYABLE_PROXY_STATUSES = {429, 502, 503, 504}
@@ -101,8 +104,8 @@ class Transport:
         for pool in self._pools:
             pool.close()
 
-    def get_json(self, path: str) -> Any:
-        return json.loads(self.send_request("GET", path))
+    def get_json(self, path: str, *, end_time: float = math.inf) -> Any:
+        return json.loads(self.send_request("GET", path, end_time=end_time))
 
     def post_json(
         self,
@@ -110,9 +113,12 @@ class Transport:
         fields: Mapping[str, object],
         idempotency_key: str | None = None,
         timeout: float | None = None,
+        *,
+        max_timeout: float = 0,
     ) -> Any:
-        headers = create_write_headers(idempotency_key)
-        return json.loads(self.send_request("POST", path, encode_json(fields), headers, timeout))
+        body, headers = encode_json(fields), create_write_headers(idempotency_key)
+        response = self.send_request("POST", path, body, headers, timeout, max_timeout=max_timeout)
+        return json.loads(response)
 
     def send_request(
         self,
@@ -122,26 +128,33 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         timeout: float | None = None,
         deadline: float | None = None,
+        *,
+        max_timeout: float = 0,
+        end_time: float = math.inf,
     ) -> bytes:
         """Return the body of the first successful response.
 
         `timeout` limits each attempt. Every URL gets one attempt; after that, none starts later
         than the monotonic time `deadline`, which defaults to `retry_timeout` after the first
-        failure.
+        failure. An attempt that reaches a `timeout` below `max_timeout` doubles it, and is no such
+        failure. The monotonic time `end_time` limits both `timeout` and `deadline`.
         """
         headers = {**self._headers, **(headers or {})}
         index, url_count = self._preferred_index, len(self._pools)
         attempt_count, delay = 0, _MIN_RETRY_DELAY
+        timeout = timeout or self.request_timeout
+        # The number of the last attempt that a node answered.
+        answered_attempt = -math.inf
         while True:
-            pool = self._pools[index]
+            pool, start_time, is_extended = self._pools[index], time.monotonic(), False
+            timeout = min(timeout, max(end_time - start_time, _MIN_ATTEMPT_TIMEOUT))
             try:
-                status, content = pool.send_request(
-                    method, path, body, headers, timeout or self.request_timeout
-                )
+                status, content = pool.send_request(method, path, body, headers, timeout)
             except (OSError, HTTPException) as cause:
                 error: errors.StagedexError = errors.UnavailableError(
                     f"the request to {pool.url} failed: {cause!r}"
                 )
+                is_extended = timeout < max_timeout and time.monotonic() - start_time >= timeout
             else:
                 if status < 300:
                     return content
@@ -150,11 +163,17 @@ class Transport:
                 raise error
             index = self._preferred_index = (index + 1) % url_count
             attempt_count += 1
-            if deadline is None:
-                deadline = time.monotonic() + self.retry_timeout
+            if error._is_from_node:
+                answered_attempt = attempt_count
             # URLs that have never accepted a connection are wrong addresses, not an outage.
             has_connected = any(pool.has_connected for pool in self._pools)
+            if is_extended and has_connected:
+                timeout = min(2 * timeout, max_timeout)
+                continue
+            if deadline is None:
+                deadline = min(time.monotonic() + self.retry_timeout, end_time)
             if attempt_count >= url_count and (time.monotonic() >= deadline or not has_connected):
+                error._is_from_node = attempt_count - answered_attempt < url_count
                 raise error
             if attempt_count % url_count == 0:
                 time.sleep(delay * random.uniform(0.5, 1.0))

@@ -63,7 +63,7 @@ def append_batches(
             _notify_transaction(transport, segments, "abort")
         raise
     path = format_path(*segments, "commit")
-    return transport.post_json(path, {"part_count": part_count}, timeout=SCAN_TIMEOUT)
+    return transport.post_json(path, {"part_count": part_count}, max_timeout=SCAN_TIMEOUT)
 
 
 @contextlib.contextmanager

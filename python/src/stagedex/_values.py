@@ -8,13 +8,13 @@ import datetime
 import decimal
 import itertools
 import numbers
-import sys
 from collections.abc import Mapping, ValuesView
 from types import NoneType
 from typing import Any
 
 import pyarrow as pa
 
+from ._modules import get_imported_module
 from .errors import InvalidInputError
 
 # The first entry that matches a type applies: a `bool` is an `int`, and a `datetime` is a `date`.
@@ -33,16 +33,19 @@ _KINDS: list[tuple[Any, type]] = [
 
 
 def convert_values(column_name: object, values: list[Any], *, is_nan_null: bool) -> pa.Array:
-    """Return `values` as an array, or raise `InvalidInputError` if no type keeps all of them."""
+    """Return `values` as an array, or raise `InvalidInputError` if no type keeps all of them.
+
+    `is_nan_null` does not apply among the numbers of a list or a field.
+    """
     try:
-        return _convert_level(values, is_nan_null)
+        return _convert_level(values, is_nan_null, is_nested=False)
     except (pa.ArrowException, ArithmeticError, RecursionError, TypeError, ValueError) as error:
         raise InvalidInputError(f"column {column_name!r}: {error}") from error
 
 
 def _get_kind(value_type: type) -> type:
     """Return the type that stands for all types whose values may share an array."""
-    if numpy := sys.modules.get("numpy"):
+    if numpy := get_imported_module("numpy"):
         # numpy registers `timedelta64` as an integer, and `bool_` as no number.
         numpy_kinds = [(numpy.timedelta64,) * 2, (numpy.bool_, bool), (numpy.ndarray, list)]
     else:
@@ -62,13 +65,16 @@ def _create_change_error(value: object, reason: str) -> ValueError:
     )
 
 
-def _convert_level(values: list[Any], is_nan_null: bool) -> pa.Array:
+def _convert_level(values: list[Any], is_nan_null: bool, *, is_nested: bool = True) -> pa.Array:
     value_types = set(map(type, values))
+    pandas = get_imported_module("pandas")
+    null_types = value_types & {type(pandas.NaT), type(pandas.NA)} if pandas else set()
+    if is_nan_null and is_nested:
+        kinds = set(map(_get_kind, value_types - null_types - {NoneType}))
+        is_nan_null = kinds != {numbers.Number}
     if value_types <= {float, NoneType}:
         floats = pa.array(values, pa.float64(), from_pandas=is_nan_null)
         return floats if floats.null_count < len(values) else pa.nulls(len(values))
-    pandas = sys.modules.get("pandas")
-    null_types = value_types & {type(pandas.NaT), type(pandas.NA)} if pandas else set()
     nan_types = {each for each in value_types if is_nan_null and _get_kind(each) is numbers.Number}
     if null_types or nan_types:
 
@@ -91,18 +97,27 @@ def _convert_level(values: list[Any], is_nan_null: bool) -> pa.Array:
         return _convert_structs(values, is_nan_null)
     if kind is numbers.Number:
         return _convert_numbers(values, value_types)
+    if kind.__name__ in ("datetime64", "timedelta64"):
+        _check_time_units({value.dtype for value in values if value is not None})
     array = _create_array(values)
     if kind in (datetime.datetime, datetime.time, datetime.timedelta):
         _check_times(values, array.type)
     return array
 
 
-def _create_array(values: list[Any], data_type: pa.DataType = None, **options: bool) -> pa.Array:
-    array = pa.array(values, data_type, **options)
+def _check_time_units(dtypes: set[Any]) -> None:
+    """Refuse a numpy unit such as `10s`, whose factor pyarrow ignores."""
+    for dtype in dtypes:
+        if dtype.kind in "mM" and dtype.name.partition("[")[2][:1].isdigit():
+            raise ValueError(f"{dtype} has a multiple of a unit; convert it with astype()")
+
+
+def _create_array(values: list[Any]) -> pa.Array:
+    array = pa.array(values)
     if isinstance(array, pa.ChunkedArray):
         # The values exceed 32-bit offsets, which only those of a large type can replace.
         if pa.types.is_list(array.type):
-            return pa.array(values, pa.large_list(array.type.value_type), **options)
+            return pa.array(values, pa.large_list(array.type.value_type))
         is_string = pa.types.is_string(array.type)
         return pa.array(values, pa.large_string() if is_string else pa.large_binary())
     return array
@@ -113,11 +128,12 @@ def _create_null_mask(values: list[Any]) -> pa.Array:
 
 
 def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool) -> pa.Array:
-    numpy = sys.modules.get("numpy")
+    numpy = get_imported_module("numpy")
     if numpy and value_types == {numpy.ndarray}:
         dtypes = {value.dtype for value in values if value is not None}
+        _check_time_units(dtypes)
         if len(dtypes) == 1 and dtypes.pop().kind in "biufmM":
-            return _create_array(values, from_pandas=is_nan_null)
+            return _create_array(values)
     if numpy and any(issubclass(each, numpy.ndarray) for each in value_types):
         # `tolist` makes masked elements `None`, but times with nanoseconds integers.
         values = [

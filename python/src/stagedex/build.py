@@ -47,13 +47,13 @@ class BuildJob:
                 wait_seconds = min(_POLL_INTERVAL, max(0, deadline - time.monotonic()))
                 path = self._format_path(wait_ms=round(wait_seconds * 1000))
                 try:
-                    status = self._record_commit(self._transport.get_json(path))
+                    status = self._record_commit(self._transport.get_json(path, end_time=deadline))
                 except UnavailableError as error:
-                    if not error._is_from_node or self._transport.retry_timeout == 0:
-                        raise
                     if time.monotonic() >= deadline:
                         message = f"build {self.build_id} has no known outcome after {timeout} s"
                         raise TimeoutError(message) from error
+                    if not error._is_from_node or self._transport.retry_timeout == 0:
+                        raise
                     continue
                 stages = status["stages"]
                 bar.total = sum(stage["task_count"] for stage in stages)

@@ -1,6 +1,5 @@
 """The query builder."""
 
-import gc
 import json
 import time
 from collections.abc import Mapping, Sequence
@@ -10,6 +9,7 @@ from typing import TYPE_CHECKING, Any, Literal, Protocol
 import pyarrow as pa
 
 from ._filters import bind_values
+from ._results import convert_to_list, convert_to_pandas, convert_to_polars
 from ._transport import ARROW_MEDIA_TYPE, Transport, encode_json, format_path
 from ._versions import VersionTracker
 from .errors import InvalidInputError
@@ -143,7 +143,9 @@ class Query:
 
     def execute(self) -> QueryResult:
         if self._fields.get("version") is not None:
-            return self._send_request()
+            result = self._send_request()
+            self._tracker.record_version(result.version)
+            return result
         min_version, start_time = self._tracker.version, time.monotonic()
         try:
             result = self._send_request()
@@ -166,33 +168,15 @@ class Query:
         return self.execute().rows
 
     def to_list(self) -> list[dict[str, Any]]:
-        table = self.to_arrow()
-        # The new objects have no cycles, and collections would take over half of the time.
-        # Only a thread that will enable the collector again may disable it.
-        if was_enabled := gc.isenabled():
-            gc.disable()
-        try:
-            rows: list[dict[str, Any]] = table.to_pylist()
-        finally:
-            if was_enabled:
-                gc.enable()
-        return rows
+        return convert_to_list(self.to_arrow())
 
     def to_pandas(self) -> "pandas.DataFrame":
         """Return the rows. An integer column with a null has a nullable dtype, such as `Int64`."""
-        table = self.to_arrow()
-        # By default, integers beside a null become floats, which round them.
-        frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
-        for name, column in zip(table.column_names, table.columns, strict=True):
-            if pa.types.is_integer(column.type) and column.null_count:
-                prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
-                frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
-        return frame
+        return convert_to_pandas(self.to_arrow())
 
     def to_polars(self) -> "polars.DataFrame":
-        import polars
-
-        return polars.DataFrame(self.to_arrow())
+        """Return the rows. Times with an offset that polars lacks, such as +05:30, are in UTC."""
+        return convert_to_polars(self.to_arrow())
 
     def _send_request(self) -> QueryResult:
         try:

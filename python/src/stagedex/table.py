@@ -98,7 +98,9 @@ class Table:
         """
         path = self._format_path("restore")
         fields = {"version": version, "indexes_only": indexes_only}
-        response = self._transport.post_json(path, fields, idempotency_key, SCAN_TIMEOUT)
+        response = self._transport.post_json(
+            path, fields, idempotency_key, max_timeout=SCAN_TIMEOUT
+        )
         new_version: int = response["version"]
         self._tracker.record_version(new_version)
         return new_version
@@ -186,17 +188,22 @@ class Table:
 
     def list_versions(self) -> list[VersionDescription]:
         """Return the retained versions, oldest first."""
-        return list(self._transport.get_json(self._format_path("versions"))["versions"])
+        versions = list(self._transport.get_json(self._format_path("versions"))["versions"])
+        self._tracker.record_version(max((each["version"] for each in versions), default=0))
+        return versions
 
     def list_files(self, version: int | None = None) -> list[FileDescription]:
         """Return every object that `version` needs. Each `path` is a key in the bucket."""
-        return list(self._transport.get_json(self._format_path("files", version=version))["files"])
+        response = self._transport.get_json(self._format_path("files", version=version))
+        self._tracker.record_version(response["version"])
+        return list(response["files"])
 
     def verify(self, version: int | None = None) -> VerifyResult:
         """Read every file of `version`, and check its checksums and its indexes' coverage."""
         result: VerifyResult = self._transport.post_json(
             self._format_path("verify"), {"version": version}, timeout=SCAN_TIMEOUT
         )
+        self._tracker.record_version(result["version"])
         return result
 
     def _format_path(self, *segments: str, **parameters: object) -> str:

@@ -8,10 +8,9 @@ import duckdb
 import pyarrow as pa
 import pytest
 import stagedex
-from cluster import EXECUTABLE
-from stagedex import TextIndex, UnavailableError
+from cluster import EXECUTABLE, start_process
+from stagedex import TextIndex
 
-from . import mark_known_issue
 from .harness import (
     TABLE,
     encode_parquet,
@@ -44,7 +43,6 @@ def create_reader(batch_count, handle_batch=lambda index: None):
     return pa.RecordBatchReader.from_batches(pa.schema({"id": pa.int64()}), generate_batches())
 
 
-@mark_known_issue("H15: write commands have no timeout", raises=subprocess.TimeoutExpired)
 def test_delete_command_fails_over_from_a_paused_node(testbed):
     coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
     coordinator.create_table([{"id": 1}])
@@ -54,7 +52,6 @@ def test_delete_command_fails_over_from_a_paused_node(testbed):
     assert result.returncode == 0
 
 
-@mark_known_issue("H15: a commit and a restore have a timeout of an hour")
 @pytest.mark.parametrize("route", ["commit", "restore"])
 def test_python_call_fails_over_after_request_timeout(testbed, node, small_parts, route):
     node.create_table()
@@ -68,7 +65,6 @@ def test_python_call_fails_over_after_request_timeout(testbed, node, small_parts
     call.result()
 
 
-@mark_known_issue("H15: wait does not pass its deadline to the retries")
 def test_wait_ends_at_its_timeout_while_the_leader_is_paused(testbed):
     coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
     job = node.create_table(ROWS).create_index(TextIndex("title"))
@@ -78,7 +74,6 @@ def test_wait_ends_at_its_timeout_while_the_leader_is_paused(testbed):
     assert isinstance(call.exception(), TimeoutError)
 
 
-@mark_known_issue("H15: wait examines only the last attempt's error", raises=UnavailableError)
 def test_wait_continues_while_one_of_two_urls_answers(testbed):
     coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
     node.create_table(ROWS)
@@ -92,7 +87,6 @@ def test_wait_continues_while_one_of_two_urls_answers(testbed):
     assert call.result()["state"] == "committed"
 
 
-@mark_known_issue("H15: a response without headers counts as empty", strict=True, raises=ValueError)
 def test_response_that_is_cut_after_its_status_line_is_retried(testbed, node):
     node.create_table()
     proxy = testbed.create_proxy(node)
@@ -131,7 +125,6 @@ def test_add_of_a_stream_may_outlast_the_orphan_timeout(testbed, small_parts):
     assert table.add(reader)["row_count"] == 60_000
 
 
-@mark_known_issue("P10: append reports the conflict that its own invalid part caused")
 def test_append_of_an_invalid_file_exits_with_status_1(node, tmp_path):
     node.create_table(schema={"id": "Int64"})
     paths = [tmp_path / f"{index:02}.parquet" for index in range(64)]
@@ -156,8 +149,14 @@ print(statuses)
 """
 
 
-@mark_known_issue("P10: to_list disables the garbage collector of the whole process")
 def test_child_that_is_forked_during_to_list_collects_garbage(node):
     node.create_table(pa.table({"id": range(50_000)}))
     command = [sys.executable, "-c", FORK_PROGRAM, node.url, TABLE]
     assert subprocess.check_output(command, text=True, timeout=60) == "{0}\n"
+
+
+def test_up_applies_the_memory_variable_only_to_workers(tmp_path):
+    flags = [f"--data-dir={tmp_path}", "--port=0", "--workers=1", "--cache-size=256MiB"]
+    options = {"env": {"STAGEDEX_MEMORY_LIMIT": "512MiB"}, "stdout": subprocess.PIPE}
+    with start_process([EXECUTABLE, "up", *flags], **options) as process:
+        assert b"is ready" in process.stdout.readline()

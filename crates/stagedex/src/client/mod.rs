@@ -26,6 +26,9 @@ pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// During a request without a timeout, the node must answer liveness checks.
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(5);
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A client of one cluster. Clones share connections.
 ///
@@ -131,6 +134,7 @@ impl Client {
         let mut delay = MIN_RETRY_DELAY;
         let mut url_index = preferred_index.load(Relaxed);
         let mut attempt_count = 0;
+        let mut node_error = None;
         loop {
             let url = &urls[url_index];
             let result = self
@@ -151,9 +155,20 @@ impl Client {
                 .get_or_insert_with(Instant::now)
                 .elapsed();
             if elapsed >= retry_timeout || (has_tried_all && !has_connected.load(Relaxed)) {
-                return Err(error);
+                // A read reports a node's answer to one of the last attempts, which names the cause.
+                return Err(match node_error {
+                    Some((attempt, node_error))
+                        if error.get_code().is_none() && attempt_count - attempt < urls.len() =>
+                    {
+                        node_error
+                    }
+                    _ => error,
+                });
             }
             tracing::debug!(%url, %error, "retrying a request");
+            if !request.is_write && error.get_code().is_some() {
+                node_error = Some((attempt_count, error));
+            }
             if has_tried_all {
                 tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
                 delay = (delay * 2).min(MAX_RETRY_DELAY);
@@ -175,8 +190,27 @@ impl Client {
             builder = builder.header(crate::api::IDEMPOTENCY_KEY_HEADER, key);
         }
         if let Some(timeout) = self.request_timeout.or(request.timeout) {
-            builder = builder.timeout(timeout);
+            return ClientError::read_response(builder.timeout(timeout).send().await?).await;
         }
-        ClientError::read_response(builder.send().await?).await
+        tokio::select! {
+            result = async { ClientError::read_response(builder.send().await?).await } => result,
+            error = self.wait_until_unresponsive(base_url) => Err(error),
+        }
+    }
+
+    /// The kernel of a paused node keeps its connections open, so only a request shows the pause.
+    async fn wait_until_unresponsive(&self, base_url: &Url) -> ClientError {
+        let request = Request::get(&["healthz"]);
+        loop {
+            tokio::time::sleep(LIVENESS_INTERVAL).await;
+            // A node that shuts down refuses new connections while it finishes its requests.
+            if let Ok(builder) = request.create_builder(&self.http, base_url).await
+                && let Err(error) = builder.timeout(LIVENESS_TIMEOUT).send().await
+                && error.is_timeout()
+                && !error.is_connect()
+            {
+                return error.into();
+            }
+        }
     }
 }

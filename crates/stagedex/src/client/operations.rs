@@ -247,9 +247,6 @@ impl Client {
     }
 
     /// Polls a build until it reaches any final state. `on_progress` receives every response.
-    ///
-    /// A build outlasts an outage of the store or the leader. Unless retries are disabled, polling
-    /// therefore continues while a node answers with a retryable error.
     pub async fn wait_for_build(
         &self,
         table: &str,
@@ -257,20 +254,27 @@ impl Client {
         mut on_progress: impl FnMut(&BuildStatus),
     ) -> Result<BuildStatus> {
         loop {
+            let build = self.poll_build(table, build_id).await?;
+            on_progress(&build);
+            if build.state != BuildState::Running {
+                return Ok(build);
+            }
+        }
+    }
+
+    /// A build outlasts an outage of the store or the leader. Unless retries are disabled, polling
+    /// therefore continues while a node answers with a retryable error.
+    pub(crate) async fn poll_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
+        loop {
             let request = Request::get(&["v1", "tables", table, "builds", build_id]);
             let request = request.with_parameter("wait_ms", Some(BUILD_WAIT_MS));
-            let build: BuildStatus = match self.send(request).await {
+            match self.send(request).await {
                 Err(error @ ClientError::Api { .. })
                     if error.is_retryable() && !self.retry_timeout.is_zero() =>
                 {
                     tracing::warn!(build_id, %error, "still waiting for the build");
-                    continue;
                 }
-                result => result?,
-            };
-            on_progress(&build);
-            if build.state != BuildState::Running {
-                return Ok(build);
+                result => return result,
             }
         }
     }

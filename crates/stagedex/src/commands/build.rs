@@ -120,7 +120,7 @@ pub(crate) async fn run(args: BuildArgs) -> Result<()> {
             no_wait,
         }) => (table, client.retry_build(table, build_id).await?, *no_wait),
         Some(BuildCommand::Wait { table, build_id }) => {
-            (table, client.get_build(table, build_id).await?, false)
+            (table, client.poll_build(table, build_id).await?, false)
         }
         Some(BuildCommand::Status { table, build_id }) => {
             return match build_id {

@@ -121,6 +121,8 @@ pub(super) fn plan_cluster(
 
             // One advertised URL cannot be right for several processes.
             command.env_remove("STAGEDEX_ADVERTISE");
+            // It is the limit of the workers, which get a flag. A query node would read it too.
+            command.env_remove("STAGEDEX_MEMORY_LIMIT");
             // The cluster's URLs are plain HTTP on loopback.
             for name in ["CERTIFICATE", "KEY", "CA"] {
                 command.env_remove(format!("STAGEDEX_TLS_{name}"));

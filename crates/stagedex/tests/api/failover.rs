@@ -104,3 +104,25 @@ async fn nodes_start_during_a_store_outage() {
         3
     );
 }
+
+/// A wait for a build continues only after an error that a node reported.
+#[tokio::test]
+async fn failed_read_reports_the_answer_of_a_node() {
+    use axum::http::StatusCode;
+    let node_error = r#"{"error": {"code": "unavailable", "message": "", "retryable": true}}"#;
+    let mut urls = Vec::new();
+    // The second server, a proxy, answers after the retry timeout.
+    for (body, delay) in [(node_error, 0), ("", 1100)] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        let router = axum::Router::new().fallback(move || async move {
+            tokio::time::sleep(Duration::from_millis(delay)).await;
+            (StatusCode::SERVICE_UNAVAILABLE, body)
+        });
+        tokio::spawn(async move { axum::serve(listener, router).await });
+    }
+    let client = stagedex::client::Client::new(urls).unwrap();
+    let client = client.with_retry_timeout(Duration::from_secs(1));
+    let error = client.get_build("items", "1").await.unwrap_err();
+    assert!(error.get_code().is_some(), "{error}");
+}

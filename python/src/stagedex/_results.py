@@ -1,0 +1,95 @@
+"""Conversion of a query's rows to dicts and data frames, without changing any value."""
+
+import gc
+import os
+import re
+import threading
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+# polars knows only the offsets that have a zone `Etc/GMT+N`.
+_POLARS_ZONE_PATTERN = re.compile(r"[^+-].*|(\+(0\d|1[0-4])|-(0\d|1[0-2])):00")
+_POLARS_DECIMAL_PRECISION = 38
+
+# The threads that have disabled the garbage collector, and will enable it again.
+_disabling_threads: set[int] = set()
+
+
+def _restore_collector() -> None:
+    if _disabling_threads:
+        _disabling_threads.clear()
+        gc.enable()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_restore_collector)
+
+
+def convert_to_list(table: pa.Table) -> list[dict[str, Any]]:
+    # The new objects have no cycles, and collections would take over half of the time.
+    # Only a thread that will enable the collector again may disable it.
+    if was_enabled := gc.isenabled():
+        _disabling_threads.add(threading.get_ident())
+        gc.disable()
+    try:
+        rows: list[dict[str, Any]] = table.to_pylist()
+    finally:
+        if was_enabled:
+            gc.enable()
+            _disabling_threads.discard(threading.get_ident())
+    return rows
+
+
+def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
+    # By default, integers beside a null become floats, which round them.
+    frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        if pa.types.is_integer(column.type) and column.null_count:
+            prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
+            frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
+        elif pa.types.is_nested(column.type) and any(map(_has_null_float_item, column.chunks)):
+            # A numpy array would have NaN instead, which is another value in a list.
+            frame[name] = column.to_pylist()
+    return frame
+
+
+def _has_null_float_item(array: pa.Array) -> bool:
+    if pa.types.is_struct(array.type):
+        return any(map(_has_null_float_item, array.flatten()))
+    if pa.types.is_map(array.type):
+        return _has_null_float_item(array.items)
+    if not pa.types.is_list(array.type):
+        return False
+    items = array.flatten()
+    return items.null_count > 0 if pa.types.is_floating(items.type) else _has_null_float_item(items)
+
+
+def convert_to_polars(table: pa.Table) -> "polars.DataFrame":
+    import polars
+
+    for index, field in enumerate(table.schema):
+        if (polars_field := _choose_polars_field(field)) != field:
+            table = table.set_column(index, polars_field, table[index].cast(polars_field.type))
+    return polars.DataFrame(table)
+
+
+def _choose_polars_field(field: pa.Field) -> pa.Field:
+    """Replace each type in `field` that polars lacks with one that holds the same values."""
+    data_type = field.type
+    if pa.types.is_struct(data_type):
+        data_type = pa.struct(map(_choose_polars_field, data_type))
+    elif pa.types.is_map(data_type):
+        data_type = pa.map_(*map(_choose_polars_field, (data_type.key_field, data_type.item_field)))
+    elif pa.types.is_list(data_type):
+        data_type = pa.list_(_choose_polars_field(data_type.value_field))
+    elif pa.types.is_decimal256(data_type):
+        is_narrow = data_type.precision <= _POLARS_DECIMAL_PRECISION
+        data_type = pa.decimal128(data_type.precision, data_type.scale) if is_narrow else pa.utf8()
+    elif getattr(data_type, "tz", None) and not _POLARS_ZONE_PATTERN.fullmatch(data_type.tz):
+        data_type = pa.timestamp(data_type.unit, "UTC")
+    return field.with_type(data_type)
