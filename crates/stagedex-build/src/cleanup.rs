@@ -1,6 +1,7 @@
 //! Cleanup passes over all tables, which also sweep the superseded attempts of running builds.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 
 use futures::{FutureExt, StreamExt, stream};
 use stagedex_core::Result;
@@ -12,15 +13,26 @@ use crate::{AttemptId, LoggedBuild};
 /// The result of a cleanup pass over one table.
 #[derive(Clone, Debug)]
 pub struct TableCleanup {
+    /// If the head is unreadable, the last segment of its path, which may be a hash of the name.
     pub table: String,
     pub result: Result<CleanupReport>,
 }
 
 /// Runs one pass over all tables.
 pub(crate) async fn run_cleanup(term: &Term, dry_run: bool) -> Result<Vec<TableCleanup>> {
-    let tables = term.leader.list_tables().await?;
-    let passes = stream::iter(tables).map(|table| clean_table(term, table, dry_run).boxed());
-    Ok(passes.buffered(MAX_CONCURRENT_TABLE_COUNT).collect().await)
+    let run_pass = async |head_path: String| match term.leader.read_table_name(&head_path).await {
+        Ok(table) => Some(clean_table(term, table?, dry_run).await),
+        Err(error) => Some(TableCleanup {
+            table: head_path.rsplit('/').next()?.into(),
+            result: Err(error),
+        }),
+    };
+    let head_paths = term.leader.list_head_paths().await?;
+    let passes = stream::iter(head_paths).map(|head_path| run_pass(head_path).boxed());
+    let passes = passes.buffer_unordered(MAX_CONCURRENT_TABLE_COUNT);
+    let mut cleanups: Vec<_> = passes.filter_map(ready).collect().await;
+    cleanups.sort_by(|left, right| left.table.cmp(&right.table));
+    Ok(cleanups)
 }
 
 fn copy_logged_builds(term: &Term, table: &str) -> BTreeMap<TransactionId, LoggedBuild> {
@@ -38,7 +50,7 @@ fn copy_logged_builds(term: &Term, table: &str) -> BTreeMap<TransactionId, Logge
     ids.filter_map(copy_build).collect()
 }
 
-async fn clean_table(term: &Term, table: String, dry_run: bool) -> TableCleanup {
+pub(crate) async fn clean_table(term: &Term, table: String, dry_run: bool) -> TableCleanup {
     // Only logged decisions are permanent, and only those from before the pass reads the head:
     // a paused leader can append to a log that was swept after its build closed.
     let builds = copy_logged_builds(term, &table);

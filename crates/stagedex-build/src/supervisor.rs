@@ -1,22 +1,22 @@
 //! The background work of a term: a driver for each open build, `auto_index`, and cleanup.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join;
-use futures::{StreamExt, stream};
 use stagedex_core::{Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::{
     LeaderEvent, OpenRequest, Operation, Outcome, Rejection, TableState, TransactionState,
     TransactionStatus,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::auto_index::is_auto_index_due;
-use crate::cleanup::run_cleanup;
+use crate::cleanup::clean_table;
 use crate::description::BuildDescription;
 use crate::lifecycle::run_build;
 use crate::retry::retry_until_available;
@@ -81,34 +81,66 @@ async fn fence_and_repair_table(term: &Arc<Term>, table: &str) -> Result<()> {
     Ok(())
 }
 
-/// Resumes the builds of all tables, and then cleans them up periodically.
+/// Bounds the tables in progress. The limits are separate, so that no cleanup delays a takeover.
+struct MaintenancePermits {
+    takeover: Semaphore,
+    cleanup: Semaphore,
+}
+
+/// Starts one [`maintain_table`] for each table, so that no table waits for a slow or failing one.
 async fn maintain_tables(term: Arc<Term>) -> Infallible {
-    let tables = retry_until_available(&term.environment, || term.leader.list_tables());
-    let tables = tables.await.unwrap_or_else(|error| {
-        tracing::error!(%error, "cannot list the tables");
-        Vec::new()
+    let permits = Arc::new(MaintenancePermits {
+        takeover: Semaphore::new(MAX_CONCURRENT_TABLE_COUNT),
+        cleanup: Semaphore::new(MAX_CONCURRENT_TABLE_COUNT),
     });
-    let take_over_table = |table: String| {
-        let term = term.clone();
-        async move {
-            let fence =
-                retry_until_available(&term.environment, || fence_and_repair_table(&term, &table));
-            if let Err(error) = fence.await {
-                tracing::error!(table, %error, "cannot take over a table");
+    let mut known_paths = BTreeSet::new();
+    loop {
+        let listing = retry_until_available(&term.environment, || term.leader.list_head_paths());
+        let head_paths = listing.await.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot list the tables");
+            Vec::new()
+        });
+        for head_path in head_paths {
+            if known_paths.insert(head_path.clone()) {
+                term.spawn(|term| maintain_table(term, head_path, permits.clone()));
             }
         }
-    };
-    stream::iter(tables)
-        .for_each_concurrent(MAX_CONCURRENT_TABLE_COUNT, take_over_table)
-        .await;
-    loop {
-        let interval = term
-            .environment
-            .sleep(term.options.settings.cleanup_interval);
-        let ((), result) = join(interval, run_cleanup(&term, false)).await;
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot list the tables for cleanup");
+        let interval = term.options.settings.cleanup_interval;
+        term.environment.sleep(interval).await;
+    }
+}
+
+/// Resumes the builds of the table whose head is at `head_path`, and cleans it up periodically.
+async fn maintain_table(
+    term: Arc<Term>,
+    head_path: String,
+    permits: Arc<MaintenancePermits>,
+) -> Infallible {
+    let take_over_table = || async {
+        let _permit = permits.takeover.acquire().await;
+        match term.leader.read_table_name(&head_path).await? {
+            Some(table) => fence_and_repair_table(&term, &table).await.map(|()| true),
+            None => Ok(false),
         }
+    };
+    let run_pass = || async {
+        let _permit = permits.cleanup.acquire().await;
+        match term.leader.read_table_name(&head_path).await {
+            Ok(Some(table)) => drop(clean_table(&term, table, false).await),
+            Ok(None) => {}
+            Err(error) => tracing::warn!(head_path, %error, "a cleanup pass failed"),
+        }
+    };
+    let mut is_taken_over = false;
+    loop {
+        if !is_taken_over {
+            match retry_until_available(&term.environment, take_over_table).await {
+                Ok(has_head) => is_taken_over = has_head,
+                Err(error) => tracing::error!(head_path, %error, "cannot take over a table"),
+            }
+        }
+        let interval = term.options.settings.cleanup_interval;
+        join(term.environment.sleep(interval), run_pass()).await;
     }
 }
 

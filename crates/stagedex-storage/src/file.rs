@@ -7,10 +7,11 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
-use stagedex_core::{AlignedBuffer, Error, ErrorKind, FileRef, FileSource, RangeRequest, Result};
+use stagedex_core::{AlignedBuffer, Error, FileRef, FileSource, RangeRequest, Result};
 use tokio::runtime::Handle;
 
 use crate::checksum::check_object_size;
+use crate::confirmation::confirm_damage;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT};
 use crate::store::MAX_LOW_LATENCY_READS;
 use crate::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, Store};
@@ -199,13 +200,7 @@ impl Store {
     }
 
     async fn read_span(&self, span: &Span<'_>) -> Result<Bytes> {
-        match self.download_blocks(span.file, &span.range).await {
-            // Damage in transit must not be reported as damage of the stored file.
-            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
-                self.download_blocks(span.file, &span.range).await
-            }
-            result => result,
-        }
+        confirm_damage(|| self.download_blocks(span.file, &span.range)).await
     }
 
     async fn download_blocks(&self, file: &FileRef, range: &Range<u64>) -> Result<Bytes> {

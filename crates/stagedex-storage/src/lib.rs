@@ -21,6 +21,7 @@
 //! ```
 
 mod checksum;
+mod confirmation;
 mod content_md5;
 mod counters;
 mod deletion;

@@ -11,6 +11,7 @@ use twox_hash::XxHash3_64;
 
 use crate::Store;
 use crate::checksum::check_format_version;
+use crate::confirmation::confirm_damage;
 use crate::listing::get_modified_time;
 use crate::retry::{Failure, Retry, SMALL_REQUEST_TIMEOUT};
 use crate::store::Location;
@@ -285,6 +286,14 @@ impl Store {
     }
 
     async fn read_envelope(
+        &self,
+        location: &Location<'_>,
+        known_version: Option<&ObjectVersion>,
+    ) -> Result<RecordChange<Envelope>> {
+        confirm_damage(|| self.download_envelope(location, known_version)).await
+    }
+
+    async fn download_envelope(
         &self,
         location: &Location<'_>,
         known_version: Option<&ObjectVersion>,

@@ -8,10 +8,15 @@ use object_store::{GetOptions, ObjectMeta};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
+use twox_hash::XxHash3_64;
 
+use crate::confirmation::select_majority;
 use crate::options::is_true;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT, SMALL_REQUEST_TIMEOUT};
 use crate::{SourceUrl, Store, StoreOptions};
+
+/// The number of reads of one range of a source among which two must agree.
+const MAX_READ_COUNT: usize = 4;
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -111,7 +116,24 @@ impl SourceBucket {
 
     /// Returns the objects at and below the URL, in the order of a directory walk.
     /// `is_selected` receives the part of each key that follows the URL.
+    ///
+    /// A listing has no checksum, so it is repeated, and a third one settles any difference.
     pub async fn list_objects(
+        &self,
+        max_count: usize,
+        is_selected: fn(&str) -> Result<bool>,
+    ) -> Result<Vec<SourceObject>> {
+        let read_listing = || self.read_listing(max_count, is_selected);
+        let (mut objects, second) = (read_listing().await?, read_listing().await?);
+        if objects != second {
+            let listings = [objects, second, read_listing().await?];
+            objects = select_majority(listings, |object| object.key.clone());
+        }
+        objects.sort_by(|left, right| left.key.split('/').cmp(right.key.split('/')));
+        Ok(objects)
+    }
+
+    async fn read_listing(
         &self,
         max_count: usize,
         is_selected: fn(&str) -> Result<bool>,
@@ -141,7 +163,6 @@ impl SourceBucket {
                 Err(failure) => return Err(self.create_read_error(prefix, &failure)),
             }
         }
-        objects.sort_by(|left, right| left.key.split('/').cmp(right.key.split('/')));
         Ok(objects)
     }
 
@@ -159,6 +180,8 @@ impl SourceBucket {
     }
 
     /// Fails if the object is no longer the version that was listed.
+    ///
+    /// A range has no checksum, so it is read until two responses agree.
     pub async fn read_range(&self, object: &SourceObject, range: Range<u64>) -> Result<Bytes> {
         if object.e_tag.is_empty() {
             let name = self.url.format_object(&object.key);
@@ -166,6 +189,25 @@ impl SourceBucket {
                 "the store lists no ETag for {name}"
             )));
         }
+        let mut hashes = Vec::new();
+        while hashes.len() < MAX_READ_COUNT {
+            let content = self.download_range(object, range.clone()).await?;
+            let hash = content.as_deref().map(XxHash3_64::oneshot);
+            if hashes.contains(&hash) {
+                return content.ok_or_else(|| self.create_change_error(object));
+            }
+            hashes.push(hash);
+        }
+        let cause = format!("{MAX_READ_COUNT} reads of bytes {range:?} all differ");
+        Err(self.create_read_error(&object.key, &Failure::Transient(cause)))
+    }
+
+    /// Returns `None` if the response is not of the version `object`.
+    async fn download_range(
+        &self,
+        object: &SourceObject,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>> {
         let options = GetOptions::new()
             .with_range(Some(range))
             .with_if_match(Some(format!("\"{}\"", object.e_tag)));
@@ -177,11 +219,11 @@ impl SourceBucket {
         {
             // The comparison covers a store that ignores `If-Match`.
             Ok((metadata, body)) if SourceObject::from(&metadata) == *object => {
-                Ok(body.into_bytes())
+                Ok(Some(body.into_bytes()))
             }
             Ok(_)
             | Err(Failure::NotFound | Failure::ConditionFailed | Failure::RangeNotSatisfiable) => {
-                Err(self.create_change_error(object))
+                Ok(None)
             }
             Err(failure) => Err(self.create_read_error(&object.key, &failure)),
         }

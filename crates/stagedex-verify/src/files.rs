@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stagedex_core::{FileRef, FileSource, RangeRequest, Result};
+use stagedex_core::{ErrorKind, FileRef, FileSource, RangeRequest, Result};
 use stagedex_storage::verify_object;
 
 /// Returns the stored object of a file, checksum table included, without verifying it.
@@ -42,8 +42,12 @@ impl<'a> VerifiedFiles<'a> {
             return Ok(content.clone());
         }
         self.read_paths.lock().insert(file.path.clone());
-        let object = (self.read_object)(file)?;
-        let content = verify_object(file, &object)?;
+        let read_content = || verify_object(file, &(self.read_object)(file)?);
+        let content = match read_content() {
+            // As in the store's verified reads, only the response may be damaged.
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => read_content(),
+            result => result,
+        }?;
         *last_file = Some((file.path.clone(), content.clone()));
         Ok(content)
     }

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Fragment, Result};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Index, IndexRestore, Manifest, NewIndex,
-    Outcome, ReadTarget, TableReader,
+    Outcome, ReadTarget, TableReader, VersionLease,
 };
 
 use crate::segment_upload::SegmentRows;
@@ -25,13 +25,18 @@ impl WriteTransaction<'_> {
         version: u64,
         fingerprint: Fingerprint,
     ) -> Result<Outcome> {
-        let reader = TableReader::new(self.writer.store.clone());
-        reader.set_leader(self.writer.client.clone());
-        let source = reader
-            .resolve_version(self.table, ReadTarget::Exact(version), SOURCE_TIMEOUT)
-            .await?;
+        let source = self.pin_restore_source(version).await?;
         source
             .protect(self.run_restore_rounds(source.manifest(), fingerprint))
+            .await
+    }
+
+    /// A transaction holds only its base and later versions, so a restore must pin its source.
+    pub async fn pin_restore_source(&self, version: u64) -> Result<VersionLease> {
+        let reader = TableReader::new(self.writer.store.clone());
+        reader.set_leader(self.writer.client.clone());
+        reader
+            .resolve_version(self.table, ReadTarget::Exact(version), SOURCE_TIMEOUT)
             .await
     }
 

@@ -346,7 +346,13 @@ impl WriteTransaction<'_> {
                     .collect(),
             )?;
         }
-        self.commit_with_fingerprint(change.clone(), fingerprint)
-            .await
+        let commit = self.commit_with_fingerprint(change.clone(), fingerprint);
+        match change {
+            Change::Restore { version } => {
+                let source = self.pin_restore_source(*version).await?;
+                source.protect(commit).await
+            }
+            _ => commit.await,
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stagedex_build::{BuildState, LogEntry};
 use stagedex_core::Error;
 use stagedex_simulation::{Fault, Operation};
+use stagedex_table::{Head, Settings};
 
 use crate::fixture::*;
 
@@ -109,6 +110,32 @@ fn damaged_head_does_not_stop_the_cleanup_of_other_tables() {
         cluster.time_build().await;
         cluster.expect_no_orphans().await;
     });
+}
+
+#[test]
+fn unreadable_table_delays_no_takeover_or_cleanup_of_another() {
+    let faults = [
+        (Fault::Fail, "heads/other"),
+        (Fault::Fail, "tables/other/metadata/"),
+        (Fault::HoldRequest, "tables/other/"),
+    ];
+    for (fault, prefix) in faults {
+        run_scenario(SMALL, async |cluster| {
+            let store = cluster.simulation.object_store();
+            cluster.create_table("other", false).await.unwrap();
+            let build_id = cluster.submit_default_build().await;
+            cluster.wait_for_stage("partition").await;
+            cluster.wait_for_leader().await.node.kill();
+            store.add_persistent_rule(fault, move |request| request.path().starts_with(prefix));
+            // No request names the table, since that would start its takeover.
+            cluster.sleep(LEASE_TIMEOUT * 5).await;
+            let head: Head = store.get_record("heads/products").unwrap();
+            assert!(head.transactions.is_empty());
+            cluster.sleep(Settings::default().cleanup_interval).await;
+            assert!(store.list_paths(LOG_PREFIX).is_empty());
+            cluster.expect_commit(&build_id).await;
+        });
+    }
 }
 
 /// A leader pauses in a sweep, after its read of the head. Its successor commits the build and

@@ -92,6 +92,9 @@ fn rows_appended_during_a_build_get_one_shard_in_all_indexes() {
 
 #[test]
 fn auto_index_merges_within_each_shard() {
+    // By a shard's number of fragments, from 1. Four segments merge, except that one of four large
+    // fragments is not rewritten for three others.
+    const SEGMENT_COUNTS: [usize; 9] = [1, 2, 3, 1, 2, 3, 4, 2, 3];
     run_scenario(EMPTY, async |cluster| {
         append_fragments(cluster, 3).await;
         let mut expected = list_shard_indexes(&*cluster.build_shards(&INDEXES, Some(3)).await);
@@ -102,13 +105,12 @@ fn auto_index_merges_within_each_shard() {
             let shard_indexes = list_shard_indexes(&manifest);
             assert!(shard_indexes.starts_with(&expected));
             expected = shard_indexes;
-            let shards = manifest.compute_shards();
-            assert!(
-                shards
-                    .iter()
-                    .flat_map(|shard| &shard.segments)
-                    .all(|segments| segments.len() <= 3)
-            );
+            for shard in manifest.compute_shards() {
+                let expected_count = SEGMENT_COUNTS[shard.fragments.len() - 1];
+                for segments in &shard.segments {
+                    assert_eq!(segments.len(), expected_count);
+                }
+            }
         }
     });
 }

@@ -25,19 +25,27 @@ pub(crate) fn map_concurrently<T, F: Future<Output = Result<T>>>(
     (stream::iter(futures).buffered(MAX_CONCURRENT_REQUESTS)).try_collect()
 }
 
+pub(crate) async fn list_head_paths(store: &Store) -> Result<Vec<String>> {
+    let objects = store.list(HEAD_PREFIX).await?;
+    Ok(objects.into_iter().map(|object| object.path).collect())
+}
+
+/// Returns `None` if there is no object at `path`.
+pub(crate) async fn read_listed_head(store: &Store, path: &str) -> Result<Option<Head>> {
+    let record = store.read_versioned_record::<format_1::Head, Head>(path);
+    Ok(record.await?.map(|record| record.value))
+}
+
 /// Returns the head of every table, dropped ones included, in order of name. An error stands for
 /// each damaged head.
 pub(crate) async fn list_heads(store: &Store) -> Result<Vec<Result<Head>>> {
-    let objects = store.list(HEAD_PREFIX).await?;
-    let reads = objects.iter().map(|object| async {
-        match store
-            .read_versioned_record::<format_1::Head, Head>(&object.path)
-            .await
-        {
+    let paths = list_head_paths(store).await?;
+    let reads = paths.iter().map(|path| async {
+        match read_listed_head(store, path).await {
             Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
                 Ok(Some(Err(error)))
             }
-            result => Ok(result?.map(|record| Ok(record.value))),
+            result => Ok(result?.map(Ok)),
         }
     });
     let mut heads: Vec<_> = map_concurrently(reads)

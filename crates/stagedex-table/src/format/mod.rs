@@ -11,5 +11,6 @@ pub use loader::ManifestLoader;
 pub use manifest::ManifestDelta;
 pub(crate) use manifest::{ManifestRecord, StoredManifest};
 pub(crate) use metadata::{
-    MetadataObject, MetadataStore, NewObjects, StoredHead, list_heads, map_concurrently,
+    MetadataObject, MetadataStore, NewObjects, StoredHead, list_head_paths, list_heads,
+    map_concurrently, read_listed_head,
 };

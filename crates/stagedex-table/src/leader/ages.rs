@@ -19,6 +19,13 @@ struct ListedObject {
     first_listed_time: Duration,
 }
 
+/// Whether `age` lies between `start` and `end`, for an object that is stamped `modified_time`.
+fn has_elapsed(modified_time: Duration, start: Duration, end: Duration, age: Duration) -> bool {
+    // A whole number of seconds may have been rounded down.
+    let rounding = Duration::from_secs((modified_time.subsec_nanos() == 0).into());
+    end.saturating_sub(start + rounding) >= age
+}
+
 /// The objects of the latest listing.
 #[derive(Default)]
 pub(super) struct ObjectAges {
@@ -55,13 +62,25 @@ impl ObjectAges {
         let Some(object) = self.objects.get(path).filter(|_| !age.is_zero()) else {
             return Ok(age.is_zero());
         };
-        // A whole number of seconds may have been rounded down.
-        let rounding = Duration::from_secs((object.modified_time.subsec_nanos() == 0).into());
-        let has_elapsed = |start, now: Duration| now.saturating_sub(start + rounding) >= age;
-        if has_elapsed(object.first_listed_time, self.listing_start_time) {
+        if has_elapsed(
+            object.modified_time,
+            object.first_listed_time,
+            self.listing_start_time,
+            age,
+        ) {
             return Ok(true);
         }
-        let store_time = store.get_store_time(path).await?;
-        Ok(has_elapsed(object.modified_time, store_time))
+        let is_old = async |modified_time| {
+            let store_time = store.get_store_time(path).await?;
+            Result::Ok(has_elapsed(modified_time, modified_time, store_time, age))
+        };
+        if !is_old(object.modified_time).await? {
+            return Ok(false);
+        }
+        // Timestamps have no checksum, so other responses must confirm both.
+        match store.get_object_info(path).await? {
+            Some(current) => is_old(current.modified_time.max(object.modified_time)).await,
+            None => Ok(false),
+        }
     }
 }

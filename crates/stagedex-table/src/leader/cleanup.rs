@@ -238,18 +238,23 @@ impl Planner<'_> {
 
     /// Counts the objects that are older than `age`, given `ids` in the order of their writing.
     /// It bisects, because each comparison must ask the endpoint that holds the object.
+    /// An object that the listing lacks is new or lost, so it is old only if a later one is.
     async fn count_older(&self, ids: &[ObjectId], age: Duration) -> Result<usize> {
-        let (mut low, mut high) = (0, ids.len());
+        let layout = &self.table.metadata.layout;
+        let paths = ids.iter().map(|&id| layout.get_metadata_path(id));
+        let listed: Vec<_> = (paths.enumerate())
+            .filter(|(_, path)| age.is_zero() || self.ages.is_listed(path))
+            .collect();
+        let (mut low, mut high) = (0, listed.len());
         while low < high {
             let middle = low.midpoint(high);
-            let path = self.table.metadata.layout.get_metadata_path(ids[middle]);
-            if self.is_older(&path, age).await? {
+            if self.is_older(&listed[middle].1, age).await? {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        Ok(low)
+        Ok(listed[..low].last().map_or(0, |(index, _)| index + 1))
     }
 
     async fn is_older(&self, path: &str, age: Duration) -> Result<bool> {

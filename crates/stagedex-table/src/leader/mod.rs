@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -22,7 +22,7 @@ use self::batch::Snapshot;
 use self::cleanup::CleanupState;
 pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
-use crate::format::{MetadataStore, list_heads};
+use crate::format::{MetadataStore, list_head_paths, read_listed_head};
 use crate::{
     Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher, Operation, Publisher,
     Settings, TableClient, TableCommand, TableRequest, TableResponse, TransactionId,
@@ -212,13 +212,21 @@ impl Leader {
         Ok(response)
     }
 
-    /// Returns the name of every table that has a head. Dropped tables still need cleanup.
-    pub async fn list_tables(&self) -> Result<Vec<String>> {
-        let heads = list_heads(&self.context.store).await?.into_iter();
-        // A damaged head must not stop the builds and the cleanup of other tables.
-        let log_damage = |error: &Error| tracing::error!(%error, "skipping a table");
-        let heads = heads.filter_map(|head| head.inspect_err(log_damage).ok());
-        Ok(heads.map(|head| head.name).collect())
+    /// Returns the path of every table's head. Dropped tables still need cleanup. It reads no head,
+    /// so that an unreadable one affects only its table.
+    pub async fn list_head_paths(&self) -> Result<Vec<String>> {
+        list_head_paths(&self.context.store).await
+    }
+
+    /// Returns the name in the head at `head_path`, or `None` if that head is missing or damaged.
+    pub async fn read_table_name(&self, head_path: &str) -> Result<Option<String>> {
+        match read_listed_head(&self.context.store, head_path).await {
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
+                tracing::error!(%error, "skipping a table");
+                Ok(None)
+            }
+            head => Ok(head?.map(|head| head.name)),
+        }
     }
 
     /// Returns the table's current state. No swap by an earlier leader can land afterwards.

@@ -393,3 +393,24 @@ fn keep_alive_during_a_slow_listing_prevents_the_abort() {
         cluster.commit_transaction(request).await.unwrap();
     });
 }
+
+#[test]
+fn version_whose_manifest_is_lost_expires() {
+    run_scenario(async |cluster| {
+        cluster.start_leader(Settings {
+            version_retention: HOUR,
+            ..create_settings()
+        });
+        let version = cluster.append_rows(1).await;
+        let manifest = cluster.get_head().latest.unwrap().manifest;
+        cluster.replace_rows().await;
+        let path = cluster.layout.get_metadata_path(manifest);
+        assert!(cluster.simulation.object_store().remove_object(&path));
+        let pass = cluster.get_coordinator().spawn_cleanup(false);
+        let result = pass.await.unwrap();
+        assert_eq!(get_error_kind(result), ErrorKind::DamagedFile { path });
+        cluster.simulation.sleep(HOUR + MINUTE).await;
+        cluster.run_cleanup().await;
+        assert!(!cluster.is_retained(version));
+    });
+}

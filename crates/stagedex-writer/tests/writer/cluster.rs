@@ -27,8 +27,12 @@ impl Cluster {
     }
 
     pub async fn with_auto_index(auto_index: bool) -> Self {
+        Self::with_settings(auto_index, Settings::default()).await
+    }
+
+    pub async fn with_settings(auto_index: bool, settings: Settings) -> Self {
         let store = Store::new_in_memory();
-        let (leader, _) = Leader::new(store.clone(), 1, Settings::default());
+        let (leader, _) = Leader::new(store.clone(), 1, settings);
         let client = TransactionClient::new(Arc::new(leader.clone()), store.environment().clone());
         client
             .create_table(TABLE, "id", auto_index, None)

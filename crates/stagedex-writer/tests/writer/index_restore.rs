@@ -1,5 +1,7 @@
 //! A restore of indexes covers the rows of commits that precede its own.
 
+use std::time::Duration;
+
 use serde_json::json;
 use stagedex_core::{IndexKind, IndexSpec};
 use stagedex_table::*;
@@ -105,4 +107,34 @@ async fn restore_of_indexes_builds_those_again_whose_column_has_changed() {
         let segments = &latest.indexes[0].segments;
         assert_eq!(segments.contains(&source.indexes[0].segments[0]), is_kept);
     }
+}
+
+#[tokio::test]
+async fn whole_restore_holds_its_source_until_its_commit() {
+    let settings = Settings {
+        pin_ttl: Duration::from_secs(2),
+        version_retention: Duration::ZERO,
+        ..Settings::default()
+    };
+    let cluster = Cluster::with_settings(false, settings).await;
+    let writer = cluster.create_writer();
+    let append = |rows| writer.append(TABLE, create_body(rows), None);
+    let source_version = append(json!([[1, 7]])).await.unwrap().version;
+    append(json!([[2, 7]])).await.unwrap();
+    let run_cleanup = || cluster.leader.run_cleanup(TABLE, false, &|_, _| None);
+    run_cleanup().await.unwrap();
+    cluster
+        .store
+        .environment()
+        .sleep(settings.pin_ttl * 3 / 2)
+        .await;
+
+    let restore = async move |writer: stagedex_writer::Writer| {
+        writer.restore_table(TABLE, source_version, None).await
+    };
+    let commit = cluster.hold_commit(restore).await;
+    let expired = run_cleanup().await.unwrap().expired_versions;
+    assert_eq!(Vec::from_iter(expired.iter().map(|id| id.number)), [1]);
+    commit.await.unwrap();
+    assert_eq!(cluster.read_rows(ReadTarget::Strong).await, json!([[1, 7]]));
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use stagedex_core::{Error, Result};
-use stagedex_storage::{Record, Store};
+use stagedex_storage::{ObjectInfo, Record, Store};
 use stagedex_table::Fingerprint;
 
 const DIRECTORY: &str = "cluster/creation-keys";
@@ -29,20 +29,32 @@ pub(super) async fn claim_key(store: &Store, idempotency_key: &str, table: &str)
     }
     let store = store.clone();
     tokio::spawn(async move {
-        if let Err(error) = delete_expired_keys(&store, record.modified_time).await {
+        if let Err(error) = run_expiry(&store, &path, record.modified_time).await {
             tracing::warn!(%error, "cannot delete expired idempotency keys");
         }
     });
     Ok(())
 }
 
+/// `claim_time` is the timestamp of the record at `path`. No timestamp has a checksum, so a second
+/// response confirms each.
+async fn run_expiry(store: &Store, path: &str, claim_time: Duration) -> Result<()> {
+    match store.get_object_info(path).await? {
+        Some(claim) => delete_expired_keys(store, claim.modified_time.min(claim_time)).await,
+        None => Ok(()),
+    }
+}
+
 /// `store_time` is a lower bound of the store's clock.
 async fn delete_expired_keys(store: &Store, store_time: Duration) -> Result<()> {
-    let objects = store.list(DIRECTORY).await?.into_iter();
-    let expired = objects.filter(|object| object.modified_time + RETENTION < store_time);
-    store
-        .delete(&expired.map(|object| object.path).collect::<Vec<_>>())
-        .await
+    let is_expired = |object: &ObjectInfo| object.modified_time + RETENTION < store_time;
+    for object in store.list(DIRECTORY).await?.into_iter().filter(is_expired) {
+        let current = store.get_object_info(&object.path).await?;
+        if current.as_ref().is_some_and(is_expired) {
+            store.delete(&[object.path]).await?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

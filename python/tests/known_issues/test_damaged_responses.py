@@ -1,0 +1,165 @@
+"""One damaged response of the store, whose objects are all intact, changes no result."""
+
+import itertools
+import re
+import signal
+import struct
+import threading
+import time
+
+import pyarrow as pa
+import pytest
+
+from .harness import (
+    IMPORT_PREFIX,
+    TABLE,
+    create_products,
+    encode_parquet,
+    list_paths,
+    wait_for,
+)
+
+TABLE_LISTING = f"%2F{TABLE}%2F"
+PRICE = 0x1122334455667788
+
+
+def damage_one_body(proxy, path_part, damage_body, skipped_count=0):
+    """Apply `damage_body` to one GET's response that it changes. Return an event of that."""
+    is_damaged, indexes = threading.Event(), itertools.count()
+
+    def forward_request(request):
+        reply = request.forward()
+        body = damage_body(reply.body) if reply.status in (200, 206) else reply.body
+        if body != reply.body and next(indexes) == skipped_count:
+            reply.body = body
+            is_damaged.set()
+        return reply
+
+    proxy.intercept_requests("GET", path_part, forward_request)
+    return is_damaged
+
+
+def flip_middle_bit(body):
+    content = bytearray(body)
+    content[len(content) // 2] ^= 1
+    return bytes(content)
+
+
+def backdate_object(key_pattern):
+    pattern = rf"({key_pattern}</Key>(?:(?!</Contents>).)*?<LastModified>)\d{{4}}".encode()
+    return lambda body: re.sub(pattern, rb"\g<1>2001", body)
+
+
+def run_cleanup(coordinator):
+    """Return the report of a pass over the only table."""
+    return coordinator.send_post("/v1/cleanup", {"dry_run": False}).require_success()["tables"][0]
+
+
+def start_table_with_aged_versions(testbed):
+    """Return a table at version 5, whose old versions only `--version-retention` keeps."""
+    timers = ("--pin-ttl=1s", "--cleanup-interval=1h")
+    coordinator = testbed.start_coordinator(*timers, store_proxy=True)
+    table = coordinator.create_table()
+    for key in range(4):
+        table.add([{"id": key}])
+    run_cleanup(coordinator)
+    time.sleep(2)
+    return table
+
+
+def test_damaged_listing_expires_no_version(testbed):
+    table = start_table_with_aged_versions(testbed)
+    proxy = testbed.coordinator.store_proxy
+    is_damaged = damage_one_body(proxy, TABLE_LISTING, backdate_object("/metadata/[^<]+"))
+    run_cleanup(testbed.coordinator)
+    assert is_damaged.is_set()
+    assert [entry["version"] for entry in table.list_versions()] == [1, 2, 3, 4, 5]
+
+
+def test_damaged_reading_of_the_store_clock_expires_no_version(testbed):
+    table = start_table_with_aged_versions(testbed)
+    proxy, is_damaged = testbed.coordinator.store_proxy, threading.Event()
+
+    def postdate_clock(request):
+        proxy.clear_fault()
+        reply = request.forward()
+        reply.headers["last-modified"] = "Fri, 01 Jan 2100 00:00:00 GMT"
+        is_damaged.set()
+        return reply
+
+    proxy.intercept_requests("HEAD", "/clock", postdate_clock)
+    run_cleanup(testbed.coordinator)
+    assert is_damaged.is_set()
+    assert [entry["version"] for entry in table.list_versions()] == [1, 2, 3, 4, 5]
+
+
+def test_damaged_listing_aborts_no_live_append(testbed):
+    coordinator = testbed.start_coordinator("--cleanup-interval=1h", store_proxy=True)
+    coordinator.create_table()
+    path = coordinator.open_append([{"id": 1}])
+    run_cleanup(coordinator)
+    # A new leader knows only the keep-alive in the store.
+    coordinator.stop(signal.SIGTERM)
+    damage_body = backdate_object("/keep-alive")
+    is_damaged = damage_one_body(coordinator.store_proxy, TABLE_LISTING, damage_body)
+    coordinator.start().wait_until_ready()
+    wait_for("a damaged listing", is_damaged.is_set)
+    run_cleanup(coordinator)
+    assert coordinator.send_post(f"{path}/commit", {"part_count": 1}).status == 200
+
+
+def test_damaged_listing_releases_no_key_of_a_table_creation(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    damage_body = backdate_object("/creation-keys/[^<]+")
+    is_damaged = damage_one_body(coordinator.store_proxy, "creation-keys%2F", damage_body)
+    headers = {"Idempotency-Key": "key"}
+    coordinator.send_post("/v1/tables", {"name": "first"}, headers=headers).require_success()
+    wait_for("a damaged listing", is_damaged.is_set)
+    time.sleep(1)
+    assert coordinator.send_post("/v1/tables", {"name": "second"}, headers=headers).status == 409
+
+
+def change_price(body):
+    return body.replace(struct.pack("<q", PRICE), struct.pack("<q", PRICE + 1))
+
+
+def hide_object(body):
+    return body.replace(b"/o1.parquet", b"/_1.parquet")
+
+
+@pytest.mark.parametrize("skipped_count", range(4))
+@pytest.mark.parametrize(
+    ("path_part", "damage_body"), [("o1.parquet", change_price), ("incoming%2F", hide_object)]
+)
+def test_import_stores_what_its_source_holds(testbed, path_part, damage_body, skipped_count):
+    coordinator = testbed.start_coordinator()
+    worker, node = testbed.start_worker(store_proxy=True), testbed.start_query_node()
+    rows = [{"id": 0, "price": 0}, {"id": 1, "price": PRICE}]
+    for row in rows:
+        content = encode_parquet(pa.Table.from_pylist([row]), compression="none")
+        testbed.write_object(f"incoming/o{row['id']}.parquet", content)
+    is_damaged = damage_one_body(worker.store_proxy, path_part, damage_body, skipped_count)
+    coordinator.create_table().import_parquet(IMPORT_PREFIX).wait()
+    assert is_damaged.is_set()
+    response = node.send_query(columns=["id", "price"], consistency="strong").require_success()
+    assert [(row["id"], row["price"]) for row in response["rows"]] == [(0, 0), (1, PRICE)]
+
+
+def test_damaged_read_of_a_record_aborts_no_append(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    coordinator.create_table()
+    path = coordinator.open_append([{"id": 1}])
+    is_damaged = damage_one_body(coordinator.store_proxy, "/schema", flip_middle_bit)
+    assert coordinator.send_post(f"{path}/parts/1", [{"id": 2}]).status == 200
+    assert coordinator.send_post(f"{path}/commit", {"part_count": 2}).body["row_count"] == 2
+    assert is_damaged.is_set()
+
+
+def test_verify_reports_no_intact_file(testbed):
+    testbed.start_coordinator()
+    worker, node = testbed.start_worker(store_proxy=True), testbed.start_query_node()
+    table = node.create_table(create_products(0, 100))
+    [path] = list_paths(table, "data")
+    is_damaged = damage_one_body(worker.store_proxy, path, flip_middle_bit)
+    assert table.verify()["errors"] == []
+    assert is_damaged.is_set()
