@@ -35,7 +35,6 @@ def test_versions_expire_after_the_last_worker_leaves_during_a_merge(testbed):
     assert poll_until(lambda: len(list_versions(table)) == 1, 90), list_versions(table)
 
 
-@mark_known_issue("P1: only a leader that lasts 1.5 times --pin-ttl expires a version")
 def test_versions_expire_under_frequent_leader_changes(testbed):
     coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=3s")
     table = coordinator.create_table([{"id": 1}])
@@ -45,7 +44,6 @@ def test_versions_expire_under_frequent_leader_changes(testbed):
     assert list_versions(table) == [2]
 
 
-@mark_known_issue("P1: the highest earlier --pin-ttl delays later versions too", strict=True)
 def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
     testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
     testbed.coordinator.stop(signal.SIGTERM)

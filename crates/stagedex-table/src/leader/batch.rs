@@ -1,6 +1,7 @@
 //! The computation of one swap from a group of commands.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_core::Result;
@@ -57,8 +58,10 @@ impl Snapshot {
 #[derive(Default)]
 pub(super) struct CleanupPlan {
     pub unresponsive_transactions: Vec<TransactionId>,
-    /// The arguments of [`Head::expire`].
-    pub expiry: Option<(Observation, u64)>,
+    /// Oldest first, each with a lower bound of its age.
+    pub observations: Vec<(Observation, Duration)>,
+    /// The argument of [`Head::expire`].
+    pub retention_serial: u64,
     pub expired_outcome_chunks: Vec<ObjectId>,
     /// The head must reach this sequence number, so that objects of a lost swap become garbage.
     pub min_sequence: u64,
@@ -151,9 +154,16 @@ impl<'a> Batch<'a> {
             self.head
                 .abort(self.archived, id, &rejection, &Bytes::new())?;
         }
-        if let Some((observation, retention_serial)) = plan.expiry {
+        let (observations, retention_serial) = (&plan.observations, plan.retention_serial);
+        let find_aged = |delay| observations.iter().rfind(|(_, age)| *age >= delay);
+        if let Some(&(observation, _)) = find_aged(self.head.get_expiry_delay()) {
             self.head.expire(observation, retention_serial);
         }
+        if let Some(&(observation, _)) = find_aged(self.head.get_short_expiry_delay()) {
+            self.head.expire_short_leases(observation, retention_serial);
+        }
+        self.head
+            .update_expiry_timer(observations, retention_serial);
         let archive = &self.previous.archive;
         self.trimmed_archive = archive.trim(&self.head, &plan.expired_outcome_chunks);
         self.is_forced |= plan.min_sequence >= self.head.sequence;

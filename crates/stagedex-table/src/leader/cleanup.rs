@@ -1,6 +1,5 @@
 //! One cleanup pass over one table: list, read the head, expire by a swap, sweep.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -44,26 +43,39 @@ pub struct CleanupReport {
     pub deletion_error: Option<Error>,
 }
 
-/// What a leader remembers between passes. A new leader starts without it.
+/// What a leader remembers between passes. A new leader starts with only [`Head::expiry_timer`].
 #[derive(Default)]
 pub(super) struct CleanupState {
-    /// Each with a monotonic time at which its read had returned, oldest first.
-    observations: VecDeque<(Duration, Observation)>,
+    /// Oldest first, each with a lower bound of its age at `observation_time`.
+    observations: Vec<(Observation, Duration)>,
+    /// A monotonic time at which the last read of the head had returned.
+    observation_time: Duration,
     ages: ObjectAges,
     references: ReferenceCache,
 }
 
 impl CleanupState {
-    /// Records `head`, and returns the newest observation that is old enough for expiry.
-    fn observe_head(&mut self, head: &Head, now: Duration) -> Option<Observation> {
+    /// Records `head`. Of the observations that are old enough for expiry, it keeps the newest.
+    fn observe_head(&mut self, head: &Head, now: Duration) {
         let (observations, observation) = (&mut self.observations, head.create_observation());
-        if observations.back().map(|(_, last)| *last) != Some(observation) {
-            observations.push_back((now, observation));
+        let elapsed = now - std::mem::replace(&mut self.observation_time, now);
+        for (_, age) in observations.iter_mut() {
+            *age += elapsed;
+        }
+        if let Some(timer) = head.expiry_timer.filter(|_| observations.is_empty()) {
+            let inherited = Observation {
+                sequence: timer.sequence,
+                current_serial: timer.current_serial,
+                ..observation
+            };
+            observations.push((inherited, timer.elapsed));
+        }
+        if observations.last().map(|(last, _)| *last) != Some(observation) {
+            observations.push((observation, Duration::ZERO));
         }
         let delay = head.get_expiry_delay();
-        let aged_count = observations.partition_point(|(time, _)| now - *time >= delay);
-        observations.drain(..aged_count.checked_sub(1)?);
-        Some(observations[0].1)
+        let aged_count = observations.partition_point(|(_, age)| *age >= delay);
+        observations.drain(..aged_count.saturating_sub(1));
     }
 }
 
@@ -84,7 +96,7 @@ pub(super) async fn run_pass(
         .ages
         .record_listing(expiring_objects, listing_interval);
     let before = table.read_snapshot().await?;
-    let observation = state.observe_head(&before.stored.head, store.environment().now());
+    state.observe_head(&before.stored.head, store.environment().now());
 
     let planner = Planner {
         table,
@@ -95,7 +107,7 @@ pub(super) async fn run_pass(
     if !dry_run {
         planner.start_orphan_timers().await?;
     }
-    let plan = planner.create_plan(observation).await?;
+    let plan = planner.create_plan(&state.observations).await?;
     let mut report = CleanupReport {
         aborted_transactions: plan.unresponsive_transactions.clone(),
         ..CleanupReport::default()
@@ -158,7 +170,7 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    async fn create_plan(&self, observation: Option<Observation>) -> Result<CleanupPlan> {
+    async fn create_plan(&self, observations: &[(Observation, Duration)]) -> Result<CleanupPlan> {
         let settings = &self.table.context.settings;
         let mut plan = CleanupPlan::default();
 
@@ -172,9 +184,8 @@ impl Planner<'_> {
         let unresponsive_transactions = map_concurrently(checks).await?.into_iter().flatten();
         plan.unresponsive_transactions = unresponsive_transactions.collect();
 
-        if let Some(observation) = observation {
-            plan.expiry = Some((observation, self.find_retention_serial().await?));
-        }
+        plan.observations = observations.to_vec();
+        plan.retention_serial = self.find_retention_serial().await?;
 
         let archive = &self.snapshot.archive;
         let build_retention = settings.version_retention.max(MIN_BUILD_OUTCOME_RETENTION);

@@ -7,9 +7,13 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 
 use crate::{Head, TableObject, VersionId};
+
+/// Limits the growth of the head through [`Head::expire_short_leases`].
+const MAX_LONG_LEASE_VERSION_COUNT: u64 = 4096;
 
 /// What cleanup saw in one read of the head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -20,7 +24,28 @@ pub struct Observation {
     pub current_serial: u64,
 }
 
+/// An [`Observation`] of the current `pin_ttl`, in the form in which it outlasts its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ExpiryTimer {
+    pub sequence: u64,
+    pub current_serial: u64,
+    /// A lower bound of the observation's age. Each leader adds the time since it read the timer.
+    pub elapsed: Duration,
+}
+
 impl Head {
+    pub(super) fn set_pin_ttl(&mut self, pin_ttl: Duration) {
+        if pin_ttl != self.pin_ttl {
+            // A pin from before the timer's observation can grant a lease under the new `pin_ttl`.
+            self.expiry_timer = None;
+        }
+        let serial = self.short_lease_serial.filter(|_| pin_ttl >= self.pin_ttl);
+        self.pin_ttl = pin_ttl;
+        self.max_pin_ttl = self.max_pin_ttl.max(pin_ttl);
+        self.short_lease_serial =
+            (self.max_pin_ttl > pin_ttl).then(|| serial.unwrap_or(self.next_serial));
+    }
+
     pub fn is_retained(&self, serial: u64) -> bool {
         (self.expiry_serial..self.next_serial).contains(&serial)
             || self.held_serials.contains(&serial)
@@ -51,6 +76,11 @@ impl Head {
         self.max_pin_ttl.saturating_add(self.max_pin_ttl / 2)
     }
 
+    /// Like [`Self::get_expiry_delay`], for [`Self::expire_short_leases`].
+    pub(crate) fn get_short_expiry_delay(&self) -> Duration {
+        self.pin_ttl.saturating_add(self.pin_ttl / 2)
+    }
+
     /// Restarts the expiry delay of `version`, which may belong to a dropped table.
     pub fn pin(&mut self, version: VersionId) -> Result<()> {
         self.check_retention(version)?;
@@ -78,9 +108,48 @@ impl Head {
         if observation.epoch != self.epoch {
             return;
         }
-        self.max_pin_ttl = self.pin_ttl;
+        (self.max_pin_ttl, self.short_lease_serial) = (self.pin_ttl, None);
+        self.expire_from(0, observation, retention_serial);
+    }
+
+    /// Like [`Self::expire`], for only the versions that were written after `pin_ttl` was lowered.
+    /// `observation` must be older than [`Self::get_short_expiry_delay`].
+    pub(crate) fn expire_short_leases(&mut self, observation: Observation, retention_serial: u64) {
+        if let Some(first_serial) = self.short_lease_serial
+            && observation.epoch == self.epoch
+            && observation.current_serial > first_serial
+            && first_serial.saturating_sub(self.expiry_serial) <= MAX_LONG_LEASE_VERSION_COUNT
+        {
+            self.expire_from(first_serial, observation, retention_serial);
+        }
+    }
+
+    /// Stores the oldest of `observations` that will expire something. They are oldest first, each
+    /// with its age. Storing no other keeps an idle table free of swaps.
+    pub(crate) fn update_expiry_timer(
+        &mut self,
+        observations: &[(Observation, Duration)],
+        retention_serial: u64,
+    ) {
+        let index = observations.partition_point(|&(observation, _)| {
+            let mut next = self.clone();
+            next.expire(observation, retention_serial);
+            (next.expiry_serial, &next.held_serials, next.max_pin_ttl)
+                == (self.expiry_serial, &self.held_serials, self.max_pin_ttl)
+        });
+        self.expiry_timer = observations
+            .get(index)
+            .map(|&(observation, elapsed)| ExpiryTimer {
+                sequence: observation.sequence,
+                current_serial: observation.current_serial,
+                elapsed,
+            });
+    }
+
+    /// Keeps the versions and the pins below `first_serial`.
+    fn expire_from(&mut self, first_serial: u64, observation: Observation, retention_serial: u64) {
         self.pins
-            .retain(|_, sequence| *sequence > observation.sequence);
+            .retain(|&serial, sequence| serial < first_serial || *sequence > observation.sequence);
 
         let incarnation = self
             .latest
@@ -90,6 +159,8 @@ impl Head {
             .max(self.expiry_serial)
             .min(observation.current_serial);
         let mut held_serials: Vec<u64> = self.pins.keys().copied().collect();
+        held_serials.extend(self.held_serials.range(..first_serial));
+        held_serials.extend(self.expiry_serial..first_serial);
         for transaction in self.transactions.values() {
             match transaction.base.map(|base| base.id.serial()) {
                 Some(base) if transaction.operation.reads_later_versions() => {

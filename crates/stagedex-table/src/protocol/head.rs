@@ -69,6 +69,13 @@ pub struct Head {
     /// Whether [`Self::erase_legacy_causes`] has run. An older node may drop it, which repeats that.
     #[serde(default)]
     pub has_erased_causes: bool,
+    /// The progress of expiry, for the next leader. An older node may drop it, which restarts the wait.
+    #[serde(default)]
+    pub expiry_timer: Option<crate::ExpiryTimer>,
+    /// While `max_pin_ttl` exceeds `pin_ttl`, the serial from which on no version has had a lease
+    /// under a higher `pin_ttl`. An older node may drop it, and the next fence then sets a later one.
+    #[serde(default)]
+    pub short_lease_serial: Option<u64>,
 }
 
 impl Head {
@@ -152,8 +159,7 @@ impl Head {
         }
         self.check_features()?;
         (self.epoch, self.leader_id) = (epoch, leader_id);
-        self.pin_ttl = pin_ttl;
-        self.max_pin_ttl = self.max_pin_ttl.max(pin_ttl);
+        self.set_pin_ttl(pin_ttl);
         self.erase_legacy_causes();
         Ok(())
     }

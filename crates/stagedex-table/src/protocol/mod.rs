@@ -20,7 +20,7 @@ pub use change::{
     NewFragment, NewIndex, NewRows, OpenRequest, RowSegments, RowUpdate,
 };
 pub use commit::{CommitContext, IndexCheck};
-pub use expiry::Observation;
+pub use expiry::{ExpiryTimer, Observation};
 pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};

@@ -257,6 +257,85 @@ fn shorter_pin_ttl_waits_for_the_leases_of_the_longer_one() {
     });
 }
 
+/// Starts a leader, which runs two passes that are 5 minutes apart.
+async fn run_short_term(cluster: &Cluster, pin_ttl: Duration) {
+    cluster.start_leader(Settings {
+        pin_ttl,
+        ..create_settings()
+    });
+    cluster.run_cleanup_for(MINUTE * 5).await;
+}
+
+#[test]
+fn short_terms_add_up_to_the_expiry_delay_and_a_pin_restarts_it() {
+    run_scenario(async |cluster| {
+        let unused = cluster.append_rows(1).await;
+        let pinned = cluster.replace_rows().await;
+        cluster.replace_rows().await;
+        for _ in 0..2 {
+            run_short_term(&cluster, MINUTE * 10).await;
+        }
+        assert!(cluster.is_retained(unused));
+        let (node, reader) = cluster.start_reader();
+        resolve_version(&reader, ReadTarget::Exact(pinned.number))
+            .await
+            .unwrap();
+        node.kill();
+        run_short_term(&cluster, MINUTE * 10).await;
+        assert!(!cluster.is_retained(unused));
+        run_short_term(&cluster, MINUTE * 10).await;
+        assert!(cluster.is_retained(pinned));
+        for _ in 0..2 {
+            run_short_term(&cluster, MINUTE * 10).await;
+        }
+        assert!(!cluster.is_retained(pinned));
+        let sequence = cluster.get_head().sequence;
+        cluster.run_cleanup_for(HOUR).await;
+        assert_eq!(cluster.get_head().sequence, sequence);
+    });
+}
+
+/// A reader that sees an earlier pin only now takes a lease of the new duration from it.
+#[test]
+fn longer_pin_ttl_restarts_the_expiry_delay() {
+    run_scenario(async |cluster| {
+        let version = cluster.append_rows(1).await;
+        cluster.replace_rows().await;
+        for _ in 0..2 {
+            run_short_term(&cluster, MINUTE * 10).await;
+        }
+        for _ in 0..5 {
+            run_short_term(&cluster, MINUTE * 20).await;
+        }
+        assert!(cluster.is_retained(version));
+        run_short_term(&cluster, MINUTE * 20).await;
+        assert!(!cluster.is_retained(version));
+    });
+}
+
+#[test]
+fn shorter_pin_ttl_applies_at_once_to_later_versions_only() {
+    run_scenario(async |cluster| {
+        run_short_term(&cluster, HOUR).await;
+        cluster.append_rows(1).await;
+        let (node, reader) = cluster.start_reader();
+        let lease = resolve_version(&reader, ReadTarget::Strong).await.unwrap();
+        node.pause();
+        run_short_term(&cluster, MINUTE).await;
+        let later = cluster.replace_rows().await;
+        cluster.replace_rows().await;
+        cluster.run_cleanup().await;
+        assert!(cluster.is_retained(later));
+        cluster.run_cleanup_for(MINUTE * 5).await;
+        assert!(!cluster.is_retained(later));
+        cluster.run_cleanup_for(MINUTE * 75).await;
+        cluster.check_files(&lease).await;
+        cluster.run_cleanup_for(MINUTE * 10).await;
+        assert!(!cluster.is_retained(lease.record().id));
+        assert!(cluster.get_head().held_serials.is_empty());
+    });
+}
+
 #[test]
 fn expired_version_of_a_dropped_table_does_not_hide_that_of_its_successor() {
     run_scenario(async |cluster| {
