@@ -8,10 +8,8 @@ use prometheus_client::registry::Registry;
 
 type Labels = Vec<(&'static str, String)>;
 
-/// The encoder copies values as they are, and a table's name may hold a quote or a backslash.
 pub(crate) fn create_labels(labels: &[(&'static str, &str)]) -> Labels {
-    let escape = |value: &str| value.replace('\\', "\\\\").replace('"', "\\\"");
-    let labels = labels.iter().map(|&(name, value)| (name, escape(value)));
+    let labels = labels.iter().map(|&(name, value)| (name, value.to_owned()));
     labels.collect()
 }
 

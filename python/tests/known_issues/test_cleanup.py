@@ -85,7 +85,6 @@ def test_small_appends_keep_the_shards_balanced(node):
     )
 
 
-@mark_known_issue("P10: the query tier escapes the table label twice", strict=True)
 def test_query_metrics_escape_the_table_label_once(node):
     node.create_table([{"id": 1}], name="shop\\products").search().execute()
     assert node.sum_metric("query_duration_seconds_count", r'table="shop\\products"') > 0
