@@ -44,6 +44,17 @@ def test_versions_expire_under_frequent_leader_changes(testbed):
     assert list_versions(table) == [2]
 
 
+@mark_known_issue("P1: a leader that lasts under --cleanup-interval adds no time towards expiry")
+def test_versions_expire_although_each_leader_runs_one_pass(testbed):
+    timers = ("--cleanup-interval=1h", "--version-retention=0s", "--pin-ttl=1s")
+    coordinator = testbed.start_coordinator(*timers)
+    table = coordinator.create_table([{"id": 1}])
+    for _ in range(5):
+        coordinator.restart(signal.SIGTERM)
+        time.sleep(1)
+    assert list_versions(table) == [2]
+
+
 def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
     testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
     testbed.coordinator.stop(signal.SIGTERM)
