@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Tests.** `projection_and_partition_count_do_not_depend_on_the_fleet` (vector), `new_leader_plans_only_after_the_workers_have_connected` (builds). Two tests relied on the old behaviour for their set-up: `files_with_too_many_sections_for_an_index_keep_every_row` now names the partition count that its memory used to impose, and `panic_of_planner_fails_the_build` waits for the first plan before it appends.
 
-**Cost.** A fleet in which no worker has room for the default model fails the build, with the memory that it needs; it used to commit fewer partitions or no projection. The connected workers still bound the size of the training sample.
+**Cost.** A fleet in which no worker has room for the default model fails the build, with the memory that it needs; it used to commit fewer partitions or no projection. An independent test showed that for 3,072 dimensions on a single worker of 256 MiB, the smallest allowed. The connected workers still bound the size of the training sample.

@@ -6,8 +6,8 @@ Found by an independent test by a model.
 
 **Cause.** The leader gave the tasks back to the query node only if no worker sent heartbeats.
 
-**Fix.** It does so if no worker is [healthy](h1-largest-worker-without-store.md).
+**Fix.** It also does so once no running attempt of the verification has progressed for a lease timeout. A first fix waited until no worker was healthy, which a further independent test showed to take 195 s with 12 workers.
 
-**Test.** `test_query_node_verifies_while_the_worker_lacks_the_store`.
+**Test.** `test_query_node_verifies_while_the_workers_lack_the_store`.
 
-**Cost.** After all workers have stalled, query nodes verify until some worker has finished a task.
+**Cost.** Such a stall discards the finished tasks of that round.

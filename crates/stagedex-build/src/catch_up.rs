@@ -12,6 +12,9 @@ use crate::planning::RoundPlanner;
 use crate::sharding::ShardMap;
 use crate::{JobInput, JobPlan};
 
+/// In one round, `task_row_count` gives at most this fraction of the leader's limit on row ranges.
+const ROW_RANGE_DIVISOR: u32 = 1000;
+
 /// Returns a job for the fragments that each index lacks, provided that some index lacks at least
 /// `min_row_count` rows and that every model is trained.
 pub(crate) fn plan_catch_up(
@@ -30,6 +33,12 @@ pub(crate) fn plan_catch_up(
     {
         return Ok(Vec::new());
     }
+    // Appends can bring any number of rows after the build's tasks were counted.
+    let fragments = gaps.iter().flat_map(|(_, fragments)| fragments);
+    let row_count: u64 = fragments.map(|it| u64::from(it.row_count)).sum();
+    let max_range_count = view.options.max_row_range_count.div_ceil(ROW_RANGE_DIVISOR);
+    let min_task_row_count = row_count.div_ceil(max_range_count.into());
+    let task_row_count = task_row_count.map(|count| count.max(min_task_row_count));
     let planner = RoundPlanner {
         options: view.options,
         schema: &view.latest.schema,

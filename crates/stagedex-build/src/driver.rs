@@ -32,7 +32,6 @@ pub(crate) struct Driver<'a> {
     /// Equal to the scheduler's, whose lock planning would hold for too long.
     logged: LoggedBuild,
     checksums: ExpectedChecksums,
-    row_range_count: u32,
     /// The build's share of [`Term::row_range_permits`], from its first plan on.
     row_range_permit: Option<SemaphorePermit<'a>>,
 }
@@ -85,7 +84,6 @@ impl<'a> Driver<'a> {
             log: Mutex::new(log),
             logged,
             checksums,
-            row_range_count,
             row_range_permit: permits.and_then(|it| it.try_acquire_many(row_range_count).ok()),
         })
     }
@@ -128,7 +126,9 @@ impl<'a> Driver<'a> {
         }
         let may_compact = wait_for_earlier_builds(term, self.build, self.key, must_compact).await;
         // A build that held the permit during that wait could keep an earlier one from starting.
-        let permit = term.row_range_permits.acquire_many(self.row_range_count);
+        let latest = self.create_view().latest;
+        let row_range_count = self.kind.count_row_ranges(&term.options, &latest)?;
+        let permit = term.row_range_permits.acquire_many(row_range_count);
         self.row_range_permit = permit.await.ok();
         if may_compact {
             let plans = self.kind.plan_compaction(&self.create_view())?;

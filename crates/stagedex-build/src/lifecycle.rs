@@ -16,10 +16,8 @@ use crate::driver::Driver;
 use crate::import::Import;
 use crate::index_build::IndexBuild;
 use crate::retry::retry_until_available;
-use crate::scheduler::Scheduler;
+use crate::scheduler::BuildKey;
 use crate::term::{OpenBuild, Term};
-
-const FLEET_CHECK_COUNT: u32 = 4;
 
 /// Runs the build until a head shows it closed, whoever closed it.
 pub(crate) async fn run_build(term: &Term, build: OpenBuild) {
@@ -91,7 +89,7 @@ async fn commit_build(
             .check_build_conflict(latest, base_version, &index_names)
             .err()
     };
-    let operation = build.transaction.operation;
+    let (operation, key) = (build.transaction.operation, driver.key);
     let conflict = term.wait_for_table(&build.scope.table, find_conflict);
     tokio::select! {
         biased;
@@ -101,20 +99,24 @@ async fn commit_build(
             _ => Rejection::Failed(error),
         }),
         // It would hold every later version against expiry, and no client can abort it.
-        () = wait_for_empty_fleet(term), if operation == Operation::AutoIndex => {
-            Err(Rejection::Aborted("no worker is connected".into()))
+        timeout = wait_for_idle_timeout(term, key), if operation == Operation::AutoIndex => {
+            Err(Rejection::Aborted(format!("it finished no task for {timeout:?}")))
         }
     }
 }
 
-/// Returns once no worker has been connected for about a lease timeout.
-async fn wait_for_empty_fleet(term: &Term) {
-    let mut empty_count = 0;
-    while empty_count < FLEET_CHECK_COUNT {
-        let interval = term.options.settings.lease_timeout / FLEET_CHECK_COUNT;
-        term.environment.sleep(interval).await;
-        let has_workers = term.dispatcher.inspect(Scheduler::has_workers);
-        empty_count = if has_workers { 0 } else { empty_count + 1 };
+/// Returns the timeout of an inactive transaction, once the build has logged nothing for that long.
+async fn wait_for_idle_timeout(term: &Term, key: BuildKey) -> Duration {
+    let settings = &term.options.settings;
+    let timeout = settings.orphan_timeout.max(settings.lease_timeout);
+    loop {
+        let now = term.environment.now();
+        let progressed_at = term.dispatcher.inspect(|it| it.get_progress_time(key));
+        let idle_time = now.saturating_sub(progressed_at.unwrap_or(now));
+        if idle_time >= timeout {
+            return timeout;
+        }
+        term.environment.sleep(timeout - idle_time).await;
     }
 }
 

@@ -46,14 +46,16 @@ pub(crate) async fn run_verify_job(term: &Term, job: VerifyJob) -> Result<Vec<By
         parameters: codec::encode(&job.version),
         tasks: job.tasks,
     };
-    let wait_for_empty_fleet = async {
-        while term.dispatcher.inspect(Scheduler::has_healthy_workers) {
+    let scope = job.scope.clone();
+    let wait_for_stall = async {
+        let is_progressing = |it: &Scheduler| it.has_workers() && !it.is_stalled(&scope);
+        while term.dispatcher.inspect(is_progressing) {
             term.environment.sleep(WORKER_CHECK_INTERVAL).await;
         }
     };
     tokio::select! {
         biased;
         result = job.run_tasks(term) => result,
-        () = wait_for_empty_fleet => Err(Error::not_found("the leader has no healthy worker")),
+        () = wait_for_stall => Err(Error::not_found("no worker of the leader makes progress")),
     }
 }

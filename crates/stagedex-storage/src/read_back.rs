@@ -50,7 +50,7 @@ impl Store {
                 .await?;
             match reader.is_stored(location, payload).await {
                 Ok(true) => Ok(()),
-                Ok(false) | Err(Failure::NotFound) => {
+                Ok(false) | Err(Failure::NotFound | Failure::RangeNotSatisfiable) => {
                     tracing::warn!(path = location.path, "uploading a damaged object again");
                     let cause = "its stored copy differs from the upload";
                     Err(Failure::Transient(cause.into()))

@@ -312,6 +312,9 @@ impl Store {
             })),
             Err(Failure::NotModified) if known_version.is_some() => Ok(RecordChange::Unchanged),
             Err(Failure::NotFound) => Ok(RecordChange::Missing),
+            Err(Failure::RangeNotSatisfiable) => {
+                Err(Error::damaged_file(location.path, "it is truncated"))
+            }
             Err(failure) => Err(failure.into_error("read", location.path)),
         }
     }

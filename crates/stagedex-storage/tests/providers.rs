@@ -364,3 +364,23 @@ async fn conditional_write_to_gcs_or_azure_that_is_damaged_in_transit_is_repeate
         assert_eq!(record.unwrap().value, 7, "{url}");
     }
 }
+
+/// The file store answers 416 to any read of an object whose file is truncated.
+#[tokio::test]
+async fn truncated_object_is_uploaded_again_or_reported_as_damaged() {
+    let (mut object, mut upload_count) = (Vec::new(), 0);
+    let endpoint = start_binary_mock(move |head, content| match head.split_once(" /bucket/") {
+        Some(("PUT", _)) => {
+            (object, upload_count) = (content, upload_count + 1);
+            (200, Vec::new())
+        }
+        Some((_, key)) if key.starts_with("file") && upload_count > 1 => (200, object.clone()),
+        _ => (416, Vec::new()),
+    });
+    let store = create_s3_store(endpoint.await);
+    let encoded = stagedex_storage::EncodedFile::encode("file", vec!["content".into()], 0);
+    store.upload_verified_file(encoded).await.unwrap();
+    assert_eq!(store.get_counters().put_count, 2);
+    let error = store.read_record::<u32>("record").await.err().unwrap();
+    assert!(error.message.contains("is damaged"), "{error}");
+}

@@ -56,11 +56,14 @@ def test_verify_lists_a_damaged_partition_file_behind_a_damaged_directory(testbe
     assert list_unreported_paths(table, paths) == []
 
 
-def test_query_node_verifies_while_the_worker_lacks_the_store(testbed):
+def test_query_node_verifies_while_the_workers_lack_the_store(testbed):
     testbed.start_coordinator("--lease-timeout=3s")
-    table = testbed.start_query_node().create_table([{"id": 1}])
-    testbed.start_worker(store_proxy=True).store_proxy.refuse_requests()
-    assert table.verify()["ok"]
+    testbed.start_query_node().create_table([{"id": 1}])
+    proxy = testbed.create_proxy(testbed.store)
+    for _ in range(8):
+        testbed.start_worker(thread_count=1, store_proxy=proxy)
+    proxy.refuse_requests()
+    assert testbed.coordinator.send_post("verify", {}, timeout=55).require_success()["ok"]
 
 
 def test_verify_lists_a_damaged_data_file_and_its_damaged_key_lookup(testbed, node):

@@ -7,8 +7,8 @@ use stagedex_core::Error;
 use super::fleet::{Liveness, Worker};
 use super::{Attempt, BuildKey, Scheduler};
 use crate::{
-    AttemptOutcome, AttemptRecord, AttemptTotals, BuildProgress, BuildTimeline, LoggedBuild,
-    WorkerCapacity, WorkerStatus, WorkerTask,
+    AttemptOutcome, AttemptRecord, AttemptTotals, BuildProgress, BuildScope, BuildTimeline,
+    LoggedBuild, WorkerCapacity, WorkerStatus, WorkerTask,
 };
 
 const MIB: u64 = 1 << 20;
@@ -126,9 +126,18 @@ impl Scheduler {
         self.count_workers() > 0
     }
 
-    /// Whether a responsive worker has neither stalled nor been sidelined since its last success.
-    pub fn has_healthy_workers(&self) -> bool {
-        self.fleet.has_healthy_workers()
+    /// Whether the build of `scope` has attempts, and none has progressed for a lease timeout.
+    pub fn is_stalled(&self, scope: &BuildScope) -> bool {
+        let builds = self.builds.values().filter(|build| *build.scope == *scope);
+        let tasks = builds.flat_map(|build| build.started_tasks.values());
+        let leases = tasks.flat_map(|task| &task.leases);
+        let progressed_at = leases.map(|lease| self.attempts[lease].progressed_at).max();
+        progressed_at.is_some_and(|time| self.now >= time + self.lease_timeout)
+    }
+
+    /// Returns when a current build was added or last logged an entry.
+    pub fn get_progress_time(&self, key: BuildKey) -> Option<Duration> {
+        self.builds.get(&key).map(|build| build.progressed_at)
     }
 
     pub fn summarize_fleet(&self) -> FleetSummary {

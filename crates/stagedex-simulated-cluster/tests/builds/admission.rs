@@ -72,6 +72,19 @@ fn builds_whose_tasks_exceed_the_limit_together_run_in_turn() {
 }
 
 #[test]
+fn rows_that_are_appended_during_a_build_do_not_multiply_its_tasks() {
+    run_scenario(SMALL, async |cluster| {
+        let (cluster, request) = (restart_with_limit(cluster, 16), create_request(&INDEXES));
+        let build = cluster.submit_request(TABLE, &request).await.unwrap();
+        cluster.wait_for_stage("train").await;
+        cluster.append_fragment(1600).await;
+        let stages = cluster.expect_commit(&build.build_id).await.stages;
+        let scan = stages.iter().find(|stage| stage.name == "scan").unwrap();
+        assert_eq!(scan.task_count, 8 + 1);
+    });
+}
+
+#[test]
 fn new_leader_plans_only_after_the_workers_have_connected() {
     run_scenario(SMALL, async |cluster| {
         let cluster = restart_with_limit(cluster, 1000);

@@ -61,6 +61,7 @@ pub struct Model {
     results: BTreeMap<Fingerprint, Committed>,
     pub outcomes: BTreeMap<TransactionId, Outcome>,
     write_times: BTreeMap<ObjectId, Duration>,
+    open_times: BTreeMap<TransactionId, Duration>,
     pub logs: BuildLogs,
     pub damaged_paths: BTreeSet<String>,
 }
@@ -80,6 +81,7 @@ impl Model {
             results: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             write_times: BTreeMap::new(),
+            open_times: BTreeMap::new(),
             damaged_paths: BTreeSet::new(),
         }
     }
@@ -177,6 +179,9 @@ impl Model {
     fn observe_head(&mut self, head: Head) {
         let previous = std::mem::replace(&mut self.head, head.clone());
         assert_eq!(head.sequence, previous.sequence + 1);
+        for &id in head.transactions.keys() {
+            self.open_times.entry(id).or_insert(self.simulation.now());
+        }
         assert!(
             head.epoch >= previous.epoch,
             "the epoch fell to {}",
@@ -394,8 +399,10 @@ impl Model {
                 "unresponsive writer aborted"
             }
             (Rejection::Aborted(cause), _) if cause.contains("dropped") => "aborted by a drop",
-            (Rejection::Aborted(cause), Operation::AutoIndex) if cause.contains("no worker") => {
-                "auto_index aborted without workers"
+            (Rejection::Aborted(cause), Operation::AutoIndex) if cause.contains("no task") => {
+                let age = self.simulation.now() - self.open_times[&id];
+                assert!(age >= self.settings.orphan_timeout, "{id} after {age:?}");
+                "idle auto_index aborted"
             }
             (Rejection::Aborted(_), Operation::Build) => "build aborted",
             (Rejection::Failed(error), _) => match &error.kind {

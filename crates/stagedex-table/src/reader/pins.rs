@@ -25,8 +25,7 @@ use crate::{Head, TransactionClient, VersionId, VersionRecord};
 
 /// A pin competes with the leader's swaps, which may follow each other without a gap.
 const MAX_ATTEMPT_COUNT: usize = 256;
-/// Pins need no leader, so one that does not answer delays the next swap only for this long.
-const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Set once the process can send requests to the leader.
 pub(super) type SharedLeader = Arc<OnceLock<TransactionClient>>;
@@ -69,6 +68,8 @@ impl Leases {
 pub(super) struct Pins {
     pub metadata: MetadataStore,
     leader: SharedLeader,
+    /// Held during a request to the leader.
+    leader_request: Arc<tokio::sync::Mutex<()>>,
     leases: Mutex<Leases>,
     /// Held during a renewal, so that concurrent queries share one swap.
     renewal: tokio::sync::Mutex<()>,
@@ -90,6 +91,7 @@ impl Pins {
         Self {
             metadata,
             leader,
+            leader_request: Arc::default(),
             leases: Mutex::default(),
             renewal: tokio::sync::Mutex::default(),
             waiting_versions: Mutex::default(),
@@ -163,10 +165,11 @@ impl Pins {
                 return Ok(());
             }
             // The first swap may have lost to the same pin of another process.
-            if attempt_index == 0 || !self.request_pins(&records).await {
-                // The random delay desynchronizes this pin from the swaps that it lost to.
-                self.back_off(read_duration).await;
+            if attempt_index > 0 {
+                self.request_pins(&records);
             }
+            // The random delay desynchronizes this pin from the swaps that it lost to.
+            self.back_off(read_duration).await;
         }
         Err(Error::unavailable(format!(
             "version {} of table {:?} was not pinned in {MAX_ATTEMPT_COUNT} attempts",
@@ -174,15 +177,20 @@ impl Pins {
         )))
     }
 
-    /// Asks the leader to pin `records`, and returns whether it answered.
-    async fn request_pins(&self, records: &[VersionRecord]) -> bool {
-        let Some(leader) = self.leader.get() else {
-            return false;
+    /// Asks the leader to pin `records`, unless a request is in flight. Pins need no leader, so
+    /// nothing waits for its answer.
+    fn request_pins(&self, records: &[VersionRecord]) {
+        let guard = self.leader_request.clone().try_lock_owned();
+        let (Some(leader), Ok(guard)) = (self.leader.get().cloned(), guard) else {
+            return;
         };
+        let (table, environment) = (self.metadata.table.clone(), self.environment().clone());
         let versions = records.iter().map(|record| record.id).collect();
-        let request = leader.pin_versions(&self.metadata.table, versions);
-        let result = self.environment().timeout(LEADER_TIMEOUT, request).await;
-        matches!(result, Some(Ok(())))
+        self.environment().spawn(Box::pin(async move {
+            let request = leader.pin_versions(&table, versions);
+            environment.timeout(LEADER_TIMEOUT, request).await;
+            drop(guard);
+        }));
     }
 
     /// Takes leases on `records`, by one swap if any of them lacks a recent one. Returns false if

@@ -213,6 +213,33 @@ fn pin_of_a_distant_node_outlasts_steady_commits() {
 }
 
 #[test]
+fn contended_pin_does_not_wait_for_a_leader_that_does_not_answer() {
+    run_scenario(async |cluster| {
+        let version = cluster.append_rows(1).await;
+        cluster.replace_rows().await;
+        cluster.get_coordinator().node.pause();
+        let (node, reader) = cluster.start_reader();
+        reader.set_leader(cluster.client.clone());
+        let (store, node_id) = (cluster.simulation.object_store(), node.id());
+        let lose_swaps = async {
+            for _ in 0..3 {
+                let swap = store.add_rule(Fault::HoldRequest, move |request| {
+                    request.node == node_id && is_head_swap(request)
+                });
+                swap.wait_until_matched().await;
+                let (path, next) = (cluster.layout.get_head_path(), cluster.get_head());
+                let (writer, next) = (cluster.simulation.store(), next.create_successor());
+                writer.put_record(&path, &next).await.unwrap();
+                swap.release();
+            }
+        };
+        let query = reader.resolve_version(TABLE, ReadTarget::Exact(version.number), SECOND);
+        tokio::join!(biased; lose_swaps, async { query.await.unwrap() });
+        cluster.get_coordinator().node.resume();
+    });
+}
+
+#[test]
 fn missing_file_of_an_expired_version_is_not_damage() {
     run_scenario(async |cluster| {
         let lease = resolve_version(&cluster.start_reader().1, ReadTarget::Strong)

@@ -78,8 +78,7 @@ impl IndexType for VectorIndex {
         if required_bytes > *memory_bytes {
             let message = format!(
                 "the task needs {required_bytes} bytes of memory, but the worker's --memory-limit \
-                 leaves it {memory_bytes}; start a larger worker, or build the index again with a \
-                 smaller partition_count"
+                 leaves it {memory_bytes}; start a worker with a larger --memory-limit"
             );
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
