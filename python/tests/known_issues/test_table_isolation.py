@@ -1,9 +1,11 @@
 """A fault of one table's objects does not reach the cleanup of another table."""
 
 import threading
+import time
 
 import pytest
 
+from . import mark_known_issue
 from .harness import TABLE, poll_until, wait_for
 from .proxies import create_store_error
 
@@ -25,3 +27,15 @@ def test_versions_expire_while_requests_for_another_table_are_retried(testbed, p
     wait_for("a failed request", has_failed.is_set)
     table.add([{"id": 1}])
     assert poll_until(lambda: len(table.list_versions()) == 1, 30)
+
+
+@mark_known_issue("P15: at most 16 tables are in a cleanup pass at once")
+def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed):
+    coordinator = testbed.start_coordinator(*TIMERS, store_proxy=True)
+    for index in range(20):
+        coordinator.create_table(name=f"other{index}")
+    table, failure = coordinator.create_table(name=TABLE), create_store_error(500, "InternalError")
+    coordinator.store_proxy.intercept_requests("GET", "%2Fother", lambda _: failure)
+    time.sleep(2)
+    table.add([{"id": 1}])
+    assert poll_until(lambda: len(table.list_versions()) == 1, 15)
