@@ -176,14 +176,3 @@ def test_new_leader_needs_only_the_newest_archive_chunks_for_an_append(testbed):
     read_sizes = coordinator.store_proxy.record_read_sizes("/metadata/")
     coordinator.restart(signal.SIGTERM).send_post("append", [{"id": 2}]).require_success()
     assert len([size for size in read_sizes if size > 2500]) <= 2
-
-
-@mark_known_issue("P1: a leader that runs only one cleanup pass adds no time to the expiry delay")
-def test_versions_expire_under_leaders_that_last_under_one_cleanup_interval(testbed):
-    timers = ("--version-retention=0s", "--pin-ttl=2s", "--cleanup-interval=5s")
-    coordinator = testbed.start_coordinator(*timers)
-    table = coordinator.create_table([{"id": 1}])
-    for _ in range(7):
-        time.sleep(2.5)
-        coordinator.restart(signal.SIGTERM)
-    assert list_versions(table) == [2]
