@@ -1,0 +1,74 @@
+"""The operations that recover from a bad rebuild, a damaged file or a full disk."""
+
+import itertools
+import os
+import time
+
+import numpy as np
+import pyarrow as pa
+from cluster import is_listening
+from stagedex import TextIndex, VectorIndex
+
+from . import mark_known_issue
+from .harness import create_products, list_paths, poll_until, require_condition, wait_for
+from .test_writes import SLOW_INDEXING_SECONDS
+
+
+@mark_known_issue("H24: each merge of small data files discards the restore's new text segment")
+def test_index_restore_commits_under_small_appends(testbed):
+    node, keys = testbed.start_cluster(store_proxy=True), itertools.count(20_000)
+    coordinator = testbed.coordinator
+    table = coordinator.create_table(create_products(0, 20_000), TextIndex("title"))
+    version = table.describe()["version"]
+    table.delete("id = 0")
+    table.rebuild_indexes(purge=True).wait()
+
+    def delay_large_upload(request):
+        if len(request.body) > 20_000:
+            time.sleep(SLOW_INDEXING_SECONDS)
+        return request.forward()
+
+    node.store_proxy.intercept_requests("PUT", "postings", delay_large_upload)
+    testbed.repeat_call(
+        0.2, lambda: coordinator.send_post("append", create_products(next(keys), 1))
+    )
+    time.sleep(2)
+    response = node.send_post("restore", {"version": version, "indexes_only": True}, timeout=40)
+    assert response.status == 200, response
+
+
+@mark_known_issue("P16: only a vector build of its column repairs a refine file", strict=True)
+def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(testbed, node):
+    # Only vectors of a low intrinsic dimension get refine files.
+    generator = np.random.default_rng(0)
+    vectors = generator.normal(size=(5000, 24)) @ generator.normal(size=(24, 384))
+    embeddings = pa.FixedSizeListArray.from_arrays(vectors.astype(np.float32).ravel(), 384)
+    rows = pa.table({"id": range(5000), "title": ["word"] * 5000, "embedding": embeddings})
+    table = node.create_table(rows, TextIndex("title"), VectorIndex("embedding", name="vectors"))
+    refine_paths = [path for path in list_paths(table, "index") if "refine" in path]
+    testbed.damage_object(refine_paths[0])
+    require_condition(not table.verify()["ok"], "verify to report the refine file")
+    table.drop_index("vectors")
+    table.rebuild_indexes().wait()
+    assert table.verify()["errors"] == []
+
+
+@mark_known_issue("H26: the file store reserves bytes, but no inodes")
+def test_drop_frees_a_disk_whose_inodes_small_appends_exhausted(testbed):
+    store, directory, inode_count = testbed.store, testbed.directory / "store", 400
+    store.stop()
+    # Only the store sees this file system.
+    script = f'mount -t tmpfs -o size=96m,nr_inodes={inode_count} tmpfs {directory} && exec "$@"'
+    store.command[:0] = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"]
+    store.environment["PATH"] = os.environ["PATH"]
+    store.start()
+    wait_for("the store in a mount namespace", lambda: is_listening(store.port), 10)
+    coordinator = testbed.start_coordinator("--pin-ttl=2s", "--cleanup-interval=2s")
+    coordinator.create_table()
+    path = f"/proc/{store.child.pid}/root{directory}"
+    while coordinator.send_post("append", [{"id": 1}], timeout=4).status == 200:
+        pass
+    require_condition(os.statvfs(path).f_ffree < inode_count / 2, "appends to use most inodes")
+    response = coordinator.send_request("DELETE", "", timeout=15)
+    assert response.status == 204, response
+    assert poll_until(lambda: os.statvfs(path).f_ffree > inode_count / 2, 20)
