@@ -15,3 +15,6 @@ last round continues the wait.
 `test_wait_continues_while_one_of_two_urls_answers` and `failed_read_reports_the_answer_of_a_node`.
 
 **Cost.** None.
+
+**Regression.** A further independent test by a model found that the limit on each attempt raised `TypeError`
+with `request_timeout=None`. `None` is now an infinite timeout. Test: `test_request_timeout_can_be_disabled`.

@@ -19,3 +19,8 @@ values in eight nestings and four containers.
 **Cost.** On a loaded machine, converting 200,000 lists of 64 floats took 0.6 to 1.4 s in dicts (before: 0.5
 to 1.2 s), and 1.3 s in a frame (before: 0.4 to 0.6 s). numpy vectors take 0.2 s, as before. A first version
 tested each float of a frame for NaN in Python, and took 3 to 5 s.
+
+**Regressions.** A further independent test by a model found that the rows of a float32 `numpy.memmap` became
+float64 lists, because only the exact type `ndarray` kept its dtype, and that `array.array` vectors were refused.
+Any array without a masked element now keeps its dtype, and `array`, `deque` and `UserList` are lists. Tests:
+`test_rows_of_array_subclasses_keep_their_element_type`, `test_standard_sequence_is_stored_as_a_vector`.

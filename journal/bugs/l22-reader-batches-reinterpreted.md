@@ -15,3 +15,9 @@ checked.
 **Test.** `test_batch_that_differs_from_its_reader_is_refused`.
 
 **Cost.** One comparison of schemas for each batch; not measured.
+
+**Regressions.** A further independent test by a model found that the reader's metadata, such as an omission
+marker, was lost if its batches lacked it, and that batches which differed only in nested nullability were
+refused. Each batch now gets the reader's schema, and the comparison ignores nullability in structs and lists.
+Tests: `test_omission_marker_of_a_reader_applies_to_its_batches`, `test_schema_metadata_of_a_reader_is_sent`,
+`test_batch_may_differ_from_its_reader_in_nested_nullability`.

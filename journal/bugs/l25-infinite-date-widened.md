@@ -11,6 +11,7 @@ microseconds.
 **Fix.** Such a date ends the column's widening, so a later timestamp is refused. A date that 0.3.0 stored
 left no such mark, so that column can still widen. Overwriting the date with an update repairs it.
 
-**Test.** `test_infinite_date_keeps_its_column_from_widening`.
+**Test.** `test_infinite_date_keeps_its_column_from_widening`. The remainder is the expected failure
+`test_infinite_date_of_format_2_stays_readable_after_an_append_of_a_timestamp`, on a store that 0.3.0 wrote.
 
 **Cost.** None. The format is unchanged.

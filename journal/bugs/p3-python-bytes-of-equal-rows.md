@@ -13,3 +13,5 @@ Found by an independent test by a model.
 **Cost.** With the caller's key, vectors in dicts travel as float64, and nested or nullable columns are copied once. The time was not measured.
 
 **Left.** A source must yield the same rows in the same order and batches.
+
+**Sets in rows.** A further independent test by a model found the same conflict for a set as a list value. Its items are now sorted. Test: `test_set_is_converted_in_sorted_order`.

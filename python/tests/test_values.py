@@ -1,5 +1,6 @@
 """A Python value is stored, returned and bound as it is, or refused."""
 
+import array
 import collections
 import datetime
 import fractions
@@ -228,6 +229,75 @@ def test_batch_may_differ_from_its_reader_in_nullability(table):
     schema = pa.schema([pa.field("id", pa.int64(), nullable=False)])
     batches = [pa.record_batch({"id": [1]}, schema), pa.record_batch({"id": [2]})]
     assert table.add(pa.RecordBatchReader.from_batches(schema, batches))["row_count"] == 2
+
+
+def test_batch_may_differ_from_its_reader_in_nested_nullability(table):
+    item_type = pa.struct([pa.field("width", pa.int64(), nullable=False)])
+    schema = pa.schema({"id": pa.int64(), "sizes": pa.list_(pa.field("item", item_type, False))})
+    rows = [{"id": 1, "sizes": [{"width": 2}]}]
+    table.add(pa.RecordBatchReader.from_batches(schema, [pa.RecordBatch.from_pylist(rows)]))
+    invalid_batch = pa.RecordBatch.from_pylist([{"id": 2, "sizes": [{"width": 2}, {}]}])
+    with pytest.raises(stagedex.InvalidInputError):
+        table.add(pa.RecordBatchReader.from_batches(schema, [invalid_batch]))
+    assert table.search().select("sizes").to_list() == rows
+
+
+def test_omission_marker_of_a_reader_applies_to_its_batches(table):
+    table.add([{"id": 1, "title": "kept"}])
+    marker = pa.field("omits title", pa.bool_(), metadata={"stagedex:omits": "title"})
+    schema = pa.schema([("id", pa.int64()), ("title", pa.string()), marker])
+    batch = pa.record_batch([[1], pa.array([None], pa.string()), [True]], schema.names)
+    table.update(pa.RecordBatchReader.from_batches(schema, [batch]))
+    assert table.search().select("title").to_list() == [{"id": 1, "title": "kept"}]
+
+
+def test_schema_metadata_of_a_reader_is_sent():
+    schema = pa.schema({"id": pa.int64()}, metadata={"pandas": "{}"})
+    reader = pa.RecordBatchReader.from_batches(schema, [pa.record_batch({"id": [1]})])
+    (batch,) = _rows.read_batches(reader, list)
+    assert batch.schema.metadata == schema.metadata
+
+
+@pytest.mark.parametrize("container", ["dicts", "pandas"])
+def test_rows_of_array_subclasses_keep_their_element_type(container, tmp_path):
+    matrix = np.arange(6, dtype=np.float32).reshape(3, 2)
+    np.save(tmp_path / "matrix.npy", matrix)
+    for rows in (np.load(tmp_path / "matrix.npy", mmap_mode="r"), np.ma.array(matrix)):
+        (batch,) = _rows.read_batches(CONTAINERS[container]([*rows, None]), list)
+        assert batch["value"].type == pa.list_(pa.float32())
+        assert batch["value"].to_pylist() == [*matrix.tolist(), None]
+
+
+@pytest.mark.parametrize(
+    "vector",
+    [array.array("f", [1, 2]), collections.deque([1.0, 2]), collections.UserList([1.0, 2])],
+)
+def test_standard_sequence_is_stored_as_a_vector(table, vector):
+    table.add([{"id": 1, "embedding": vector}])
+    assert table.search().select("embedding").to_list() == [{"id": 1, "embedding": [1, 2]}]
+
+
+@pytest.mark.parametrize("items", [list("abcdefghijkl"), [2, 10, 16], [*"abcdefghijkl", None]])
+def test_set_is_converted_in_sorted_order(items):
+    (batch,) = _rows.read_batches([{"value": set(items)}], list)
+    assert batch["value"].to_pylist() == [items]
+
+
+@pytest.mark.parametrize(
+    "value", [pd.Timestamp(2**60 + 1), pd.Timestamp(2**60 + 1, tz="UTC"), pd.Timedelta(1)]
+)
+def test_pandas_result_keeps_nanosecond_times_in_structs_and_maps(table, value):
+    times = pa.array(pd.Series([value]))
+    structs = pa.StructArray.from_arrays([times], ["at"])
+    columns = {
+        "entry": structs,
+        "entries": pa.ListArray.from_arrays([0, 1], structs),
+        "by_name": pa.MapArray.from_arrays([0, 1], ["at"], times),
+    }
+    table.add(pa.table({"id": [1], **columns}))
+    assert table.search().select(list(columns)).to_pandas().to_dict("records") == [
+        {"id": 1, "entry": {"at": value}, "entries": [{"at": value}], "by_name": [("at", value)]}
+    ]
 
 
 def test_missing_time_deletes_nothing(table):

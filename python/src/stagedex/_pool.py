@@ -1,6 +1,7 @@
 """Reusable HTTP connections to one URL. urllib3 would double the CPU time of a small query."""
 
 import contextlib
+import math
 import os
 import ssl
 from collections.abc import Mapping
@@ -37,7 +38,7 @@ class ConnectionPool:
 
         def exchange_messages(connection: HTTPConnection) -> tuple[int, bytes]:
             try:
-                connection.sock.settimeout(timeout)
+                connection.sock.settimeout(None if timeout == math.inf else timeout)
                 # A node may refuse a request, and close the connection, before it reads the body.
                 with contextlib.suppress(ConnectionError):
                     connection.request(method, self._path_prefix + path, body, headers)

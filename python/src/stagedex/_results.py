@@ -52,10 +52,23 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
         if pa.types.is_integer(column.type) and column.null_count:
             prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
             frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
-        elif pa.types.is_nested(column.type) and any(map(_has_null_float_item, column.chunks)):
-            # A numpy array would have NaN instead, which is another value in a list.
+        elif pa.types.is_nested(column.type) and (
+            _has_nanosecond_field(column.type) or any(map(_has_null_float_item, column.chunks))
+        ):
+            # pyarrow would make such a time an integer, and such a null NaN.
             frame[name] = column.to_pylist()
     return frame
+
+
+def _has_nanosecond_field(data_type: pa.DataType) -> bool:
+    """Whether a struct or a map in `data_type` has a timestamp or a duration in nanoseconds."""
+    child_types = [data_type.field(index).type for index in range(data_type.num_fields)]
+    if pa.types.is_struct(data_type) and any(
+        (pa.types.is_timestamp(child) or pa.types.is_duration(child)) and child.unit == "ns"
+        for child in child_types
+    ):
+        return True
+    return any(map(_has_nanosecond_field, child_types))
 
 
 def _has_null_float_item(array: pa.Array) -> bool:

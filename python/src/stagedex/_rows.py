@@ -50,12 +50,16 @@ def read_batches(
         reader = pa.RecordBatchReader.from_stream(reader)
     schema = pa.schema(
         field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type)) for field in reader.schema
-    )
+    ).with_metadata(reader.schema.metadata or {})
     is_empty = True
     for batch in reader:
         _check_batch_schema(batch.schema, reader.schema)
-        if not batch.schema.equals(schema):
-            batch = pa.RecordBatch.from_arrays(batch.columns, schema=schema)
+        # The reader's metadata applies, because it may mark omissions.
+        if not batch.schema.equals(schema, check_metadata=True):
+            try:
+                batch = pa.RecordBatch.from_arrays(batch.columns, schema=schema)
+            except pa.ArrowException as error:
+                raise InvalidInputError(f"a batch violates its reader's schema: {error}") from error
         for batch_slice in _split_batch(batch):
             is_empty = False
             yield _clear_null_slots(batch_slice) if is_repeatable else batch_slice
@@ -64,11 +68,27 @@ def read_batches(
 
 
 def _check_batch_schema(actual: pa.Schema, expected: pa.Schema) -> None:
-    if (actual.names, actual.types) != (expected.names, expected.types):
+    if actual.equals(expected):
+        return
+    if list(map(_make_field_nullable, actual)) != list(map(_make_field_nullable, expected)):
         raise InvalidInputError(
             f"a batch has the columns {pa.struct(actual)}, but its reader has "
             f"{pa.struct(expected)}; select and cast each batch to the reader's schema"
         )
+
+
+def _make_field_nullable(field: pa.Field) -> pa.Field:
+    """Return `field` with nulls allowed in it, and in its struct fields and list elements."""
+    data_type = field.type
+    if pa.types.is_struct(data_type):
+        data_type = pa.struct(map(_make_field_nullable, data_type))
+    elif pa.types.is_list(data_type):
+        data_type = pa.list_(_make_field_nullable(data_type.value_field))
+    elif pa.types.is_large_list(data_type):
+        data_type = pa.large_list(_make_field_nullable(data_type.value_field))
+    elif pa.types.is_fixed_size_list(data_type):
+        data_type = pa.list_(_make_field_nullable(data_type.value_field), data_type.list_size)
+    return pa.field(field.name, data_type)
 
 
 def group_batches(

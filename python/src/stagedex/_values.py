@@ -4,10 +4,13 @@ pyarrow infers one type for objects of different types, and casts them to it unc
 given only the values of one leaf at a time, after they were found to be of one kind.
 """
 
+import contextlib
 import datetime
 import decimal
 import itertools
 import numbers
+from array import ArrayType
+from collections import UserList, deque
 from collections.abc import Mapping, ValuesView
 from types import NoneType
 from typing import Any
@@ -28,7 +31,7 @@ _KINDS: list[tuple[Any, type]] = [
     (datetime.time, datetime.time),
     (datetime.timedelta, datetime.timedelta),
     (Mapping, dict),
-    (list | tuple | set | ValuesView, list),
+    (list | tuple | set | ValuesView | ArrayType | deque | UserList, list),
 ]
 
 
@@ -129,10 +132,14 @@ def _create_null_mask(values: list[Any]) -> pa.Array:
 
 def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool) -> pa.Array:
     numpy = get_imported_module("numpy")
-    if numpy and value_types == {numpy.ndarray}:
+    if numpy and all(issubclass(each, numpy.ndarray) for each in value_types):
         dtypes = {value.dtype for value in values if value is not None}
         _check_time_units(dtypes)
-        if len(dtypes) == 1 and dtypes.pop().kind in "biufmM":
+        has_numeric_dtype = len(dtypes) == 1 and dtypes.pop().kind in "biufmM"
+        # pyarrow reads the buffer of any subclass, such as `memmap`, but ignores a mask.
+        if has_numeric_dtype and (
+            value_types == {numpy.ndarray} or not any(map(numpy.ma.is_masked, values))
+        ):
             return _create_array(values)
     if numpy and any(issubclass(each, numpy.ndarray) for each in value_types):
         # `tolist` makes masked elements `None`, but times with nanoseconds integers.
@@ -142,10 +149,21 @@ def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool)
             else value
             for value in values
         ]
+    if any(issubclass(each, set) for each in value_types):
+        values = [_sort_set(value) if isinstance(value, set) else value for value in values]
     lists = [() if value is None else value for value in values]
     items = _convert_level(list(itertools.chain.from_iterable(lists)), is_nan_null)
     offsets = pa.array([0, *itertools.accumulate(map(len, lists))], pa.int32())
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
+
+
+def _sort_set(values: set[Any]) -> list[Any]:
+    """Return `values` in the same order in every process, as a repeated idempotency key needs."""
+    items = sorted(values, key=repr)
+    # `None` and NaN have no order.
+    with contextlib.suppress(TypeError, decimal.InvalidOperation):
+        return sorted(items)
+    return items
 
 
 def _convert_structs(values: list[Any], is_nan_null: bool) -> pa.Array:

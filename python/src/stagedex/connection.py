@@ -1,5 +1,6 @@
 """The entry point of the client."""
 
+import math
 import os
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
@@ -17,7 +18,7 @@ def connect(
     urls: str | Sequence[str] | None = None,
     *,
     api_key: str | None = None,
-    request_timeout: float = 75.0,
+    request_timeout: float | None = 75.0,
     retry_timeout: float = 60.0,
     tls_ca: str | None = None,
 ) -> "Connection":
@@ -28,7 +29,7 @@ def connect(
             commas. The default is `STAGEDEX_URL`, or `http://127.0.0.1:7700`.
         api_key: The default is `STAGEDEX_API_KEY`.
         request_timeout: The seconds after which an unresponsive node is abandoned for the next one.
-            Queries have their own timeout.
+            `None` disables it. Queries have their own timeout.
         retry_timeout: The seconds for which a failed request is retried.
         tls_ca: A PEM file of the certificate authorities to trust instead of the system's. The
             default is `STAGEDEX_TLS_CA`. With it, `http://` URLs are refused.
@@ -39,6 +40,7 @@ def connect(
         urls = [url.strip() for url in urls.split(",")]
     api_key = api_key or os.environ.get("STAGEDEX_API_KEY") or None
     tls_ca = tls_ca or os.environ.get("STAGEDEX_TLS_CA") or None
+    request_timeout = math.inf if request_timeout is None else request_timeout
     return Connection(Transport(list(urls), api_key, request_timeout, retry_timeout, tls_ca))
 
 

@@ -1,0 +1,17 @@
+# L38: Python results changed times in nanoseconds
+
+Found by an independent test by a model.
+
+**Symptom.** `to_pandas` returned nanosecond timestamps and durations in structs and maps as integers. For a
+`Time64(ns)` value with nanoseconds, `to_list` truncates it to microseconds, and `to_pandas` raises `ArrowInvalid`.
+
+**Cause.** pyarrow's default conversions. `datetime.time` has no nanoseconds.
+
+**Fix.** `to_pandas` converts such nested columns as `to_list` does, to pandas `Timestamp` and `Timedelta`.
+
+**Left.** `Time64(ns)`: an exact result needs another Python type, which would break callers. `to_arrow` is exact.
+
+**Test.** `test_pandas_result_keeps_nanosecond_times_in_structs_and_maps`, and two expected failures in
+`known_issues/test_times.py`.
+
+**Cost.** The lists in such a column are Python lists, not numpy arrays. The time was not measured.
