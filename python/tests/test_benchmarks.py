@@ -32,6 +32,10 @@ def test_coordinator_benchmark_commits_and_sweeps_a_synthetic_table() -> None:
     assert counts["sweep objects"] > 100
 
 
+def test_operations_benchmark_runs_every_operation() -> None:
+    assert "upsert scattered keys" in run_benchmark("operations --rows 1000")
+
+
 def run_event(output_directory: Path, arguments: str) -> list[dict[str, Any]]:
     """Returns the report of each case's queries."""
     command = [

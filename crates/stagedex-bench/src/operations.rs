@@ -212,7 +212,8 @@ impl Benchmark<'_> {
                 self.generator.generate_vector_query(id),
                 self.generator.generate_text_query(id),
             );
-            let row = json!({"id": id, "embedding": vector, "title": text, "category": 1});
+            let row =
+                json!({"id": id, "embedding": vector, "title": text, "body": text, "category": 1});
             format!("{row}\n")
         };
         Rows::Memory(

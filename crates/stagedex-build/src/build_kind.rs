@@ -20,9 +20,9 @@ pub(crate) trait BuildKind: Send + Sync {
     /// Returns the indexes whose build or drop, like a restore, ends this one in a conflict.
     fn list_index_names(&self) -> Vec<&str>;
 
-    /// Returns the row ranges that the request's `task_row_count` makes of `manifest`. Fails if the
-    /// leader cannot hold that many tasks.
-    fn count_row_ranges(&self, _options: &CoordinatorOptions, _manifest: &Manifest) -> Result<u32> {
+    /// Returns the row ranges that the request's `task_row_count` makes of the base version. Fails
+    /// if the leader cannot hold that many tasks.
+    fn count_row_ranges(&self, _options: &CoordinatorOptions) -> Result<u32> {
         Ok(0)
     }
 

@@ -47,7 +47,7 @@ impl<'a> Driver<'a> {
         submitted_at: Duration,
     ) -> Result<Self> {
         // An earlier release may have logged more tasks than a leader can load.
-        let row_range_count = kind.count_row_ranges(&term.options, &base)?;
+        let row_range_count = kind.count_row_ranges(&term.options)?;
         let mut log = BuildLog::new(term.store.clone(), &build.scope, term.epoch);
         let (logged, counters) = if build.is_new {
             Default::default()
@@ -126,8 +126,7 @@ impl<'a> Driver<'a> {
         }
         let may_compact = wait_for_earlier_builds(term, self.build, self.key, must_compact).await;
         // A build that held the permit during that wait could keep an earlier one from starting.
-        let latest = self.create_view().latest;
-        let row_range_count = self.kind.count_row_ranges(&term.options, &latest)?;
+        let row_range_count = self.kind.count_row_ranges(&term.options)?;
         let permit = term.row_range_permits.acquire_many(row_range_count);
         self.row_range_permit = permit.await.ok();
         if may_compact {

@@ -22,6 +22,13 @@ const MIN_OVERLAPPED_TASK_COUNT: usize = 8;
 pub(crate) struct IndexBuild {
     request: BuildRequest,
     specs: Vec<Arc<IndexSpec>>,
+    base_row_count: u64,
+}
+
+/// Counts deleted rows too.
+fn count_stored_rows(manifest: &Manifest) -> u64 {
+    let row_counts = manifest.fragments.iter().map(|it| u64::from(it.row_count));
+    row_counts.sum()
 }
 
 impl IndexBuild {
@@ -31,7 +38,11 @@ impl IndexBuild {
             .into_iter()
             .map(Arc::new)
             .collect();
-        Ok(Self { request, specs })
+        Ok(Self {
+            request,
+            specs,
+            base_row_count: count_stored_rows(base),
+        })
     }
 
     /// Plans any compaction, and then each index over the fragments of `manifest`, because the
@@ -42,6 +53,7 @@ impl IndexBuild {
         fleet: FleetSummary,
         manifest: &Manifest,
     ) -> Result<Vec<JobPlan>> {
+        self.count_row_ranges(options)?;
         let mut plans = Vec::from_iter(self.plan_compaction_job(options, manifest)?);
         let shard_map = self.choose_shards(options, manifest);
         plans.extend(self.plan_indexes(
@@ -75,11 +87,15 @@ impl IndexBuild {
         fleet: FleetSummary,
         manifest: &'a Manifest,
     ) -> RoundPlanner<'a> {
+        // The leader admits the tasks of the base version. If the table has since more than doubled,
+        // each task reads more rows instead.
+        let growth = count_stored_rows(manifest).div_ceil(2 * self.base_row_count.max(1));
+        let task_row_count = self.request.task_row_count;
         RoundPlanner {
             options,
             schema: &manifest.schema,
             fleet,
-            task_row_count: self.request.task_row_count,
+            task_row_count: task_row_count.map(|count| count.saturating_mul(growth.max(1))),
         }
     }
 
@@ -92,7 +108,6 @@ impl IndexBuild {
         mut shard_map: ShardMap,
         logged: &LoggedBuild,
     ) -> Result<Vec<JobPlan>> {
-        self.count_row_ranges(options, manifest)?;
         let all_shards = shard_map.group_fragments(&manifest.fragments);
         let (planner, mut plans) = (self.create_planner(options, fleet, manifest), Vec::new());
         for spec in &self.specs {
@@ -222,10 +237,14 @@ impl BuildKind for IndexBuild {
         self.specs.iter().map(|spec| spec.name.as_str()).collect()
     }
 
-    fn count_row_ranges(&self, options: &CoordinatorOptions, manifest: &Manifest) -> Result<u32> {
-        let row_counts = manifest.fragments.iter().map(|it| u64::from(it.row_count));
+    fn count_row_ranges(&self, options: &CoordinatorOptions) -> Result<u32> {
         let task_row_count = self.request.task_row_count;
-        count_row_ranges(options, task_row_count, row_counts.sum(), self.specs.len())
+        count_row_ranges(
+            options,
+            task_row_count,
+            self.base_row_count,
+            self.specs.len(),
+        )
     }
 
     fn must_compact(&self) -> bool {

@@ -51,8 +51,6 @@ impl RoundPlanner<'_> {
         shards: &[ShardFragments],
         base_segment: Option<&Segment>,
     ) -> Result<Vec<JobPlan>> {
-        let row_count: u64 = shards.iter().map(ShardFragments::count_rows).sum();
-        count_row_ranges(self.options, self.task_row_count, row_count, 1)?;
         let shards_per_job = if self.options.planner.shares_model(spec) {
             usize::MAX
         } else {

@@ -48,7 +48,7 @@ pub(crate) async fn run_verify_job(term: &Term, job: VerifyJob) -> Result<Vec<By
     };
     let scope = job.scope.clone();
     let wait_for_stall = async {
-        let is_progressing = |it: &Scheduler| it.has_workers() && !it.is_stalled(&scope);
+        let is_progressing = |it: &Scheduler| it.has_healthy_workers() && !it.is_stalled(&scope);
         while term.dispatcher.inspect(is_progressing) {
             term.environment.sleep(WORKER_CHECK_INTERVAL).await;
         }

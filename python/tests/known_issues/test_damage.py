@@ -66,6 +66,15 @@ def test_query_node_verifies_while_the_workers_lack_the_store(testbed):
     assert testbed.coordinator.send_post("verify", {}, timeout=55).require_success()["ok"]
 
 
+def test_query_node_verifies_while_a_build_occupies_a_worker_without_the_store(testbed):
+    testbed.start_coordinator("--lease-timeout=3s")
+    table = testbed.start_query_node().create_table(create_products(0, 1000))
+    testbed.start_worker(thread_count=1, store_proxy=True).store_proxy.refuse_requests()
+    table.create_index(TextIndex("title"), task_row_count=10)
+    wait_for("a task", lambda: testbed.coordinator.get_body("/v1/cluster")["workers"][0]["tasks"])
+    assert testbed.coordinator.send_post("verify", {}, timeout=55).require_success()["ok"]
+
+
 def test_verify_lists_a_damaged_data_file_and_its_damaged_key_lookup(testbed, node):
     table, lookup_path = create_table_with_key_lookup(node)
     paths = [*list_paths(table, "data"), lookup_path]

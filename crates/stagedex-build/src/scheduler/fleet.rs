@@ -174,6 +174,10 @@ impl Fleet {
         self.by_memory.len()
     }
 
+    pub fn has_healthy_workers(&self) -> bool {
+        !self.healthy_by_memory.is_empty()
+    }
+
     /// Returns the number of threads of the responsive workers.
     pub fn count_threads(&self) -> u64 {
         self.thread_count

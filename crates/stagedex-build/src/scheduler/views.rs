@@ -126,6 +126,11 @@ impl Scheduler {
         self.count_workers() > 0
     }
 
+    /// Whether a responsive worker has neither stalled nor been sidelined since its last success.
+    pub fn has_healthy_workers(&self) -> bool {
+        self.fleet.has_healthy_workers()
+    }
+
     /// Whether the build of `scope` has attempts, and none has progressed for a lease timeout.
     pub fn is_stalled(&self, scope: &BuildScope) -> bool {
         let builds = self.builds.values().filter(|build| *build.scope == *scope);

@@ -85,6 +85,19 @@ fn rows_that_are_appended_during_a_build_do_not_multiply_its_tasks() {
 }
 
 #[test]
+fn rows_that_are_appended_before_the_plan_neither_fail_a_build_nor_multiply_its_tasks() {
+    run_scenario(SMALL, async |cluster| {
+        let (cluster, request) = (restart_with_limit(cluster, 16), create_request(&INDEXES));
+        // The new leader still waits for its workers.
+        let build = cluster.submit_request(TABLE, &request).await.unwrap();
+        cluster.append_fragment(7200).await;
+        let stages = cluster.expect_commit(&build.build_id).await.stages;
+        let scan = stages.iter().find(|stage| stage.name == "scan").unwrap();
+        assert_eq!(scan.task_count, 2 * 8);
+    });
+}
+
+#[test]
 fn new_leader_plans_only_after_the_workers_have_connected() {
     run_scenario(SMALL, async |cluster| {
         let cluster = restart_with_limit(cluster, 1000);
