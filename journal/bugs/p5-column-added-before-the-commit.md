@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_import_commits_although_a_column_was_added_and_indexed_meanwhile`, `test_append_is_indexed_although_a_column_was_added_and_indexed_meanwhile`.
 
 **Cost.** None.
+
+**Regression.** Found by reading the code: if a restore had removed such a declared column, the leader refused the rows. It now omits a removed optional column that no new data file stores (`NewRows::omit_removed_columns`), for appends and imports alike. Test: `test_restore_removes_a_column_of_the_base_version_before_the_first_part`.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, Schema, codec, format_1};
+use stagedex_core::{Error, ErrorKind, Result, Schema, codec, format_1};
 use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
@@ -249,12 +249,28 @@ impl WriteTransaction<'_> {
         format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
     }
 
-    /// Returns the transaction's `schema` with the columns that the table has gained since it was
-    /// recorded, widened as `input` requires.
-    async fn choose_part_schema(&self, schema: &Schema, input: &Input) -> Result<Arc<Schema>> {
-        let mut schema = schema.clone();
-        schema.add_optional_columns(self.get_schema()?);
-        self.adapt_schema(Arc::new(schema), input).await
+    /// Uploads `input` with the transaction's `schema`, widened as it requires. Only an input that
+    /// needs them gets the columns added since `schema` was recorded, which a restore may remove.
+    async fn upload_part_rows(
+        &self,
+        part_index: u32,
+        input: &Input,
+        schema: &Arc<Schema>,
+    ) -> Result<UploadedRows> {
+        let upload = |schema| async move {
+            let schema = self.adapt_schema(schema, input).await?;
+            self.upload_input(input, part_index, &schema, None).await
+        };
+        let mut extended = Schema::clone(schema);
+        extended.add_optional_columns(self.get_schema()?);
+        let added = &extended.columns[schema.columns.len()..];
+        if !added.is_empty() && !added.iter().any(|c| input.may_ignore_column(&c.name)) {
+            match upload(schema.clone()).await {
+                Err(error) if error.kind == ErrorKind::InvalidInput => {}
+                result => return result,
+            }
+        }
+        upload(Arc::new(extended)).await
     }
 
     /// Returns the summary of whichever attempt at this part was recorded first.
@@ -269,27 +285,22 @@ impl WriteTransaction<'_> {
             Some(schema) => schema.clone(),
             None => self.choose_schema(input).await?,
         };
-        let mut part_schema = self.choose_part_schema(&schema, input).await?;
-        let mut uploaded = self
-            .upload_input(input, part_index, &part_schema, None)
-            .await?;
+        let mut uploaded = self.upload_part_rows(part_index, input, &schema).await?;
         // Only the upload shows that the rows are valid, and an invalid part must not fix the schema.
         if recorded_schema.is_none() && !schema.columns.is_empty() {
             let proposal = schema.clone();
             schema = self.propose_record(&schema_path, schema).await?;
             if schema != proposal {
-                part_schema = self.choose_part_schema(&schema, input).await?;
-            }
-            if *part_schema != uploaded.rows.schema {
-                uploaded = self
-                    .upload_input(input, part_index, &part_schema, None)
-                    .await?;
+                let adapted = self.adapt_schema(schema.clone(), input).await;
+                if !adapted.is_ok_and(|adapted| *adapted == uploaded.rows.schema) {
+                    uploaded = self.upload_part_rows(part_index, input, &schema).await?;
+                }
             }
         }
         let NewRows {
+            schema: part_schema,
             fragments,
             segments,
-            ..
         } = uploaded.rows;
         let summary = PartSummary {
             fingerprint: input.fingerprint() as u64,
@@ -299,7 +310,7 @@ impl WriteTransaction<'_> {
             summary,
             fragments,
             segments,
-            widened_schema: (part_schema != schema).then_some(part_schema),
+            widened_schema: (part_schema != *schema).then(|| Arc::new(part_schema)),
         };
         Ok(self.propose_record(&path, record).await?.summary)
     }

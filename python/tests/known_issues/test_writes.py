@@ -224,6 +224,64 @@ def test_part_may_have_a_column_that_was_added_after_an_earlier_part(node):
     assert rows == [{"id": 0, "stock": None}, {"id": 1, "stock": 5}]
 
 
+def test_restore_removes_a_column_that_no_part_has(node):
+    table = node.create_table(schema={"id": "Int64"})
+    path = node.open_append([{"id": 0}])
+    table.add_column("stock", "Int64")
+    node.send_post(f"{path}/parts/1", [{"id": 1}]).require_success()
+    node.send_post("restore", {"version": 1}).require_success()
+    table.add_column("stock", "string")
+    assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 200
+    rows = table.search().select("stock").consistency("strong").to_list()
+    assert rows == [{"id": 0, "stock": None}, {"id": 1, "stock": None}]
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_restore_removes_a_column_of_the_base_version_before_the_first_part(node, is_indexed):
+    table = node.create_table([{"id": 0}])
+    table.add_column("stock", "Int64")
+    if is_indexed:
+        table.create_index(ScalarIndex("stock")).wait()
+    path = "transactions/" + node.send_post("transactions").require_success()["transaction_id"]
+    node.send_post("restore", {"version": 2}).require_success()
+    node.send_post(f"{path}/parts/0", [{"id": 1}]).require_success()
+    assert node.send_post(f"{path}/commit", {"part_count": 1}).status == 200
+    assert table.search().consistency("strong").to_list() == [{"id": 0}, {"id": 1}]
+    assert table.verify()["errors"] == []
+
+
+def test_restore_that_removes_a_column_with_values_in_a_part_fails_the_commit(node):
+    table = node.create_table(schema={"id": "Int64"})
+    path = node.open_append([{"id": 0}])
+    table.add_column("stock", "Int64")
+    node.send_post(f"{path}/parts/1", [{"id": 1, "stock": 5}]).require_success()
+    node.send_post("restore", {"version": 1}).require_success()
+    assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 400
+
+
+def test_root_partition_fills_a_column_that_was_added_after_an_earlier_part(node):
+    table = node.create_table(schema={"id": "Int64"})
+    path = node.open_append([{"id": 0}])
+    table.add_column("day", "Int64")
+    node.send_post(f"{path}/parts/1?file_name=day%3D5/./a.jsonl", [{"id": 1}]).require_success()
+    node.send_post(f"{path}/commit", {"part_count": 2}).require_success()
+    rows = table.search().select("day").consistency("strong").to_list()
+    assert rows == [{"id": 0, "day": None}, {"id": 1, "day": 5}]
+
+
+def test_column_and_field_names_are_limited_to_4096_bytes(node):
+    name, long_name = "x" * 4096, "x" * 4097
+    assert node.send_post("/v1/tables", {"name": TABLE, "key": long_name}).status == 400
+    node.create_table()
+    for row in [{long_name: 1}, {"items": [{long_name: 1}]}]:
+        response = node.send_post("append", [{"id": 1} | row])
+        assert response.status == 400
+        assert "the limit is 4096" in response.body["error"]["message"]
+    assert node.send_post("append", [{"id": 1, "items": [{name: 1}]}]).status == 200
+    assert node.send_post("columns", {"name": long_name, "type": "string"}).status == 400
+    assert node.send_post("columns", {"name": name, "type": "string"}).status == 200
+
+
 def test_append_is_indexed_although_a_column_was_added_and_indexed_meanwhile(node):
     table = node.create_table([{"id": 1, "title": "shoes"}])
     path = node.open_append([{"id": 2, "title": "hats"}])

@@ -4,7 +4,9 @@ use arrow_schema::{DataType, Field, Fields};
 use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
 
 use super::embeddings::create_vector_type;
-use super::schema_inference::{check_unique_names, create_column_type, create_schema};
+use super::schema_inference::{
+    check_name_lengths, check_unique_names, create_column_type, create_schema,
+};
 use crate::column_type::MAX_NESTING_DEPTH;
 
 /// Returns the type of the column `name`. `type_name` is `string`, `vector` with a `dimension`,
@@ -64,6 +66,7 @@ fn parse_arrow_type(type_name: &str) -> Option<DataType> {
 
 /// Returns the schema of a table with the key column `key`. Without `columns`, it has none yet.
 pub fn declare_schema(key: &str, columns: Vec<(String, ColumnType)>) -> Result<Schema> {
+    check_name_lengths(key, &DataType::Null)?;
     if columns.is_empty() {
         return Ok(Schema::new(key));
     }

@@ -220,6 +220,15 @@ impl Input {
         self.guard_decoder(|| self.widen_schema(table_schema.clone()))
     }
 
+    /// Whether a schema without the column `name` may ignore this input's values of it instead of
+    /// refusing them, as it does for pandas' index and for a partition at the end of the root.
+    pub fn may_ignore_column(&self, name: &str) -> bool {
+        let decoded = urlencoding::decode_binary(self.name.as_bytes());
+        let paths = [self.name.as_str().into(), String::from_utf8_lossy(&decoded)];
+        name == schema_inference::PANDAS_INDEX_NAME
+            || paths.iter().any(|path| path.contains(&format!("{name}=")))
+    }
+
     /// Returns the schema that this input gives to a table whose key column is `key`, or `None`
     /// if the input has no rows.
     pub fn infer_schema(&self, key: &str) -> Result<Option<Schema>> {

@@ -23,12 +23,15 @@ use crate::{convert_to_json, format_column_type};
 
 /// Query results add these names to a row's columns.
 const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
+pub(super) const PANDAS_INDEX_NAME: &str = "__index_level_0__";
+/// Every manifest holds the names, and a leader caches many manifests.
+const MAX_NAME_BYTES: usize = 4096;
 
 /// Whether `field` is pandas' unnamed integer index, which only filtered or shuffled frames have
 /// unless it holds data. The first append stores it. In later ones it is optional, and it is taken
 /// for row numbers if the table lacks it.
 pub(super) fn is_pandas_index(field: &Field) -> bool {
-    field.name() == "__index_level_0__" && field.data_type().is_integer()
+    field.name() == PANDAS_INDEX_NAME && field.data_type().is_integer()
 }
 
 pub(super) fn check_unique_names(fields: &Fields) -> Result<()> {
@@ -246,9 +249,30 @@ pub(super) fn create_schema(columns: Vec<(String, ColumnType)>, key: &str) -> Re
     check_schema(Schema::new(key).with_columns(columns))
 }
 
+/// Fails if `name`, or the name of a field nested in `data_type`, exceeds [`MAX_NAME_BYTES`].
+pub(super) fn check_name_lengths(name: &str, data_type: &DataType) -> Result<()> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Error::invalid_input(format!(
+            "the column or field name that starts with {:?} has {} bytes; the limit is \
+             {MAX_NAME_BYTES}",
+            String::from_iter(name.chars().take(40)),
+            name.len()
+        )));
+    }
+    let check_field = |field: &FieldRef| check_name_lengths(field.name(), field.data_type());
+    match data_type {
+        DataType::Struct(fields) => fields.iter().try_for_each(check_field),
+        DataType::Map(entries, _) => check_field(entries),
+        _ => get_item_type(data_type).map_or(Ok(()), |item| check_name_lengths(name, item)),
+    }
+}
+
 /// Returns `schema` if a table can have it.
 pub(super) fn check_schema(schema: Schema) -> Result<Schema> {
     check_column_count(schema.columns.len())?;
+    for column in &schema.columns {
+        check_name_lengths(&column.name, &get_arrow_type(&column.column_type)?)?;
+    }
     if let Some(name) = RESERVED_NAMES
         .iter()
         .find(|name| schema.find_column(name).is_ok())

@@ -9,6 +9,7 @@ mod expiry;
 mod head;
 mod index_restore;
 mod manifest;
+mod optional_columns;
 mod preview;
 mod rebase;
 mod row_segments;

@@ -294,6 +294,7 @@ impl<'a> Rebase<'a> {
         if rows.schema.columns.is_empty() && rows.fragments.is_empty() {
             return Ok(());
         }
+        let rows = &*rows.omit_removed_columns(&self.next.schema);
         if self.next.schema.columns.is_empty() && rows.schema.key == self.next.schema.key {
             // A restore of version 1 removes the columns, but their ids stay used.
             let first_id = self.next.schema.next_column_id;
@@ -439,17 +440,6 @@ impl NewRows {
             }))
         });
         fragments.collect()
-    }
-
-    /// Declares as null the columns that `table` has gained since the rows were written, so that
-    /// their segments can be built for an index of such a column.
-    pub fn add_optional_columns(&mut self, table: &Schema) {
-        if !self.fragments.is_empty() {
-            self.schema.add_optional_columns(table);
-        }
-        for fragment in &mut self.fragments {
-            fragment.column_bytes.resize(self.schema.columns.len(), 0);
-        }
     }
 
     /// Concurrent first appends each infer a schema, and may number the same columns differently.
