@@ -13,3 +13,5 @@ The `request_id` of an import's retry is a hash of its predecessor's id. The hea
 **Tests.** builds: `table_that_reuses_a_name_has_no_build_of_its_predecessor`, `all_retries_of_an_import_append_its_rows_once`.
 
 **Cost.** One read of the head for each failed retry in the chain. The message that opens a transaction has a new field. No change of format.
+
+**Across the upgrade.** Found by a further independent test by a model: an import and its retry by 0.3.0 each started a chain, and both committed. The check and the chain now start at the first listed ancestor. Test: `retries_of_an_import_and_of_its_retry_by_release_0_3_append_its_rows_once`. Ancestors whose outcomes have expired, after at least a day unless the table has very many builds, no longer link their retries.

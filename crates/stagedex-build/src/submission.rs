@@ -59,7 +59,7 @@ pub(crate) async fn submit_build(
     });
     let resolved_indexes = resolved_indexes.collect();
     let mut status = submission
-        .open_build(Operation::Build, request, resolved_indexes)
+        .open_build(Operation::Build, request, resolved_indexes, None)
         .await?;
     if status.state == BuildState::Running && status.stages.is_empty() {
         status.stages = LoggedBuild::from_entries([LogEntry::Plan(plans)]).summarize_stages();
@@ -85,9 +85,9 @@ pub(crate) async fn submit_import(
         fence_table(term, table).await?.head.get_latest()?;
         submission.check_earlier_retries().await
     };
-    submission.admit_request(check.await).await?;
+    let first_import = submission.admit_request(check.await).await?;
     submission
-        .open_build(Operation::Import, request, Vec::new())
+        .open_build(Operation::Import, request, Vec::new(), first_import)
         .await
 }
 
@@ -176,14 +176,21 @@ impl Submission<'_> {
         }
     }
 
-    /// Fails if a listed retry of the retried import is running or has committed. Unlike
-    /// [`Self::open_import_retry`] it is not atomic, but it also finds the retries of release 0.3.0.
-    async fn check_earlier_retries(&self) -> Result<()> {
+    /// Returns the first listed import from which the retried one descends, and fails if a listed
+    /// retry of that is running or has committed. Unlike [`Self::open_import_retry`] it is not
+    /// atomic, but it also finds the retries of release 0.3.0, which form a tree.
+    async fn check_earlier_retries(&self) -> Result<Option<TransactionId>> {
         let Some(retried) = self.retried_build else {
-            return Ok(());
+            return Ok(None);
         };
         let builds = self.term.leader.list_builds(self.table).await?;
-        let mut fingerprints = vec![compute_retry_fingerprint(retried.transaction.id)];
+        let mut first = &retried.transaction;
+        for transaction in builds.iter().rev().map(TransactionState::transaction) {
+            if first.fingerprint == Some(compute_retry_fingerprint(transaction.id)) {
+                first = transaction;
+            }
+        }
+        let mut fingerprints = vec![compute_retry_fingerprint(first.id)];
         for state in &builds {
             let Transaction {
                 id, fingerprint, ..
@@ -193,14 +200,16 @@ impl Submission<'_> {
                 fingerprints.push(compute_retry_fingerprint(id));
             }
         }
-        Ok(())
+        Ok(Some(first.id))
     }
 
     /// Opens the successor of the last retry of import `id`, or of `id` itself. A successor's
     /// `request_id` follows from its predecessor, so the head admits one, and one commit for them all.
+    /// `retried_id`, which the client named, is `id` or descends from it.
     async fn open_import_retry(
         &self,
         mut id: TransactionId,
+        retried_id: TransactionId,
         request: OpenRequest,
     ) -> Result<TransactionState> {
         let key = self.idempotency_key;
@@ -211,7 +220,9 @@ impl Submission<'_> {
             let status = client.open_with_id(self.table, request_id, request.clone());
             let state = TransactionState::from(status.await?);
             let check = check_retry_has_failed(&state);
-            if state.transaction().key_hash == key_hash && (key.is_some() || check.is_err()) {
+            let transaction = state.transaction();
+            let is_repeat = transaction.key_hash == key_hash && transaction.id > retried_id;
+            if is_repeat && (key.is_some() || check.is_err()) {
                 return Ok(state);
             }
             check?;
@@ -225,6 +236,7 @@ impl Submission<'_> {
         operation: Operation,
         request: impl StoredRequest,
         resolved_indexes: Vec<IndexSpec>,
+        first_import: Option<TransactionId>,
     ) -> Result<BuildStatus> {
         // The request of a retry depends on the table, so only the retried build identifies it.
         let fingerprint = match self.retried_build {
@@ -244,7 +256,8 @@ impl Submission<'_> {
         };
         let state = match self.retried_build {
             Some(retried) if operation == Operation::Import => {
-                self.open_import_retry(retried.transaction.id, request)
+                let retried_id = retried.transaction.id;
+                self.open_import_retry(first_import.unwrap_or(retried_id), retried_id, request)
                     .await?
             }
             _ => self.term.client.open(self.table, request).await?.into(),

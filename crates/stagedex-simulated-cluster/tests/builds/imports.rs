@@ -2,8 +2,9 @@
 
 use futures::future::join_all;
 use stagedex_build::{BuildState, ImportRequest, LogEntry};
-use stagedex_core::{ErrorKind, Result};
+use stagedex_core::{ErrorKind, Result, codec};
 use stagedex_simulation::Fault;
+use stagedex_table::{Fingerprint, OpenRequest, Operation, Rejection, TransactionState};
 
 use crate::fixture::*;
 
@@ -136,6 +137,39 @@ fn all_retries_of_an_import_append_its_rows_once() {
         }
         let repeat = retry_build(cluster, &first_id, "second").await;
         assert_eq!(repeat, Ok(second_id.clone()));
+        assert_eq!(cluster.verify_latest().await.count_live_rows(), 1000);
+    });
+}
+
+#[test]
+fn retries_of_an_import_and_of_its_retry_by_release_0_3_append_its_rows_once() {
+    run_scenario(SMALL, async |cluster| {
+        let first_id = submit_import(cluster, 2).await;
+        let client = cluster.create_client(&cluster.simulation.test_node());
+        let abort = async |id| {
+            let rejection = Rejection::Aborted("test".into());
+            let outcome = client.abort(TABLE, id, rejection, Default::default());
+            outcome.await.unwrap().transaction
+        };
+        let first = abort(first_id.parse().unwrap()).await;
+        // That release gave a retry this fingerprint, and a random request_id.
+        let request = OpenRequest {
+            fingerprint: Some(Fingerprint::compute(&codec::encode_stored(&first.id))),
+            description: first.description,
+            ..OpenRequest::new(Operation::Import, Some("second"))
+        };
+        let second = TransactionState::from(client.open(TABLE, request).await.unwrap());
+        let second_id = abort(second.transaction().id).await.id.to_string();
+
+        let requests = [(&first_id, "a"), (&second_id, "b")];
+        let results = join_all(requests.map(|(id, key)| retry_build(cluster, id, key))).await;
+        let accepted_ids = Vec::from_iter(results.iter().flatten());
+        assert_eq!(accepted_ids.len(), 1, "{results:?}");
+        cluster.load_committed_manifest(accepted_ids[0]).await;
+        for id in [&first_id, &second_id] {
+            let error = retry_build(cluster, id, "c").await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+        }
         assert_eq!(cluster.verify_latest().await.count_live_rows(), 1000);
     });
 }
