@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stagedex_build::{BuildRequest, BuildState, BuildStatus};
 use stagedex_core::{ErrorKind, Result};
 use stagedex_simulated_cluster::create_build_request;
-use stagedex_table::Rejection;
+use stagedex_table::{Operation, Rejection};
 
 use crate::rows::Intent;
 use crate::world::{SECOND, TABLE, World};
@@ -20,6 +20,7 @@ pub async fn run_builder(world: &World) {
             names = world.choose_element(&INDEX_SETS).unwrap();
             purge = names == INDEX_SETS[0] && world.simulation.draw_bool(0.3);
         }
+        let drop_count = count_drops(world);
         match run_build(world, names, purge, retried_build.take()).await {
             Ok(status) if status.state != BuildState::Committed => {
                 retried_build = Some(status.build_id)
@@ -27,10 +28,19 @@ pub async fn run_builder(world: &World) {
             Ok(_) => {}
             Err(error) if error.kind == ErrorKind::Conflict => {
                 assert!(error.message.contains("since been dropped"), "{error}");
+                // The key is new, so only a drop during this request explains the conflict.
+                assert!(count_drops(world) > drop_count, "{error}");
             }
             Err(error) => assert_eq!(error.kind, ErrorKind::NotFound, "{error}"),
         }
     }
+}
+
+fn count_drops(world: &World) -> usize {
+    let model = world.model.lock();
+    let committed = model.outcomes.values().filter(|it| it.result.is_ok());
+    let operations = committed.map(|outcome| outcome.transaction.operation);
+    operations.filter(|&it| it == Operation::Drop).count()
 }
 
 /// Requests that were sent before the faults ended may still refuse a build, or drop the table.
