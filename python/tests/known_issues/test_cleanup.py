@@ -65,6 +65,20 @@ def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
     assert poll_until(lambda: version not in list_versions(table), 10)
 
 
+@mark_known_issue("P1: after --pin-ttl is lowered, the new delay restarts with each leader")
+def test_versions_expire_under_frequent_leader_changes_after_pin_ttl_was_lowered(testbed):
+    testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
+    testbed.coordinator.stop(signal.SIGTERM)
+    coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=3s")
+    table = coordinator.connect().open_table(TABLE)
+    version = table.add([{"id": 2}])["version"]
+    table.add([{"id": 3}])
+    for _ in range(6):
+        coordinator.restart(signal.SIGTERM)
+        time.sleep(2.5)
+    assert version not in list_versions(table)
+
+
 def test_one_row_appends_do_not_multiply_the_size_of_the_bucket(testbed):
     coordinator = testbed.start_coordinator()
     testbed.start_worker()
