@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Tests.** table: `table_that_lost_its_head_is_neither_created_nor_swept`; file-store: `an_empty_first_endpoint_is_refused_once_another_has_data`, `a_locked_or_damaged_directory_is_refused`.
 
 **Cost.** One listing for the first creation of a name.
+
+**The advice.** Found by a further independent test by a model: the error and the manual advised putting back a backup's head, which loses later commits ([L37](l37-older-head-put-back.md)), and a discard that a running leader refuses. Both now advise a whole backup in an empty prefix, or a discard with all nodes stopped. `test_table_without_a_head_is_recovered_from_a_backup_and_discarded` runs both.

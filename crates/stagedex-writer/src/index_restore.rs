@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Fragment, Result};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Index, IndexRestore, Manifest, NewIndex,
-    Outcome, ReadTarget, TableReader, VersionLease,
+    Outcome, VersionLease,
 };
 
 use crate::segment_upload::SegmentRows;
@@ -33,10 +33,11 @@ impl WriteTransaction<'_> {
 
     /// A transaction holds only its base and later versions, so a restore must pin its source.
     pub async fn pin_restore_source(&self, version: u64) -> Result<VersionLease> {
-        let reader = TableReader::new(self.writer.store.clone());
-        reader.set_leader(self.writer.client.clone());
-        reader
-            .resolve_version(self.table, ReadTarget::Exact(version), SOURCE_TIMEOUT)
+        let writer = self.writer;
+        // The stored copy of the latest manifest may be the damage that the restore repairs.
+        let (store, loader) = (writer.store.clone(), writer.loader.clone());
+        let leader = writer.client.clone();
+        VersionLease::acquire_exact(store, loader, leader, self.table, version, SOURCE_TIMEOUT)
             .await
     }
 

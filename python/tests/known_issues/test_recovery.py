@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import signal
 import time
 
 import numpy as np
@@ -10,8 +11,76 @@ from cluster import is_listening
 from stagedex import TextIndex, VectorIndex
 
 from . import mark_known_issue
-from .harness import create_products, list_paths, poll_until, require_condition, wait_for
+from .harness import TABLE, create_products, list_paths, poll_until, require_condition, wait_for
 from .test_writes import SLOW_INDEXING_SECONDS
+
+HEAD_KEY = f"data/heads/{TABLE}"
+
+
+def query_keys(node):
+    rows = node.send_query(consistency="strong").require_success()["rows"]
+    return [row["id"] for row in rows]
+
+
+def test_restore_repairs_a_table_whose_latest_manifest_is_damaged(testbed):
+    testbed.start_coordinator()
+    node = testbed.start_query_node()
+    table = node.create_table([{"id": 1}])
+    table.add([{"id": 2}])
+    [path] = set(list_paths(table, "manifest", 3)) - set(list_paths(table, "manifest", 2))
+    testbed.damage_object(path)
+    assert node.send_post("restore", {"version": 2}).status == 200
+    testbed.coordinator.restart(signal.SIGTERM)
+    assert query_keys(node.restart()) == [1]
+
+
+def test_table_without_a_head_is_recovered_from_a_backup_and_discarded(testbed):
+    """Follows "A lost head" in docs/operations.md."""
+    coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
+    table = node.create_table([{"id": 1}])
+    coordinator.stop(signal.SIGTERM)
+    for key in testbed.list_objects("data"):
+        testbed.write_object(key.replace("data/", "backup/", 1), testbed.read_object(key))
+    coordinator.start().wait_until_ready()
+    table.add([{"id": 2}])
+    data_paths = set(list_paths(table, "data"))
+    testbed.open_bucket().delete_file(HEAD_KEY)
+    coordinator.restart(signal.SIGTERM)
+    error = coordinator.send_post("/v1/tables", {"name": TABLE}).body["error"]
+    assert "do not put back an older head" in error["message"]
+
+    options = {"STAGEDEX_STORE": "s3://stagedex/backup"}
+    testbed.start_coordinator(**options)
+    restored_node = testbed.start_query_node(**options)
+    restored_node.send_post("append", [{"id": 3}]).require_success()
+    for process in [coordinator, restored_node]:
+        process.send_post("/v1/cleanup", {"dry_run": False})
+    assert query_keys(restored_node) == [1, 3]
+    assert data_paths <= testbed.list_objects("data/tables").keys()
+
+    for process in [node, coordinator]:
+        process.stop(signal.SIGTERM)
+    testbed.open_bucket().delete_dir(f"data/tables/{TABLE}")
+    for process in [coordinator, node]:
+        process.start().wait_until_ready()
+    node.create_table([{"id": 4}])
+    assert query_keys(node) == [4]
+
+
+@mark_known_issue("L37: with an older head, cleanup takes later commits for garbage")
+def test_cleanup_keeps_later_data_files_after_an_older_head_is_put_back(testbed):
+    coordinator = testbed.start_coordinator()
+    table = coordinator.create_table([{"id": 0}])
+    older_head = testbed.read_object(HEAD_KEY)
+    table.add([{"id": 1}])
+    data_paths = set(list_paths(table, "data"))
+    coordinator.stop(signal.SIGTERM)
+    testbed.write_object(HEAD_KEY, older_head)
+    coordinator.start().wait_until_ready()
+    for key in range(2, 5):
+        coordinator.send_post("append", [{"id": key}])
+    coordinator.send_post("/v1/cleanup", {"dry_run": False})
+    assert data_paths <= testbed.list_objects("data/tables").keys()
 
 
 @mark_known_issue("H24: each merge of small data files discards the restore's new text segment")

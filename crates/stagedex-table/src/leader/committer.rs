@@ -312,8 +312,9 @@ impl Committer {
             return Ok(());
         }
         let cause = format!(
-            "it does not exist, but table {table:?} has objects below {}/; restore it from a \
-             backup, or delete those objects to discard the table",
+            "it does not exist, but table {table:?} has objects below {}/; do not put back \
+             an older head, with which cleanup deletes later commits; restore a whole backup to \
+             an empty prefix, or stop all nodes and delete those objects to discard the table",
             store.get_bucket_key(&layout.get_prefix())
         );
         Err(Error::damaged_file(&layout.get_head_path(), cause))

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, FileRef, Result};
+use stagedex_storage::Store;
 
 use super::pins::Pins;
+use super::{ReadTarget, TableReader};
 use crate::format::{StoredManifest, map_concurrently};
-use crate::{Index, Manifest, VersionRecord};
+use crate::{Index, Manifest, ManifestLoader, TransactionClient, VersionRecord};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum FileKind {
@@ -70,6 +72,25 @@ impl VersionLease {
             stored,
             staleness,
         }
+    }
+
+    /// Pins version `number` of `table` for a caller that has a `loader`, but no [`TableReader`].
+    /// The latest manifest is loaded too, from the store unless `loader` has it.
+    pub async fn acquire_exact(
+        store: Store,
+        loader: ManifestLoader,
+        leader: TransactionClient,
+        table: &str,
+        number: u64,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let reader = TableReader {
+            loader,
+            ..TableReader::new(store)
+        };
+        reader.set_leader(leader);
+        let target = ReadTarget::Exact(number);
+        reader.resolve_version(table, target, timeout).await
     }
 
     pub fn manifest(&self) -> &Arc<Manifest> {
