@@ -7,9 +7,23 @@ Found by an independent test by a model. The fixes are tokenizer version 3, with
 | With `ngram3`, the phrase `the end` matched `Southend`. | The distance between words, 2, was also that of every second n-gram of one word. | The distance is 2 inside a word and 3 between words. | A boundary token changes lengths and scores. Distances 2 and 1 let `pro x roo` match `proo`. |
 | With `spanish+ascii_folding`, `té verde` missed `te verde`. | The row dropped the stop word that the query looked up. | Under folding, a row keeps each stop word as a term that equals no stem. | Dropping `té` from the query matches `limón verde`. Keeping stems lets `comer` match the stop word `como`. |
 | `whitespace` did not split at U+000B. | `is_ascii_whitespace` excludes it. | `is_whitespace` | |
-| `footnote` missed `footnote¹`, and likewise with `①` and `₨`. | NFKC joined the symbol to the word, and only a few symbols were listed as separate. | Symbols are recognized by category. A row has the joined word and its parts at one position. | Always separating them: `h2o` would miss `H₂O`. |
+| `footnote` missed `footnote¹`, and likewise with `①` and `₨`. | NFKC joined the symbol to the word, and only a few symbols were listed as separate. | Symbols are recognized by category. A row has the joined word, and at the same position the word without the symbols at its ends. | Always separating them: `h2o` would miss `H₂O`. |
 | The phrase `กินข` missed `กินข้าว`. | Tokens were whole clusters. | Positions count characters, a row also has every character, and a phrase uses characters for the clusters at its ends. | Characters alone make every term of a phrase a frequent one. |
 
 **Tests.** In `tokenizers.rs`: `ngram_phrase_matches_word_boundaries_exactly`, `accented_query_finds_the_unaccented_stop_word`, `whitespace_tokenizer_splits_at_a_vertical_tab`, `word_is_found_with_and_without_its_attached_symbol`, `phrase_matches_exactly_the_rows_with_its_characters`, and `index_of_version_2_keeps_its_tokens`, which shows each bug in version 2. The same cases run against processes in `test_text_search.py`.
 
 **Cost.** Not measured. An n-gram build holds up to twice the token slots. A folded language index has its stop words, which also count in row lengths. Thai, Lao, Khmer and Myanmar rows have a further token for each character of a cluster with marks. Release 0.3.0 refuses to search an index of version 3.
+
+## A regression of the first fix
+
+A further independent test by a model found that the phrase `table 2` matched `table CO₂ emissions`. The first fix gave every part of the word its position, so each part was adjacent to both neighbors. Now only the word without its outer symbols is added, so `2` does not find `CO₂`, as in version 2. Consecutive positions for the parts were rejected: `table co2 emissions` would then miss that row, which version 2 finds.
+
+Tests: `phrase_does_not_match_a_symbol_or_an_inner_part_as_a_word`, `test_phrase_does_not_match_the_symbol_of_another_word`.
+
+## What remains
+
+That test also found these misses, which version 2 has too. The first two have expected-failure tests.
+
+- With n-grams, `footnote here` misses `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions.
+- `ນົມ` misses `ຂ້າວຫນົມ`, because normalization joins `ຫນ` to `ໜ`, the spelling of the Lao dictionary.
+- `5 kg` misses `5㎏`. That is intended: NFKC makes it equal to `5kg`, which `5 kg` misses too.

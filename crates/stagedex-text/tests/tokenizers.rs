@@ -326,6 +326,37 @@ fn word_is_found_with_and_without_its_attached_symbol() {
 }
 
 #[test]
+fn phrase_does_not_match_a_symbol_or_an_inner_part_as_a_word() {
+    // The row, a phrase that it has, and one that it lacks
+    let cases = [
+        ("table CO₂ emissions", "table co2 emissions", "table 2"),
+        ("see figure below¹", "figure below", "figure 1"),
+        ("a 5 m² room", "5 m2 room", "5 2"),
+        ("pure H₂O flows", "pure h2o flows", "pure o"),
+        ("pure H₂O flows", "pure h2o flows", "h flows"),
+        ("pure ₁H₂O₃ flows", "1h2o3 flows", "pure o"),
+        ("price ₨5 only", "price rs5 only", "rs only"),
+        ("rice 5㎏ bag", "rice 5kg bag", "rice kg"),
+        ("fast 5㎮ spin", "fast 5rad/s spin", "fast rad"),
+        ("see ¹b² here", "see b", "see 2"),
+    ];
+    for tokenizer in TOKENIZERS {
+        for (text, present, absent) in cases {
+            for (query, expected) in [(present, 1), (absent, 0)] {
+                let rows = find_rows(tokenizer, &[text], Phrase, query);
+                assert_eq!(rows.len(), expected, "{tokenizer}: {query:?} in {text:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn chinese_name_does_not_match_another_with_the_same_start() {
+    let texts = ["李小龙的电影", "李小福是主任"];
+    assert_eq!(find_rows("chinese", &texts, Words, "李小福"), [1]);
+}
+
+#[test]
 fn phrase_matches_exactly_the_rows_with_its_characters() {
     let texts = [
         "กินข้าวที่นี่",

@@ -18,7 +18,7 @@ use tantivy::tokenizer::Language;
 
 use self::ascii::{Span, visit_spans};
 use self::names::{BaseTokenizer, parse_name};
-use self::normalization::{PART_SEPARATOR, normalize_text, remove_accents};
+use self::normalization::{PART_SEPARATORS, normalize_text, remove_accents, strip_symbols};
 use self::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
 pub use self::short_term::ShortTerm;
 use self::token::TokenSink;
@@ -109,12 +109,13 @@ impl Tokenizer {
         }
     }
 
-    /// A document has the parts of a word such as `footnote¹` too, at the position of the word.
+    /// A document has a word such as `footnote¹` also without its symbols, at the same position. A
+    /// phrase would match any other part there as if it were the whole word.
     fn emit_run_with_parts(&mut self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
-        if !run.contains(PART_SEPARATOR) {
+        if !run.contains(PART_SEPARATORS) {
             return self.emit_run(class, run, sink);
         }
-        let joined = run.replace(PART_SEPARATOR, "");
+        let joined = run.replace(PART_SEPARATORS, "");
         if class != RunClass::Word || sink.role != TextRole::Document {
             return self.emit_run(class, &joined, sink);
         }
@@ -126,7 +127,7 @@ impl Tokenizer {
                 tokens.insert((token.position, token.term.to_owned()));
             },
         };
-        for part in run.split(PART_SEPARATOR).filter(|part| !part.is_empty()) {
+        if let Some(part) = strip_symbols(run) {
             // The n-grams of a longer part are among those of the word.
             if !matches!(self.base, BaseTokenizer::Ngram { length }
                 if self.rules.fold_word(part).chars().count() >= length)

@@ -9,9 +9,11 @@ use icu_properties::{CodePointMapData, CodePointSetData};
 
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
 
-/// Marks a boundary inside a run of normalized text, across which nothing is composed. It is
-/// default-ignorable, so none remains from the input.
-pub const PART_SEPARATOR: char = '\u{2063}';
+/// The start and the end of attached symbols in normalized text, across which nothing is composed.
+/// Both are default-ignorable, so none remains from the input.
+pub const PART_SEPARATORS: [char; 2] = [SYMBOL_START, SYMBOL_END];
+const SYMBOL_START: char = '\u{2062}';
+const SYMBOL_END: char = '\u{2063}';
 
 /// Sequences that NFKC and case folding produce, with the spelling that queries and the Thai and
 /// Lao dictionaries use.
@@ -24,7 +26,7 @@ const RECOMPOSITIONS: [(char, char, char); 5] = [
 ];
 
 /// Applies NFKC and case folding, and removes the characters that do not distinguish words.
-/// `is_turkic` pairs `I` with `ı` instead of `i`. `separates_parts` inserts [`PART_SEPARATOR`] around
+/// `is_turkic` pairs `I` with `ı` instead of `i`. `separates_parts` inserts [`PART_SEPARATORS`] around
 /// each sequence of attached symbols and each Korean letter outside a syllable.
 pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> String {
     if text.is_ascii() && !is_turkic {
@@ -38,7 +40,7 @@ pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> Str
             let is_letter = is_compatibility_jamo(character);
             let is_symbol = is_letter || is_attached_symbol(character);
             if is_letter || is_symbol != follows_symbol {
-                visible.push(PART_SEPARATOR);
+                visible.push(if is_symbol { SYMBOL_START } else { SYMBOL_END });
             }
             follows_symbol = is_symbol;
         }
@@ -70,6 +72,19 @@ pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> Str
         }
     }
     normalized
+}
+
+/// Returns `run` without the symbols at its ends, or `None` if that is empty or contains a symbol.
+/// `run` has at least one of [`PART_SEPARATORS`].
+pub fn strip_symbols(run: &str) -> Option<&str> {
+    // A run may start inside a symbol, whose start is then not in the run.
+    let parts = run.split(SYMBOL_START).enumerate();
+    let parts = parts.filter_map(|(index, part)| match part.split_once(SYMBOL_END) {
+        Some((_, suffix)) => Some(suffix),
+        None => (index == 0).then_some(part),
+    });
+    let mut parts = parts.filter(|part| !part.is_empty());
+    parts.next().filter(|_| parts.next().is_none())
 }
 
 /// Whether NFKC may turn `character` into letters or digits that are no part of the adjacent word,

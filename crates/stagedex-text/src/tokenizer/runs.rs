@@ -4,7 +4,7 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
 
-use super::normalization::{PART_SEPARATOR, is_mark};
+use super::normalization::{PART_SEPARATORS, is_mark};
 
 const WORD_CATEGORIES: GeneralCategoryGroup = GeneralCategoryGroup::Letter
     .union(GeneralCategoryGroup::Number)
@@ -52,7 +52,7 @@ fn classify_character(character: char, previous: Option<RunClass>) -> Option<Run
 /// Like [`classify_character`], but a mark of a script without spaces may start a run, because a
 /// phrase may start inside a cluster.
 fn classify_character_version_3(character: char, previous: Option<RunClass>) -> Option<RunClass> {
-    if character == PART_SEPARATOR {
+    if PART_SEPARATORS.contains(&character) {
         previous
     } else if previous.is_none() && is_mark(character) {
         classify_script(character)
@@ -106,7 +106,7 @@ pub fn visit_runs(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
     split_runs(normalized_text, classify_character, visit);
 }
 
-/// Like [`visit_runs`], as tokenizer version 3 defines. A run may contain [`PART_SEPARATOR`].
+/// Like [`visit_runs`], as tokenizer version 3 defines. A run may contain [`PART_SEPARATORS`].
 pub fn visit_runs_version_3(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
     split_runs(normalized_text, classify_character_version_3, visit);
 }

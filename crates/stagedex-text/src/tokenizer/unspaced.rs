@@ -16,6 +16,9 @@ use super::token::TextRole;
 /// Limits the text that one dictionary lookup examines.
 const MAX_WORD_CLUSTER_COUNT: usize = 12;
 
+/// A `chinese` document has every substring of up to this many characters, as most names have.
+const MAX_SUBSTRING_LENGTH: usize = 3;
+
 static JIEBA: LazyLock<Jieba> = LazyLock::new(Jieba::new);
 static DICTIONARIES: LazyLock<WordSegmenterBorrowed<'static>> =
     LazyLock::new(|| WordSegmenter::new_dictionary(Default::default()));
@@ -91,10 +94,11 @@ impl<'a> Clusters<'a> {
     }
 
     /// Like [`Self::list_chinese_words`], but independent of how jieba splits a document, which has
-    /// every pair of characters and every dictionary word. A longer guessed word is queried as pairs.
+    /// every short substring and every dictionary word. A longer guessed word is queried as its
+    /// substrings of [`MAX_SUBSTRING_LENGTH`].
     pub fn list_chinese_words_version_3(&self, role: TextRole) -> Vec<ClusterRange> {
         let is_indexed = |&(start, end): &ClusterRange| {
-            end - start <= 2
+            end - start <= MAX_SUBSTRING_LENGTH
                 || end - start <= MAX_WORD_CLUSTER_COUNT
                     && JIEBA.has_word(self.get_text((start, end)))
         };
@@ -106,7 +110,8 @@ impl<'a> Clusters<'a> {
                     if is_indexed(&(start, end)) {
                         ranges.push((start, end));
                     } else {
-                        ranges.extend((start + 2..=end).map(|end| (end - 2, end)));
+                        let ends = start + MAX_SUBSTRING_LENGTH..=end;
+                        ranges.extend(ends.map(|end| (end - MAX_SUBSTRING_LENGTH, end)));
                     }
                 }
                 ranges.sort_unstable();
