@@ -6,14 +6,16 @@ Found by an independent test by a model.
 
 **Cause.** The segment that a query node builds for an uncovered fragment included its deleted rows, so that one segment served every version.
 
-**Fix.** It omits them, and its cache key includes the deletion file. Rewriting fragments in the writer would have left the third case.
+**Fix.** The segment keeps them, and each query subtracts them from the statistics. The segment holds each value's exact length, summed from its postings, and the deleted documents of the last deletion file. Rewriting fragments in the writer would have left the third case.
 
-**Tests.** In `test_text_search.py`: `test_score_ignores_rows_that_an_upsert_replaced_within_itself`, `test_score_after_overlapping_updates_equals_that_after_serial_ones`, `test_drop_of_a_rebuilt_text_index_keeps_the_scores`. The search tests' oracle asserted the bug, and now counts only the deleted rows that the index covers.
+The first fix built a segment for each deletion file. A further independent test by a model found that every delete then tokenized its whole fragment again: with 400,000 rows, a commit waited 3 to 4 s instead of 0.04 s, and a node's peak memory grew from 275 to 1,075 MiB.
 
-**Cost.** After a delete, update or upsert, the next text query tokenizes each changed fragment that no text index covers again. Not measured. Indexed fragments are unaffected.
+**Tests.** In `test_text_search.py`: `test_score_ignores_rows_that_an_upsert_replaced_within_itself`, `test_score_after_overlapping_updates_equals_that_after_serial_ones`, `test_drop_of_a_rebuilt_text_index_keeps_the_scores`, `test_delete_does_not_tokenize_unindexed_rows_again`, `test_scores_after_each_delete_equal_those_of_a_table_of_the_live_rows`. The search tests' oracle asserted the bug, and now counts only the deleted rows that the index covers.
+
+**Cost.** Four bytes for each unindexed value, and one pass over a fragment's documents for each new deletion file. Each query intersects its terms' postings with the deleted documents. In one run of the same case on a loaded machine, the median delete took 0.08 s and the peak was 283 MiB. Indexed fragments are unaffected.
 
 ## What remains
 
 A row that is deleted after it was indexed counts until its segment is rebuilt, merged or has no live row. When that happens depends on `shard_count`. Keeping emptied segments in the statistics would not remove the dependence, because merges remain.
 
-The one rule without it is that only the version's live rows count. It needs, for each part and state of its deletion files, a cached bitmap of its deleted documents and their exact lengths, which the one-byte norms do not give. Each query then subtracts each term's postings in that bitmap, also for parts that are not loaded. The checker's interval would become its `live` statistics alone. This was not attempted.
+The one rule without it is that only the version's live rows count. It needs, for each part and state of its deletion files, a cached bitmap of its deleted documents and their exact lengths, which the one-byte norms do not give. Each query then subtracts each term's postings in that bitmap, also for parts that are not loaded. The checker's interval would become its `live` statistics alone. This was done only for unindexed fragments, whose parts are always loaded.

@@ -1,21 +1,22 @@
 //! The text segment that a node builds in its own memory for a fragment that no index covers.
 //!
-//! It omits deleted rows, which must not count in the BM25 statistics, so it belongs to one deletion
-//! file of the fragment.
+//! It includes deleted rows, which queries mask, so it is right for every version with the fragment.
+//! Each query subtracts those of its version from the BM25 statistics.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
 use stagedex_core::{
-    DeletionFile, FileSource, Fragment, FragmentSlice, IndexKind, IndexSpec, MemoryFiles,
-    PlanRequest, Result, RowAddress, RowSpace, Schema, Segment,
+    FileSource, Fragment, IndexKind, IndexSpec, MemoryFiles, PlanRequest, Result, RowSpace, Schema,
+    Segment,
 };
 use stagedex_index::{
-    CreateObject, FileAccess, IndexType, LayeredFiles, RowBatch, RowSource, SearchContext,
-    SharedObject, build_segment_locally, compute_object_key, get_file_key,
+    CreateObject, FileAccess, IndexType, LayeredFiles, SearchContext, SharedObject,
+    build_segment_locally, compute_object_key, get_file_key,
 };
-use stagedex_rows::RowReader;
-use stagedex_text::TextIndex;
+use stagedex_text::{DeletedRows, DocumentLengths, TextIndex};
 
 use crate::context::CachedRows;
 use crate::describe::get_indexed_columns;
@@ -29,34 +30,15 @@ pub(crate) struct LocalSegment {
     pub segment: Segment,
     files: MemoryFiles,
     open_files: HashMap<u128, SharedObject>,
+    lengths: DocumentLengths,
+    /// The last result of [`Self::get_deleted_rows`], with the key of its deletion file.
+    deleted_rows: Mutex<Option<(u128, Arc<DeletedRows>)>>,
 }
 
 /// Gives a search the files of a [`LocalSegment`].
 pub(crate) struct LocalContext<'a> {
     pub local: &'a LocalSegment,
     pub job: &'a dyn SearchContext,
-}
-
-/// Yields only live rows, and checks for cancellation before each batch.
-struct LiveRows<'a>(&'a CachedRows<'a>);
-
-impl RowSource for LiveRows<'_> {
-    fn scan_rows(
-        &self,
-        slices: &[FragmentSlice],
-        columns: &[&str],
-        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
-    ) -> Result<()> {
-        let CachedRows { context, schema } = self.0;
-        RowReader::new(Arc::clone(schema), context, *context).scan_rows(
-            slices,
-            columns,
-            &mut |batch| {
-                context.check_cancellation()?;
-                visit(batch)
-            },
-        )
-    }
 }
 
 impl LocalSegment {
@@ -70,9 +52,7 @@ impl LocalSegment {
     }
 
     pub fn get_key(definition_key: u128, fragment: &Fragment) -> u128 {
-        let deletions = fragment.deletions.as_ref();
-        let deletions_key = deletions.map_or(0, |deletions| get_file_key(&deletions.file));
-        definition_key ^ get_file_key(&fragment.file) ^ deletions_key
+        definition_key ^ get_file_key(&fragment.file)
     }
 
     /// Returns the size of the fragment's text, which is about that of its segment.
@@ -86,17 +66,9 @@ impl LocalSegment {
         fragment: &Fragment,
         rows: &CachedRows<'_>,
     ) -> Result<(Self, u64)> {
-        let offsets = rows.create_reader().read_deletions(fragment)?;
-        let deletions = fragment.deletions.as_ref().map(|deletions| DeletionFile {
-            file: deletions.file.clone(),
-            rows: offsets
-                .iter()
-                .map(|offset| RowAddress::new(0, offset))
-                .collect(),
-        });
         let space = RowSpace::new(vec![Arc::new(Fragment {
             id: 0,
-            deletions,
+            deletions: None,
             ..fragment.clone()
         })]);
         let request = PlanRequest {
@@ -118,8 +90,7 @@ impl LocalSegment {
             memory: &files,
             fallback: &rows.context,
         };
-        let segment =
-            build_segment_locally(&TextIndex, &request, &LiveRows(rows), &layers, "memory")?;
+        let segment = build_segment_locally(&TextIndex, &request, rows, &layers, "memory")?;
         files.retain(&segment.files);
         let (mut open_files, mut size_bytes) = (HashMap::default(), 0);
         for file in &segment.files {
@@ -131,14 +102,43 @@ impl LocalSegment {
             }
             size_bytes += file_bytes;
         }
+        let lengths = DocumentLengths::new(open_files.values().cloned())?;
+        // `deleted_rows` takes at most about one bit a row.
+        size_bytes += lengths.size_bytes() + u64::from(fragment.row_count) / 8;
         Ok((
             Self {
                 segment,
                 files,
                 open_files,
+                lengths,
+                deleted_rows: Mutex::default(),
             },
             size_bytes,
         ))
+    }
+
+    /// Returns the deleted rows of `fragment`, whose offsets `load_offsets` returns.
+    pub fn get_deleted_rows(
+        &self,
+        fragment: &Fragment,
+        load_offsets: impl FnOnce() -> Result<Arc<RoaringBitmap>>,
+    ) -> Result<Option<Arc<DeletedRows>>> {
+        let Some(deletions) = &fragment.deletions else {
+            return Ok(None);
+        };
+        let key = get_file_key(&deletions.file);
+        if let Some((cached_key, rows)) = &*self.deleted_rows.lock()
+            && *cached_key == key
+        {
+            return Ok(Some(Arc::clone(rows)));
+        }
+        let offsets = load_offsets()?;
+        let rows = self
+            .lengths
+            .collect_deleted_rows(|address| offsets.contains(address.offset()));
+        let rows = Arc::new(rows);
+        *self.deleted_rows.lock() = Some((key, Arc::clone(&rows)));
+        Ok(Some(rows))
     }
 }
 

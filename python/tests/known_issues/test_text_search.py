@@ -67,6 +67,47 @@ def test_drop_of_a_rebuilt_text_index_keeps_the_scores(table):
     assert get_best_score(table, "red") == pytest.approx(indexed_score)
 
 
+def test_delete_does_not_tokenize_unindexed_rows_again(node):
+    table = node.create_table(create_rows(100).select(["id", "title"]), auto_index=False)
+
+    def list_step_names():
+        body = node.send_query(text="red", consistency="strong", profile=True).require_success()
+        return [step["name"] for step in body["profile"]["steps"]]
+
+    assert "text_scan" in list_step_names()
+    table.delete("id = 1")
+    assert "text_scan" not in list_step_names()
+
+
+def test_scores_after_each_delete_equal_those_of_a_table_of_the_live_rows(node):
+    generator = random.Random(1)
+
+    def generate_text(max_length):
+        length = generator.randrange(max_length)
+        return " ".join(f"w{int(50 ** generator.random())}" for _ in range(length))
+
+    def list_scores(table, version):
+        queries = [table.search("w1 w7 w49"), table.search().phrase("w1 w2")]
+        results = [query.version(version).limit(50).to_list() for query in queries]
+        return [[(row["id"], row["_score"]) for row in rows] for rows in results]
+
+    # The norms of long values are inexact, and the last delete leaves `tag` without a token.
+    rows = [
+        {"id": key, "title": generate_text(200), "tag": generate_text(9) if key < 1500 else ""}
+        for key in range(2000)
+    ]
+    table = node.create_table(pa.Table.from_pylist(rows), auto_index=False)
+    expected_scores = {}
+    for first_key in (1, 300, 1500):
+        version = table.delete(f"id < {first_key}")["version"]
+        reference = node.create_table(pa.Table.from_pylist(rows[-1:]), name=f"t{first_key}")
+        reference_version = reference.add(rows[first_key:-1])["version"]
+        expected_scores[version] = list_scores(reference, reference_version)
+        assert all(expected_scores[version])
+        for version, expected in expected_scores.items():
+            assert list_scores(table, version) == expected
+
+
 def test_index_restore_counts_each_row_once(node):
     table = node.create_table()
     # A purge does not merge the second file, of 50 MB, with the first.
@@ -118,6 +159,28 @@ def test_whitespace_tokenizer_splits_at_a_vertical_tab(table):
 def test_word_before_a_symbol_is_found(table):
     index_titles(table, ["footnote¹", "step①", "price₨"])
     assert list_keys(table.search("footnote step price")) == [0, 1, 2]
+
+
+def test_phrase_does_not_match_the_symbol_of_another_word(table):
+    index_titles(table, ["table 2", "table CO₂ emissions"])
+    assert list_keys(table.search().phrase("table 2")) == [0]
+
+
+def test_chinese_name_does_not_match_another_with_the_same_start(table):
+    index_titles(table, ["李小龙的电影", "李小福是主任"], "chinese")
+    assert list_keys(table.search("李小福")) == [1]
+
+
+@mark_known_issue("A13: the n-grams of a symbol separate its word from the next", strict=True)
+def test_ngram_phrase_matches_across_an_attached_symbol(table):
+    index_titles(table, ["see footnote¹ here"], "ngram3")
+    assert list_keys(table.search().phrase("footnote here")) == [0]
+
+
+@mark_known_issue("A13: normalization joins two Lao letters into one", strict=True)
+def test_lao_phrase_that_starts_inside_a_digraph_is_found(table):
+    index_titles(table, ["ຂ້າວຫນົມ"])
+    assert list_keys(table.search().phrase("ນົມ")) == [0]
 
 
 def test_thai_phrase_that_ends_before_a_mark_is_found(table):

@@ -171,6 +171,13 @@ impl<'a> ShardSelection<'a> {
         Ok(())
     }
 
+    /// `fragment` must be one of this shard's.
+    pub fn load_deleted_offsets(&self, fragment: &Fragment) -> Result<Arc<RoaringBitmap>> {
+        let position = self.view.fragments.find_position(fragment.id);
+        let offsets = position.map_or(Ok(None), |position| self.find_deletions(position))?;
+        Ok(offsets.unwrap_or_default())
+    }
+
     fn is_deleted(&self, position: usize, address: RowAddress) -> bool {
         match self.find_deletions(position) {
             Ok(offsets) => offsets.is_some_and(|offsets| offsets.contains(address.offset())),

@@ -116,17 +116,29 @@ fn search_segments(
         filter,
         context: job,
         is_counted: filter.has_first_shard(),
+        deleted_rows: None,
     });
     let local_contexts: Vec<_> = local_segments
         .iter()
         .map(|(_, local)| LocalContext { local, job })
         .collect();
-    let local = local_segments.iter().zip(&local_contexts);
-    let local = local.map(|((filter, local), context)| TextSegment {
+    let deleted_rows = local_segments.iter().map(|(rows, local)| {
+        job.check_cancellation()?;
+        local.get_deleted_rows(rows.fragment, || {
+            rows.shard.load_deleted_offsets(rows.fragment)
+        })
+    });
+    let deleted_rows = deleted_rows.collect::<Result<Vec<_>>>()?;
+    let local = local_segments
+        .iter()
+        .zip(&local_contexts)
+        .zip(&deleted_rows);
+    let local = local.map(|(((filter, local), context), deleted_rows)| TextSegment {
         segment: &local.segment,
         filter,
         context,
         is_counted: true,
+        deleted_rows: deleted_rows.as_deref(),
     });
     let mut result = search_text(
         request,

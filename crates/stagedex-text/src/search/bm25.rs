@@ -51,7 +51,9 @@ impl Weights {
         {
             return Err(Error::internal("the statistics belong to another query"));
         }
-        let compute_average = |&token_count: &u64| token_count as f32 / *document_count as f32;
+        // A column without counted tokens may have postings of deleted rows, whose scores divide by this.
+        let compute_average =
+            |&token_count: &u64| token_count.max(1) as f32 / *document_count as f32;
         let mut clauses = Vec::with_capacity(document_frequencies.len());
         for (column, frequencies) in document_frequencies
             .chunks(query.terms.len().max(1))

@@ -6,6 +6,7 @@ mod bounds;
 mod candidates;
 mod clause;
 mod collector;
+mod deleted_rows;
 mod factors;
 mod kernels;
 mod merge;
@@ -23,6 +24,7 @@ mod step;
 mod stored_part;
 mod window_sums;
 
+pub use self::deleted_rows::{DeletedRows, DocumentLengths};
 pub use self::merge::{TextOutcome, merge_text_results};
 pub use self::query::{MatchMode, TextQuery};
 pub use self::request::{

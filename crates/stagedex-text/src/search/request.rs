@@ -7,6 +7,7 @@ use stagedex_core::{FileRef, Segment};
 use stagedex_index::{Hit, RowFilter, SearchContext};
 
 use super::bm25::RowMatches;
+use super::deleted_rows::DeletedRows;
 use super::query::TextQuery;
 use super::statistics::TextStatistics;
 
@@ -37,6 +38,8 @@ pub struct TextSegment<'a> {
     pub context: &'a dyn SearchContext,
     /// Whether this call adds the segment to the statistics. Exactly one call of a request must.
     pub is_counted: bool,
+    /// Rows that the statistics omit. `filter` must reject them.
+    pub deleted_rows: Option<&'a DeletedRows>,
 }
 
 /// The relation of a call's segments to the table version.

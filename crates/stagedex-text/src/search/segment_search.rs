@@ -38,7 +38,14 @@ pub fn search_text(
     let parts = PartSet::open(query, segments)?;
     let payloads = find_loaded_payloads(&parts.loaded, query);
     let loaded_parts = open_loaded_parts(&parts.loaded, &payloads, query);
-    let [counts, mut statistics] = parts.count_terms(&loaded_parts)?;
+    let mut sums = parts.count_terms(&loaded_parts)?;
+    for segment in segments {
+        if let Some(rows) = segment.deleted_rows {
+            context.check_cancellation()?;
+            sums[usize::from(!segment.is_counted)] -= &rows.compute_statistics(query)?;
+        }
+    }
+    let [counts, mut statistics] = sums;
     statistics += &counts;
     let (mut match_counts, mut hit_count) = (None, None);
     if let Some(exact) = &request.statistics {

@@ -1,6 +1,6 @@
 //! The corpus statistics that BM25 needs: exact for local parts, and estimated for the others.
 
-use std::ops::AddAssign;
+use std::ops::{AddAssign, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
@@ -125,5 +125,19 @@ impl AddAssign<&Self> for TextStatistics {
         self.document_count += other.document_count;
         add_counts(&mut self.token_counts, &other.token_counts);
         add_counts(&mut self.document_frequencies, &other.document_frequencies);
+    }
+}
+
+/// `other` must describe a subset of the rows.
+impl SubAssign<&Self> for TextStatistics {
+    fn sub_assign(&mut self, other: &Self) {
+        let subtract_counts = |sums: &mut [u64], counts: &[u64]| {
+            for (sum, count) in sums.iter_mut().zip(counts) {
+                *sum -= count;
+            }
+        };
+        self.document_count -= other.document_count;
+        subtract_counts(&mut self.token_counts, &other.token_counts);
+        subtract_counts(&mut self.document_frequencies, &other.document_frequencies);
     }
 }

@@ -92,6 +92,7 @@ impl Segments {
             filter,
             context: self,
             is_counted: true,
+            deleted_rows: None,
         });
         let segments: Vec<_> = segments.collect();
         let scope = if shard_length >= segments.len() {
