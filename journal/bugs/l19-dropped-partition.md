@@ -9,11 +9,17 @@ above the data, and ignored unknown ones.
 
 **Fix.** The name of an input marks the end of the argument with `/./`. A partition below it must be a column.
 Taking nothing at all from the argument was rejected: a nightly `append sales/day=5/` would fail, or store
-nulls from JSON. So the partitions that end the argument fill existing columns in an append, and never create
-one. An unnamed pandas index that the table lacks stays ignored, because every filtered frame has one.
+nulls from JSON. So the partitions that end the argument fill existing columns in an append.
+An unnamed pandas index that the table lacks stays ignored, because every filtered frame has one.
 
 **Test.** `test_partitions_are_below_the_source`,
-`root_of_the_input_supplies_only_columns_that_the_table_has`. `partition_fills_its_column_or_is_refused`
+`root_of_the_input_supplies_the_partitions_at_its_end`. `partition_fills_its_column_or_is_refused`
 replaces a test that expected the value to be dropped.
 
-**Cost.** A first append of one partition no longer creates its column.
+**Follow-up.** At first those partitions created no column, and a further independent test by a model showed that
+`append sales/*` lost `day`. A first append now creates it, as in 0.3.0, and a partition that the arguments do not
+all share counts as below them. The tests are `test_first_append_of_a_partition_creates_its_column` and
+`test_partition_that_arguments_differ_in_needs_a_column`.
+
+**Cost.** A later append of `run=5/` alone still ignores that name if it is no column. That is the remedy for the
+refusal.

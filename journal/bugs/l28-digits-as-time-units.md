@@ -11,3 +11,6 @@ Found by an independent test by a model.
 **Test.** `test_time_that_would_become_another_is_refused`.
 
 **Cost.** Such values are refused.
+
+**Follow-up.** A further independent test by a model stored 86400 in a `Time32(s)` column, which Python read as
+midnight. The upper bound is now exclusive, and the same test has that case.

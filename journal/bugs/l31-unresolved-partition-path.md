@@ -14,3 +14,6 @@ refuses them, and only where a column would get them.
 `test_partition_that_is_not_utf8_is_refused`.
 
 **Cost.** None.
+
+**Follow-up.** A further independent test by a model showed that `..` in the argument hid the partitions before it.
+The whole name is now resolved in one pass. The test is `parent_segments_in_the_root_are_resolved`.

@@ -12,3 +12,7 @@ parameter. A check of JSON bodies would have missed routes such as the drop of a
 **Test.** `test_route_without_parameters_refuses_a_query_string`.
 
 **Cost.** Such requests get 400.
+
+**Follow-up.** A further independent test by a model dropped a table with the body `{"dry_run": true}`. A write for
+which the document declares no body now refuses any but `{}` and `null`, which clients send. The test is
+`test_write_without_a_declared_body_refuses_one`.

@@ -155,6 +155,13 @@ def test_partitions_are_below_the_source(cluster, table, source_root, write_file
     assert rows == [{"id": 1, "day": "1"}, {"id": 2, "day": "2"}, {"id": 2, "day": "2"}]
 
 
+def test_first_append_of_a_partition_creates_its_column(cluster, table, source_root, write_file):
+    write_file("run=5/sales/day=1/a.parquet", pa.table({"id": [1]}))
+    cluster.run_command("append", table.name, f"{source_root}/run=5/sales/day=1/")
+    assert [column["name"] for column in table.describe()["schema"]] == ["id", "day"]
+    assert table.search().select("day").consistency("strong").to_list() == [{"id": 1, "day": "1"}]
+
+
 def test_source_that_is_an_object_and_a_prefix_is_refused(table, write_object):
     write_object("products.parquet/part-0.parquet", create_rows([1]))
     source = write_object("products.parquet", create_rows([2]))

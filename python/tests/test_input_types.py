@@ -156,6 +156,24 @@ def test_parquet_embeddings_of_any_name_are_vectors(table, append_parquet):
     )
 
 
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_float64_lists_named_embedding_are_vectors(table, append_json, append_parquet, is_parquet):
+    vectors = np.random.default_rng(0).normal(size=(3, 384)).tolist()
+    if is_parquet:
+        append_parquet(encode_parquet({"id": range(3), "embedding": vectors}))
+    else:
+        append_json([{"id": key, "embedding": vector} for key, vector in enumerate(vectors)])
+    assert table.search(vectors[1]).consistency("strong").to_list()[0]["id"] == 1
+    assert read_column(table, "embedding") == np.float32(vectors).tolist()
+
+
+def test_delete_by_time_keeps_rows_with_an_empty_string(table, append_untyped):
+    for key, text in enumerate(["", NOON_TEXT, "2025-01-31T12:00:00Z", ""]):
+        append_untyped([{"id": key, "x": text}])
+    table.delete("x < '2024-06-01T00:00:00Z'")
+    assert read_column(table, "id") == [0, 2, 3]
+
+
 def test_untyped_times_compare_as_times(table, append_untyped):
     append_untyped(
         [
@@ -217,7 +235,7 @@ def test_text_index_keeps_a_column_of_nulls_text(table, append_json):
 
 @pytest.mark.parametrize("indexed_key", [None, 0, 1, 2, 3, 4])
 def test_times_compare_as_times_after_each_widening(table, append_untyped, indexed_key):
-    values = [None, None, "2024-01-31", NOON_TEXT, "2024-01-31T14:00:00.123456789Z"]
+    values = [None, "", "2024-01-31", NOON_TEXT, "2024-01-31T14:00:00.123456789Z"]
     expected_keys = {
         "x > '2024-01-31 13:00:00'": [4],
         "x >= '2024-01-31 00:00:00'": [2, 3, 4],
@@ -350,10 +368,10 @@ def test_json_number_is_refused_as_a_time(table, append_json, data_type, wrap_va
 
 
 @pytest.mark.parametrize("is_indexed", [False, True])
-def test_dates_in_a_string_column_match_typed_time_literals(table, append_json, is_indexed):
+def test_empty_string_matches_no_typed_time_literal(table, append_json, is_indexed):
     append_json([{"id": 0, "x": None}])
     assert read_column(table, "id", "x < DATE '2024-01-01'") == []
-    append_json([{"id": 1, "x": "2024-01-31"}, {"id": 2, "x": None}])
+    append_json([{"id": 1, "x": "2024-01-31"}, {"id": 2, "x": ""}])
     if is_indexed:
         table.create_index(stagedex.ScalarIndex("x")).wait()
     expected_keys = {
@@ -365,7 +383,7 @@ def test_dates_in_a_string_column_match_typed_time_literals(table, append_json, 
         "NOT (x > DATE '2024-01-01')": [],
         "x NOT IN (DATE '2024-01-01')": [1],
         "x NOT BETWEEN DATE '2024-01-01' AND DATE '2024-02-01'": [],
-        "x IS NULL AND DATE '2024-01-31' = TIMESTAMP '2024-01-31 00:00:00'": [0, 2],
+        "x = '' AND DATE '2024-01-31' = TIMESTAMP '2024-01-31 00:00:00'": [2],
     }
     for condition, keys in expected_keys.items():
         assert read_column(table, "id", condition) == keys, condition
@@ -562,6 +580,39 @@ def test_directory_never_supplies_a_value_that_a_change_omits(cluster, table, tm
     assert (read_column(table, "status"), read_column(table, "price")) == (["live"], [12])
 
 
+@pytest.mark.parametrize("row", [{"id": 2}, {"id": 1, "day": None}])
+def test_upsert_never_stores_null_for_a_partition(cluster, table, tmp_path, capfd, row):
+    table.add([{"id": 1, "day": 5}])
+    path = tmp_path / "day=5" / "rows.jsonl"
+    path.parent.mkdir()
+    path.write_bytes(encode_json([row]))
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("upsert", table.name, path)
+    assert "directory day=5" in capfd.readouterr().err
+    path.write_bytes(encode_json([{"id": 2, "day": 6}]))
+    cluster.run_command("upsert", table.name, path)
+    assert read_column(table, "day") == [5, 6]
+
+
+@pytest.mark.parametrize("pattern", ["*", "*/*", "*/*/*"])
+def test_partition_that_arguments_differ_in_needs_a_column(
+    cluster, table, tmp_path, capfd, pattern
+):
+    table.add([{"id": 0, "hour": 0}])
+    source = tmp_path / "run=1"
+    for day in (5, 6):
+        path = source / f"day={day}" / "hour=1" / "rows.jsonl"
+        path.parent.mkdir(parents=True)
+        path.write_bytes(encode_json([{"id": day}]))
+    arguments = sorted(source.glob(pattern))
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("append", table.name, *arguments)
+    assert "directory day=" in capfd.readouterr().err
+    table.add_column("day", "Int64")
+    cluster.run_command("append", table.name, *arguments)
+    assert read_column(table, "day") == [None, 5, 6]
+
+
 @pytest.mark.parametrize("day_count", [2**31 - 1, -(2**31) + 1])
 def test_infinite_date_keeps_its_column_from_widening(table, day_count):
     table.add([{"id": 0, "day": datetime.date(2024, 1, 31)}])
@@ -606,6 +657,8 @@ def test_null_lists_are_compacted_and_indexed_as_vectors(table):
         ("Time64(us)", "09:30:00", "093000"),
         ("Time32(s)", 0, -1),
         ("Time32(s)", 86_399, 100_000),
+        ("Time32(s)", 86_399, 86_400),
+        ("Time64(ns)", 86_400 * 10**9 - 1, 86_400 * 10**9),
         ("Time64(us)", "12:00:59", "12:00:60"),
         ('Timestamp(us, "UTC")', "2016-12-31T23:59:59.60Z", "2016-12-31T23:59:60Z"),
         ("Timestamp(s)", "1960-12-31 23:59:59", "2016-12-31 23:59:60"),

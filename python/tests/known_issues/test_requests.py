@@ -96,6 +96,27 @@ def test_column_with_an_unknown_field_is_refused(node):
     assert node.send_post("/v1/tables", {"name": "other", "schema": schema}).status == 400
 
 
+def test_write_without_a_declared_body_refuses_one(node):
+    table = node.create_table([{"id": 1}])
+    for method, path, body in [
+        ("DELETE", "", {"dry_run": True}),
+        ("DELETE", "indexes/missing", {"dry_run": True}),
+        ("POST", "transactions", {"rows": [{"id": 2}] * 200}),
+    ]:
+        assert node.send_request(method, path, body).status == 400
+    assert table.count_rows() == 1
+    assert node.send_request("DELETE", "", {}).status == 204
+
+
+@mark_known_issue("L18: the first part of a first append decides on a vector", strict=True)
+def test_later_part_of_a_first_add_keeps_its_doubles(node, monkeypatch):
+    monkeypatch.setattr(stagedex._upload, "PART_BYTES", 800)
+    table, lists = node.create_table(), [[0.0] * 128, [1700000000.123] * 128]
+    rows = [pa.table({"id": [key], "times": [times]}) for key, times in enumerate(lists)]
+    table.add(pa.concat_tables(rows))
+    assert table.search().where("id = 1").select("times").to_list()[0]["times"] == lists[1]
+
+
 def test_route_without_parameters_refuses_a_query_string(node):
     table = node.create_table([{"id": 1}])
     for route, body in [

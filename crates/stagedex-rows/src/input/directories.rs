@@ -74,7 +74,7 @@ struct Partition<'a> {
     name: Cow<'a, str>,
     text: &'a str,
     /// Whether it ends the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
-    /// it only fills a column that the table has.
+    /// a table that has a schema need not have its column.
     is_root: bool,
 }
 
@@ -94,29 +94,29 @@ fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
         ""
     };
     let (root, path) = path.rsplit_once(ROOT_MARKER).unwrap_or(("", path));
-    let below_root = list_directories(path).filter_map(parse_partition);
-    let root_names = root.rsplit('/').filter(|name| !matches!(*name, "" | "."));
-    let in_root = root_names.map_while(parse_partition);
-    let create = |is_root| {
-        move |(name, text)| Partition {
-            name,
-            text,
-            is_root,
-        }
-    };
-    below_root
-        .map(create(false))
-        .chain(in_root.map(create(true)))
+    list_directories(root, path)
+        .take_while(|&(directory, is_root)| !is_root || parse_partition(directory).is_some())
+        .filter_map(|(directory, is_root)| {
+            parse_partition(directory).map(|(name, text)| Partition {
+                name,
+                text,
+                is_root,
+            })
+        })
 }
 
-/// Returns the directories above the file `path`, innermost first, without those that `..` leaves.
-fn list_directories(path: &str) -> impl Iterator<Item = &str> {
+/// Returns the directories above the file `path` below `root`, innermost first, without those that `..`
+/// leaves. The flag says that the directory is in `root`.
+fn list_directories<'a>(root: &'a str, path: &'a str) -> impl Iterator<Item = (&'a str, bool)> {
     let mut directories = Vec::new();
-    for name in path.rsplit_once('/').unwrap_or_default().0.split('/') {
-        match name {
-            "" | "." => {}
-            ".." => drop(directories.pop()),
-            _ => directories.push(name),
+    let parent = path.rsplit_once('/').unwrap_or_default().0;
+    for (names, is_root) in [(root, true), (parent, false)] {
+        for name in names.split('/') {
+            match name {
+                "" | "." => {}
+                ".." => drop(directories.pop()),
+                _ => directories.push((name, is_root)),
+            }
         }
     }
     directories.into_iter().rev()
@@ -129,10 +129,10 @@ fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
     (!name.is_empty() && !name.starts_with('.')).then_some((name, value))
 }
 
-/// Adds a text column for each partition below the root that the file lacks.
+/// Adds a text column for each partition that the file lacks.
 pub(super) fn add_partition_columns(mut schema: Schema, input: &Input) -> Result<Schema> {
-    for Partition { name, is_root, .. } in parse_partitions(input) {
-        if !is_root && schema.find_column(&name).is_err() {
+    for Partition { name, .. } in parse_partitions(input) {
+        if schema.find_column(&name).is_err() {
             schema.add_column(name, ColumnType::Text);
         }
     }
@@ -164,12 +164,18 @@ pub(super) fn fill_partition_columns(
         is_root,
     } in parse_partitions(input)
     {
-        // The name of the root must not replace a stored value.
-        if (is_root && missing_columns == MissingColumns::Allow) || !names.insert(name.clone()) {
+        if !names.insert(name.clone()) {
             continue;
         }
         let value = match schema.find_column(&name) {
             Ok(_) if has_values(input, &name)? => continue,
+            // The name of the root must not replace a stored value, and null must not replace the name.
+            Ok(_) if is_root && missing_columns == MissingColumns::Allow => {
+                Err(Error::invalid_input(format!(
+                    "the file has no values for column {name:?}, and an upsert takes none from its path; \
+                 write them into the file, or move it out of this directory"
+                )))
+            }
             Ok((_, column)) => parse_value(text, &column.column_type),
             Err(_) if is_root => continue,
             Err(error) => Err(Error::invalid_input(format!(

@@ -84,7 +84,7 @@ impl JsonType {
         Ok(())
     }
 
-    /// Whether every value is null, an empty list or a date.
+    /// Whether every value is null, an empty list, an empty string or a date.
     pub fn is_untyped(&self) -> bool {
         match self {
             Self::Text(Some(parts)) => !(parts.has_time || parts.has_placeholder),

@@ -34,7 +34,7 @@ pub(super) struct TimeParts {
     pub has_time: bool,
     pub has_zone: bool,
     pub has_nanoseconds: bool,
-    /// An empty string is also a placeholder.
+    /// An empty string is no placeholder: it must not end the widening of a column.
     pub has_placeholder: bool,
     has_empty_text: bool,
 }
@@ -48,7 +48,7 @@ impl TimeParts {
                 .iter()
                 .any(|word| word.eq_ignore_ascii_case(text))
         {
-            self.has_placeholder = true;
+            self.has_placeholder |= !text.is_empty();
             self.has_empty_text |= text.is_empty();
             return Some(self);
         }

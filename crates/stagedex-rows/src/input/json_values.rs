@@ -160,7 +160,7 @@ fn is_valid_number(number: &Number, data_type: &DataType) -> bool {
         DataType::Float64 => true,
         DataType::Time32(unit) | DataType::Time64(unit) => {
             let unit_count = NANOSECONDS_IN_DAY / 10i64.pow(count_nanosecond_digits(*unit));
-            (0.0..=unit_count as f64).contains(&float)
+            (0.0..unit_count as f64).contains(&float)
         }
         _ => data_type.is_integer() || data_type.is_temporal(),
     }

@@ -57,10 +57,13 @@ fn partition_fills_its_column_or_is_refused() {
 }
 
 #[test]
-fn root_of_the_input_supplies_only_columns_that_the_table_has() {
+fn root_of_the_input_supplies_the_partitions_at_its_end() {
     let schema = infer_schema(r#"{"id": 0, "year": 1999}"#);
     for input in create_files("year=2024/run=5/./export") {
-        assert_eq!(load_first(&input).unwrap().1, json!([{"id": 1}]));
+        assert_eq!(
+            load_first(&input).unwrap().1,
+            json!([{"id": 1, "run": "5", "year": "2024"}])
+        );
         assert_eq!(
             load_rows(&input, &schema),
             Ok(json!([{"id": 1, "year": 2024}]))
@@ -71,6 +74,20 @@ fn root_of_the_input_supplies_only_columns_that_the_table_has() {
         load_rows(&input, &schema),
         Ok(json!([{"id": 1, "year": null}]))
     );
+}
+
+#[test]
+fn parent_segments_in_the_root_are_resolved() {
+    for directory in [
+        "year=2024/month=1/../month=2/.",
+        "year=2024/month=1/.././month=2",
+        "year=2024/month=1/./../month=2",
+    ] {
+        for input in create_files(directory) {
+            let expected = json!([{"id": 1, "year": "2024", "month": "2"}]);
+            assert_eq!(load_first(&input).unwrap().1, expected, "{directory}");
+        }
+    }
 }
 
 #[test]

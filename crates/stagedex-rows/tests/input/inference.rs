@@ -136,7 +136,7 @@ fn one_late_double_keeps_a_list_from_becoming_a_vector() {
 }
 
 #[test]
-fn inference_never_makes_an_empty_string_null() {
+fn timestamps_are_not_inferred_beside_an_empty_string_of_their_input() {
     let time = "2024-01-31 12:00:00";
     for values in [
         json!(["", time]),
@@ -146,11 +146,15 @@ fn inference_never_makes_an_empty_string_null() {
         assert_refused(load_first(&create_rows("time", &values)), "empty strings");
     }
     let mut schema = Schema::new("id");
-    for text in ["2024-01-31", "", time] {
+    for (text, expected) in [
+        ("2024-01-31", "Text"),
+        ("", "Text"),
+        (time, "Timestamp(µs)"),
+    ] {
         schema = create_rows("time", &json!([text]))
             .choose_schema(&schema)
             .unwrap();
-        assert_eq!(format_column_type(&schema.columns[1].column_type), "Text");
+        assert_eq!(format_column_type(&schema.columns[1].column_type), expected);
     }
 }
 

@@ -115,7 +115,7 @@ impl FileArgs {
             !self.file.is_dir(),
             "{file} is a directory; expected a file"
         );
-        describe_file(&mark_root(&self.file, 0), self.format)
+        describe_file(&mark_root(&self.file, 0, &[]), self.format)
     }
 }
 
@@ -175,7 +175,8 @@ pub(crate) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> 
                     .with_context(|| path.display().to_string())?;
             match (is_input, entry.file_type().is_dir()) {
                 (true, false) => {
-                    let rows = describe_file(&mark_root(entry.path(), entry.depth()), format)?;
+                    let rows =
+                        describe_file(&mark_root(entry.path(), entry.depth(), paths), format)?;
                     files.extend(split_large_file(rows)?)
                 }
                 (false, true) => entries.skip_current_dir(),
@@ -202,9 +203,21 @@ fn check_parent_directories(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Returns the name of the file `path`, which is `depth` levels below the command's argument.
-fn mark_root(path: &Path, depth: usize) -> PathBuf {
-    let root = path.ancestors().nth(depth.max(1)).unwrap_or(Path::new(""));
+/// Returns the name of the file `path`, which is `depth` levels below one of the command's `arguments`.
+/// A partition that they do not all share is below the root, so `sales/*` is equivalent to `sales`.
+fn mark_root(path: &Path, depth: usize, arguments: &[PathBuf]) -> PathBuf {
+    let is_root = |directory: &&Path| {
+        let name = directory.file_name().unwrap_or_default();
+        !name.as_encoded_bytes().contains(&b'=')
+            || arguments
+                .iter()
+                .all(|argument| argument.starts_with(directory))
+    };
+    let root = path
+        .ancestors()
+        .skip(depth.max(1))
+        .find(is_root)
+        .unwrap_or(Path::new(""));
     join_input_path(root, path.strip_prefix(root).unwrap_or(path))
 }
 
