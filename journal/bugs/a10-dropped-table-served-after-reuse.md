@@ -15,3 +15,12 @@ Waiting only for the nodes that count as live was rejected: a node that is cut o
 **Cost.** A creation reads the head once more. While a query node is paused, cut off or on a machine that has vanished in the last 10 minutes, a dropped name cannot be reused for up to half of `--pin-ttl`, 5 minutes by default.
 
 **Left.** A node that reaches clients, but neither the store nor the creating node, is missed in two cases: a firewall refuses connections in its place, or the creating node started after the cut-off node's record was deleted (an expected failure in `python/tests/known_issues/test_freshness.py`). A creation that arrives before the drop has committed, and succeeds, relies on the drop's announcement alone.
+
+## Found by further independent tests by a model
+
+The tests are in `python/tests/known_issues/test_name_reuse.py`.
+
+- **After a rolling restart to new addresses, no dropped name could be reused for 5 minutes.** Nodes passed on the addresses of peers that had left, and a later node never saw those say so. A leaving node's address is no longer passed on; until it exits, its record still names it.
+- **The repeat of a drop stopped cached queries of the new table** on a node without the store. The announcement now names the incarnation, and a node that has loaded a later one ignores it.
+- **After `--pin-ttl` was lowered, a cut-off node served the dropped table.** The wait used the current value. It now uses the head's `max_pin_ttl`, so it can last half of the earlier value.
+- **Each cleanup pass restarted the wait**, because the head's timestamp stood for the time of the drop, and expiry swaps the head. The first pass now stores that timestamp in the head, as the optional `drop_time`. That costs one read and at most one swap for each drop. A pin or a change of leader before that pass still restarts the wait.

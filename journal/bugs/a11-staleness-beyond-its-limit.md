@@ -14,4 +14,15 @@ Using only the latest read of the head failed: on a store whose latency varies f
 
 On real processes with a delay of 470 ms, three of four runs measured 0.6 s. One, on an overloaded machine, measured 1.17 s; probably a read took over 500 ms there, which raises the limit.
 
-**Cost.** On a node without pushes whose store takes over about 250 ms, a `bounded` query after a commit may wait for a running poll. During an outage in which requests hang, a table in use holds up to 32 reads instead of 12. A store that takes over 60 s counts as unreachable.
+**Cost.** On a node without pushes whose store takes over about 250 ms, a `bounded` query after a commit may wait for a running poll. During an outage in which requests hang, a table in use holds up to 32 reads instead of 12.
+
+## Found by a further independent test by a model
+
+At a latency of 3.5 s, the first query after a pause or an idle minute was 30 s stale: a poll that timed out after 3 s marked the store as unreachable, which lifts the limit. A query of an old version failed, because a pin read the head with the same timeout.
+
+Polls and pins now wait 10 s. The tests are `first_read_after_a_pause_keeps_the_staleness_limit_on_a_slow_store` and `test_old_version_is_pinned_if_a_read_of_the_head_takes_over_three_seconds`. If the store is silent, the first query after a pause or an idle minute now waits up to 10 s instead of 3 s, and so does the repeat of a pin whose read was lost.
+
+**Left**, with expected failures in `python/tests/known_issues/test_freshness.py`:
+
+- The same happens above 10 s. A slow store looks like a silent one until it answers, and waiting for the poll of 60 s would make those queries time out in every silent outage.
+- A node without pushes waits for a slow store, against guarantee 5. Its three reads in sequence take longer than the staleness limit allows, so keeping both promises needs a manifest that can be read in one step.

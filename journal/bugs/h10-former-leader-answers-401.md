@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `write_finds_the_leader_although_the_former_leader_address_answers_401` in `tests/api/other_clusters.rs`.
 
 **Cost.** A write through a node whose key really is wrong fails after the 30 to 60 s of an election, not at once.
+
+A further independent test by a model found the same with a web server that answers 200. A response that cannot be decoded is now `unavailable` too. The test is `test_write_finds_the_leader_although_the_former_leader_address_answers_200`.

@@ -6,10 +6,20 @@ Found by an independent test by a model.
 
 **Cause.** Nothing counted connections, and each could fill hyper's default buffer. `s3s` collects the file of a form before it checks the signature.
 
-**Fix.** Each listener, the file store's too, holds at most 512 connections that have not yet sent a request with a valid key (`anonymous.rs`). A new one closes the oldest, but not before that is 0.5 s old, so a burst of real clients waits in the listen backlog and is not reset. A head may have 64 KiB. The file store answers a form upload with 501 without reading it; it was never among its documented operations.
+**Fix.** Each listener, the file store's too, holds at most 512 connections that have not yet sent a request with a valid key (`anonymous.rs`). A new one closes the oldest, but not before that is 0.5 s old. A head may have 64 KiB. The file store answers a form upload with 501 without reading it; it was never among its documented operations.
 
 A plain limit on all connections was rejected: clients without a key could fill it, and a leader needs one for each worker.
 
 **Tests.** In `tests/api/connection_limits.rs`: `oldest_connection_without_a_key_is_closed_for_a_new_one`, `oversized_request_head_is_refused`, `file_store_refuses_a_form_upload_before_its_body`.
 
 **Cost.** A node reads a socket in steps of at most 64 KiB instead of 408 KiB; the effect on uploads was not measured. During a flood of connections without a key, a listener accepts about 1,000 a second.
+
+## Bursts of valid clients were reset
+
+A further independent test by a model sent 3,000 queries from one event loop, which connects first and writes later. Over half were reset, because connections that had sent nothing counted among the 512.
+
+A connection now counts there only from its first byte. Until it is read it has no buffer, and a separate limit of 10,000 applies. With TLS, the 0.5 s are 3 s. A connection whose key is read just after its eviction stays open.
+
+The test is `test_connections_that_send_their_first_request_late_are_served`. The test of eviction now gets a response on its first connection, so that this one is certainly the oldest.
+
+It costs one `peek` for each connection, not measured. A flood without a key can delay a new connection by 10 s, or by a minute with TLS, and the kernel buffers what unread connections have sent. In a burst of over 512 TLS connections, a client that needs over 3 s from its first byte to its request is still reset.

@@ -6,14 +6,76 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// The limit on a request line and its headers.
 pub const MAX_REQUEST_HEAD_BYTES: usize = 64 << 10;
+/// The limit on connections that are being read, and so hold buffers.
 const MAX_CONNECTION_COUNT: usize = 512;
+/// The limit on connections that have not been read yet. It exceeds a node's limit on queries.
+const MAX_UNREAD_CONNECTION_COUNT: usize = 10_000;
 /// A connection has this long to present a key, however many others arrive.
 const MIN_LIFETIME: Duration = Duration::from_millis(500);
+/// With TLS, the key follows a handshake, for which the client may be busy with other connections.
+const MIN_TLS_LIFETIME: Duration = Duration::from_secs(3);
+
+/// The connections of one listener that have not yet sent a request with a valid key.
+pub struct AnonymousConnections {
+    unread_pool: Arc<ConnectionPool>,
+    reading_pool: Arc<ConnectionPool>,
+}
+
+impl AnonymousConnections {
+    pub fn new(has_tls: bool) -> Self {
+        let min_lifetime = if has_tls {
+            MIN_TLS_LIFETIME
+        } else {
+            MIN_LIFETIME
+        };
+        Self {
+            unread_pool: ConnectionPool::new(MAX_UNREAD_CONNECTION_COUNT, MIN_LIFETIME),
+            reading_pool: ConnectionPool::new(MAX_CONNECTION_COUNT, min_lifetime),
+        }
+    }
+
+    /// Admits a new connection. At the limit, it waits until it may close the oldest unread one.
+    pub async fn admit_connection(&self) -> UnreadConnection {
+        UnreadConnection {
+            permit: self.unread_pool.admit_connection().await,
+            reading_pool: self.reading_pool.clone(),
+        }
+    }
+}
+
+/// A connection that holds no buffer yet.
+pub struct UnreadConnection {
+    permit: ConnectionPermit,
+    reading_pool: Arc<ConnectionPool>,
+}
+
+impl UnreadConnection {
+    /// Waits for the first byte on `socket`, and for the permit to read it. Returns `None` if the
+    /// connection is evicted, or sends nothing within `idle_timeout`.
+    pub async fn wait_for_data(
+        self,
+        socket: &TcpStream,
+        idle_timeout: Duration,
+    ) -> Option<Arc<ConnectionPermit>> {
+        let admission = async {
+            match timeout(idle_timeout, socket.peek(&mut [0])).await {
+                Ok(Ok(1..)) => Some(Arc::new(self.reading_pool.admit_connection().await)),
+                _ => None,
+            }
+        };
+        tokio::select! {
+            biased;
+            permit = admission => permit,
+            () = self.permit.evicted.notified() => None,
+        }
+    }
+}
 
 #[derive(Default)]
 struct State {
@@ -22,20 +84,32 @@ struct State {
     connections: BTreeMap<u64, (Instant, Arc<Notify>)>,
 }
 
-/// The connections of one listener that have not yet sent a request with a valid key.
 #[derive(Default)]
-pub struct AnonymousConnections {
+struct ConnectionPool {
+    max_count: usize,
+    min_lifetime: Duration,
     state: Mutex<State>,
+    /// Admits connections in the order of their arrival, so that a release wakes only one.
+    admission_lock: tokio::sync::Mutex<()>,
     released: Notify,
 }
 
-impl AnonymousConnections {
-    /// Admits a new connection. At the limit, it waits until it may close the oldest one.
-    pub async fn admit_connection(self: &Arc<Self>) -> Arc<ConnectionPermit> {
+impl ConnectionPool {
+    fn new(max_count: usize, min_lifetime: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            max_count,
+            min_lifetime,
+            ..Self::default()
+        })
+    }
+
+    /// At `max_count`, it waits until it may close the oldest connection.
+    async fn admit_connection(self: &Arc<Self>) -> ConnectionPermit {
+        let _guard = self.admission_lock.lock().await;
         loop {
             let released = self.released.notified();
             match self.try_admit_connection() {
-                Ok(permit) => return Arc::new(permit),
+                Ok(permit) => return permit,
                 Err(retry_time) => _ = timeout_at(retry_time, released).await,
             }
         }
@@ -43,10 +117,10 @@ impl AnonymousConnections {
 
     fn try_admit_connection(self: &Arc<Self>) -> Result<ConnectionPermit, Instant> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.connections.len() >= MAX_CONNECTION_COUNT
+        if state.connections.len() >= self.max_count
             && let Some(oldest) = state.connections.first_entry()
         {
-            let eviction_time = oldest.get().0 + MIN_LIFETIME;
+            let eviction_time = oldest.get().0 + self.min_lifetime;
             if now < eviction_time {
                 return Err(eviction_time);
             }
@@ -66,7 +140,7 @@ impl AnonymousConnections {
 
 /// One connection's part of [`AnonymousConnections`].
 pub struct ConnectionPermit {
-    connections: Arc<AnonymousConnections>,
+    connections: Arc<ConnectionPool>,
     id: u64,
     evicted: Arc<Notify>,
     is_released: AtomicBool,
@@ -75,9 +149,15 @@ pub struct ConnectionPermit {
 impl ConnectionPermit {
     /// Runs `connection` until it ends or is evicted.
     pub async fn run_connection(&self, connection: impl Future<Output = ()>) {
+        let mut connection = std::pin::pin!(connection);
         tokio::select! {
-            () = connection => {}
+            biased;
+            () = &mut connection => return,
             () = self.evicted.notified() => {}
+        }
+        // On a busy server, the key may be read only after the eviction.
+        if self.is_released.load(Ordering::Relaxed) {
+            connection.await;
         }
     }
 

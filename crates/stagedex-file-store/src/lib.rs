@@ -17,7 +17,9 @@ mod server;
 mod throttle;
 mod upload;
 
-pub use anonymous::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES};
+pub use anonymous::{
+    AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES, UnreadConnection,
+};
 pub use server::{FileStore, FileStoreCounters, FileStoreOptions};
 
 /// The name of the only bucket.

@@ -146,7 +146,7 @@ impl FileStore {
         let idle_timeout = self.0.options.upload_idle_timeout;
         let mut expiry = tokio::time::interval(idle_timeout / 10 + Duration::from_millis(1));
         let mut connections = JoinSet::new();
-        let anonymous_connections = Arc::<AnonymousConnections>::default();
+        let anonymous_connections = AnonymousConnections::new(false);
         let mut shutdown = std::pin::pin!(shutdown);
         loop {
             tokio::select! {
@@ -155,8 +155,15 @@ impl FileStore {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept() => match accepted {
                     Ok((socket, _)) => {
-                        let permit = anonymous_connections.admit_connection().await;
-                        connections.spawn(self.clone().serve_connection(socket, permit));
+                        let connection = anonymous_connections.admit_connection().await;
+                        let server = self.clone();
+                        connections.spawn(async move {
+                            let wait = connection.wait_for_data(&socket, CONNECTION_IDLE_TIMEOUT);
+                            if let Some(permit) = wait.await {
+                                // The box keeps the task of an unread connection small.
+                                Box::pin(server.serve_connection(socket, permit)).await;
+                            }
+                        });
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");

@@ -153,10 +153,13 @@ impl TransactionClient {
             .await
     }
 
-    pub async fn drop_table(&self, table: &str, idempotency_key: Option<&str>) -> Result<()> {
+    pub async fn drop_table(
+        &self,
+        table: &str,
+        idempotency_key: Option<&str>,
+    ) -> Result<Committed> {
         self.run_transaction(table, Operation::Drop, Change::Drop, idempotency_key)
-            .await?;
-        Ok(())
+            .await
     }
 
     pub async fn restore_table(

@@ -16,9 +16,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 impl Peers {
-    /// Tells the live nodes once that `table` was dropped.
-    pub fn announce_drop(&self, table: &str) {
-        broadcast_request(self, Request::InvalidateTable(table.into()));
+    /// Tells the live nodes once that `incarnation` of `table` was dropped.
+    pub fn announce_drop(&self, table: &str, incarnation: u64) {
+        let table = table.into();
+        broadcast_request(self, Request::InvalidateIncarnation { table, incarnation });
     }
 
     /// Tells every node that may still be running that `table` was dropped. Returns the URLs of

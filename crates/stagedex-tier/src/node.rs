@@ -93,7 +93,10 @@ impl<B: Backend> Node<B> {
         let (progress, now) = (self.loader.get_progress(), self.environment().now());
         let served_shards = ownership.update_served_shards(&view, &progress, now);
         let queried_tables = self.catalog.list_queried_tables();
-        let known_peers = peers.iter().filter(|peer| peer.get_status().is_some());
+        // A node that hears of a peer only after its exit cannot tell that from a partition.
+        let known_peers = peers
+            .iter()
+            .filter(|peer| peer.get_status().is_some_and(|status| !status.is_leaving));
         let addresses = known_peers.map(|peer| peer.address.clone()).collect();
         self.update_status(|status| {
             status.peers = addresses;

@@ -105,6 +105,11 @@ pub(crate) enum Request {
     RunTask(TaskRequest),
     /// The table was dropped, so its next query must read the head.
     InvalidateTable(Arc<str>),
+    /// Like `InvalidateTable`, but without effect on a later incarnation of the table.
+    InvalidateIncarnation {
+        table: Arc<str>,
+        incarnation: u64,
+    },
 }
 
 /// Announces a change, or renews its announcement, and waits briefly for progress.

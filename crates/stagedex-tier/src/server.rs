@@ -62,6 +62,12 @@ impl<B: Backend> Node<B> {
                 encode_response(Ok(()))
             }
             Request::RunTask(request) => encode_response(self.run_task(request).await),
+            Request::InvalidateIncarnation { table, incarnation } => {
+                self.catalog
+                    .reader
+                    .invalidate_incarnation(&table, incarnation);
+                encode_response(Ok(()))
+            }
             Request::InvalidateTable(table) => {
                 self.catalog.reader.invalidate_table(&table);
                 encode_response(Ok(()))

@@ -92,7 +92,6 @@ def test_appends_skip_an_owner_whose_cache_disk_has_hung_for_a_lease_timeout(tes
     assert min(durations[2:]) < LEASE_TIMEOUT / 2, durations
 
 
-@mark_known_issue("H28: a read of the leader's lease times out after 1 s")
 def test_node_finds_the_leader_if_a_read_of_the_lease_takes_over_one_second(testbed):
     testbed.start_coordinator().create_table([{"id": 1}])
     proxy = testbed.create_proxy(testbed.store)

@@ -155,7 +155,7 @@ impl Writer {
     async fn send_intent(&self) -> Result<Option<Committed>> {
         let (client, key) = (&self.client, Some(self.key.as_str()));
         let committed = match self.intent {
-            Intent::Drop => return client.drop_table(TABLE, key).await.map(|()| None),
+            Intent::Drop => return client.drop_table(TABLE, key).await.map(|_| None),
             Intent::Create { auto_index } => {
                 client.create_table(TABLE, "id", auto_index, key).await
             }

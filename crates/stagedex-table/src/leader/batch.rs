@@ -65,6 +65,8 @@ pub(super) struct CleanupPlan {
     pub expired_outcome_chunks: Vec<ObjectId>,
     /// The head must reach this sequence number, so that objects of a lost swap become garbage.
     pub min_sequence: u64,
+    /// A new value of [`Head::drop_time`].
+    pub drop_time: Option<(u64, Duration)>,
 }
 
 /// The successor of a snapshot while commands are applied to it.
@@ -164,6 +166,7 @@ impl<'a> Batch<'a> {
         }
         self.head
             .update_expiry_timer(observations, retention_serial);
+        self.head.drop_time = plan.drop_time.or(self.head.drop_time);
         let archive = &self.previous.archive;
         self.trimmed_archive = archive.trim(&self.head, &plan.expired_outcome_chunks);
         self.is_forced |= plan.min_sequence >= self.head.sequence;

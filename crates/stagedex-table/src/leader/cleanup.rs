@@ -184,6 +184,7 @@ impl Planner<'_> {
         let unresponsive_transactions = map_concurrently(checks).await?.into_iter().flatten();
         plan.unresponsive_transactions = unresponsive_transactions.collect();
 
+        plan.drop_time = self.read_drop_time().await?;
         plan.observations = observations.to_vec();
         plan.retention_serial = self.find_retention_serial().await?;
 
@@ -215,6 +216,18 @@ impl Planner<'_> {
         plan.unresponsive_transactions
             .retain(|id| !keep_alive_times.contains_key(id));
         Ok(plan)
+    }
+
+    /// Returns the timestamp of a dropped table's head, before the swaps of expiry replace it.
+    async fn read_drop_time(&self) -> Result<Option<(u64, Duration)>> {
+        let (head, metadata) = (&self.snapshot.stored.head, &self.table.metadata);
+        let is_expiring = head.latest.is_none() && head.expiry_serial < head.next_serial;
+        if !is_expiring || head.get_drop_time().is_some() {
+            return Ok(None);
+        }
+        let path = metadata.layout.get_head_path();
+        let object = metadata.store.get_object_info(&path).await?;
+        Ok(object.map(|object| (head.next_serial, object.modified_time)))
     }
 
     /// Writes a keep-alive for each writer that has sent none, so that opening costs no write.

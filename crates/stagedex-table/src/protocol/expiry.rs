@@ -71,6 +71,17 @@ impl Head {
         self.pin_ttl / 2
     }
 
+    /// Like [`Self::get_lease_duration`], for every lease that an earlier head may have granted.
+    pub(crate) fn get_max_lease_duration(&self) -> Duration {
+        self.max_pin_ttl / 2
+    }
+
+    /// Returns an upper bound of the store's time at the last drop, if cleanup has recorded one.
+    pub(crate) fn get_drop_time(&self) -> Option<Duration> {
+        let (next_serial, time) = self.drop_time?;
+        (next_serial == self.next_serial).then_some(time)
+    }
+
     /// Returns how old an [`Observation`] must be, counted from when its read returned.
     pub fn get_expiry_delay(&self) -> Duration {
         self.max_pin_ttl.saturating_add(self.max_pin_ttl / 2)

@@ -76,6 +76,10 @@ pub struct Head {
     /// under a higher `pin_ttl`. An older node may drop it, and the next fence then sets a later one.
     #[serde(default)]
     pub short_lease_serial: Option<u64>,
+    /// The `next_serial` of a dropped table, and a time on the store's clock that is not before the
+    /// drop. An older node may remove it, and the head's own timestamp then counts.
+    #[serde(default)]
+    pub drop_time: Option<(u64, Duration)>,
 }
 
 impl Head {

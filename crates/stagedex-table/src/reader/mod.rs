@@ -24,6 +24,8 @@ use crate::{ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
 const HEAD_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A store that does not answer a read of the head within this time counts as unreachable.
+const HEAD_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 const MIN_VERSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -102,6 +104,15 @@ impl TableReader {
         watcher.inspect(|watcher| watcher.invalidate_view());
     }
 
+    /// Like [`Self::invalidate_table`], unless the loaded head is of a later incarnation.
+    pub fn invalidate_incarnation(&self, table: &str, incarnation: u64) {
+        let watcher = self.watchers.lock().get(table).cloned();
+        let loaded = watcher.and_then(|watcher| watcher.get_loaded_head());
+        if loaded.and_then(|loaded| loaded.stored.head.get_incarnation()) <= Some(incarnation) {
+            self.invalidate_table(table);
+        }
+    }
+
     /// Returns for how much longer a node without the store may serve `table` if that was dropped,
     /// and otherwise zero. It is an upper bound, from the store's clock.
     pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Duration> {
@@ -113,8 +124,13 @@ impl TableReader {
         let path = metadata.layout.get_head_path();
         let now = self.store.get_store_time(&path).await?;
         let object = self.store.get_object_info(&path).await?;
-        let drop_time = object.map_or(now, |object| object.modified_time) + STORE_CLOCK_RESOLUTION;
-        Ok((drop_time + stored.head.get_lease_duration()).saturating_sub(now))
+        let swap_time = object.map_or(now, |object| object.modified_time);
+        let drop_time = stored
+            .head
+            .get_drop_time()
+            .map_or(swap_time, |time| time.min(swap_time));
+        let lease_duration = stored.head.get_max_lease_duration();
+        Ok((drop_time + STORE_CLOCK_RESOLUTION + lease_duration).saturating_sub(now))
     }
 
     /// Starts a read of the head of `table` now, if it is in use or followed. No reader waits for it.
@@ -220,7 +236,9 @@ impl TableReader {
         if let Some(watcher) = watchers.get(table) {
             return watcher.clone();
         }
-        let metadata = MetadataStore::new(self.store.with_retry_timeout(HEAD_RETRY_TIMEOUT), table);
+        let store = self.store.with_retry_timeout(HEAD_RETRY_TIMEOUT);
+        let metadata =
+            MetadataStore::new(store.with_min_attempt_timeout(HEAD_ATTEMPT_TIMEOUT), table);
         let registry = Arc::downgrade(&self.watchers);
         let watcher = Arc::new(HeadWatcher::new(
             metadata,

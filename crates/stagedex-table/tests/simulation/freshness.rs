@@ -390,3 +390,20 @@ fn first_query_of_a_followed_table_is_served_during_an_outage() {
         assert!(lease.unwrap().staleness() >= SECOND * 100);
     });
 }
+
+#[test]
+fn first_read_after_a_pause_keeps_the_staleness_limit_on_a_slow_store() {
+    for latency in [MILLISECOND * 3500, SECOND * 8] {
+        run_scenario(async move |cluster| {
+            let (node, reader) = start_warm_reader(&cluster).await;
+            delay_requests(&cluster, &node, latency);
+            resolve_number(&reader, ReadTarget::Strong).await;
+            node.pause();
+            cluster.append_rows(1).await;
+            cluster.simulation.sleep(MINUTE).await;
+            node.resume();
+            let lease = reader.resolve_version(TABLE, ReadTarget::Bounded, MINUTE);
+            assert_eq!(lease.await.unwrap().record().id.number, 2);
+        });
+    }
+}

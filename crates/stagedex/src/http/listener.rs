@@ -33,7 +33,11 @@ impl Listener {
     /// Serves `router` until `shutdown` is cancelled and the requests in flight have finished.
     pub(super) async fn serve(mut self, router: Router, shutdown: CancellationToken) {
         let connections = TaskTracker::new();
-        let anonymous_connections = Arc::<AnonymousConnections>::default();
+        let anonymous_connections = AnonymousConnections::new(self.acceptor.is_some());
+        let idle_timeout = match self.acceptor {
+            Some(_) => HANDSHAKE_TIMEOUT,
+            None => HEADER_TIMEOUT,
+        };
         // This `accept` waits and tries again after an error, such as a lack of descriptors.
         while let Some((stream, _)) = shutdown
             .run_until_cancelled(axum::serve::Listener::accept(&mut self.socket))
@@ -44,21 +48,28 @@ impl Listener {
             let (acceptor, router) = (self.acceptor.clone(), router.clone());
             // With its own token, a connection polls no lock that the others share.
             let shutdown = shutdown.child_token();
-            let permit = anonymous_connections.admit_connection().await;
-            let request_permit = permit.clone();
-            let serve = async move {
-                let Some(acceptor) = acceptor else {
-                    return serve_connection(stream, router, request_permit, shutdown).await;
+            let connection = anonymous_connections.admit_connection().await;
+            connections.spawn(async move {
+                let wait = connection.wait_for_data(&stream, idle_timeout);
+                let Some(Some(permit)) = shutdown.run_until_cancelled(wait).await else {
+                    return;
                 };
-                match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-                    Ok(Ok(stream)) => {
-                        serve_connection(stream, router, request_permit, shutdown).await
+                let request_permit = permit.clone();
+                let serve = async move {
+                    let Some(acceptor) = acceptor else {
+                        return serve_connection(stream, router, request_permit, shutdown).await;
+                    };
+                    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
+                        Ok(Ok(stream)) => {
+                            serve_connection(stream, router, request_permit, shutdown).await
+                        }
+                        Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+                        Err(_) => tracing::debug!("a TLS handshake timed out"),
                     }
-                    Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-                    Err(_) => tracing::debug!("a TLS handshake timed out"),
-                }
-            };
-            connections.spawn(async move { permit.run_connection(serve).await });
+                };
+                // The box keeps the task of an unread connection small.
+                permit.run_connection(Box::pin(serve)).await;
+            });
         }
         drop(self.socket);
         connections.close();

@@ -152,9 +152,11 @@ async fn drop_table(
     Path(table): Path<String>,
     IdempotencyHeader(key): IdempotencyHeader,
 ) -> ApiResult<StatusCode> {
-    node.transactions.drop_table(&table, key.as_deref()).await?;
-    node.tables.invalidate_table(&table);
-    node.queries.peers().announce_drop(&table);
+    let dropped = node.transactions.drop_table(&table, key.as_deref()).await?;
+    // After a repeat, the name may belong to a later table.
+    let incarnation = dropped.version.incarnation;
+    node.tables.invalidate_incarnation(&table, incarnation);
+    node.queries.peers().announce_drop(&table, incarnation);
     Ok(StatusCode::NO_CONTENT)
 }
 

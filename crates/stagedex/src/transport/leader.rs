@@ -1,5 +1,6 @@
 //! Requests to the leader, which every node finds through the store.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -31,7 +32,9 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The wait for an answer before each check for a new leader.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A request waits this long for a read of the lease, which then continues in the background.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(1);
+const LEASE_READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// Requests that fail together share one read of the lease.
 const MIN_DISCOVERY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -167,23 +170,32 @@ async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Byt
     })
 }
 
+#[derive(Default)]
+struct KnownLeader {
+    record: Option<LeaderRecord>,
+    /// When the read of `record` began. Reads may overlap.
+    read_time: Option<Instant>,
+}
+
 pub struct LeaderClient {
     store: Store,
     client: NodeClient,
     reporter: ReachabilityReporter,
     /// The latest lease that was read. It is kept while the store is unreachable.
-    leader: parking_lot::Mutex<Option<LeaderRecord>>,
-    /// When the latest read of the lease ended. The lock admits one read at a time.
+    leader: Arc<parking_lot::Mutex<KnownLeader>>,
+    /// When the latest wait for a read of the lease began or ended. The lock admits one at a time.
     discovery_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl LeaderClient {
     pub fn new(store: &Store, client: NodeClient) -> Self {
         Self {
-            store: store.with_retry_timeout(Duration::ZERO),
+            store: store
+                .with_retry_timeout(Duration::ZERO)
+                .with_min_attempt_timeout(LEASE_READ_TIMEOUT),
             client,
             reporter: ReachabilityReporter::new(store),
-            leader: parking_lot::Mutex::default(),
+            leader: Arc::default(),
             discovery_time: tokio::sync::Mutex::default(),
         }
     }
@@ -220,7 +232,7 @@ impl LeaderClient {
         message: Bytes,
         deadline: Instant,
     ) -> Result<(LeaderRecord, T)> {
-        let known_leader = self.leader.lock().clone();
+        let known_leader = self.leader.lock().record.clone();
         let leader = match known_leader {
             Some(leader) => leader,
             None => self.discover_leader().await?,
@@ -264,16 +276,27 @@ impl LeaderClient {
     async fn discover_leader(&self) -> Result<LeaderRecord> {
         let mut discovery_time = self.discovery_time.lock().await;
         if discovery_time.is_none_or(|time| time.elapsed() >= MIN_DISCOVERY_INTERVAL) {
-            match tokio::time::timeout(DISCOVERY_TIMEOUT, read_leader(&self.store)).await {
-                Ok(Ok(leader)) => *self.leader.lock() = leader,
-                Ok(Err(error)) => tracing::debug!(%error, "cannot read the leader's lease"),
-                Err(_) => tracing::debug!("the read of the leader's lease timed out"),
-            }
+            let (store, leader) = (self.store.clone(), self.leader.clone());
+            let read_time = Some(Instant::now());
+            *discovery_time = read_time;
+            let read = tokio::spawn(async move {
+                let result = read_leader(&store).await;
+                let mut leader = leader.lock();
+                match result {
+                    Ok(record) if leader.read_time < read_time => {
+                        *leader = KnownLeader { record, read_time }
+                    }
+                    Ok(_) => {}
+                    Err(error) => tracing::debug!(%error, "cannot read the leader's lease"),
+                }
+            });
+            let _ = tokio::time::timeout(DISCOVERY_TIMEOUT, read).await;
             *discovery_time = Some(Instant::now());
         }
         let leader = self
             .leader
             .lock()
+            .record
             .clone()
             .filter(|leader| !leader.is_released);
         leader.ok_or_else(|| {

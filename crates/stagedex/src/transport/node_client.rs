@@ -144,7 +144,10 @@ impl NodeClient {
 
     /// Like [`Self::send_message`], for a route that answers with [`encode_result`].
     pub async fn call_route(&self, url: &str, path: &str, message: Bytes) -> Result<Bytes> {
-        codec::decode::<Result<Bytes>>(&self.send_message(url, path, message).await?)?
+        let response = self.send_message(url, path, message).await?;
+        // Another program may have the address of a node that has exited.
+        codec::decode::<Result<Bytes>>(&response)
+            .map_err(|error| Error::unavailable(format!("{url} is not a Stagedex node: {error}")))?
     }
 
     /// Whether nothing listens at `url`, or a process that is no node of this cluster.

@@ -64,8 +64,17 @@ async fn oldest_connection_without_a_key_is_closed_for_a_new_one() {
 
     for role in [Role::QueryNode, Role::Store] {
         let url = fixture.cluster.list_role(role)[0].url.clone().unwrap();
-        let mut connections = Vec::new();
-        for _ in 0..=MAX_ANONYMOUS_CONNECTION_COUNT {
+        // The server orders connections by their first read, and this one's is the earliest.
+        let head = "HEAD /v1/tables HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        let mut connections = vec![start_request(&url, head).await];
+        loop {
+            let line = read_status_line(&mut connections[0]).await;
+            assert!(!line.is_empty() && line != "connection: close\r\n");
+            if line == "\r\n" {
+                break;
+            }
+        }
+        for _ in 0..MAX_ANONYMOUS_CONNECTION_COUNT {
             connections.push(start_request(&url, "GET / HTTP/1.1\r\nX-Padding: a").await);
         }
         assert_eq!(read_status_line(&mut connections[0]).await, "");

@@ -1,0 +1,68 @@
+"""A table is dropped, and another is created with its name."""
+
+import signal
+import time
+
+from .harness import TABLE, poll_until, wait_for
+
+
+def create_empty_table(process):
+    return process.send_post("/v1/tables", {"name": TABLE})
+
+
+def drop_table(process, idempotency_key):
+    headers = {"Idempotency-Key": idempotency_key}
+    process.send_request("DELETE", "", headers=headers).require_success()
+
+
+def test_node_that_left_before_the_creator_started_does_not_delay_the_reuse(testbed):
+    create_empty_table(testbed.start_coordinator("--lease-timeout=60s")).require_success()
+    old_node = testbed.start_query_node(has_peer_proxy=True)
+    testbed.start_query_node()
+    old_node.stop(signal.SIGTERM)
+    # The proxy still accepts connections, so the address gives no evidence of the exit.
+    new_node = testbed.start_query_node()
+    drop_table(new_node, "drop-1")
+    response = create_empty_table(new_node)
+    assert response.status == 201, response
+
+
+def test_repeated_drop_leaves_the_cached_queries_of_the_new_table_alone(testbed):
+    coordinator = testbed.start_coordinator()
+    node = testbed.start_query_node(store_proxy=True)
+    create_empty_table(coordinator).require_success()
+    drop_table(coordinator, "drop-1")
+    create_empty_table(coordinator).require_success()
+    coordinator.send_query(consistency="strong").require_success()
+    node.store_proxy.refuse_requests()
+    drop_table(coordinator, "drop-1")
+    time.sleep(1)
+    assert poll_until(lambda: node.send_query(timeout_ms=3000).status == 200, 20)
+
+
+def test_reuse_waits_for_a_lease_from_before_pin_ttl_was_lowered(testbed):
+    coordinator = testbed.start_coordinator("--lease-timeout=60s", "--pin-ttl=10m")
+    create_empty_table(coordinator).require_success()
+    node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True)
+    node.send_query().require_success()
+    node.store_proxy.refuse_requests()
+    node.peer_proxy.block_all_processes()
+    coordinator.stop(signal.SIGTERM)
+    coordinator = testbed.start_coordinator("--lease-timeout=60s", "--pin-ttl=4s")
+    drop_table(coordinator, "drop-1")
+    response = create_empty_table(coordinator)
+    assert response.status == 503, response
+    assert node.peer_proxy.url in response.body["error"]["message"]
+
+
+def test_cleanup_does_not_restart_the_wait_for_a_dropped_name(testbed):
+    coordinator = testbed.start_coordinator("--pin-ttl=50s", "--cleanup-interval=1s")
+    create_empty_table(coordinator).require_success()
+    node = testbed.start_query_node()
+    wait_for("a forwarded query", lambda: coordinator.send_query().status == 200)
+    node.pause()
+    drop_table(coordinator, "drop-1")
+    # The lease of 25 s ends here, and the table's last version expires after 75 s.
+    time.sleep(26)
+    response = create_empty_table(coordinator)
+    assert response.status == 201, response
