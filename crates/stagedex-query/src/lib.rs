@@ -9,6 +9,7 @@
 mod backend;
 mod engine;
 mod load_cores;
+mod optional_files;
 mod options;
 mod store_files;
 mod thread_pools;

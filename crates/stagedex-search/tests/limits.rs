@@ -13,11 +13,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, StringViewArray};
+use arrow_schema::{DataType, Field};
 use common::*;
 use fixture::*;
 use peak_alloc::PeakAlloc;
+use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_core::{Cancellation, Error, ErrorKind, Metric};
+use stagedex_core::{Cancellation, ColumnType, Error, ErrorKind, Metric, Schema};
 use stagedex_search::OutputFormat;
 
 #[global_allocator]
@@ -144,8 +147,52 @@ fn check_cancellation(node: &mut TestNode, name: &str, request: &Value, check_co
     }
 }
 
+/// The codes do not tell the rows of a dense append apart, so all of them may be hits.
+fn check_dense_append_memory() {
+    const DISTANCE: f32 = 100.0;
+    const KEY_BYTES: usize = 1000;
+    const DENSE_ROW_COUNT: usize = 50_000;
+    let mut table = TestTable::new(Schema::new("id").with_columns([
+        ("id", ColumnType::Arrow("Utf8View".into())),
+        ("embedding", ColumnType::new_vector(16)),
+    ]));
+    table.task_row_count = None;
+    let random = &mut StdRng::seed_from_u64(1);
+    let direction = [(); 16].map(|()| random.random_range(-1.0..1.0f32));
+    let mut append_rows = |table: &mut TestTable, ids: std::ops::Range<usize>, distance: f32| {
+        let draw_value = |index: usize| distance * direction[index % 16] + random.random::<f32>();
+        let values = (0..16 * ids.len()).map(draw_value);
+        let keys = ids.map(|id| format!("{id:0KEY_BYTES$}"));
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(StringViewArray::from_iter_values(keys)),
+            Arc::new(FixedSizeListArray::new(
+                Arc::new(Field::new_list_field(DataType::Float32, false)),
+                16,
+                Arc::new(Float32Array::from_iter_values(values)),
+                None,
+            )),
+        ];
+        let schema = stagedex_rows::create_arrow_schema(&table.manifest.schema).unwrap();
+        table.append_batch(&RecordBatch::try_new(schema, columns).unwrap());
+    };
+    append_rows(&mut table, 0..60_000, 0.0);
+    table.build_indexes(&[create_vector_spec("vectors", "embedding", Metric::L2)], 1);
+    append_rows(&mut table, 60_000..60_000 + DENSE_ROW_COUNT, DISTANCE);
+    table.index_last_fragment(0);
+    let mut node = TestNode::create_warm(&table);
+    node.may_read_store = true;
+    let request = json!({"vector": direction.map(|value| DISTANCE * value + 0.5)});
+    ALLOCATOR.reset_peak_usage();
+    let start_bytes = ALLOCATOR.current_usage();
+    node.run_query(&request);
+    let used_bytes = ALLOCATOR.peak_usage() - start_bytes;
+    println!("dense append: {used_bytes} bytes");
+    assert!(used_bytes < DENSE_ROW_COUNT * KEY_BYTES / 2);
+}
+
 #[test]
 fn expensive_tasks_stay_within_their_memory_and_stop_when_cancelled() {
+    check_dense_append_memory();
     let mut fixture = Fixture::new();
     fixture.append_rows(&generate_rows(0..100_000), 50_000);
     fixture.table.task_row_count = None;

@@ -16,7 +16,7 @@ def create_correlated_vectors(row_count, seed):
 
 
 def create_rows(first_key, vectors):
-    embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), 64)
+    embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
     return pa.table({"id": range(first_key, first_key + len(vectors)), "embedding": embeddings})
 
 
@@ -50,3 +50,41 @@ def test_loaded_and_cold_nodes_return_the_same_hits(testbed, node):
     cold_table = testbed.start_query_node(cache_size="1MiB").connect().open_table(table.name)
     for vector, hits in zip(vectors, loaded_hits, strict=True):
         assert list_hits(cold_table, vector, 100) == hits
+
+
+def measure_recall(table, vectors, queries):
+    """Return the mean recall@10 under `l2`. A row that ties with the tenth counts as a hit."""
+    vectors, hit_count = vectors.astype("f8"), 0
+    all_distances = (vectors**2).sum(axis=1) - 2 * queries @ vectors.T
+    for query, distances in zip(queries, all_distances, strict=True):
+        max_distance = np.partition(distances, 9)[9] + 1e-6
+        hit_count += (distances[list_hits(table, query, 10)] <= max_distance).sum()
+    return hit_count / (10 * len(queries))
+
+
+@mark_known_issue("A23: a projection takes the aligned tails of sparse rows for independent noise")
+def test_tfidf_vectors_reach_the_target_recall(node):
+    random, dimension, word_count = np.random.default_rng(0), 768, 20
+    probabilities = 1 / np.arange(1, dimension + 1)
+    probabilities /= probabilities.sum()
+    weights = 1 - np.log(1 - (1 - probabilities) ** word_count)
+    vectors = random.multinomial(word_count, probabilities, 20_200) * weights
+    # Unit vectors have the same order under `l2` and `cosine`.
+    vectors = (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype("f4")
+    vectors, queries = vectors[:20_000], vectors[20_000:]
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="cosine"))
+    assert measure_recall(table, vectors, queries) >= 0.95
+
+
+@mark_known_issue("A24: probing misses the partitions of a few rows outside the model's subspace")
+def test_small_appended_topics_reach_the_target_recall(node):
+    random, dimension, rank = np.random.default_rng(2), 384, 24
+    basis = random.normal(size=(rank, dimension)) / rank**0.5
+    centers, topics = random.normal(size=(60, rank)), 0.3 * random.normal(size=(30, dimension))
+    latent = centers[random.integers(0, 60, 20_000)] + 0.7 * random.normal(size=(20_000, rank))
+    indexed = (latent @ basis + 0.05 * random.normal(size=(20_000, dimension))).astype("f4")
+    topic_rows = topics[np.arange(600) % 30] + 0.8 * random.normal(size=(600, dimension))
+    appended, queries = np.split(topic_rows.astype("f4"), 2)
+    table = node.create_table(create_rows(0, indexed), VectorIndex("embedding", metric="l2"))
+    table.add(create_rows(len(indexed), appended))
+    assert measure_recall(table, np.vstack([indexed, appended]), queries) >= 0.95
