@@ -12,10 +12,4 @@ field.
 
 **Test.** `test_connection_reads_its_new_columns_on_another_node`.
 
-**Regression.** A further independent test by a model paused the store: a syntax error then became
-`UnavailableError` after the whole timeout. The client now asks the node for its version with an empty query,
-and repeats without `strong` if that is current. Sending `min_version` did not work, because it waits for the
-store too. Test: `test_invalid_query_on_a_current_node_needs_no_store`.
-
-**Cost.** An invalid query takes up to three requests. It needs the store only on a stale node, or within a
-second after the connection saw a new version.
+**Cost.** An invalid query takes two requests, and the second needs the store ([H30](h30-invalid-query-waits-for-the-store.md)).

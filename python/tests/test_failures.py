@@ -154,11 +154,7 @@ def test_restore_may_take_longer_than_the_request_timeout(cluster, table):
         assert slow_table.restore(1) == 3
 
 
-@pytest.mark.parametrize("refresh_time", [0, 1])
-def test_connection_reads_its_new_columns_on_another_node(
-    lagging_cluster, monkeypatch, refresh_time
-):
-    monkeypatch.setattr("stagedex.query._REFRESH_TIME", refresh_time)
+def test_connection_reads_its_new_columns_on_another_node(lagging_cluster):
     cluster, lagging_url = lagging_cluster
 
     def route_request(path, forward):
@@ -171,19 +167,6 @@ def test_connection_reads_its_new_columns_on_another_node(
             assert table.search().version(None).to_arrow().num_rows == key + 1
             table.add_column(f"column{key}", "Int64")
             assert table.search().select(f"column{key}").to_arrow().num_rows == key + 1
-
-
-def test_invalid_query_on_a_current_node_needs_no_store(tmp_path):
-    with start_cluster(tmp_path) as cluster:
-        table = cluster.connect(cluster.list_urls()[:1]).create_table("products", auto_index=False)
-        table.add([{"id": 1}])
-        time.sleep(1.1)
-        table.search().consistency("strong").to_list()
-        with (
-            pause_processes(cluster.list_processes("store")),
-            pytest.raises(stagedex.InvalidInputError, match="invalid filter"),
-        ):
-            table.search().where("id = = 1").timeout(10).to_list()
 
 
 def test_request_timeout_can_be_disabled(cluster, table):

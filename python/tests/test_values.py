@@ -395,3 +395,9 @@ def test_conversion_waits_for_an_import_by_another_thread(tmp_path):
     (tmp_path / "pandas.py").write_text(SLOW_PANDAS)
     command = [sys.executable, "-B", "-c", CONCURRENT_IMPORT_PROGRAM]
     subprocess.run(command, cwd=tmp_path, check=True, timeout=120)
+
+
+def test_masked_scalar_is_null(table):
+    prices = np.ma.array([1.5, 2.5], mask=[False, True])
+    table.add({"id": key, "price": price} for key, price in enumerate(prices))
+    assert table.search().select("price").to_arrow()["price"].to_pylist() == [1.5, None]

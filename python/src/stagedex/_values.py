@@ -72,6 +72,8 @@ def _convert_level(values: list[Any], is_nan_null: bool, *, is_nested: bool = Tr
     value_types = set(map(type, values))
     pandas = get_imported_module("pandas")
     null_types = value_types & {type(pandas.NaT), type(pandas.NA)} if pandas else set()
+    if masked_arrays := get_imported_module("numpy.ma"):
+        null_types |= value_types & {type(masked_arrays.masked)}
     if is_nan_null and is_nested:
         kinds = set(map(_get_kind, value_types - null_types - {NoneType}))
         is_nan_null = kinds != {numbers.Number}

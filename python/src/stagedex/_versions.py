@@ -15,20 +15,16 @@ class VersionTracker:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self.version = 0
-        self._reset_time = self._change_time = -math.inf
+        self._reset_time = -math.inf
 
     def record_version(self, version: int) -> None:
         with self._lock:
-            if version > self.version:
-                self.version, self._change_time = version, time.monotonic()
+            self.version = max(self.version, version)
 
     def reset_version(self) -> None:
         with self._lock:
-            self._reset_time = self._change_time = time.monotonic()
+            self._reset_time = time.monotonic()
             self.version = 0
 
     def is_after_reset(self, monotonic_time: float) -> bool:
         return monotonic_time > self._reset_time
-
-    def is_after_change(self, monotonic_time: float) -> bool:
-        return monotonic_time > self._change_time

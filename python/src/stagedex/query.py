@@ -1,6 +1,5 @@
 """The query builder."""
 
-import contextlib
 import json
 import time
 from collections.abc import Mapping, Sequence
@@ -24,8 +23,6 @@ if TYPE_CHECKING:
 _DEFAULT_TIMEOUT_MS = 30_000
 # The time in seconds that a node gets, beyond the query's timeout, to deliver its response.
 _RESPONSE_TIMEOUT = 2.0
-# The time in seconds within which a node that reaches the store sees a commit.
-_REFRESH_TIME = 1.0
 
 
 class _Array(Protocol):
@@ -153,10 +150,13 @@ class Query:
         try:
             result = self._send_request()
         except InvalidInputError:
+            # An error names no version, and an older one may lack a column or an index.
             if self._fields.get("consistency") == "strong":
                 raise
-            result = self._repeat_refused_query(min_version, start_time)
-        if self._is_stale(result, min_version, start_time):
+            result = self.consistency("strong")._send_request()
+        # `staleness_ms` is rounded down.
+        latest_time = start_time - (result.staleness_ms + 1) / 1000
+        if result.version < min_version or not self._tracker.is_after_reset(latest_time):
             # Sending `min_version` instead would block if the table had been created again.
             result = self.consistency("strong")._send_request()
             if result.version < min_version:
@@ -178,40 +178,11 @@ class Query:
         """Return the rows. Times with an offset that polars lacks, such as +05:30, are in UTC."""
         return convert_to_polars(self.to_arrow())
 
-    def _is_stale(self, result: QueryResult, min_version: int, start_time: float) -> bool:
-        # `staleness_ms` is rounded down.
-        latest_time = start_time - (result.staleness_ms + 1) / 1000
-        return result.version < min_version or not self._tracker.is_after_reset(latest_time)
-
-    def _repeat_refused_query(self, min_version: int, start_time: float) -> QueryResult:
-        """Repeat the query on at least `min_version`; an older one may lack a column or an index.
-
-        An error names no version, so an empty query gets it. Only a stale node needs the store.
-        """
-        # No version makes a query valid that cannot be encoded.
-        self._encode_body()
-        query = self.consistency("strong")
-        # Behind a load balancer, the repeat may reach a node that has not seen a recent commit.
-        if self._tracker.is_after_change(start_time - _REFRESH_TIME):
-            fields = {
-                "filter": "FALSE",
-                "timeout_ms": self._fields.get("timeout_ms", _DEFAULT_TIMEOUT_MS),
-            }
-            with contextlib.suppress(InvalidInputError):
-                probe = Query(self._transport, self._tracker, self._table_name, fields)
-                result = probe._send_request()
-                if not self._is_stale(result, min_version, start_time):
-                    query = self
-        return query._send_request()
-
-    def _encode_body(self) -> bytes:
+    def _send_request(self) -> QueryResult:
         try:
-            return encode_json(self._fields)
+            body = encode_json(self._fields)
         except ValueError as error:
             raise InvalidInputError("vector has a NaN or infinite element") from error
-
-    def _send_request(self) -> QueryResult:
-        body = self._encode_body()
         timeout = self._fields.get("timeout_ms", _DEFAULT_TIMEOUT_MS) / 1000
         response = self._transport.send_request(
             "POST",

@@ -11,6 +11,7 @@ import stagedex
 from cluster import EXECUTABLE, start_process
 from stagedex import TextIndex
 
+from . import mark_known_issue
 from .harness import (
     TABLE,
     encode_parquet,
@@ -160,3 +161,15 @@ def test_up_applies_the_memory_variable_only_to_workers(tmp_path):
     options = {"env": {"STAGEDEX_MEMORY_LIMIT": "512MiB"}, "stdout": subprocess.PIPE}
     with start_process([EXECUTABLE, "up", *flags], **options) as process:
         assert b"is ready" in process.stdout.readline()
+
+
+@mark_known_issue(
+    "H30: the client repeats an invalid query with strong consistency",
+    raises=stagedex.UnavailableError,
+)
+def test_invalid_query_on_a_current_node_needs_no_store(testbed, node):
+    table = node.create_table([{"id": 1}])
+    table.search().consistency("strong").to_list()
+    testbed.store.pause()
+    with pytest.raises(stagedex.InvalidInputError, match="invalid filter"):
+        table.search().where("id = = 1").timeout(5).to_list()

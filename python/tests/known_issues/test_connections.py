@@ -2,10 +2,15 @@
 
 import contextlib
 import signal
+import ssl
 import time
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPSConnection
 
-from .harness import TABLE
+import trustme
+from cluster import is_listening
+
+from . import mark_known_issue
+from .harness import TABLE, wait_for
 from .proxies import HttpProxy, Reply
 
 
@@ -23,6 +28,28 @@ def test_connections_that_send_their_first_request_late_are_served(testbed):
                 connection.request("GET", f"/v1/tables/{TABLE}" if status == 200 else "/stagedex")
                 assert connection.getresponse().status == status
                 connection.close()
+
+
+@mark_known_issue("M5: a TLS connection has 3 s from its first byte to its key", raises=OSError)
+def test_tls_connections_that_send_their_first_request_late_are_served(testbed):
+    authority, directory = trustme.CA(), testbed.directory
+    certificate, context = authority.issue_cert("127.0.0.1"), ssl.create_default_context()
+    authority.configure_trust(context)
+    certificate.private_key_pem.write_to_path(directory / "node.key")
+    certificate.cert_chain_pems[0].write_to_path(directory / "node.pem")
+    flags = [f"--tls-key={directory}/node.key", f"--tls-certificate={directory}/node.pem"]
+    port = testbed.start_coordinator(*flags, must_be_ready=False).port
+    wait_for("the coordinator", lambda: is_listening(port))
+    with contextlib.ExitStack() as stack:
+        connections = [HTTPSConnection("127.0.0.1", port, context=context) for _ in range(600)]
+        for connection in connections:
+            stack.callback(connection.close)
+            connection.connect()
+        time.sleep(4)
+        for connection in connections:
+            connection.request("GET", "/v1/tables")
+            assert connection.getresponse().status == 200
+            connection.close()
 
 
 def test_write_finds_the_leader_although_the_former_leader_address_answers_200(testbed):
