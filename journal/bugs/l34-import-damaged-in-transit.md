@@ -2,7 +2,7 @@
 
 Found by an independent test by a model.
 
-**Symptom.** One flipped bit in a GET of a source changed a stored value. The tester's lead held too: a listing in which a name began with `_` instead hid an object, and the import committed without its rows.
+**Symptom.** One flipped bit in a GET of a source changed a stored value. That test's lead held too: a listing in which a name began with `_` instead hid an object, and the import committed without its rows.
 
 **Cause.** Ranged reads and listings have no checksum, and most Parquet files have none for their pages. An ETag is an MD5 only for some uploads, and covers the whole object, which no task reads.
 
