@@ -21,5 +21,8 @@ replaces a test that expected the value to be dropped.
 all share counts as below them. The tests are `test_first_append_of_a_partition_creates_its_column` and
 `test_partition_that_arguments_differ_in_needs_a_column`.
 
+Another such test showed that `append sales/*/data` still lost `day`, because the search for the root stopped at
+`data`. The root is now above every unshared partition: `test_partition_above_an_ordinary_directory_is_stored`.
+
 **Cost.** A later append of `run=5/` alone still ignores that name if it is no column. That is the remedy for the
 refusal.

@@ -613,6 +613,16 @@ def test_partition_that_arguments_differ_in_needs_a_column(
     assert read_column(table, "day") == [None, 5, 6]
 
 
+@pytest.mark.parametrize("pattern", ["*/data", "*/data/*.jsonl"])
+def test_partition_above_an_ordinary_directory_is_stored(cluster, table, tmp_path, pattern):
+    for day in (5, 6):
+        path = tmp_path / "sales" / f"day={day}" / "data" / "rows.jsonl"
+        path.parent.mkdir(parents=True)
+        path.write_bytes(encode_json([{"id": day}]))
+    cluster.run_command("append", table.name, *sorted((tmp_path / "sales").glob(pattern)))
+    assert read_column(table, "day") == ["5", "6"]
+
+
 @pytest.mark.parametrize("day_count", [2**31 - 1, -(2**31) + 1])
 def test_infinite_date_keeps_its_column_from_widening(table, day_count):
     table.add([{"id": 0, "day": datetime.date(2024, 1, 31)}])

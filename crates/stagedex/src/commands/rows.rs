@@ -206,17 +206,17 @@ fn check_parent_directories(path: &Path) -> Result<()> {
 /// Returns the name of the file `path`, which is `depth` levels below one of the command's `arguments`.
 /// A partition that they do not all share is below the root, so `sales/*` is equivalent to `sales`.
 fn mark_root(path: &Path, depth: usize, arguments: &[PathBuf]) -> PathBuf {
-    let is_root = |directory: &&Path| {
+    let is_unshared_partition = |directory: &Path| {
         let name = directory.file_name().unwrap_or_default();
-        !name.as_encoded_bytes().contains(&b'=')
-            || arguments
+        name.as_encoded_bytes().contains(&b'=')
+            && !arguments
                 .iter()
                 .all(|argument| argument.starts_with(directory))
     };
     let root = path
         .ancestors()
         .skip(depth.max(1))
-        .find(is_root)
+        .find(|directory| !directory.ancestors().any(is_unshared_partition))
         .unwrap_or(Path::new(""));
     join_input_path(root, path.strip_prefix(root).unwrap_or(path))
 }
