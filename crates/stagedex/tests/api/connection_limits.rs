@@ -74,8 +74,13 @@ async fn oldest_connection_without_a_key_is_closed_for_a_new_one() {
                 break;
             }
         }
+        let partial_head = "GET / HTTP/1.1\r\nX-Padding: a";
+        connections[0]
+            .write_all(partial_head.as_bytes())
+            .await
+            .unwrap();
         for _ in 0..MAX_ANONYMOUS_CONNECTION_COUNT {
-            connections.push(start_request(&url, "GET / HTTP/1.1\r\nX-Padding: a").await);
+            connections.push(start_request(&url, partial_head).await);
         }
         assert_eq!(read_status_line(&mut connections[0]).await, "");
         let rows = Rows::from_json([json!({"id": 3 + role as u8})]);
