@@ -47,7 +47,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A1 | Queries are answered from another cluster | Fixed | [1](l2-address-is-not-a-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
-| A4 | Near-duplicates get the distance 0 | Partly fixed | [1](a4-copy-in-another-segment.md), [2](a4-exact-ranking-in-an-outage.md), [3](a4-near-duplicates.md) |
+| A4 | Near-duplicates get the distance 0 | Partly fixed | [1](a4-copy-in-another-segment.md), [2](a4-near-duplicates.md) |
 | A5 | Low recall between clusters, or with one topic a shard | Fixed | [1](a5-queries-between-clusters.md), [2](a5-shard-with-all-hits.md) |
 | A6 | An added column reuses a column id | Fixed | [1](a6-reused-column-id.md) |
 | A7 | `exhaustive` scans another column | Fixed | [1](a7-exhaustive-changes-the-column.md) |
@@ -68,6 +68,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A22 | `verify` omits a partition file behind a damaged directory | Fixed | [1](a15-verify-omits-damaged-files.md) |
 | A23 | Low recall for TF-IDF vectors | Open | [1](a23-sparse-vectors.md) |
 | A24 | Low recall near a small appended topic | Open | [1](a24-small-appended-topics.md) |
+| A25 | A slow store lowers the recall | Fixed | [1](a25-fallback-on-a-slow-store.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Partly fixed | [1](m2-messages-of-refused-writes.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -83,7 +84,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M13 | Errors print control characters | Fixed | [1](m13-control-characters.md) |
 | M14 | A numpy integer after a time crashes Python | Fixed | [1](l30-nested-nan-and-time-multiples.md) |
 | M15 | A subquery in a filter aborts the node | Fixed | [1](m4-subquery-in-filter.md) |
-| M16 | Column names have no length limit | Fixed | [1](m16-long-column-names.md) |
+| M16 | Column names have no length limit | Partly fixed | [1](m16-long-column-names.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Open |  |
@@ -113,11 +114,12 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H27 | `verify` waits for workers without the store | Fixed | [1](h27-verify-on-worker-without-store.md) |
 | H28 | A node with a slow store finds no leader | Fixed | [1](h28-slow-read-of-the-lease.md) |
 | H30 | An invalid Python query waits for an unreachable store | Open | [1](h30-invalid-query-waits-for-the-store.md) |
+| H31 | Queries of near-duplicates fail during a store outage | Open | [1](h31-exact-ranking-in-an-outage.md) |
 | P1 | Versions never expire | Partly fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
 | P4 | A live append is aborted | Partly fixed | [1](p4-live-append-was-aborted.md) |
-| P5 | An added column or index fails a write or a purge | Fixed | [1](p5-column-added-before-the-commit.md), [2](p5-column-added-between-parts.md), [3](p5-purge-after-a-racing-index.md) |
+| P5 | An added column or index fails a write or a purge | Partly fixed | [1](p5-column-added-before-the-commit.md), [2](p5-column-added-between-parts.md), [3](p5-purge-after-a-racing-index.md) |
 | P6 | No rebuild repairs a key lookup | Fixed | [1](p6-damaged-key-lookup.md) |
 | P7 | Valid requests are refused | Open |  |
 | P8 | Providers' answers are misread | Open |  |

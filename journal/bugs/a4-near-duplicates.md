@@ -14,4 +14,4 @@ Reading every row with the query's code was rejected, because each query for a s
 
 **Test.** `duplicated_appends_keep_recall`, `row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards`, `only_row_far_from_the_model_has_its_distance`.
 
-**Cost.** A query reads the store if it equals two or more rows, or has many copies among its hits. [A store outage ranks them by their codes](a4-exact-ranking-in-an-outage.md). Shards return up to two estimates a hit, which changes the messages between nodes. See [the costs of ordinary queries](a2-dense-and-drifted-rows.md#cost).
+**Cost.** A query reads the store if it equals two or more rows, or has many copies among its hits. [Such a query fails during a store outage](h31-exact-ranking-in-an-outage.md). Shards return up to two estimates a hit, which changes the messages between nodes. See [the costs of ordinary queries](a2-dense-and-drifted-rows.md#cost).

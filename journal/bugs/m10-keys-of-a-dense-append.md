@@ -6,7 +6,7 @@ Found by a further independent test by a model. [The larger pool](a2-dense-and-d
 
 **Cause.** The ranking read the key of each of up to 262,144 rows of the pool, and admission charges only for `limit`.
 
-**Fix.** A scan adds the keys of its nearest 2,048 rows and four more for each hit. The original vectors rank the others at once, which keeps only `limit` keys. During a store outage those others are dropped.
+**Fix.** A scan adds the keys of its nearest 2,048 rows and four more for each hit. The original vectors rank the others at once, which keeps only `limit` keys.
 
 **Left.** The pool itself is still outside admission: tens of bytes a row, for up to twice 262,144 rows in each running query. No test shows a node above its limit for that: 64 clients near 250,000 dense rows took a node with 32 threads to 371 of 576 MiB.
 

@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_column_and_field_names_are_limited_to_4096_bytes`.
 
 **Cost.** An existing table with a longer name takes writes, but no further column.
+
+**Left.** A further independent test by a model showed that a column of nulls that widens to a struct skips the check. `test_field_names_of_a_widened_column_are_limited` is expected to fail.

@@ -23,3 +23,5 @@ A connection now counts there only from its first byte. Until it is read it has 
 The test is `test_connections_that_send_their_first_request_late_are_served`. The test of eviction now gets a response on its first connection, so that this one is certainly the oldest.
 
 It costs one `peek` for each connection, not measured. A flood without a key can delay a new connection by 10 s, or by a minute with TLS, and the kernel buffers what unread connections have sent. In a burst of over 512 TLS connections, a client that needs over 3 s from its first byte to its request is still reset.
+
+The 10,000 ignore the limit on file descriptors. Another independent test by a model stopped a node with a hard limit of 4,096 that way, as it did 0.3.0. `test_silent_connections_leave_file_descriptors_for_a_request` is expected to fail.

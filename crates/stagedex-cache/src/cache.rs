@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use stagedex_core::{Cancellation, FileRef, FileSource, Result, copy_aligned};
@@ -69,7 +69,6 @@ impl Cache {
         let open_disk = |(directory, capacity_bytes)| Disk::open(directory, capacity_bytes);
         Ok(Self(Arc::new(Shared {
             store,
-            optional_store: OnceLock::new(),
             disk: options.disk.map(open_disk).transpose()?.map(Arc::new),
             memory: Memory::new(options.memory_bytes),
             extents: ExtentMap::default(),
@@ -79,12 +78,6 @@ impl Cache {
             store_read_bytes: AtomicU64::new(0),
             damaged_disk_read_count: AtomicU64::new(0),
         })))
-    }
-
-    /// Sets the source of [`StoreAccess::Optional`] reads, once. It has the store's files, and fails
-    /// with `Unavailable` instead of waiting for an outage to end. The default is the store.
-    pub fn set_optional_store(&self, store: Arc<dyn FileSource>) {
-        self.0.optional_store.get_or_init(|| store);
     }
 
     pub fn create_reader<'a>(

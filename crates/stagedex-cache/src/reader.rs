@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use stagedex_core::{
@@ -15,9 +14,6 @@ use crate::extents::{Extent, LoadedContent};
 use crate::objects::{CreateObject, Object, ObjectEntry, PendingObject};
 use crate::shared::{HUGE_PAGE_BYTES, Shared, align_range};
 
-/// After this long, an optional read that waits for another thread's read checks the store itself.
-const SHARED_READ_TIMEOUT: Duration = Duration::from_millis(250);
-
 /// What a job does about content that the cache lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StoreAccess {
@@ -27,8 +23,6 @@ pub enum StoreAccess {
     Cached,
     /// It reads the store, and keeps the content only in free memory, so a scan evicts nothing.
     Uncached,
-    /// Like `Cached`, through the source of [`crate::Cache::set_optional_store`].
-    Optional,
 }
 
 #[derive(Clone, Copy)]
@@ -166,35 +160,13 @@ impl<'a> CacheReader<'a> {
             };
             self.check_store_access(&file.path)?;
             self.fetch_extents(&missing)?;
-            for (request, extent) in missing {
-                self.wait_for_extent(request, extent)?;
+            for (_, extent) in missing {
+                extent.entry.wait_for_creation(self.cancellation)?;
             }
         }
         let buffers = std::iter::zip(requests, &covers);
         let buffers = buffers.map(|((_, range), cover)| join_extents(cover, range));
         Ok(buffers.collect())
-    }
-
-    /// Returns once no thread is fetching `extent`. That thread's read may not be optional.
-    fn wait_for_extent(&self, request: RangeRequest<'_>, extent: &Extent<Bytes>) -> Result<()> {
-        if self.access != StoreAccess::Optional {
-            return extent.entry.wait_for_creation(self.cancellation);
-        }
-        loop {
-            let start_time = Instant::now();
-            let timeout = Cancellation::new(move || {
-                if start_time.elapsed() > SHARED_READ_TIMEOUT {
-                    return Err(Error::unavailable("the wait exceeded SHARED_READ_TIMEOUT"));
-                }
-                Ok(())
-            });
-            if extent.entry.wait_for_creation(&timeout).is_ok() {
-                return Ok(());
-            }
-            self.cancellation.check()?;
-            let first_byte = (request.0, request.1.start..request.1.start + 1);
-            self.cache.read_optional_store(&[first_byte])?;
-        }
     }
 
     /// Fetches those of `extents` that no other thread is fetching.
@@ -207,13 +179,10 @@ impl<'a> CacheReader<'a> {
             }
         }
         let memory = &self.cache.memory;
-        let contents = match self.access {
-            StoreAccess::Optional => self.cache.read_optional_store(&requests)?,
-            _ => self.cache.read_store(&requests)?,
-        };
-        for ((entry, _guard), content) in claims.into_iter().zip(contents) {
+        for ((entry, _guard), content) in claims.into_iter().zip(self.cache.read_store(&requests)?)
+        {
             let size_bytes = content.len() as u64;
-            let is_kept = matches!(self.access, StoreAccess::Cached | StoreAccess::Optional)
+            let is_kept = self.access == StoreAccess::Cached
                 || (self.object.is_none() && memory.has_room(size_bytes));
             memory.fill_entry(entry, content, if is_kept { size_bytes } else { 0 });
             if is_kept {

@@ -1,9 +1,9 @@
 //! The state behind all handles of a cache, and the loading of its content.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use memmap2::MmapMut;
@@ -29,7 +29,6 @@ pub enum Medium {
 
 pub(crate) struct Shared {
     pub store: Arc<dyn FileSource>,
-    pub optional_store: OnceLock<Arc<dyn FileSource>>,
     pub disk: Option<Arc<Disk>>,
     pub memory: Memory,
     pub extents: ExtentMap,
@@ -43,28 +42,13 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn read_store(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        self.read_source(&*self.store, requests)
-    }
-
-    pub fn read_optional_store(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        self.read_source(
-            &**self.optional_store.get().unwrap_or(&self.store),
-            requests,
-        )
-    }
-
-    fn read_source(
-        &self,
-        source: &dyn FileSource,
-        requests: &[RangeRequest<'_>],
-    ) -> Result<Vec<Bytes>> {
         if requests.is_empty() {
             return Ok(Vec::new());
         }
         if self.memory.is_pruning_due() {
             self.remove_evicted_entries();
         }
-        let buffers = source.read_ranges(requests)?;
+        let buffers = self.store.read_ranges(requests)?;
         let length: usize = buffers.iter().map(Bytes::len).sum();
         self.store_read_bytes.fetch_add(length as u64, Relaxed);
         Ok(buffers)

@@ -16,7 +16,6 @@ use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
 use stagedex_tier::{Cost, Peers, Session, Tier};
 
 use crate::backend::SearchBackend;
-use crate::optional_files::OptionalFiles;
 use crate::options::QueryEngineOptions;
 use crate::store_files::StoreFiles;
 use crate::thread_pools::{ThreadPool, ThreadPools};
@@ -54,8 +53,7 @@ impl QueryEngine {
                 .with_low_latency(),
             network_pool: ThreadPool::for_network(thread_count.div_ceil(4))?,
         });
-        let cache = Cache::open(files.clone(), options.cache.clone())?;
-        cache.set_optional_store(Arc::new(OptionalFiles::new(files)));
+        let cache = Cache::open(files, options.cache.clone())?;
         // A cheap query may wait for the local disk.
         let threads_per_core = if options.cache.disk.is_some() { 2 } else { 1 };
         let pools = ThreadPools::new(threads_per_core * thread_count)?;

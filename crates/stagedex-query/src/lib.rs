@@ -9,7 +9,6 @@
 mod backend;
 mod engine;
 mod load_cores;
-mod optional_files;
 mod options;
 mod store_files;
 mod thread_pools;

@@ -1,7 +1,9 @@
 """Bursts of connections, and addresses that another program has taken."""
 
 import contextlib
+import resource
 import signal
+import socket
 import ssl
 import time
 from http.client import HTTPConnection, HTTPSConnection
@@ -64,3 +66,17 @@ def test_write_finds_the_leader_although_the_former_leader_address_answers_200(t
     testbed.start_coordinator()
     response = node.send_post("append", [{"id": 2}])
     assert response.status == 200, response
+
+
+@mark_known_issue("M5: silent connections can use all file descriptors", raises=OSError)
+def test_silent_connections_leave_file_descriptors_for_a_request(testbed):
+    coordinator = testbed.start_coordinator()
+    coordinator.create_table()
+    resource.prlimit(coordinator.child.pid, resource.RLIMIT_NOFILE, (700, 700))
+    address = ("127.0.0.1", coordinator.port)
+    with contextlib.ExitStack() as stack:
+        for _ in range(750):
+            stack.enter_context(socket.create_connection(address, timeout=10))
+        connection = stack.enter_context(contextlib.closing(HTTPConnection(*address, timeout=15)))
+        connection.request("GET", f"/v1/tables/{TABLE}")
+        assert connection.getresponse().status == 200

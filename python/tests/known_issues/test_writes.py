@@ -327,3 +327,21 @@ def test_head_of_a_dropped_table_has_no_value_of_a_failed_import(testbed, node):
     require_condition(status["state"] == "failed", "a failed import")
     node.connect().drop_table(TABLE)
     assert b"private-value" not in testbed.read_object(f"data/heads/{TABLE}")
+
+
+@mark_known_issue("M16: a column that widens to a struct skips the limit on names", strict=True)
+def test_field_names_of_a_widened_column_are_limited(node):
+    node.create_table()
+    node.send_post("append", [{"id": 1, "size": None}]).require_success()
+    assert node.send_post("append", [{"id": 2, "size": {"x" * 4097: 1}}]).status == 400
+
+
+@mark_known_issue("P5: a part with one added column stores all of them", strict=True)
+def test_restore_removes_a_column_that_a_part_with_another_added_column_lacks(node):
+    table = node.create_table(schema={"id": "Int64"})
+    path = node.open_append([{"id": 0}])
+    table.add_column("price", "Int64")
+    table.add_column("stock", "Int64")
+    node.send_post(f"{path}/parts/1", [{"id": 1, "price": 2}]).require_success()
+    node.send_post("restore", {"version": 2}).require_success()
+    assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 200

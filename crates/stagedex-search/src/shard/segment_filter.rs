@@ -201,25 +201,6 @@ impl SegmentRows for SegmentFilter<'_> {
         addresses: &[RowAddress],
         visit: &mut dyn FnMut(RowBatch) -> Result<()>,
     ) -> Result<()> {
-        self.scan_vectors(&self.context.point_rows, addresses, visit)
-    }
-
-    fn read_optional_vectors(
-        &self,
-        addresses: &[RowAddress],
-        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
-    ) -> Result<()> {
-        self.scan_vectors(&self.context.optional_rows, addresses, visit)
-    }
-}
-
-impl SegmentFilter<'_> {
-    fn scan_vectors(
-        &self,
-        rows: &dyn RowSource,
-        addresses: &[RowAddress],
-        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
-    ) -> Result<()> {
         let (manifest, mut slices) = (self.context.snapshot.manifest(), Vec::new());
         for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
             let id = self.id_map.get_fragment_id(group[0].fragment_id());
@@ -232,11 +213,13 @@ impl SegmentFilter<'_> {
         }
         let kind = &manifest.indexes[self.index_position].spec.kind;
         let columns = [&get_indexed_columns(kind)[0], &manifest.schema.key].map(String::as_str);
-        rows.scan_rows(&slices, &columns, &mut |mut batch| {
-            for address in &mut batch.addresses {
-                *address = self.find_segment_address(*address).unwrap_or(*address);
-            }
-            visit(batch)
-        })
+        self.context
+            .point_rows
+            .scan_rows(&slices, &columns, &mut |mut batch| {
+                for address in &mut batch.addresses {
+                    *address = self.find_segment_address(*address).unwrap_or(*address);
+                }
+                visit(batch)
+            })
     }
 }

@@ -18,8 +18,6 @@ pub(super) struct TaskContext<'a> {
     pub cache: CacheContext<'a>,
     /// For a few rows, which later queries may need too.
     pub point_rows: CachedRows<'a>,
-    /// Like `point_rows`, but fails with `Unavailable` early in a store outage.
-    pub optional_rows: CachedRows<'a>,
     /// For scans, which must not displace cached content.
     pub scanned_rows: CachedRows<'a>,
     /// Never reads the store.
@@ -76,7 +74,6 @@ impl<'a> TaskContext<'a> {
             thread_count: job.thread_count,
             cache: point_rows.context,
             point_rows,
-            optional_rows: create_rows(StoreAccess::Optional),
             scanned_rows: create_rows(StoreAccess::Uncached),
             local_rows: create_rows(StoreAccess::Forbidden),
             steps: is_profiled.then(Mutex::default),

@@ -4,8 +4,8 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use stagedex_core::{ErrorKind, Key, Metric, Result, RowAddress};
-use stagedex_index::{AllRows, Hit, RowBatch, SearchContext, StoredKeyColumn, read_stored_keys};
+use stagedex_core::{Key, Metric, Result, RowAddress};
+use stagedex_index::{AllRows, Hit, SearchContext, StoredKeyColumn, read_stored_keys};
 
 use super::exact::ExactSearch;
 use super::open_segment::{OpenFile, OpenSegment};
@@ -67,8 +67,6 @@ pub struct Ranking<'a> {
     pub needs_exact_search: bool,
     /// Whether some near-duplicates got exact values. The others then need those too.
     has_near_duplicates: bool,
-    /// Whether the reads of original vectors may fail, because estimates can replace them.
-    is_read_optional: bool,
     pub statistics: SearchStatistics,
 }
 
@@ -91,7 +89,6 @@ impl<'a> Ranking<'a> {
             probed_lists: BTreeMap::new(),
             needs_exact_search: false,
             has_near_duplicates: false,
-            is_read_optional: false,
             statistics: SearchStatistics::default(),
         }
     }
@@ -115,23 +112,20 @@ impl<'a> Ranking<'a> {
         self.rank_exactly(rows.missing_rows)?;
         self.check_truncated_lists(query, scanner, &mut neighbors)?;
         let get_list = |neighbor: &Neighbor| &scanner.lists[neighbor.candidate.list as usize];
-        let locate_row = |it: &Neighbor| (get_list(it).file.segment_index, it.address);
-        let out_of_range = neighbors.extract_if(.., |it| !is_precise(it.distance.value));
-        self.rank_exactly(out_of_range.map(|it| locate_row(&it)).collect())?;
-        let is_coarse_copy = |neighbor: &mut Neighbor| {
+        let is_undecided = |neighbor: &mut Neighbor| {
             let metadata = &self.scope.segments[get_list(neighbor).file.segment_index].metadata;
             let (distance, typical_distance) =
                 (neighbor.distance, metadata.calibration.centroid_distance);
             // The code of a row far from its centroid is also that of rows at a typical distance.
-            !query.is_dot
+            let is_coarse_copy = !query.is_dot
                 && distance.value == 0.0
                 && typical_distance > 0.0
-                && distance.deviation > MAX_RELATIVE_DEVIATION as f32 * typical_distance
+                && distance.deviation > MAX_RELATIVE_DEVIATION as f32 * typical_distance;
+            is_coarse_copy || !is_precise(distance.value)
         };
-        let coarse_copies: Vec<_> = neighbors.extract_if(.., is_coarse_copy).collect();
-        if !self.try_rank_exactly(coarse_copies.iter().map(locate_row).collect())? {
-            neighbors.extend(coarse_copies);
-        }
+        let undecided = neighbors.extract_if(.., is_undecided);
+        let locate_row = |it: &Neighbor| (get_list(it).file.segment_index, it.address);
+        self.rank_exactly(undecided.map(|it| locate_row(&it)).collect())?;
         let max_key_count = MAX_KEYS_PER_HIT * self.limit + MAX_EXTRA_KEY_COUNT;
         if neighbors.len() > max_key_count {
             // So many rows need exact values in any case, and an exact search keeps only `limit` keys.
@@ -142,7 +136,8 @@ impl<'a> Ranking<'a> {
             let excess_rows = neighbors[max_key_count..].iter().map(locate_row).collect();
             neighbors.truncate(max_key_count);
             neighbors.shrink_to_fit();
-            self.has_near_duplicates |= self.try_rank_exactly(excess_rows)?;
+            self.has_near_duplicates = true;
+            self.rank_exactly(excess_rows)?;
         }
         let rows = neighbors
             .iter()
@@ -185,24 +180,16 @@ impl<'a> Ranking<'a> {
                 .iter()
                 .filter(|it| is_in_list(it))
                 .map(|it| it.address);
-            let find_hits =
-                |it: &mut Self| it.find_exact_hits(file.segment_index, addresses.collect());
-            let Some(hits) = self.run_optional_reads(find_hits)? else {
-                continue;
-            };
+            let hits = self.find_exact_hits(file.segment_index, addresses.collect())?;
             let value = hits.first().map_or(0.0, |hit| hit.value);
             // A later row may equal a query that is this near, unless the first ones do.
             let may_have_query = !query.is_dot && value > 0.0 && value < deviation;
             if hits.iter().any(|hit| hit.value != value)
                 || may_have_query && list.row_count <= MAX_CHECKED_COPY_COUNT
             {
+                neighbors.retain(|neighbor| !is_in_list(neighbor));
                 self.has_near_duplicates = true;
-                if self
-                    .run_optional_reads(|it| it.add_exact_list(file, list))?
-                    .is_some()
-                {
-                    neighbors.retain(|neighbor| !is_in_list(neighbor));
-                }
+                self.add_exact_list(file, list)?;
             }
         }
         Ok(())
@@ -261,15 +248,10 @@ impl<'a> Ranking<'a> {
         self.statistics.exact_row_count += addresses.len() as u64;
         let mut search = ExactSearch::new(&self.request.vector, self.metric, self.limit)?;
         let rows = self.scope.segments[segment_index].rows;
-        let visit = &mut |batch: RowBatch| {
+        rows.read_vectors(&addresses, &mut |batch| {
             self.context.check_cancellation()?;
             search.add_batch(&batch, &AllRows)
-        };
-        if self.is_read_optional {
-            rows.read_optional_vectors(&addresses, visit)?;
-        } else {
-            rows.read_vectors(&addresses, visit)?;
-        }
+        })?;
         Ok(search.finish())
     }
 
@@ -388,13 +370,11 @@ impl<'a> Ranking<'a> {
             row.partition.is_some()
                 && (min_value <= max_exact_value || is_imprecise && min_value <= hit_bound)
         };
-        let uncertain: Vec<_> = self.rows.extract_if(.., needs_exact_value).collect();
-        let addresses = uncertain
-            .iter()
-            .map(|row| (row.segment_index, row.hit.address));
-        if !self.try_rank_exactly(addresses.collect())? {
-            self.rows.extend(uncertain);
-        }
+        let uncertain = self.rows.extract_if(.., needs_exact_value);
+        let uncertain = uncertain
+            .map(|row| (row.segment_index, row.hit.address))
+            .collect();
+        self.rank_exactly(uncertain)?;
         self.sort_rows();
         // A filter reports a failed test this way.
         self.context.check_cancellation()?;
@@ -446,32 +426,6 @@ impl<'a> Ranking<'a> {
             self.add_exact_rows(rows[0].0, rows.iter().map(|row| row.1).collect())?;
         }
         Ok(())
-    }
-
-    /// Like [`Self::rank_exactly`]. Returns `false`, and adds no row, if the estimates must stand in.
-    fn try_rank_exactly(&mut self, rows: Vec<(usize, RowAddress)>) -> Result<bool> {
-        Ok(self
-            .run_optional_reads(|it| it.rank_exactly(rows))?
-            .is_some())
-    }
-
-    /// Runs `read`, which only adds rows. If the store is unavailable, this removes those again and
-    /// returns `None`. A repeatable query has one result, so it waits for the store or fails.
-    fn run_optional_reads<T>(
-        &mut self,
-        read: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<Option<T>> {
-        let (row_count, is_optional) = (self.rows.len(), !self.request.is_repeatable);
-        self.is_read_optional = is_optional;
-        let result = read(self);
-        self.is_read_optional = false;
-        match result {
-            Err(error) if is_optional && error.kind == ErrorKind::Unavailable => {
-                self.rows.truncate(row_count);
-                Ok(None)
-            }
-            result => result.map(Some),
-        }
     }
 
     /// Also removes the repeats of a row that was ranked exactly twice.

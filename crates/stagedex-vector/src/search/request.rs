@@ -35,16 +35,6 @@ pub trait SegmentRows: RowFilter {
         addresses: &[RowAddress],
         visit: &mut dyn FnMut(RowBatch) -> Result<()>,
     ) -> Result<()>;
-
-    /// Like [`Self::read_vectors`], for rows that have estimates. It may fail with `Unavailable`
-    /// instead of waiting for the store.
-    fn read_optional_vectors(
-        &self,
-        addresses: &[RowAddress],
-        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
-    ) -> Result<()> {
-        self.read_vectors(addresses, visit)
-    }
 }
 
 #[derive(Clone, Copy)]
