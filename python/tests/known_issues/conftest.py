@@ -7,7 +7,8 @@ import pytest
 
 from .harness import SetupError, Testbed
 
-TEST_TIMEOUT = 180
+# Ends a hung test. Each test asserts its own time limits.
+TEST_TIMEOUT = 420
 
 # Some tests open thousands of connections.
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -15,7 +16,10 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_N
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item, call):
-    """Skip a known issue whose set-up failed: it did not show its bug, and load may be the cause."""
+    """Skip a marked test whose set-up failed: it did not show its bug, and load may be the cause.
+
+    A test without a marker is a regression test, which fails after any error.
+    """
     report = yield
     marker = item.get_closest_marker("xfail")
     if not (marker and call.excinfo) or item.config.getoption("runxfail"):

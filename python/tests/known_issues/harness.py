@@ -33,6 +33,8 @@ MAX_MEMORY_MIB = 2048
 MIN_NODE_MEMORY_MIB = 576
 # The time after which a test counts a request as hung.
 HANG_TIMEOUT = 45
+# The time in which a process must start. No test measures it, so it allows for a loaded machine.
+START_TIMEOUT = 120
 
 
 class SetupError(Exception):
@@ -163,9 +165,21 @@ class Process:
     def is_ready(self):
         return self.send_request("GET", "/readyz", timeout=5).status == 200
 
-    def wait_until_ready(self):
-        wait_for(f"/readyz of {self.log_path}", self.is_ready)
+    def wait_for_start(self, description, has_started):
+        """Return early after a kill by the watchdog, which is a result for the test to assert."""
+        wait_for(
+            f"{description} of {self.log_path}",
+            lambda: has_started() or not self.is_running(),
+            START_TIMEOUT,
+        )
+        require_condition(
+            self.is_running() or self.exceeds_memory_limit(),
+            f"a running process, but its log ends with: {self.log_path.read_bytes()[-1000:]}",
+        )
         return self
+
+    def wait_until_ready(self):
+        return self.wait_for_start("/readyz", self.is_ready)
 
     def send_request(self, method, path, body=None, headers=None, timeout=HANG_TIMEOUT):
         """Send one attempt. A relative `path` is below that of `TABLE`."""
@@ -252,7 +266,7 @@ class Testbed:
         self.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{port}"
         flags = [f"--data-dir={directory}/store", f"--listen=127.0.0.1:{port}"]
         self.store = self.start_process("store", *flags, port=port)
-        wait_for("the store", lambda: is_listening(port))
+        self.store.wait_for_start("the listener", lambda: is_listening(port))
 
     def reserve_port(self):
         """Return a port that the system assigns to nobody else, even while its process is down."""
@@ -319,8 +333,7 @@ class Testbed:
             workers = self.coordinator.get_body("/v1/cluster")["workers"]
             return any(entry["pid"] == worker.child.pid for entry in workers)
 
-        wait_for("the worker's connection", is_connected)
-        self.worker = worker
+        self.worker = worker.wait_for_start("the connection", is_connected)
         return worker
 
     def start_cluster(self, *coordinator_flags, **query_node_options):

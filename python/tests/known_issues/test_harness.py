@@ -1,8 +1,33 @@
-"""A broken harness would only skip the known issues, so this test is not marked."""
+"""A broken harness would only skip the known issues, so these tests are not marked."""
 
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
 from stagedex import TextIndex
 
-from .harness import create_products, list_paths
+from .harness import SetupError, create_products, list_paths
+
+TESTS_WITH_FAILED_SET_UP = """
+import pytest
+from known_issues import mark_known_issue
+from known_issues.harness import SetupError
+
+@pytest.fixture
+def failing_fixture():
+    raise SetupError()
+
+@mark_known_issue("X1")
+def test_marked():
+    raise SetupError()
+
+def test_unmarked():
+    raise SetupError()
+
+def test_unmarked_with_fixture(failing_fixture):
+    pass
+"""
 
 
 def test_cluster_works_through_its_proxies(testbed):
@@ -13,3 +38,28 @@ def test_cluster_works_through_its_proxies(testbed):
     assert testbed.read_object(list_paths(table, "data")[0]).startswith(b"PAR1")
     assert not node.exceeds_memory_limit()
     assert node.peak_memory_mib > 0
+
+
+def test_failed_set_up_skips_only_a_marked_test(tmp_path):
+    (tmp_path / "test_sample.py").write_text(TESTS_WITH_FAILED_SET_UP)
+    result = subprocess.run(
+        [sys.executable, "-m", "pytest", "-v", "-p", "known_issues.conftest"],
+        cwd=tmp_path,
+        env={"PYTHONPATH": str(Path(__file__).parents[1])},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    for outcome in ("marked SKIPPED", "unmarked FAILED", "unmarked_with_fixture ERROR"):
+        assert f"::test_{outcome}" in result.stdout, result
+
+
+def test_process_that_exits_during_its_start_fails_the_set_up_with_its_log(testbed):
+    with pytest.raises(SetupError, match="unknown-flag"):
+        testbed.start_coordinator("--unknown-flag")
+
+
+def test_worker_that_exceeds_its_memory_limit_before_it_connects_is_a_result(testbed):
+    testbed.start_coordinator()
+    worker = testbed.start_process("worker", memory_limit_mib=1)
+    assert worker.wait_for_start("the connection", lambda: False).exceeds_memory_limit()
