@@ -33,7 +33,7 @@ def test_versions_expire_after_the_last_worker_leaves_during_a_merge(testbed):
     testbed.worker.stop()
     for key in range(6, 10):
         table.add(create_products(key, 1))
-    assert poll_until(lambda: len(list_versions(table)) == 1, 90), list_versions(table)
+    assert poll_until(lambda: len(list_versions(table)) == 1, 20), list_versions(table)
 
 
 def test_versions_expire_under_frequent_leader_changes(testbed):
@@ -63,6 +63,23 @@ def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
     version = table.add([{"id": 2}])["version"]
     table.add([{"id": 3}])
     assert poll_until(lambda: version not in list_versions(table), 10)
+
+
+@mark_known_issue("P1: with over 4,096 retained versions, new ones wait out the former --pin-ttl")
+def test_version_after_a_long_history_expires_after_pin_ttl_was_lowered(testbed):
+    coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d")
+    coordinator.create_table([{"id": 1}])
+    # Restores keep the manifest small.
+    run_concurrently(
+        lambda body: coordinator.send_post("restore", body).require_success(),
+        [{"version": 2}] * 4100,
+        64,
+    )
+    coordinator.stop(signal.SIGTERM)
+    table = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=1s").connect().open_table(TABLE)
+    version = table.add([{"id": 2}])["version"]
+    table.add([{"id": 3}])
+    assert poll_until(lambda: version not in list_versions(table), 20)
 
 
 @mark_known_issue("P1: after --pin-ttl is lowered, the new delay restarts with each leader")

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import wait
 
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 from stagedex import ScalarIndex, TextIndex
 
@@ -17,6 +18,7 @@ from .harness import (
     TABLE,
     create_products,
     encode_parquet,
+    list_paths,
     require_condition,
     run_concurrently,
     wait_for,
@@ -304,18 +306,34 @@ def test_import_commits_although_a_column_was_added_and_indexed_meanwhile(testbe
     assert status["state"] == "committed", status["error"]
 
 
-def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves(
-    testbed, node
-):
+def start_purge_after_build_of_new_index(testbed, node):
     table = node.create_table(create_products(0, 1000), TextIndex("title"))
     table.delete("id = 7")
     testbed.worker.pause()
     table.create_index(ScalarIndex("title"))
     purge = table.rebuild_indexes(purge=True)
     testbed.worker.resume()
+    return table, purge
+
+
+@mark_known_issue("P5: a purge resolves its indexes before it waits for a build", strict=True)
+def test_purge_commits_after_an_earlier_build_of_a_new_index(testbed, node):
+    _, purge = start_purge_after_build_of_new_index(testbed, node)
+    status = node.wait_for_build(purge)
+    assert status["state"] == "committed", status["error"]
+
+
+def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves(
+    testbed, node
+):
+    table, purge = start_purge_after_build_of_new_index(testbed, node)
     assert node.wait_for_build(purge)["state"] == "conflict"
     status = node.wait_for_build(purge.retry())
     assert status["state"] == "committed", status["error"]
+    assert len(table.describe()["indexes"]) == 2
+    (path,) = list_paths(table, "data")
+    stored_keys = pyarrow.parquet.read_table(pa.BufferReader(testbed.read_object(path)))["id"]
+    assert sorted(stored_keys.to_pylist()) == [key for key in range(1000) if key != 7]
 
 
 @mark_known_issue("M2: the stored error of a failed import quotes its invalid value")
