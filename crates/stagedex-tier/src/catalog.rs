@@ -70,6 +70,16 @@ impl<B: Backend> TableViews<B> {
         let committed = self.committed.iter().map(|view| (None, view));
         committed.chain(announced)
     }
+
+    /// Whether `view` has the shards of the committed view, and an index of another build.
+    pub fn is_rebuild_in_place(&self, view: &View<B>) -> bool {
+        self.committed.as_ref().is_some_and(|committed| {
+            let indexes = &committed.manifest.indexes;
+            let is_committed = |build_id| indexes.iter().any(|it| it.build_id == build_id);
+            view.shard_count == committed.shard_count
+                && (view.manifest.indexes.iter()).any(|it| !is_committed(it.build_id))
+        })
+    }
 }
 
 #[derive(Clone)]
@@ -163,6 +173,18 @@ impl<B: Backend> Table<B> {
 
     pub fn is_stale(&self) -> bool {
         self.state.lock().activity.is_stale
+    }
+
+    pub fn is_merging_under_queries(&self) -> bool {
+        let state = self.state.lock();
+        let is_merge = |announcement: &Announcement<B>| match &announcement.content {
+            AnnouncedContent::Change(change) => match &**change {
+                Change::Compact(_, change) => matches!(**change, Change::AutoIndex(_)),
+                change => matches!(change, Change::AutoIndex(_)),
+            },
+            AnnouncedContent::Manifest(_) => false,
+        };
+        state.activity.is_queried_anywhere && state.announcements.values().any(is_merge)
     }
 
     /// Replaces the announcement of `transaction`.

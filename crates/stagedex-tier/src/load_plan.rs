@@ -1,6 +1,7 @@
 //! Decides which resources of a node's shards go to memory, to local disk, or nowhere.
 //!
-//! What searches of the committed version need comes first, so loading a change never evicts it.
+//! What searches of the committed version need comes first, so loading a change evicts it only
+//! where other owners keep serving it; see [`Demand::may_evict_shard`].
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,8 @@ pub(crate) struct Demand<S> {
     pub includes_columns: bool,
     /// Whether its new files came with the announcement.
     pub is_attached: bool,
+    /// Whether it may take the room of the other views of its shard, if it fits only without them.
+    pub may_evict_shard: bool,
 }
 
 impl<S> Demand<S> {
@@ -118,6 +121,43 @@ impl LoadPlan {
         capacity: Capacity,
         find_current: FindCurrent<'_>,
     ) -> Self {
+        let is_committed = |demand: &Demand<S>| demand.key.revision.is_none();
+        let plan = Self::place_demands(demands, capacity, find_current, is_committed);
+        let needs_eviction = |it: &Demand<S>| it.may_evict_shard && !plan.has_room(it);
+        let evicting_demands = demands.iter().filter(|it| needs_eviction(it));
+        let evicted_shards = Vec::from_iter(evicting_demands.map(|it| &it.key.shard));
+        if evicted_shards.is_empty() {
+            return plan;
+        }
+        let has_priority = |demand: &Demand<S>| {
+            if evicted_shards.contains(&&demand.key.shard) {
+                demand.may_evict_shard
+            } else {
+                is_committed(demand)
+            }
+        };
+        let evicting_plan = Self::place_demands(demands, capacity, find_current, has_priority);
+        let mut first_demands = demands.iter().filter(|it| has_priority(it));
+        if first_demands.all(|it| evicting_plan.has_room(it)) {
+            evicting_plan
+        } else {
+            plan
+        }
+    }
+
+    /// Whether searches of `demand` need no store.
+    fn has_room<S>(&self, demand: &Demand<S>) -> bool {
+        let is_optional = |it: &Resource<S>| it.kind == ResourceKind::Column || it.is_derived;
+        let mut resources = demand.resources.iter();
+        resources.all(|it| is_optional(it) || self.placements[&it.id].is_some())
+    }
+
+    fn place_demands<S>(
+        demands: &[Demand<S>],
+        capacity: Capacity,
+        find_current: FindCurrent<'_>,
+        has_priority: impl Fn(&Demand<S>) -> bool,
+    ) -> Self {
         let mut plan = Self {
             placements: BTreeMap::new(),
             free: Footprint {
@@ -126,10 +166,10 @@ impl LoadPlan {
             },
         };
         let mut columns = Vec::new();
-        let [committed, announced] = [false, true].map(|is_announced| {
+        let [committed, announced] = [true, false].map(|is_first| {
             let (mut resources, more_columns): (Vec<_>, Vec<_>) = demands
                 .iter()
-                .filter(|demand| demand.key.revision.is_some() == is_announced)
+                .filter(|demand| has_priority(demand) == is_first)
                 .flat_map(|demand| demand.resources.iter().filter(|it| demand.is_needed(it)))
                 .partition(|resource| resource.kind != ResourceKind::Column);
             columns.push(more_columns);
@@ -224,6 +264,7 @@ mod tests {
                 resources: resources.map(create_resource).into(),
                 includes_columns: true,
                 is_attached: false,
+                may_evict_shard: false,
             }
         };
         let capacity = Capacity {
@@ -280,6 +321,7 @@ mod tests {
             resources: resources.collect::<Vec<_>>().into(),
             includes_columns: true,
             is_attached: false,
+            may_evict_shard: false,
         }];
         let plan = |disk_bytes| {
             let capacity = Capacity {

@@ -144,7 +144,8 @@ impl<B: Backend> State<B> {
     fn has_demands(&self, demands: &[Demand<B::Source>]) -> bool {
         let get_identity = |demand: &Demand<_>| {
             let resources = Arc::as_ptr(&demand.resources).addr();
-            (demand.key.clone(), resources, demand.includes_columns)
+            let flags = (demand.includes_columns, demand.may_evict_shard);
+            (demand.key.clone(), resources, flags)
         };
         let own = self.demands.iter().map(get_identity);
         own.eq(demands.iter().map(get_identity))
@@ -299,13 +300,17 @@ impl<B: Backend> Loader<B> {
         keys.zip(state.progress.iter().cloned()).collect()
     }
 
-    /// Whether loading has ended for the latest version of all `shards`.
+    /// Whether loading has ended for the latest version of all `shards`, and no rebuild has evicted it.
     pub fn has_loaded(&self, shards: &[ShardKey]) -> bool {
         let state = self.state.lock();
         shards.iter().all(|shard| {
             let is_match = |it: &Demand<_>| it.key.revision.is_none() && it.key.shard == *shard;
             let index = state.demands.iter().position(is_match);
-            index.is_some_and(|index| state.progress[index].loading_count == 0)
+            let may_evict = |it: &Demand<_>| it.may_evict_shard && it.key.shard == *shard;
+            index.map(|index| &state.progress[index]).is_some_and(|it| {
+                it.loading_count == 0
+                    && !(it.is_search_resource_missing && state.demands.iter().any(may_evict))
+            })
         })
     }
 

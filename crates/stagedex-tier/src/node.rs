@@ -89,6 +89,7 @@ impl<B: Backend> Node<B> {
             assignment,
             statuses,
         };
+        ownership.update_evictable_shards(&view);
         self.loader.set_demands(ownership.list_demands(&view));
         let (progress, now) = (self.loader.get_progress(), self.environment().now());
         let served_shards = ownership.update_served_shards(&view, &progress, now);

@@ -1,6 +1,6 @@
 //! The shards that this node holds: its assigned ones, and those that it is handing over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +53,15 @@ impl<B: Backend> TierView<B> {
         })
     }
 
+    /// Returns the first half of the live owners of `shard`, if this node is in the second half.
+    fn list_preceding_owners(&self, shard: &ShardKey) -> Option<Vec<&Arc<NodeStatus>>> {
+        let owners = self.assignment.find_owners(shard)?.iter();
+        let owners = Vec::from_iter(owners.filter_map(|key| self.statuses.get_key_value(key)));
+        let (first, second) = owners.split_at(owners.len() / 2);
+        (!first.is_empty() && second.iter().any(|(key, _)| **key == self.own_key))
+            .then(|| first.iter().map(|&(_, status)| status).collect())
+    }
+
     /// Whether this node's share, and one replica of every assigned shard, has finished loading.
     pub fn is_ready(&self) -> bool {
         let is_shard_ready = |shard: ShardKey| match self.assignment.find_owners(&shard) {
@@ -101,9 +110,34 @@ struct HeldShard {
 #[derive(Default)]
 pub(crate) struct Ownership {
     held_shards: BTreeMap<ShardKey, HeldShard>,
+    /// The shards whose rebuild may evict their committed version here, since other owners serve it.
+    evictable_shards: BTreeSet<ShardKey>,
 }
 
 impl Ownership {
+    /// A shard becomes evictable when its rebuild is complete. It stays so during catch-up rounds, which
+    /// make the announcement partial, and while the other owners briefly lag behind a commit.
+    pub fn update_evictable_shards<B: Backend>(&mut self, tier: &TierView<B>) {
+        let previous_shards = std::mem::take(&mut self.evictable_shards);
+        for (table, views) in &tier.tables {
+            let announced = views.announced.values();
+            for view in announced.filter(|view| views.is_rebuild_in_place(view)) {
+                let is_evictable = |shard: &ShardKey| {
+                    let was_evictable = previous_shards.contains(shard);
+                    let is_serving = |it: &&Arc<NodeStatus>| match it.served_shards.get(shard) {
+                        Some(&state) => state != ShardState::PartlyLoaded,
+                        None => was_evictable && it.is_ready,
+                    };
+                    (was_evictable || !view.is_partial)
+                        && (tier.list_preceding_owners(shard))
+                            .is_some_and(|owners| owners.iter().all(is_serving))
+                };
+                let shards = iterate_shards(table, view.shard_count);
+                self.evictable_shards.extend(shards.filter(is_evictable));
+            }
+        }
+    }
+
     /// Returns what to load, in order of priority: a node keeps what it serves.
     pub fn list_demands<B: Backend>(&self, tier: &TierView<B>) -> Vec<Demand<B::Source>> {
         let is_owned = |shard: &ShardKey| {
@@ -116,11 +150,13 @@ impl Ownership {
             let (views, start) = (tier.tables.get(&table.name), demands.len());
             let is_attached =
                 |revision| views.is_some_and(|it| it.attached_revisions.contains(&revision));
+            let is_rebuild = |view| views.is_some_and(|it| it.is_rebuild_in_place(view));
             let views = views.iter().flat_map(|views| views.iterate_views());
             for (revision, view) in views.filter(|(_, view)| view.is_needed(table.is_queried)) {
                 let shards = iterate_shards(&table.name, view.shard_count).filter(is_owned);
                 demands.extend(shards.map(|shard| Demand {
                     resources: view.get_resources(shard.index).clone(),
+                    may_evict_shard: self.evictable_shards.contains(&shard) && is_rebuild(view),
                     key: DemandKey { shard, revision },
                     // Without queries, a commit need not wait for columns.
                     includes_columns: table.is_queried || revision.is_none(),

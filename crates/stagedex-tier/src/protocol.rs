@@ -150,6 +150,8 @@ pub(crate) struct ShardProgress {
     pub has_change: bool,
     /// Whether it has finished loading the rest of the shard too.
     pub is_ready: bool,
+    /// Whether it holds all of the committed version, but not all of the change.
+    pub loses_replica: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -163,6 +165,8 @@ pub(crate) struct Progress {
     pub is_stale: bool,
     /// For how long loads have been running without any increase of `loaded_bytes`.
     pub stall_duration: Duration,
+    /// Whether `auto_index` has announced a change of the table, which is queried.
+    pub is_merging: bool,
 }
 
 #[derive(Serialize, Deserialize)]

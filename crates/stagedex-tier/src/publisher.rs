@@ -24,7 +24,7 @@ use crate::peer::{Health, Peer};
 use crate::peers::{POLL_DURATION, Peers};
 use crate::placement::choose_shard_count;
 use crate::protocol::{PreparationState, PrepareRequest, Progress, Request, ShardKey};
-use crate::readiness::{Report, WaitReason, find_wait_reason};
+use crate::readiness::{Report, WaitReason, find_wait_reason, needs_backpressure};
 
 /// A node that loads more slowly than this for a lease timeout is not waited for.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
@@ -283,8 +283,8 @@ impl Announcement {
         peers.map(create_report).collect()
     }
 
-    /// Returns why the wait ended.
-    async fn wait_until_ready(&self) -> Result<&'static str> {
+    /// Returns why the wait ended. Backpressure delays the commit until `backpressure_deadline` at most.
+    async fn wait_until_ready(&self, backpressure_deadline: Duration) -> Result<&'static str> {
         let (peers, environment) = (&self.peers, self.peers.environment());
         let discovery = peers.discover_if_unlisted();
         let lease_timeout = peers.get_settings().lease_timeout;
@@ -297,14 +297,17 @@ impl Announcement {
         loop {
             let progressed = self.progressed.notified();
             let reports = self.collect_reports(&mut marks)?;
-            let Some(reason) = find_wait_reason(&reports) else {
+            let now = environment.now();
+            let is_delayed = now < backpressure_deadline && needs_backpressure(&reports);
+            let Some(reason) =
+                find_wait_reason(&reports).or(is_delayed.then_some(WaitReason::Merge))
+            else {
                 return Ok(if reports.is_empty() {
                     "no_node"
                 } else {
                     "ready"
                 });
             };
-            let now = environment.now();
             if reason != WaitReason::Assignment {
                 assignment_time = None;
             } else if now - *assignment_time.get_or_insert(now)
@@ -360,7 +363,13 @@ impl Publication for TierPublication {
         let Announcement { peers, table, .. } = &*self.announcement;
         let (environment, start_time) = (peers.environment(), peers.environment().now());
         self.announcement.set_change(&change, false);
-        let wait = self.announcement.wait_until_ready();
+        let mut backpressure_deadline = start_time;
+        if matches!(change, Change::Append(_) | Change::Update(_))
+            && !change.list_new_segments().is_empty()
+        {
+            backpressure_deadline += peers.get_settings().lease_timeout;
+        }
+        let wait = self.announcement.wait_until_ready(backpressure_deadline);
         let timeout = peers.get_settings().max_publish_wait;
         let outcome = environment.timeout(timeout, wait).await.transpose()?;
         if outcome.is_none() {

@@ -5,6 +5,8 @@ use crate::protocol::{NodeKey, PreparationState, Progress, ShardProgress};
 /// The ready replicas of a shard must carry its traffic at this utilization, after losing one. The
 /// rest of the cores is for the network and for loading.
 const MAX_UTILIZATION: f64 = 0.6;
+/// Above this, queries queue. Each further segment of a shard would make them more expensive.
+const SATURATED_UTILIZATION: f64 = 0.8;
 
 /// What a commit waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +14,7 @@ pub(crate) enum WaitReason {
     NoLiveNode,
     Assignment,
     Loading,
+    Merge,
 }
 
 impl WaitReason {
@@ -20,6 +23,7 @@ impl WaitReason {
             Self::NoLiveNode => "no_live_node",
             Self::Assignment => "assignment",
             Self::Loading => "loading",
+            Self::Merge => "merge",
         }
     }
 }
@@ -43,6 +47,17 @@ impl Report {
             _ => None,
         }
     }
+}
+
+/// Whether a write should wait for the table's running merge, because an owner is saturated.
+pub(crate) fn needs_backpressure(reports: &[Report]) -> bool {
+    reports.iter().any(|report| {
+        let mut shards = report.find_shards().into_iter().flat_map(|(_, it)| it);
+        !report.is_down
+            && report.progress.is_merging
+            && report.progress.utilization > SATURATED_UTILIZATION
+            && shards.any(|shard| shard.owners.contains(&report.key))
+    })
 }
 
 /// Returns `None` if the commit may proceed.
@@ -74,7 +89,7 @@ pub(crate) fn find_wait_reason(reports: &[Report]) -> Option<WaitReason> {
             live_count += 1;
             let is_ready = shard.is_some_and(|shard| shard.is_ready);
             let lacks_change = !report.is_stalled && !shard.is_some_and(|shard| shard.has_change);
-            ready_count += usize::from(is_ready);
+            ready_count += usize::from(is_ready && shard.is_some_and(|it| !it.loses_replica));
             if report.progress.is_stale {
                 is_stale_owner_loading |= lacks_change;
             } else {
@@ -113,6 +128,7 @@ mod tests {
                         owners: (0..4).map(NodeKey).collect(),
                         has_change: key < ready_count,
                         is_ready: key < ready_count,
+                        loses_replica: false,
                     }],
                 },
                 loaded_bytes: 0,

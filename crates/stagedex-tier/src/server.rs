@@ -126,6 +126,7 @@ impl<B: Backend> Node<B> {
             utilization: self.admission.measure_utilization(),
             is_stale: table.is_stale(),
             stall_duration: self.loader.measure_stall_duration(),
+            is_merging: table.is_merging_under_queries(),
         }))
     }
 
@@ -155,8 +156,10 @@ impl<B: Backend> Node<B> {
         };
         let (all_progress, mut shards) = (self.loader.get_progress(), Vec::new());
         for (shard, assigned) in iterate_shards(&table.name, preview.shard_count).zip(layout) {
-            let revision = Some(revision);
-            let progress = all_progress.get(&DemandKey { shard, revision });
+            let [committed, progress] = [None, Some(revision)].map(|revision| {
+                let shard = shard.clone();
+                all_progress.get(&DemandKey { shard, revision })
+            });
             if let Some(error) = progress.and_then(|progress| progress.damage.clone()) {
                 return PreparationState::Damaged(error);
             }
@@ -164,6 +167,8 @@ impl<B: Backend> Node<B> {
                 owners: assigned.owners.clone(),
                 has_change: progress.is_some_and(|progress| progress.loading_new_count == 0),
                 is_ready: progress.is_some_and(|progress| progress.loading_count == 0),
+                loses_replica: progress.is_some_and(|it| it.is_search_resource_missing)
+                    && committed.is_some_and(|it| !it.is_search_resource_missing),
             });
         }
         PreparationState::Assigned {

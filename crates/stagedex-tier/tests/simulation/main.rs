@@ -2,6 +2,7 @@
 
 mod admission;
 mod backend;
+mod capacity;
 mod cluster;
 mod events;
 mod hedging;

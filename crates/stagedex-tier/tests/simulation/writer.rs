@@ -149,6 +149,17 @@ impl Writer {
         change: Change,
     ) -> Result<()> {
         let publication = self.publisher.start_publication(table, transaction);
+        self.commit_change(table, transaction, change, publication)
+            .await
+    }
+
+    pub async fn commit_change(
+        &self,
+        table: &str,
+        transaction: TransactionId,
+        change: Change,
+        publication: Box<dyn Publication>,
+    ) -> Result<()> {
         publication.prepare_change(change.clone()).await?;
         let request = CommitRequest::new(transaction, change);
         let outcome = self.client.commit_and_close(table, request).await?;

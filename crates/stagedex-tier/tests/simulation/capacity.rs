@@ -1,0 +1,141 @@
+//! A tier without spare memory or threads slows builds and writers, and not queries.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use stagedex_core::{Schema, Segment};
+use stagedex_table::{Change, NewRows, Publisher, RowSegments, Settings, TransactionId};
+
+use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, SECOND};
+use crate::events::{count_read_bytes, warm_up};
+use crate::traffic::run_traffic;
+use crate::writer::{TABLE, Writer, run_scenario};
+
+/// A node has room for one such shard, but not for its rebuild too.
+const LARGE_SHARD_BYTES: u64 = NODE_MEMORY_BYTES / 10 * 6;
+const MAX_LATENCY: Duration = Duration::from_millis(30);
+
+#[test]
+fn rebuild_without_room_is_loaded_by_one_owner_at_a_time() {
+    run_scenario(async |cluster, writer| {
+        writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+        warm_up(cluster).await;
+        let read_bytes = count_read_bytes(cluster);
+        let rebuild = async {
+            let (transaction, change) = writer
+                .create_build(TABLE, 3, LARGE_SHARD_BYTES, "part")
+                .await;
+            let publication = writer.publisher.start_publication(TABLE, transaction);
+            publication.prepare_change(change.clone()).await.unwrap();
+            // A catch-up round for an append makes the announcement partial again.
+            publication.announce_change(change.clone());
+            writer.append_fragments(TABLE, 1).await;
+            cluster.simulation.sleep(15 * SECOND).await;
+            let commit = writer.commit_change(TABLE, transaction, change, publication);
+            commit.await.unwrap();
+        };
+        let report = run_traffic(cluster, &[TABLE], |_| true, rebuild).await;
+        // Queries that resolve the old version within one read of the head after the commit are cold.
+        assert!(
+            report.errors.is_empty() && report.cold_task_count <= 12,
+            "{report:?}"
+        );
+        assert_eq!(
+            count_read_bytes(cluster) - read_bytes,
+            6 * LARGE_SHARD_BYTES
+        );
+    });
+}
+
+#[test]
+fn owner_loads_the_served_version_again_after_a_withdrawn_rebuild() {
+    run_scenario(async |cluster, writer| {
+        writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+        warm_up(cluster).await;
+        let read_bytes = count_read_bytes(cluster);
+        let rebuild = async {
+            let (transaction, change) = writer
+                .create_build(TABLE, 3, LARGE_SHARD_BYTES, "part")
+                .await;
+            let publication = writer.publisher.start_publication(TABLE, transaction);
+            publication.prepare_change(change).await.unwrap();
+        };
+        let report = run_traffic(cluster, &[TABLE], |_| true, rebuild).await;
+        report.assert_undisturbed(MAX_LATENCY);
+        assert_eq!(
+            count_read_bytes(cluster) - read_bytes,
+            6 * LARGE_SHARD_BYTES
+        );
+    });
+}
+
+/// Runs `event` while 4 clients of each node send queries of 10 ms back to back.
+async fn saturate_nodes(cluster: &Cluster, event: impl Future<Output = ()>) {
+    let nodes = cluster.list_nodes();
+    let run_client = async |index: usize| {
+        loop {
+            let cpu_time = 10 * MILLISECOND;
+            let query = nodes[index % nodes.len()].run_query(TABLE, cpu_time, cpu_time);
+            query.await.unwrap().unwrap();
+        }
+    };
+    let run_event = async {
+        cluster.simulation.sleep(3 * SECOND).await;
+        event.await;
+    };
+    tokio::select! {
+        biased;
+        () = run_event => {}
+        _ = join_all((0..4 * nodes.len()).map(run_client)) => {}
+    }
+}
+
+/// Returns how long an append with a segment waits for the tier.
+async fn measure_append_wait(cluster: &Cluster, writer: &Writer, id: TransactionId) -> Duration {
+    let change = Change::Append(NewRows {
+        schema: Schema::new("id"),
+        fragments: Vec::new(),
+        segments: vec![RowSegments {
+            index_name: "index".into(),
+            build_id: id,
+            segments: vec![Segment::default()],
+        }],
+    });
+    let publication = writer.publisher.start_publication(TABLE, id);
+    let wait = async { publication.prepare_change(change).await.unwrap() };
+    cluster.measure_duration(wait).await
+}
+
+#[test]
+fn append_waits_for_a_running_merge_only_while_an_owner_is_saturated() {
+    run_scenario(async |cluster, writer| {
+        warm_up(cluster).await;
+        let (append_id, _) = writer.create_build(TABLE, 3, 0, "unused").await;
+        let (merge_id, _) = writer.create_build(TABLE, 3, 0, "unused").await;
+        let start_merge = async || {
+            let merge = writer.publisher.start_publication(TABLE, merge_id);
+            merge.announce_change(Change::AutoIndex(Vec::new()));
+            cluster.simulation.sleep(SECOND).await;
+            merge
+        };
+        let measure_wait = || measure_append_wait(cluster, writer, append_id);
+        let merge = start_merge().await;
+        assert!(measure_wait().await < SECOND);
+        saturate_nodes(cluster, async {
+            // A merge that never ends delays each append by one lease timeout.
+            let (wait, lease_timeout) = (measure_wait().await, Settings::default().lease_timeout);
+            assert!(
+                (lease_timeout..lease_timeout + SECOND).contains(&wait),
+                "{wait:?}"
+            );
+            let end_merge = async {
+                cluster.simulation.sleep(3 * SECOND).await;
+                drop(merge);
+            };
+            let (wait, ()) = futures::join!(measure_wait(), end_merge);
+            assert!((3 * SECOND..4 * SECOND).contains(&wait), "{wait:?}");
+            assert!(measure_wait().await < SECOND);
+        })
+        .await;
+    });
+}
