@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import io
 import json
+import os
 import re
 import signal
 import socket
@@ -17,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet
@@ -161,6 +163,14 @@ class Process:
 
     def resume(self):
         self.child.send_signal(signal.SIGCONT)
+
+    def restrict_to_cores(self, core_count):
+        """Make the threads of the process compete for cores, even on an idle machine."""
+        cores = sorted(os.sched_getaffinity(0))
+        selected = {cores[(self.child.pid + index) % len(cores)] for index in range(core_count)}
+        for thread in psutil.Process(self.child.pid).threads():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, selected)
 
     def is_ready(self):
         return self.send_request("GET", "/readyz", timeout=5).status == 200

@@ -2,6 +2,7 @@
 
 import random
 import time
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -69,10 +70,28 @@ def test_queries_of_many_small_data_files_stay_within_the_limit(testbed):
     run_concurrently(upload_part, range(1, part_count), 16)
     coordinator.send_post(f"{path}/commit", {"part_count": part_count}).require_success()
     node = testbed.start_query_node(memory_limit_mib=MIN_NODE_MEMORY_MIB)
+    # A thread that has finished its load must wait for a core, so that the next starts another.
+    node.restrict_to_cores(2)
     queries = [{}, {"text": "word7"}, {"vector": [1] * 8}, {"filter": "title = 'a'"}]
     statuses = {node.send_query(**query).status for query in queries}
     assert_within_memory_limit(node, 10)
     assert statuses == {200}
+
+
+@mark_known_issue("M7: the loads of small commits start threads, whose heaps stay resident")
+def test_small_commits_to_many_tables_stay_within_the_limit(testbed, small_node):
+    coordinator, rows = testbed.coordinator, create_products(0, 2000, 256)
+    names, indexes = list(map(str, range(64))), (VectorIndex("embedding"), TextIndex("title"))
+    small_node.restrict_to_cores(2)
+    run_concurrently(lambda name: coordinator.create_table(rows, *indexes, name=name), names)
+    query = {"text": "word5", "vector": [1] * 256, "columns": ["embedding"]}
+    for name in names:
+        path = f"/v1/tables/{name}"
+        testbed.repeat_call(1, partial(small_node.send_post, f"{path}/query", query))
+        for _ in range(2):
+            testbed.repeat_call(0.01, partial(coordinator.send_post, f"{path}/append", rows[:3]))
+    assert_within_memory_limit(small_node, 30)
+    assert small_node.is_running()
 
 
 @mark_known_issue("M8: batches of JSON Lines are sized by top-level columns", strict=True)
