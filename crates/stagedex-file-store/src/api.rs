@@ -129,7 +129,8 @@ impl S3 for Api {
         mut request: S3Request<PutObjectInput>,
     ) -> Response<PutObjectOutput> {
         let (body, content_length) = (request.input.body.take(), request.input.content_length);
-        let body = receive_body(&self.bucket, &mut request, body, content_length).await?;
+        let key = request.input.key.clone();
+        let body = receive_body(&self.bucket, &key, &mut request, body, content_length).await?;
         let input = request.input;
         let metadata = ObjectMetadata {
             key: input.key,
@@ -172,7 +173,9 @@ impl S3 for Api {
         let copy = move |bucket: &Bucket| {
             let (source, file) = bucket.open_object(&key.into())?;
             let size_bytes = source.metadata.size_bytes;
-            let mut body = bucket.create_file(size_bytes).map_err(convert_io_error)?;
+            let mut body = bucket
+                .create_file(&input.key, size_bytes)
+                .map_err(convert_io_error)?;
             io::copy(&mut file.take(size_bytes), &mut body.file).map_err(convert_io_error)?;
             let metadata = ObjectMetadata {
                 key: input.key,
@@ -249,7 +252,8 @@ impl S3 for Api {
         mut request: S3Request<UploadPartInput>,
     ) -> Response<UploadPartOutput> {
         let (body, content_length) = (request.input.body.take(), request.input.content_length);
-        let body = receive_body(&self.bucket, &mut request, body, content_length).await?;
+        let key = request.input.key.clone();
+        let body = receive_body(&self.bucket, &key, &mut request, body, content_length).await?;
         let input = request.input;
         let etag = ETag::Strong(body.etag.clone());
         self.uploads

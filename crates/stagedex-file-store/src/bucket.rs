@@ -14,7 +14,7 @@ use s3s::{S3Result, s3_error};
 use crate::directory::{Directory, TemporaryFile};
 use crate::error::convert_io_error;
 use crate::key_locks::KeyLocks;
-use crate::object::{Object, ObjectMetadata};
+use crate::object::{Object, ObjectMetadata, find_table_directory};
 
 /// Holds only objects that are durable.
 pub(crate) type Index = BTreeMap<String, Arc<Object>>;
@@ -106,20 +106,17 @@ impl Bucket {
         }
     }
 
-    /// Creates the file for a body of `size_bytes`. Large bodies may not use the reserve, so that
-    /// the small writes that abort a build and let cleanup free space succeed on a full disk.
-    pub fn create_file(&self, size_bytes: u64) -> io::Result<TemporaryFile> {
+    /// Creates the file for a body of `size_bytes` at `key`. Large bodies may not use the reserve, and
+    /// a table's small files only half of its bytes. The rest is for the records that drop a table,
+    /// abort a build and let cleanup free space on a full disk.
+    pub fn create_file(&self, key: &str, size_bytes: u64) -> io::Result<TemporaryFile> {
         const MAX_SMALL_SIZE: u64 = 256 << 10;
         if size_bytes > MAX_SMALL_SIZE {
-            let available_bytes = self.directory.get_available_bytes()?;
-            if available_bytes.saturating_sub(self.reserved_bytes) < size_bytes {
-                let message = format!(
-                    "the object has {size_bytes} bytes; {available_bytes} are free, and {} are \
-                     reserved",
-                    self.reserved_bytes
-                );
-                return Err(io::Error::new(io::ErrorKind::StorageFull, message));
-            }
+            self.directory
+                .check_free_space(size_bytes, self.reserved_bytes)?;
+        } else if find_table_directory(key) == Some("files") && !key.ends_with("/keep-alive") {
+            self.directory
+                .check_free_space(size_bytes, self.reserved_bytes / 2)?;
         }
         self.directory.create_temporary_file()
     }

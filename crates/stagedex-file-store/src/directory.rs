@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 
-use crate::object::{Object, ObjectMetadata};
+use crate::object::{Object, ObjectMetadata, Trailer, find_table_directory};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 const NUMBER_LENGTH: usize = 16;
+const MAX_RESERVED_INODE_COUNT: u64 = 4096;
 
 /// The path of a file that is removed on drop unless it has been committed.
 pub(crate) struct TemporaryPath(Option<PathBuf>);
@@ -100,9 +101,26 @@ impl Directory {
         Ok((directory, objects))
     }
 
-    pub fn get_available_bytes(&self) -> io::Result<u64> {
+    /// Fails if a new file of `size_bytes` would leave less than `reserved_bytes`, or take a reserved inode.
+    pub fn check_free_space(&self, size_bytes: u64, reserved_bytes: u64) -> io::Result<()> {
         let statistics = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        // A file system without a limit reports no inodes.
+        let reserved_inode_count = MAX_RESERVED_INODE_COUNT.min(statistics.f_files / 4);
+        let message = if available_bytes.saturating_sub(reserved_bytes) < size_bytes {
+            format!(
+                "the object has {size_bytes} bytes; {available_bytes} are free, and \
+                 {reserved_bytes} are reserved"
+            )
+        } else if statistics.f_favail < reserved_inode_count {
+            format!(
+                "{} inodes are free, and {reserved_inode_count} are reserved",
+                statistics.f_favail
+            )
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::new(io::ErrorKind::StorageFull, message))
     }
 
     pub fn create_temporary_file(&self) -> io::Result<TemporaryFile> {
@@ -171,17 +189,22 @@ fn scan_objects(path: &Path) -> io::Result<(Vec<Object>, u64)> {
             (Ok(_), TEMPORARY_SUFFIX) => fs::remove_file(&path)?,
             (Ok(sequence), "") => {
                 next_number = next_number.max(sequence + 1);
-                // Skipping the file would present a head as missing, or an older one as current.
-                let metadata = ObjectMetadata::read_trailer(&File::open(&path)?)?;
-                let metadata = metadata.ok_or_else(|| {
-                    let message = format!(
-                        "{} is damaged; restore it from a backup. Its key is unknown, and without \
-                         it a table may be lost",
-                        path.display()
-                    );
-                    io::Error::new(io::ErrorKind::InvalidData, message)
-                })?;
-                objects.push(Object { sequence, metadata });
+                match ObjectMetadata::read_trailer(&File::open(&path)?)? {
+                    Trailer::Valid(metadata) => objects.push(Object { sequence, metadata }),
+                    // A reader that misses such an object reports it as damaged.
+                    Trailer::Damaged(Some(key)) if find_table_directory(&key).is_some() => {
+                        tracing::error!(?path, ?key, "skipping a file whose trailer is damaged");
+                    }
+                    // Skipping it could present a head as missing, or an older one as current.
+                    Trailer::Damaged(_) => {
+                        let message = format!(
+                            "{} is damaged; restore it from a backup. Its key is unknown, and \
+                             without it a table may be lost",
+                            path.display()
+                        );
+                        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                    }
+                }
             }
             _ => {}
         }

@@ -89,7 +89,7 @@ impl Uploads {
         let parts = select_parts(&upload, listed_parts)?;
         let size_bytes = parts.iter().map(|part| part.size_bytes).sum();
         let concatenate = || -> io::Result<_> {
-            let mut body = bucket.create_file(size_bytes)?;
+            let mut body = bucket.create_file(key, size_bytes)?;
             for part in &parts {
                 io::copy(&mut part.path.open()?, &mut body.file)?;
             }

@@ -58,6 +58,23 @@ pub(crate) fn generate_etag(part_count: usize) -> String {
     format!("{:032x}-{part_count}", rand::random::<u128>())
 }
 
+/// Returns `files`, `logs` or `metadata` if `key` is in that directory of a Stagedex table.
+pub(crate) fn find_table_directory(key: &str) -> Option<&str> {
+    let segments: Vec<_> = key.split('/').collect();
+    let mut windows = segments[..segments.len() - 1].windows(3);
+    let is_head = segments.iter().nth_back(1) == Some(&"heads");
+    let window =
+        windows.rfind(|it| it[0] == "tables" && ["files", "logs", "metadata"].contains(&it[2]));
+    window.filter(|_| !is_head).map(|window| window[2])
+}
+
+/// What the end of an object's file holds.
+pub(crate) enum Trailer {
+    Valid(ObjectMetadata),
+    /// With the key, if one can be decoded. It may be damaged too.
+    Damaged(Option<String>),
+}
+
 impl ObjectMetadata {
     pub fn get_etag(&self) -> ETag {
         ETag::Strong(self.etag.clone())
@@ -72,25 +89,28 @@ impl ObjectMetadata {
         Ok(trailer)
     }
 
-    /// Returns `None` if the file does not end in a valid trailer.
-    pub fn read_trailer(file: &File) -> io::Result<Option<Self>> {
+    pub fn read_trailer(file: &File) -> io::Result<Trailer> {
         let Some(suffix_offset) = file.metadata()?.len().checked_sub(SUFFIX_LENGTH) else {
-            return Ok(None);
+            return Ok(Trailer::Damaged(None));
         };
         let mut suffix = [0; SUFFIX_LENGTH as usize];
         file.read_exact_at(&mut suffix, suffix_offset)?;
         let mut suffix = &suffix[..];
         let (length, hash) = (u64::from(suffix.get_u32_le()), suffix.get_u64_le());
-        if suffix != MAGIC || length > suffix_offset.min(MAX_METADATA_LENGTH) {
-            return Ok(None);
+        if length > suffix_offset.min(MAX_METADATA_LENGTH) {
+            return Ok(Trailer::Damaged(None));
         }
         let body_length = suffix_offset - length;
         let mut encoded = vec![0; length as usize];
         file.read_exact_at(&mut encoded, body_length)?;
-        if XxHash3_64::oneshot(&encoded) != hash {
-            return Ok(None);
+        if suffix == MAGIC
+            && XxHash3_64::oneshot(&encoded) == hash
+            && let Ok(metadata) = postcard::from_bytes::<Self>(&encoded)
+            && metadata.size_bytes == body_length
+        {
+            return Ok(Trailer::Valid(metadata));
         }
-        let metadata = postcard::from_bytes::<Self>(&encoded).ok();
-        Ok(metadata.filter(|metadata| metadata.size_bytes == body_length))
+        let key = postcard::take_from_bytes::<String>(&encoded).ok();
+        Ok(Trailer::Damaged(key.map(|(key, _)| key)))
     }
 }

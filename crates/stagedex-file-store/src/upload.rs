@@ -97,6 +97,7 @@ pub(crate) async fn discard_body(mut body: StreamingBlob) {
 
 pub(crate) async fn receive_body<T>(
     bucket: &Arc<Bucket>,
+    key: &str,
     request: &mut S3Request<T>,
     body: Option<StreamingBlob>,
     content_length: Option<i64>,
@@ -116,7 +117,7 @@ pub(crate) async fn receive_body<T>(
     }
     let mut body = body.unwrap_or_else(|| s3s::Body::empty().into());
     let mut digests = Digests::new(&request.headers, size_bytes);
-    let file = match write_body(bucket, &mut body, size_bytes, &mut digests).await {
+    let file = match write_body(bucket, key, &mut body, size_bytes, &mut digests).await {
         Ok(file) => file,
         Err(error) => {
             if error
@@ -142,6 +143,7 @@ pub(crate) async fn receive_body<T>(
 
 async fn write_body(
     bucket: &Arc<Bucket>,
+    key: &str,
     body: &mut StreamingBlob,
     size_bytes: u64,
     digests: &mut Digests,
@@ -166,8 +168,9 @@ async fn write_body(
                 "received {received_bytes} of {size_bytes} bytes"
             ));
         }
+        let key = key.to_owned();
         let write = bucket.run_io(move |bucket| {
-            let mut file = file.map_or_else(|| bucket.create_file(size_bytes), Ok)?;
+            let mut file = file.map_or_else(|| bucket.create_file(&key, size_bytes), Ok)?;
             file.append(&chunks)?;
             Ok(file)
         });
