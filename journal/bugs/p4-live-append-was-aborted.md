@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Cost.** Racing first parts that imply different schemas are encoded twice.
 
-**Left.** A keep-alive whose write was throttled is lost if the leader then changes.
+See also [the throttled keep-alive](p4-throttled-keep-alive.md).

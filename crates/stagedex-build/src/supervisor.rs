@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,6 +26,8 @@ use crate::term::{MAX_CONCURRENT_TABLE_COUNT, Term};
 use crate::{BuildRequest, CoordinatorOptions};
 
 const MAX_AUTO_INDEX_FAILURE_DELAY: Duration = Duration::from_mins(10);
+/// A table whose takeover or cleanup takes longer no longer counts against the limit of tables.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) fn start_term(
     store: &Store,
@@ -87,6 +90,21 @@ struct MaintenancePermits {
     cleanup: Semaphore,
 }
 
+/// Runs `work` once one of `permits` is free, and holds that for at most [`MAX_PERMIT_DURATION`].
+async fn run_with_permit<T>(term: &Term, permits: &Semaphore, work: impl Future<Output = T>) -> T {
+    let permit = permits.acquire().await;
+    let mut work = pin!(work);
+    let output = term
+        .environment
+        .timeout(MAX_PERMIT_DURATION, &mut work)
+        .await;
+    drop(permit);
+    match output {
+        Some(output) => output,
+        None => work.await,
+    }
+}
+
 /// Starts one [`maintain_table`] for each table, so that no table waits for a slow or failing one.
 async fn maintain_tables(term: Arc<Term>) -> Infallible {
     let permits = Arc::new(MaintenancePermits {
@@ -117,14 +135,12 @@ async fn maintain_table(
     permits: Arc<MaintenancePermits>,
 ) -> Infallible {
     let take_over_table = || async {
-        let _permit = permits.takeover.acquire().await;
         match term.leader.read_table_name(&head_path).await? {
             Some(table) => fence_and_repair_table(&term, &table).await.map(|()| true),
             None => Ok(false),
         }
     };
     let run_pass = || async {
-        let _permit = permits.cleanup.acquire().await;
         match term.leader.read_table_name(&head_path).await {
             Ok(Some(table)) => drop(clean_table(&term, table, false).await),
             Ok(None) => {}
@@ -134,13 +150,15 @@ async fn maintain_table(
     let mut is_taken_over = false;
     loop {
         if !is_taken_over {
-            match retry_until_available(&term.environment, take_over_table).await {
+            let attempt = || run_with_permit(&term, &permits.takeover, take_over_table());
+            match retry_until_available(&term.environment, attempt).await {
                 Ok(has_head) => is_taken_over = has_head,
                 Err(error) => tracing::error!(head_path, %error, "cannot take over a table"),
             }
         }
         let interval = term.options.settings.cleanup_interval;
-        join(term.environment.sleep(interval), run_pass()).await;
+        let pass = run_with_permit(&term, &permits.cleanup, run_pass());
+        join(term.environment.sleep(interval), pass).await;
     }
 }
 

@@ -41,7 +41,9 @@ pub use client::TransactionClient;
 pub use format::{ManifestDelta, ManifestLoader};
 pub use identifiers::{Fingerprint, FingerprintHasher, ObjectId, TransactionId, VersionId};
 pub use layout::{TABLE_PREFIX, TableLayout, TableObject, validate_table_name};
-pub use leader::{BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, TableState};
+pub use leader::{
+    BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, MAX_RESERVATION_DURATION, TableState,
+};
 pub use message::{
     OpenTransaction, TableClient, TableCommand, TableRequest, TableResponse, TransactionStatus,
 };

@@ -2,6 +2,7 @@
 
 mod archive;
 mod format_1;
+mod lineage;
 mod loader;
 mod manifest;
 mod metadata;

@@ -96,6 +96,7 @@ pub(super) async fn run_pass(
         .ages
         .record_listing(expiring_objects, listing_interval);
     let before = table.read_snapshot().await?;
+    check_lineage(table, &before, &objects)?;
     state.observe_head(&before.stored.head, store.environment().now());
 
     let planner = Planner {
@@ -161,6 +162,22 @@ pub(super) async fn run_pass(
     Ok(report)
 }
 
+/// Fails, and makes new transactions fail, if `objects` show that the head is an older copy. The files
+/// of the commits that it lacks would count as garbage.
+fn check_lineage(table: &TableHandle, snapshot: &Snapshot, objects: &[ObjectInfo]) -> Result<()> {
+    let metadata = &table.metadata;
+    let paths = metadata.find_foreign_objects(&snapshot.stored.head, &snapshot.archive, objects);
+    let error = paths.first().map(|path| {
+        metadata.create_older_head_error(&format!(
+            "{} objects are of writes that it lacks, such as {}",
+            paths.len(),
+            metadata.store.get_bucket_key(path)
+        ))
+    });
+    table.lineage_error.lock().clone_from(&error);
+    error.map_or(Ok(()), Err)
+}
+
 /// Makes the decisions that depend on the ages of objects.
 struct Planner<'a> {
     table: &'a TableHandle,
@@ -174,11 +191,15 @@ impl Planner<'_> {
         let settings = &self.table.context.settings;
         let mut plan = CleanupPlan::default();
 
+        let keep_alives = &self.table.keep_alives;
+        let stored_timeout = settings
+            .orphan_timeout
+            .saturating_add(keep_alives.stored_lag);
         let checks = self
             .list_writers()
             .into_iter()
             .map(|(id, path)| async move {
-                let is_unresponsive = self.is_older(&path, settings.orphan_timeout).await?;
+                let is_unresponsive = self.is_older(&path, stored_timeout).await?;
                 Ok(is_unresponsive.then_some(id))
             });
         let unresponsive_transactions = map_concurrently(checks).await?.into_iter().flatten();
@@ -209,12 +230,9 @@ impl Planner<'_> {
             }
         }
 
-        // The listing may predate a keep-alive, and a store may have throttled the write of one.
+        // The listing may predate a keep-alive.
         let now = self.table.metadata.store.environment().now();
-        let mut keep_alive_times = self.table.keep_alive_times.lock();
-        keep_alive_times.retain(|_, time| now.saturating_sub(*time) < settings.orphan_timeout);
-        plan.unresponsive_transactions
-            .retain(|id| !keep_alive_times.contains_key(id));
+        keep_alives.remove_live_writers(&mut plan.unresponsive_transactions, now);
         Ok(plan)
     }
 
@@ -234,7 +252,8 @@ impl Planner<'_> {
     async fn start_orphan_timers(&self) -> Result<()> {
         let writers = self.list_writers().into_iter();
         let new_writers = writers.filter(|(_, path)| !self.ages.is_listed(path));
-        let writes = new_writers.map(|(id, _)| self.table.record_keep_alive(id));
+        let store = &self.table.metadata.store;
+        let writes = new_writers.map(|(_, path)| async move { store.touch_record(&path).await });
         map_concurrently(writes).await.map(drop)
     }
 

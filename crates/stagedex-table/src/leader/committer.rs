@@ -280,6 +280,14 @@ impl Committer {
         if stored.version.is_none() {
             self.check_name_is_unused().await?;
         }
+        let known = &cached.stored.head;
+        if head.sequence < known.sequence
+            || head.next_transaction_number < known.next_transaction_number
+            || head.next_serial < known.next_serial
+        {
+            let evidence = format!("this leader has seen sequence number {}", known.sequence);
+            return Err(self.metadata.create_older_head_error(&evidence));
+        }
         let latest = match head.latest {
             _ if head.latest == cached.stored.head.latest => cached.latest.clone(),
             Some(latest) => {
@@ -313,7 +321,7 @@ impl Committer {
         }
         let cause = format!(
             "it does not exist, but table {table:?} has objects below {}/; do not put back \
-             an older head, with which cleanup deletes later commits; restore a whole backup to \
+             an older head, which lacks the later commits; restore a whole backup to \
              an empty prefix, or stop all nodes and delete those objects to discard the table",
             store.get_bucket_key(&layout.get_prefix())
         );

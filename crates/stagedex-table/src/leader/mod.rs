@@ -4,6 +4,7 @@ mod ages;
 mod batch;
 mod cleanup;
 mod committer;
+mod keep_alives;
 mod references;
 mod reservation;
 
@@ -22,6 +23,8 @@ use self::batch::Snapshot;
 use self::cleanup::CleanupState;
 pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
+use self::keep_alives::KeepAlives;
+pub use self::reservation::MAX_RESERVATION_DURATION;
 use crate::format::{MetadataStore, list_head_paths, read_listed_head};
 use crate::{
     Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher, Operation, Publisher,
@@ -104,8 +107,9 @@ struct TableHandle {
     last_snapshot: watch::Receiver<Option<Snapshot>>,
     /// Held for a whole cleanup pass.
     cleanup: tokio::sync::Mutex<CleanupState>,
-    /// The monotonic time of each writer's last keep-alive to this leader.
-    keep_alive_times: Mutex<BTreeMap<TransactionId, Duration>>,
+    keep_alives: KeepAlives,
+    /// Set while the last cleanup pass has found objects that are newer than the head.
+    lineage_error: Mutex<Option<Error>>,
 }
 
 impl TableHandle {
@@ -127,11 +131,6 @@ impl TableHandle {
 
     async fn read_snapshot(&self) -> Result<Snapshot> {
         Ok(self.execute(Command::Inspect).await?.snapshot)
-    }
-
-    async fn record_keep_alive(&self, id: TransactionId) -> Result<()> {
-        let path = self.metadata.layout.get_keep_alive_path(id);
-        self.metadata.store.touch_record(&path).await
     }
 }
 
@@ -202,12 +201,16 @@ impl Leader {
             }
             _ => self.find_table(&table).await?,
         };
+        if let TableCommand::Open { .. } = command
+            && let Some(error) = handle.lineage_error.lock().clone()
+        {
+            return Err(error);
+        }
         let is_keep_alive = matches!(command, TableCommand::KeepAlive(_));
         let response = handle.execute_request(command).await?;
         if is_keep_alive && let TableResponse::Status(TransactionStatus::Open(open)) = &response {
-            let (id, now) = (open.transaction.id, self.context.store.environment().now());
-            handle.keep_alive_times.lock().insert(id, now);
-            handle.record_keep_alive(id).await?;
+            let (keep_alives, id) = (&handle.keep_alives, open.transaction.id);
+            keep_alives.record_keep_alive(&handle.metadata, id).await?;
         }
         Ok(response)
     }
@@ -343,7 +346,8 @@ impl Leader {
             sender,
             last_snapshot,
             cleanup: tokio::sync::Mutex::default(),
-            keep_alive_times: Mutex::default(),
+            keep_alives: KeepAlives::new(self.context.settings.orphan_timeout),
+            lineage_error: Mutex::default(),
         });
         tables.insert(table.into(), handle.clone());
         Ok(handle)

@@ -11,7 +11,8 @@ use crate::{Head, TransactionId};
 
 /// The time that a dead writer costs the others. It doubles for a writer that needed more.
 const INITIAL_DURATION: Duration = Duration::from_secs(1);
-const MAX_DURATION: Duration = Duration::from_secs(8);
+/// The longest time for which other writers wait for one that was stale.
+pub const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Reservation {
@@ -32,7 +33,7 @@ impl Reservation {
         let duration = self
             .durations
             .entry(id)
-            .and_modify(|duration| *duration = MAX_DURATION.min(*duration * 2))
+            .and_modify(|duration| *duration = MAX_RESERVATION_DURATION.min(*duration * 2))
             .or_insert(INITIAL_DURATION);
         self.holder = Some((id, now + *duration));
     }

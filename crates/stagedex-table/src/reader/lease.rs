@@ -175,9 +175,12 @@ impl VersionLease {
         Ok(())
     }
 
-    /// Returns the error of each damaged object of the table's archive of versions and outcomes.
+    /// Returns the error of each damaged object of the table's archive of versions and outcomes,
+    /// and one for each object that shows that the head is an older copy.
     pub async fn verify_archive(&self) -> Result<Vec<Error>> {
-        self.pins.metadata.verify_archive().await
+        let mut errors = self.pins.metadata.verify_archive().await?;
+        errors.extend(self.pins.metadata.verify_lineage().await?);
+        Ok(errors)
     }
 
     async fn run_renewals(&self) -> Infallible {

@@ -360,17 +360,95 @@ fn sweep_is_exact_around_restores_pins_and_dry_runs() {
 }
 
 #[test]
-fn sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head() {
+fn running_leader_refuses_an_older_copy_of_the_head() {
     run_scenario(async |cluster| {
-        let head = cluster.get_head();
+        let older_head = cluster.get_head();
         cluster.append_rows(1).await;
         cluster.run_cleanup().await;
         let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
-        store.put_record(&path, &head).await.unwrap();
+        let (newest_head, paths) = (cluster.get_head(), cluster.list_paths());
+        store.put_record(&path, &older_head).await.unwrap();
+        check_older_head_is_refused(&cluster).await;
+        assert_eq!(
+            (cluster.get_head(), cluster.list_paths()),
+            (older_head, paths)
+        );
+
+        store.put_record(&path, &newest_head).await.unwrap();
         cluster.append_rows(1).await;
         cluster.run_cleanup().await;
-        let file = cluster.load_latest().await.fragments[0].file.clone();
-        assert!(cluster.has_object(&file.path));
+        assert_eq!(cluster.load_latest().await.count_live_rows(), 2);
+    });
+}
+
+async fn check_older_head_is_refused(cluster: &Cluster) {
+    let path = cluster.layout.get_head_path();
+    let expected = ErrorKind::DamagedFile { path };
+    let pass = cluster.get_coordinator().spawn_cleanup(false).await;
+    assert_eq!(get_error_kind(pass.unwrap()), expected);
+    let request = OpenRequest::new(Operation::Append, None);
+    let status = cluster.client.open(TABLE, request).await;
+    assert_eq!(get_error_kind(status), expected);
+}
+
+/// The writes before the first pass reuse the numbers of the later commits. 40 reach the archive.
+#[test]
+fn sweep_keeps_the_commits_that_an_older_copy_of_the_head_lacks() {
+    for racing_write_count in [0, 5, 40] {
+        run_scenario(async |cluster| {
+            let older_head = cluster.get_head();
+            cluster.append_rows(1).await;
+            cluster.append_rows(1).await;
+            let fragments = cluster.load_latest().await.fragments.clone();
+            let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+            store.put_record(&path, &older_head).await.unwrap();
+            cluster.start_leader(create_settings());
+            for _ in 0..racing_write_count {
+                cluster.append_rows(1).await;
+            }
+            let paths = cluster.list_paths();
+            for _ in 0..2 {
+                check_older_head_is_refused(&cluster).await;
+                cluster.simulation.sleep(HOUR * 3).await;
+                cluster.start_leader(create_settings());
+            }
+            check_older_head_is_refused(&cluster).await;
+            assert_eq!(cluster.list_paths(), paths);
+
+            let (_, reader) = cluster.start_reader();
+            let lease = reader.resolve_version(TABLE, ReadTarget::Strong, MINUTE);
+            let errors = lease.await.unwrap().verify_archive().await.unwrap();
+            for path in &paths {
+                if errors.iter().any(|error| error.message.contains(path)) {
+                    cluster.simulation.object_store().remove_object(path);
+                }
+            }
+            assert!(
+                fragments
+                    .iter()
+                    .all(|it| !cluster.has_object(&it.file.path))
+            );
+            cluster.run_cleanup().await;
+            cluster.append_rows(1).await;
+            cluster.run_cleanup().await;
+            let row_count = cluster.load_latest().await.count_live_rows();
+            assert_eq!(row_count, racing_write_count + 1);
+        });
+    }
+}
+
+#[test]
+fn keep_alive_that_shares_an_earlier_write_gets_its_whole_timeout() {
+    run_scenario(async |cluster| {
+        let request = cluster.prepare_append(1).await;
+        let keep_alive = || cluster.client.keep_alive(TABLE, request.transaction);
+        keep_alive().await.unwrap();
+        cluster.simulation.sleep(SECOND * 3 / 2).await;
+        keep_alive().await.unwrap();
+        cluster.start_leader(create_settings());
+        cluster.simulation.sleep(MINUTE * 30 - SECOND / 4).await;
+        assert_eq!(cluster.run_cleanup().await.aborted_transactions, []);
+        cluster.commit_transaction(request).await.unwrap();
     });
 }
 

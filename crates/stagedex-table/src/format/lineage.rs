@@ -1,0 +1,73 @@
+//! Finds the objects that prove that a head was replaced by an older copy.
+//!
+//! An object is written only after the head that assigned its number, and a transaction's number has
+//! one id. New writes can reuse the numbers of the lost ones, but their outcomes then show the other
+//! ids. Only cleanup removes an outcome, and it stops at this evidence.
+
+use std::collections::BTreeMap;
+
+use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_storage::ObjectInfo;
+
+use super::{Archive, MetadataStore, StoredHead};
+use crate::{Head, TableObject};
+
+impl MetadataStore {
+    /// Returns the paths of those `objects` that neither `head` nor its predecessors can have caused.
+    /// `head` must have been read after the listing.
+    pub fn find_foreign_objects<'a>(
+        &self,
+        head: &Head,
+        archive: &Archive,
+        objects: &'a [ObjectInfo],
+    ) -> Vec<&'a str> {
+        let outcomes = (archive.build_outcomes.iterate_entries())
+            .chain(archive.other_outcomes.iterate_entries())
+            .chain(&head.recent_outcomes);
+        let request_ids: BTreeMap<u64, u64> = (outcomes.map(|outcome| &outcome.transaction.id))
+            .chain(head.transactions.keys())
+            .map(|id| (id.number, id.request_id))
+            .collect();
+        let is_foreign = |path: &&str| match self.layout.parse_path(path) {
+            // The next sequence number may be that of a swap that has failed or is in flight.
+            Some(TableObject::Metadata(id)) => id.sequence > head.sequence + 1,
+            Some(TableObject::File(id, _) | TableObject::Log(id)) => {
+                id.number >= head.next_transaction_number
+                    || (request_ids.get(&id.number)).is_some_and(|&known| known != id.request_id)
+            }
+            None => false,
+        };
+        let paths = objects.iter().map(|object| object.path.as_str());
+        paths.filter(is_foreign).collect()
+    }
+
+    /// `evidence` says what is newer than the head.
+    pub fn create_older_head_error(&self, evidence: &str) -> Error {
+        let cause = format!(
+            "it is an older copy, since {evidence}; stop all nodes, and put back the newest head \
+             of table {:?}, or move away the objects that `verify` lists to discard the later writes",
+            self.table
+        );
+        Error::damaged_file(&self.layout.get_head_path(), cause)
+    }
+
+    /// Returns an error for each result of [`Self::find_foreign_objects`].
+    pub async fn verify_lineage(&self) -> Result<Vec<Error>> {
+        let objects = &self.store.list(&self.layout.get_prefix()).await?;
+        let read = |stored: StoredHead| async move {
+            let archive = Archive::default().reload(self, &stored.head).await?;
+            Ok(self.find_foreign_objects(&stored.head, &archive, objects))
+        };
+        let paths = match self.read_with_head(None, read).await {
+            // `verify_archive` reports it.
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Vec::new(),
+            result => result?,
+        };
+        let create_error = |path| {
+            let key = self.store.get_bucket_key(path);
+            let cause = format!("it is an older copy, since {key} is of a write that it lacks");
+            Error::damaged_file(&self.layout.get_head_path(), cause)
+        };
+        Ok(paths.into_iter().map(create_error).collect())
+    }
+}
