@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use stagedex_core::{
     DerivedFile, Error, ErrorKind, FileRef, FileSource, Fragment, FragmentId, FragmentSlice, Key,
-    Result,
+    Result, split_by_bytes,
 };
 use twox_hash::XxHash3_64;
 
@@ -18,6 +18,8 @@ pub const KEY_LOOKUP_ENCODING: &str = "key-hashes";
 /// An entry has the number of its row in these low bits, and the hash of its key in the others.
 const ROW_MASK: u64 = (1 << 26) - 1;
 pub const MAX_KEY_LOOKUP_ROW_COUNT: u64 = ROW_MASK;
+/// A thread scans small fragments of up to this many rows together, so that their reads overlap.
+const SCAN_ROW_COUNT: u64 = 100_000;
 const WORD_BYTES: u64 = 8;
 /// The entries of one checksum block.
 const BLOCK_LENGTH: u64 = 8192;
@@ -87,12 +89,16 @@ pub fn encode_key_lookup(
         Vec::with_capacity(row_count + row_count / BLOCK_LENGTH as usize + 2 * fragments.len() + 2);
     words.resize(row_count, 0);
     let (mut directory, mut outputs, mut rest) = (Vec::new(), Vec::new(), &mut words[..]);
-    for fragment in fragments {
+    for group in split_by_bytes(fragments, SCAN_ROW_COUNT, |it| it.row_count.into()) {
         let first_row = (row_count - rest.len()) as u64;
-        directory.extend([hash_path(fragment), first_row]);
+        let mut end_row = first_row;
+        for fragment in group {
+            directory.extend([hash_path(fragment), end_row]);
+            end_row += u64::from(fragment.row_count);
+        }
         let entries;
-        (entries, rest) = rest.split_at_mut(fragment.row_count as usize);
-        outputs.push((fragment, first_row, entries));
+        (entries, rest) = rest.split_at_mut((end_row - first_row) as usize);
+        outputs.push((group, first_row, entries));
     }
     let hash_rows = |fragments: &[Arc<Fragment>], first_row: u64, entries: &mut [u64]| {
         let slices = Vec::from_iter(fragments.iter().cloned().map(FragmentSlice::from));
@@ -115,9 +121,7 @@ pub fn encode_key_lookup(
     if is_parallel {
         outputs
             .into_par_iter()
-            .try_for_each(|(fragment, first_row, entries)| {
-                hash_rows(std::slice::from_ref(fragment), first_row, entries)
-            })?;
+            .try_for_each(|(group, first_row, entries)| hash_rows(group, first_row, entries))?;
         words.par_sort_unstable();
     } else {
         hash_rows(fragments, 0, &mut words)?;

@@ -8,6 +8,7 @@ use stagedex_core::{DeletionFile, FileRef, Fragment, FragmentId, Result, RowAddr
 use stagedex_storage::EncodedFile;
 use stagedex_table::Manifest;
 
+use crate::key_set::KeyMatch;
 use crate::transaction::WriteTransaction;
 
 const CONCURRENT_DELETION_FILE_COUNT: usize = 32;
@@ -32,6 +33,14 @@ pub(crate) fn insert_row(rows: &mut RowOffsets, address: RowAddress) {
     rows.entry(address.fragment_id())
         .or_default()
         .insert(address.offset());
+}
+
+pub(crate) fn collect_stored_rows(matches: &[KeyMatch]) -> RowOffsets {
+    let mut rows = RowOffsets::new();
+    for found in matches {
+        insert_row(&mut rows, found.stored);
+    }
+    rows
 }
 
 /// The rows of the table that a transaction deletes.

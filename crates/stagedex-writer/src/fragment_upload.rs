@@ -10,7 +10,7 @@ use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{NewFragment, NewRows, TransactionId};
 use tokio::sync::mpsc;
 
-use crate::key_set::KeyBudget;
+use crate::key_budget::KeyBudget;
 use crate::omitted_values::OmittedValues;
 use crate::row_segments::IndexTargets;
 use crate::slots::Slot;
@@ -131,7 +131,7 @@ impl WriteTransaction<'_> {
         let part_bytes = compute_part_bytes(self.limits.options.fragment_bytes);
         let parts = self.inspect_input(input, move |input| input.split_parts(part_bytes));
         let (parts, manifest) = futures::try_join!(parts, self.load_base_manifest())?;
-        let targets = Arc::new(IndexTargets::new(manifest));
+        let targets = Arc::new(self.create_index_targets(manifest));
         let uploads = stream::iter((input_index as usize..).zip(parts)).map(|(position, part)| {
             let encoder = self.create_encoder(schema, &targets, position, key_budget.clone());
             let input = input.clone();

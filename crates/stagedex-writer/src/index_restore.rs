@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use stagedex_core::{Error, Fragment, Result};
+use stagedex_core::{Error, Fragment, IndexKind, Result};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Index, IndexRestore, Manifest, NewIndex,
     Outcome, VersionLease,
@@ -18,6 +18,8 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The leader delays other writers after each stale commit, so two rounds usually suffice.
 const MAX_ROUND_COUNT: usize = 32;
 const CONCURRENT_DELETION_READ_COUNT: usize = 32;
+/// `auto_index` compacts only fragments with fewer rows.
+const MIN_STABLE_ROW_COUNT: u64 = 16_384;
 
 impl WriteTransaction<'_> {
     pub async fn commit_index_restore(
@@ -52,9 +54,12 @@ impl WriteTransaction<'_> {
             .writer
             .publisher
             .start_publication(self.table, self.id());
+        let mut is_new_plan = true;
         for _ in 0..MAX_ROUND_COUNT {
             let preview = restore.preview_manifest(self.id(), source, &latest)?;
-            self.cover_fragments(&mut restore, &preview).await?;
+            if is_new_plan || !self.rebase_timer.lock().is_starving {
+                self.cover_fragments(&mut restore, &preview).await?;
+            }
             let preview = restore.preview_manifest(self.id(), source, &latest)?;
             publication
                 .prepare_change(create_announcement(&latest, &preview))
@@ -73,6 +78,7 @@ impl WriteTransaction<'_> {
                 }
                 CommitResponse::Stale { latest: record }
                 | CommitResponse::StaleSegments { latest: record } => {
+                    self.record_stale_commit();
                     latest = self
                         .writer
                         .loader
@@ -81,7 +87,8 @@ impl WriteTransaction<'_> {
                 }
             }
             // A restore may have revived rows that the new segments omit too.
-            if latest.restore_version > restore.evaluated_version {
+            is_new_plan = latest.restore_version > restore.evaluated_version;
+            if is_new_plan {
                 restore = self.plan_index_restore(source, &latest).await?;
             } else {
                 restore.rebase(source, &previous, &latest);
@@ -150,24 +157,27 @@ impl WriteTransaction<'_> {
         Ok(())
     }
 
-    /// Returns the shard index and the fragments of each segment that `index` lacks.
+    /// Returns the shard index and the fragments of each segment that `index` lacks. A compaction
+    /// discards the text segments of its sources, so small fragments get none with large ones.
     fn group_uncovered_fragments(
         &self,
         manifest: &Manifest,
         index: &Index,
     ) -> Vec<(u32, Vec<Arc<Fragment>>)> {
         let coverage = index.compute_coverage();
-        let mut shards = BTreeMap::<u32, Vec<_>>::new();
+        let mut shards = BTreeMap::<(u32, bool), Vec<_>>::new();
+        let is_text = matches!(index.spec.kind, IndexKind::Text { .. });
         for (fragment, shard_index) in manifest.fragments.iter().zip(manifest.assign_shards()) {
             if !coverage.contains(fragment.id) {
+                let is_small = is_text && fragment.count_live_rows() < MIN_STABLE_ROW_COUNT;
                 shards
-                    .entry(shard_index)
+                    .entry((shard_index, is_small))
                     .or_default()
                     .push(fragment.clone());
             }
         }
         let mut groups = Vec::new();
-        for (shard_index, fragments) in shards {
+        for ((shard_index, _), fragments) in shards {
             let chunks = self.split_segments(index, &manifest.schema, &fragments);
             groups.extend(
                 chunks

@@ -1,49 +1,7 @@
 //! The keys of an upsert or an update, and the search for the rows that they replace.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use arrow_array::Array;
-use arrow_array::cast::AsArray;
-use stagedex_core::{Error, ErrorKind, FragmentSlice, Key, Result, RowAddress};
+use stagedex_core::{FragmentSlice, Key, Result, RowAddress};
 use stagedex_index::{KeyColumn, KeyColumnBuilder, RowSource};
-
-/// The memory that one key takes while it is collected and sorted, apart from its text.
-const KEY_OVERHEAD_BYTES: u64 = 40;
-
-/// Bounds the memory of an upsert's keys. Clones share the budget.
-#[derive(Clone)]
-pub(crate) struct KeyBudget {
-    max_bytes: u64,
-    used_bytes: Arc<AtomicU64>,
-}
-
-impl KeyBudget {
-    pub fn new(max_bytes: u64) -> Self {
-        let used_bytes = Arc::default();
-        Self {
-            max_bytes,
-            used_bytes,
-        }
-    }
-
-    pub fn charge_keys(&self, keys: &dyn Array) -> Result<()> {
-        let lengths = keys
-            .as_string_view_opt()
-            .into_iter()
-            .flat_map(|keys| keys.lengths());
-        let bytes =
-            keys.len() as u64 * KEY_OVERHEAD_BYTES + 2 * lengths.map(u64::from).sum::<u64>();
-        if self.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= self.max_bytes {
-            return Ok(());
-        }
-        let message = format!(
-            "the keys of the rows need more than {} bytes of memory; split it into smaller requests",
-            self.max_bytes
-        );
-        Err(Error::new(ErrorKind::TooLarge, message))
-    }
-}
 
 /// A row of the table, and the last row of the request that has its key.
 #[derive(Clone, Copy)]

@@ -6,8 +6,10 @@
 mod body;
 mod commit;
 mod deletion_files;
+mod edit_queues;
 mod fragment_upload;
 mod index_restore;
+mod key_budget;
 mod key_lookups;
 mod key_set;
 mod limits;

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use crate::key_budget::KeyMemory;
 use crate::slots::{SMALL_INPUT_BYTES, Slots};
 
 /// The default decoded size of a fragment.
@@ -13,6 +14,10 @@ pub const FRAGMENT_BYTES: u64 = 120 << 20;
 const FRAGMENT_COPY_COUNT: u64 = 6;
 /// Above the size below which a rebuild merges fragments.
 const MIN_FRAGMENT_BYTES: u64 = 36 << 20;
+/// A request takes this much for its keys, its filter or its scan without waiting for larger ones.
+pub(crate) const MAX_UNRESERVED_BYTES: u64 = 1 << 20;
+/// Each search occupies one of Tokio's 512 blocking threads, which also resolve the store's name.
+const MAX_SEARCH_COUNT: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct WriterOptions {
@@ -54,6 +59,7 @@ impl WriterOptions {
             small_write_bytes,
             fragment_bytes,
             parallelism,
+            max_upsert_key_bytes: defaults.max_upsert_key_bytes.min(memory_bytes),
             ..defaults
         }
     }
@@ -67,6 +73,11 @@ pub(crate) struct WriteLimits {
     pub decoder_slots: Slots,
     pub upload_slots: Slots,
     pub segment_slots: Slots,
+    pub key_memory: KeyMemory,
+    /// A delete reserves its filter before its scan.
+    pub filter_memory: SearchMemory,
+    pub scan_memory: SearchMemory,
+    pub search_threads: Arc<Semaphore>,
 }
 
 impl WriteLimits {
@@ -81,6 +92,10 @@ impl WriteLimits {
             decoder_slots: Slots::new(options.parallelism),
             upload_slots: Slots::new(options.parallelism),
             segment_slots: Slots::new(options.parallelism),
+            key_memory: KeyMemory::new(options.max_upsert_key_bytes),
+            filter_memory: SearchMemory::new(&options),
+            scan_memory: SearchMemory::new(&options),
+            search_threads: Semaphore::new(MAX_SEARCH_COUNT).into(),
             options,
         }
     }
@@ -93,6 +108,39 @@ impl WriteLimits {
         let size_bytes = (2 * input_bytes).min(self.options.small_write_bytes / 2);
         self.small_file_memory
             .acquire_many(size_bytes as u32)
+            .await
+            .ok()
+    }
+}
+
+/// A budget of a third of the memory of large inputs.
+pub(crate) struct SearchMemory {
+    /// One permit for each byte.
+    permits: Arc<Semaphore>,
+    /// Half of them, so that one slow request does not stop all others.
+    max_permit_count: u32,
+}
+
+impl SearchMemory {
+    fn new(options: &WriterOptions) -> Self {
+        let bytes = options
+            .fragment_bytes
+            .saturating_mul(options.parallelism as u64);
+        let max_permit_count = bytes.try_into().unwrap_or(u32::MAX);
+        Self {
+            permits: Semaphore::new(2 * max_permit_count as usize).into(),
+            max_permit_count,
+        }
+    }
+
+    pub async fn reserve_bytes(&self, size_bytes: u64) -> Option<OwnedSemaphorePermit> {
+        if size_bytes <= MAX_UNRESERVED_BYTES {
+            return None;
+        }
+        let permit_count = size_bytes.min(self.max_permit_count.into()) as u32;
+        self.permits
+            .clone()
+            .acquire_many_owned(permit_count)
             .await
             .ok()
     }

@@ -78,7 +78,15 @@ impl Writer {
             fingerprint: Some(MULTIPART_FINGERPRINT),
             ..OpenRequest::new(Operation::Append, idempotency_key)
         };
-        Ok(match self.client.open(table, request).await? {
+        let status = if idempotency_key.is_some() {
+            self.client.open(table, request).await?
+        } else {
+            // Only the response identifies this transaction.
+            let (status, guard) = self.open_transaction(table, request).await?;
+            guard.disarm();
+            status
+        };
+        Ok(match status {
             TransactionStatus::Open(open) => open.transaction.id,
             TransactionStatus::Closed(outcome) => outcome.transaction.id,
         })
@@ -106,7 +114,7 @@ impl Writer {
                     transaction.check_seals(part_index).await?;
                     Ok::<_, Error>((input, summary))
                 });
-                let (input, summary) = write.await?;
+                let (input, summary) = transaction.explain_damage(write.await).await?;
                 // The seals and the records of a closed transaction may have been swept.
                 match self.resume_append(table, id).await? {
                     Ok(_) => (input, summary),

@@ -9,7 +9,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, BooleanArray, RecordBatch, StructArray, UInt32Array};
 use arrow_select::take::take_record_batch;
 use arrow_select::zip::zip;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Key, Result, RowAddress, Schema, split_by_bytes};
 use stagedex_index::KeyColumnBuilder;
 use stagedex_rows::{Input, InputPart, Omissions, PartialRows, RowReader};
@@ -18,9 +18,9 @@ use stagedex_table::{Manifest, NewRows};
 use tokio::runtime::Handle;
 
 use crate::fragment_upload::compute_part_bytes;
-use crate::key_set::{KeyBudget, KeyMatch, KeySet};
+use crate::key_budget::KeyBudget;
+use crate::key_set::{KeyMatch, KeySet};
 use crate::omitted_values::OmittedValues;
-use crate::row_segments::IndexTargets;
 use crate::run_blocking;
 use crate::transaction::WriteTransaction;
 
@@ -34,6 +34,7 @@ pub(crate) struct UpdateInput {
     pub schema: Arc<Schema>,
     /// The fragment id of each of its rows is an index in `parts`.
     pub keys: Arc<KeySet>,
+    _key_budget: KeyBudget,
 }
 
 impl WriteTransaction<'_> {
@@ -50,9 +51,8 @@ impl WriteTransaction<'_> {
         let parts = self
             .inspect_input(input, move |input| input.split_parts(part_bytes))
             .await?;
-        let budget = KeyBudget::new(options.max_upsert_key_bytes);
-        let reads = stream::iter(parts.clone()).map(|part| {
-            let (schema, budget) = (schema.clone(), budget.clone());
+        let read_part = |part: InputPart, budget: KeyBudget| {
+            let schema = schema.clone();
             self.inspect_input(input, move |input| {
                 let (mut keys, mut omitted_values, mut offset) =
                     (KeyColumnBuilder::default(), OmittedValues::default(), 0);
@@ -66,9 +66,14 @@ impl WriteTransaction<'_> {
                 }
                 Ok((keys.build(), omitted_values))
             })
-        });
-        let (keys, omitted_values): (Vec<_>, Vec<_>) =
-            reads.buffered(options.parallelism).try_collect().await?;
+        };
+        let collect = |budget: KeyBudget| {
+            let reads =
+                stream::iter(parts.clone()).map(move |part| read_part(part, budget.clone()));
+            reads.buffered(options.parallelism).try_collect().boxed()
+        };
+        let ((keys, omitted_values), key_budget): ((Vec<_>, Vec<_>), _) =
+            self.limits.key_memory.collect_keys(collect).await?;
         let keys = run_blocking(move || {
             let mut result = Ok(());
             let keys = KeySet::new(keys, |key, earlier, later| {
@@ -83,6 +88,7 @@ impl WriteTransaction<'_> {
             parts,
             schema,
             keys: keys.await?,
+            _key_budget: key_budget,
         })
     }
 
@@ -99,7 +105,7 @@ impl WriteTransaction<'_> {
             Ok(matches)
         })
         .await?;
-        let targets = Arc::new(IndexTargets::new(manifest.clone()));
+        let targets = Arc::new(self.create_index_targets(manifest.clone()));
         let mut uploads = Vec::new();
         // A small input can change many wide rows. Each chunk decodes its part again, so they are few.
         let (options, get_bytes) = (&self.limits.options, |found: &KeyMatch| {

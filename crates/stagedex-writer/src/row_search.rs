@@ -9,13 +9,15 @@ use stagedex_scalar::{ColumnIndex, Filter, select_rows};
 use stagedex_table::Manifest;
 use tokio::runtime::Handle;
 
-use crate::deletion_files::RowOffsets;
+use crate::deletion_files::{RowOffsets, collect_stored_rows};
 use crate::key_lookups::MIN_FRAGMENT_ROW_COUNT;
 use crate::key_set::{KeyMatch, KeySet};
 use crate::run_blocking;
 use crate::transaction::WriteTransaction;
 
 const ROW_NANOSECONDS: f64 = 10.0;
+/// An estimate of the peak memory of parsing, for each byte of a filter.
+const FILTER_BYTES_FACTOR: u64 = 128;
 
 pub(crate) struct RowSearch<'a> {
     pub manifest: &'a Manifest,
@@ -39,21 +41,83 @@ impl WriteTransaction<'_> {
             self.writer.cache.clone(),
             self.limits.options.parallelism,
         );
+        let permit = self.limits.search_threads.clone().acquire_owned().await;
         run_blocking(move || {
-            let start = manifest
-                .fragments
-                .partition_point(|fragment| fragment.id < first_id);
+            let _permit = permit;
             search(&RowSearch {
                 manifest: &manifest,
                 rows: RowReader::new(manifest.schema.clone(), &files as &dyn FileSource, cache)
                     .with_prefetch(),
-                fragments: &manifest.fragments[start..],
+                fragments: select_fragments(&manifest, first_id),
                 files: &files,
                 thread_count,
             })
         })
         .await
     }
+
+    /// Returns the rows that match the filter `text` in the fragments of `manifest` from `first_id`
+    /// on, and whether it searched for keys.
+    pub async fn search_filter(
+        &self,
+        manifest: &Arc<Manifest>,
+        first_id: FragmentId,
+        text: &str,
+    ) -> Result<(RowOffsets, bool)> {
+        let filter_bytes = text.len() as u64 * FILTER_BYTES_FACTOR;
+        let filter_permit = self.limits.filter_memory.reserve_bytes(filter_bytes).await;
+        let (text, version) = (text.to_owned(), manifest.clone());
+        // The permits move with the work, which continues if the request is dropped.
+        let (filter, keys, filter_permit) = run_blocking(move || {
+            let filter = Filter::parse(&text, &version.schema)?;
+            let range = version
+                .fragments
+                .iter()
+                .find_map(|it| it.key_range.as_ref());
+            let keys =
+                range.and_then(|(example, _)| filter.convert_to_keys(&version.schema.key, example));
+            Ok((filter, keys, filter_permit))
+        })
+        .await?;
+        let scan_bytes = match keys {
+            Some(_) => 0,
+            None => count_column_bytes(manifest, first_id, &filter),
+        };
+        let permits = (
+            filter_permit,
+            self.limits.scan_memory.reserve_bytes(scan_bytes).await,
+        );
+        self.search_rows(manifest, first_id, move |search| {
+            let _permits = permits;
+            match keys {
+                Some(keys) => {
+                    let matches = search.match_keys(&KeySet::from_keys(keys))?;
+                    Ok((collect_stored_rows(&matches), true))
+                }
+                None => Ok((search.match_filter(&filter)?, false)),
+            }
+        })
+        .await
+    }
+}
+
+fn select_fragments(manifest: &Manifest, first_id: FragmentId) -> &[Arc<Fragment>] {
+    let fragments = &manifest.fragments;
+    &fragments[fragments.partition_point(|fragment| fragment.id < first_id)..]
+}
+
+/// Returns the size of the columns of `filter` in the fragments from `first_id` on.
+fn count_column_bytes(manifest: &Manifest, first_id: FragmentId, filter: &Filter) -> u64 {
+    let mut size_bytes = 0;
+    for (position, column) in manifest.schema.columns.iter().enumerate() {
+        if filter.columns().contains(&column.name.as_str()) {
+            let fragments = select_fragments(manifest, first_id).iter();
+            size_bytes += fragments
+                .filter_map(|it| it.column_bytes.get(position))
+                .sum::<u64>();
+        }
+    }
+    size_bytes
 }
 
 fn estimate_scan_nanoseconds(row_count: u64) -> f64 {

@@ -24,10 +24,11 @@ pub(crate) struct IndexTargets {
     manifest: Arc<Manifest>,
     /// In ascending order of size.
     shard_indexes: Vec<u32>,
+    builds_segments: bool,
 }
 
 impl IndexTargets {
-    pub fn new(manifest: Arc<Manifest>) -> Self {
+    fn new(manifest: Arc<Manifest>, builds_segments: bool) -> Self {
         let mut shard_indexes: Vec<u32> = (0..manifest.count_shards()).collect();
         if shard_indexes.len() > 1 {
             let mut row_counts = vec![0; shard_indexes.len()];
@@ -39,11 +40,12 @@ impl IndexTargets {
         Self {
             manifest,
             shard_indexes,
+            builds_segments,
         }
     }
 
     fn list_indexes(&self) -> &[Index] {
-        if self.manifest.auto_index {
+        if self.manifest.auto_index && self.builds_segments {
             &self.manifest.indexes
         } else {
             &[]
@@ -65,6 +67,10 @@ impl IndexTargets {
 type BuiltSegment = (RowSegments, Vec<(FragmentId, DerivedFile)>);
 
 impl WriteTransaction<'_> {
+    pub fn create_index_targets(&self, manifest: Arc<Manifest>) -> IndexTargets {
+        IndexTargets::new(manifest, !self.rebase_timer.lock().is_starving)
+    }
+
     /// Returns `fragment`, whose file is in `content`, with a segment for each index.
     pub async fn index_fragment(
         &self,
@@ -109,7 +115,7 @@ impl WriteTransaction<'_> {
         rows.segments
             .retain(|entry| entry.is_current(manifest, self.table, self.id()));
         rows.add_optional_columns(&manifest.schema);
-        let targets = IndexTargets::new(manifest.clone());
+        let targets = self.create_index_targets(manifest.clone());
         let schema = &Arc::new(rows.schema.clone());
         let shards = group_by_shard(rows, discarded_rows, &targets)?;
         let mut groups = Vec::new();

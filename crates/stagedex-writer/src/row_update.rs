@@ -19,16 +19,16 @@ use std::time::Duration;
 
 use stagedex_core::{Error, FragmentId, Result, RowAddress, Schema};
 use stagedex_rows::Input;
-use stagedex_scalar::Filter;
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Manifest, NewRows, Outcome, RowUpdate,
 };
 
 use crate::deletion_files::{
-    DeletionFiles, MatchedRows, RowOffsets, describe_deletions, insert_row,
+    DeletionFiles, MatchedRows, RowOffsets, collect_stored_rows, describe_deletions, insert_row,
 };
 use crate::fragment_upload::UploadedRows;
-use crate::key_set::{KeyBudget, KeyMatch, KeySet};
+use crate::key_budget::KeyBudget;
+use crate::key_set::KeySet;
 use crate::omitted_values::{OmittedValues, check_omitted_values};
 use crate::row_merge::UpdateInput;
 use crate::row_segments::remove_text_segments;
@@ -49,6 +49,7 @@ struct UpsertInput {
     keys: KeySet,
     schema: Arc<Schema>,
     omitted_values: Vec<OmittedValues>,
+    _key_budget: KeyBudget,
 }
 
 /// The effect of an edit on the versions that it has evaluated.
@@ -65,14 +66,6 @@ struct Effect {
     searches_keys: bool,
 }
 
-fn collect_stored_rows(matches: &[KeyMatch]) -> RowOffsets {
-    let mut rows = RowOffsets::new();
-    for found in matches {
-        insert_row(&mut rows, found.stored);
-    }
-    rows
-}
-
 impl WriteTransaction<'_> {
     pub async fn commit_delete(&self, filter: &str, fingerprint: Fingerprint) -> Result<Outcome> {
         self.commit_edit(Edit::Delete(filter), Effect::default(), fingerprint)
@@ -86,12 +79,13 @@ impl WriteTransaction<'_> {
 
     pub async fn commit_upsert(&self, input: &Input, fingerprint: Fingerprint) -> Result<Outcome> {
         let schema = self.choose_schema(input).await?;
-        let budget = KeyBudget::new(self.limits.options.max_upsert_key_bytes);
+        let upload = |budget| self.upload_input(input, 0, &schema, Some(budget));
+        let (uploaded, key_budget) = self.limits.key_memory.collect_keys(upload).await?;
         let UploadedRows {
             rows,
             keys,
             omitted_values,
-        } = self.upload_input(input, 0, &schema, Some(budget)).await?;
+        } = uploaded;
         let (keys, discarded_rows) = run_blocking(|| {
             let mut replaced_rows = RowOffsets::new();
             let keys = KeySet::new(keys, |_, earlier, _| {
@@ -110,6 +104,7 @@ impl WriteTransaction<'_> {
                 keys,
                 schema,
                 omitted_values,
+                _key_budget: key_budget,
             })),
             effect,
             fingerprint,
@@ -133,6 +128,10 @@ impl WriteTransaction<'_> {
                 .merge_key_lookups(&manifest, effect.new_rows.as_mut())
                 .await?;
         }
+        let _permit = match edit {
+            Edit::Delete(_) => None,
+            _ => Some(self.writer.commit_queues.acquire_permit(self.table).await?),
+        };
         let (mut attempts, mut deadline) = (self.start_commit(), None);
         loop {
             let update = RowUpdate {
@@ -145,9 +144,11 @@ impl WriteTransaction<'_> {
             };
             let latest = match attempts.send_commit(request, &manifest).await? {
                 CommitResponse::Closed(outcome) => return Ok(outcome),
-                CommitResponse::Stale { latest } | CommitResponse::StaleSegments { latest } => {
+                CommitResponse::Stale { latest } => {
+                    self.record_stale_commit();
                     latest
                 }
+                CommitResponse::StaleSegments { latest } => latest,
             };
             if environment.now() > *deadline.get_or_insert(environment.now() + REBASE_TIMEOUT) {
                 return Err(Error::unavailable(format!(
@@ -199,28 +200,8 @@ impl WriteTransaction<'_> {
         }
         let rows = match edit {
             Edit::Delete(text) => {
-                let text = (*text).to_owned();
                 let rows;
-                (rows, effect.searches_keys) = self
-                    .search_rows(manifest, first_id, move |search| {
-                        let Manifest {
-                            schema, fragments, ..
-                        } = search.manifest;
-                        let filter = Filter::parse(&text, schema)?;
-                        let range = fragments
-                            .iter()
-                            .find_map(|fragment| fragment.key_range.as_ref());
-                        match range
-                            .and_then(|(example, _)| filter.convert_to_keys(&schema.key, example))
-                        {
-                            Some(keys) => Ok((
-                                collect_stored_rows(&search.match_keys(&KeySet::from_keys(keys))?),
-                                true,
-                            )),
-                            None => Ok((search.match_filter(&filter)?, false)),
-                        }
-                    })
-                    .await?;
+                (rows, effect.searches_keys) = self.search_filter(manifest, first_id, text).await?;
                 rows
             }
             Edit::Upsert(upsert) => {
@@ -243,6 +224,8 @@ impl WriteTransaction<'_> {
                 let update = match update {
                     Some(update) if first_id > 0 => update,
                     _ => {
+                        // The new keys may need the memory of the old ones.
+                        *update = None;
                         *effect = Effect {
                             searches_keys: true,
                             ..Effect::default()

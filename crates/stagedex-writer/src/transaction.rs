@@ -1,12 +1,16 @@
 //! An open transaction of a row writer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stagedex_core::{Error, FileRef, Result, Schema};
+use stagedex_core::{Error, ErrorKind, FileRef, Result, Schema};
 use stagedex_storage::EncodedFile;
-use stagedex_table::{Manifest, OpenTransaction, Rejection, TableLayout, TransactionId};
+use stagedex_table::{
+    MAX_RESERVATION_DURATION, Manifest, OpenRequest, OpenTransaction, Rejection, TableLayout,
+    TransactionClient, TransactionId, TransactionStatus,
+};
 
 use crate::Writer;
 use crate::limits::WriteLimits;
@@ -21,12 +25,21 @@ pub(crate) struct Uploads {
     pub attachable_files: Vec<EncodedFile>,
 }
 
+/// Detects a transaction whose rebases take longer than the leader delays other writers for it.
+#[derive(Default)]
+pub(crate) struct RebaseTimer {
+    last_stale_time: Option<Duration>,
+    /// Set after such a rebase. Further ones build no segment, and so leave rows uncovered.
+    pub is_starving: bool,
+}
+
 pub(crate) struct WriteTransaction<'a> {
     pub writer: &'a Writer,
     pub limits: &'a WriteLimits,
     pub table: &'a str,
     pub open: OpenTransaction,
     pub uploads: Mutex<Uploads>,
+    pub rebase_timer: Mutex<RebaseTimer>,
 }
 
 impl<'a> WriteTransaction<'a> {
@@ -37,6 +50,7 @@ impl<'a> WriteTransaction<'a> {
             table,
             open,
             uploads: Mutex::default(),
+            rebase_timer: Mutex::default(),
         }
     }
 
@@ -86,27 +100,80 @@ impl<'a> WriteTransaction<'a> {
         client.keep_alive_during(self.table, &self.open, work).await
     }
 
+    /// Records that another change of rows has preceded a commit.
+    pub fn record_stale_commit(&self) {
+        let (mut timer, now) = (
+            self.rebase_timer.lock(),
+            self.writer.store.environment().now(),
+        );
+        let previous_time = timer.last_stale_time.replace(now);
+        timer.is_starving |=
+            previous_time.is_some_and(|time| now - time > MAX_RESERVATION_DURATION);
+    }
+
+    /// Cleanup removes the files of a closed transaction, and the versions that it held. So if `result`
+    /// reports damage and the transaction has been aborted, this returns the cause of that instead.
+    pub async fn explain_damage<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(error) = &result
+            && matches!(error.kind, ErrorKind::DamagedFile { .. })
+            && let Ok(TransactionStatus::Closed(outcome)) =
+                self.writer.client.keep_alive(self.table, self.id()).await
+        {
+            outcome.to_result()?;
+        }
+        result
+    }
+}
+
+impl Writer {
+    /// Opens a transaction that no other request can continue, and returns the guard that aborts it.
+    /// If this future is dropped, a task still awaits the leader's response, and drops the guard.
+    pub(crate) async fn open_transaction(
+        &self,
+        table: &str,
+        request: OpenRequest,
+    ) -> Result<(TransactionStatus, AbortOnDrop)> {
+        let (client, table) = (self.client.clone(), table.to_owned());
+        let task = tokio::spawn(async move {
+            let status = client.open(&table, request).await?;
+            let guard = AbortOnDrop(match &status {
+                TransactionStatus::Open(open) => Some((client, table, open.transaction.id)),
+                TransactionStatus::Closed(_) => None,
+            });
+            Ok((status, guard))
+        });
+        task.await.map_err(Error::internal)?
+    }
+}
+
+/// Aborts a transaction in the background when its request is dropped or gives up.
+pub(crate) struct AbortOnDrop(Option<(TransactionClient, String, TransactionId)>);
+
+impl AbortOnDrop {
+    pub fn disarm(mut self) {
+        self.0 = None;
+    }
+
     /// Closes the transaction without a commit. If that fails, the orphan timeout does it.
     /// `cause` is stored, so it must not be an error's message, which may quote a row.
     pub fn abort(&self, cause: &'static str) -> impl Future<Output = ()> + Send + use<> {
-        let (client, table, id) = (self.writer.client.clone(), self.table.to_owned(), self.id());
+        let target = self.0.clone();
         async move {
             let rejection = Rejection::Aborted(cause.into());
-            if let Err(error) = client.abort(&table, id, rejection, Bytes::new()).await {
+            if let Some((client, table, id)) = target
+                && let Err(error) = client.abort(&table, id, rejection, Bytes::new()).await
+            {
                 tracing::warn!(table, transaction = %id, %error, "abort failed");
             }
         }
     }
 }
 
-/// Aborts a transaction in the background when its request is dropped or gives up.
-pub(crate) struct AbortOnDrop<'a>(pub Option<&'a WriteTransaction<'a>>);
-
-impl Drop for AbortOnDrop<'_> {
+impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         // Without a runtime the process is exiting.
-        if let (Some(transaction), Ok(runtime)) = (self.0, tokio::runtime::Handle::try_current()) {
-            runtime.spawn(transaction.abort("its request did not complete"));
+        if let (Some(_), Ok(runtime)) = (&self.0, tokio::runtime::Handle::try_current()) {
+            runtime.spawn(self.abort("its request did not complete"));
         }
     }
 }

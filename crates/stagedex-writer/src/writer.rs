@@ -12,6 +12,7 @@ use stagedex_table::{
 };
 
 use crate::RowBody;
+use crate::edit_queues::EditQueues;
 use crate::limits::{WriteLimits, WriterOptions};
 use crate::model_cache::ModelCache;
 use crate::transaction::{AbortOnDrop, WriteTransaction};
@@ -60,6 +61,10 @@ pub struct Writer {
     pub(crate) loader: ManifestLoader,
     pub(crate) cache: FragmentCache,
     pub(crate) models: ModelCache,
+    /// A delete waits before it opens its transaction.
+    delete_queues: EditQueues,
+    /// An upsert or an update waits after its upload, which may be long.
+    pub(crate) commit_queues: EditQueues,
     limits: Arc<WriteLimits>,
     spare_limits: Option<(Arc<WriteLimits>, HasSpareMemory)>,
 }
@@ -74,6 +79,8 @@ impl Writer {
             models: ModelCache::default(),
             limits: Arc::new(WriteLimits::new(options)),
             spare_limits: None,
+            delete_queues: EditQueues::default(),
+            commit_queues: EditQueues::default(),
             store,
         }
     }
@@ -175,6 +182,7 @@ impl Writer {
         filter: &str,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
+        let _permit = self.delete_queues.acquire_permit(table).await?;
         self.change_rows(table, &RowChange::Delete(filter), idempotency_key)
             .await
     }
@@ -249,14 +257,15 @@ impl Writer {
         let mut is_first_attempt = true;
         loop {
             let request = OpenRequest::new(operation, idempotency_key);
-            let open = match self.client.open(table, request).await? {
+            let (status, guard) = self.open_transaction(table, request).await?;
+            let open = match status {
                 TransactionStatus::Open(open) => open,
                 TransactionStatus::Closed(first) => {
                     return Ok(first.replay_result(fingerprint)?.into());
                 }
             };
             let transaction = WriteTransaction::new(self, table, open);
-            let outcome = transaction.run_change(change, fingerprint).await?;
+            let outcome = transaction.run_change(change, fingerprint, guard).await?;
             // If another append fixed other types meanwhile, or a restore removed an added column,
             // this input may fit the new schema too.
             let columns = &transaction.get_schema()?.columns;
@@ -284,8 +293,8 @@ impl WriteTransaction<'_> {
         &self,
         change: &RowChange<'_>,
         fingerprint: Fingerprint,
+        guard: AbortOnDrop,
     ) -> Result<Outcome> {
-        let mut guard = AbortOnDrop(Some(self));
         let result = self.keep_alive_during(async {
             match change {
                 RowChange::Append(input) => self.commit_input(input, fingerprint).await,
@@ -298,14 +307,14 @@ impl WriteTransaction<'_> {
                 RowChange::Delete(filter) => self.commit_delete(filter, fingerprint).await,
             }
         });
-        let result = result.await;
+        let result = self.explain_damage(result.await).await;
         match &result {
             Ok(_) => {}
             // The leader may be unreachable, and the caller should not wait for it twice.
             Err(error) if error.is_retryable() => return result,
-            Err(_) => self.abort("its request failed").await,
+            Err(_) => guard.abort("its request failed").await,
         }
-        guard.0 = None;
+        guard.disarm();
         result
     }
 
