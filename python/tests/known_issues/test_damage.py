@@ -141,7 +141,6 @@ def test_orphan_age_grows_while_the_cleanup_of_a_damaged_table_fails(testbed, da
     assert poll_until(lambda: testbed.coordinator.sum_metric("orphan_age_seconds", TABLE) > 3, 10)
 
 
-@mark_known_issue("H12: one damaged trailer stops the file store", strict=True)
 def test_file_store_starts_with_a_damaged_trailer(testbed, node):
     node.create_table([{"id": 1}])
     other_table = node.create_table([{"id": 2}], name="other")
@@ -179,7 +178,6 @@ def test_verify_lists_a_truncated_file(testbed, truncated_path):
     assert truncated_path.removeprefix("data/") in "\n".join(response.body["errors"])
 
 
-@mark_known_issue("H18: a write whose files were swept reports them as damaged")
 def test_write_that_a_drop_aborted_reports_no_damage(testbed):
     writer = testbed.start_cluster(store_proxy=True)
     reader = testbed.start_query_node()

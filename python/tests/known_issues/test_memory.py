@@ -125,7 +125,6 @@ def test_string_views_that_share_400_gb_are_refused_at_once(node):
     assert node.send_post("append", rows, timeout=15).status == 413
 
 
-@mark_known_issue("M9: deletes parse their filters outside every budget")
 def test_concurrent_deletes_with_long_filters_stay_within_the_limit(small_node):
     small_node.create_table([{"id": 1, "stock": 1}])
     body = {"filter": f"stock IN ({','.join(str(100 + index % 900) for index in range(130_000))})"}
@@ -134,7 +133,6 @@ def test_concurrent_deletes_with_long_filters_stay_within_the_limit(small_node):
     assert set(statuses) <= {200, 429}
 
 
-@mark_known_issue("M9: deletes scan outside every budget")
 def test_concurrent_deletes_by_an_unindexed_column_stay_within_the_limit(testbed, small_node):
     owners = create_strings(500_000, 64)
     testbed.coordinator.create_table(pa.table({"id": range(len(owners)), "owner": owners}))
@@ -194,7 +192,6 @@ def test_query_of_400_mib_stays_within_the_limit(testbed, small_node):
     assert response.status in (200, 413)
 
 
-@mark_known_issue("M10: an upsert may hold 1 GiB of keys at any limit")
 def test_upsert_of_20_million_keys_stays_within_the_limit(small_node):
     small_node.create_table([{"id": 0}])
     rows = pa.table({"id": np.arange(20_000_000)})

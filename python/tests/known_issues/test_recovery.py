@@ -67,7 +67,6 @@ def test_table_without_a_head_is_recovered_from_a_backup_and_discarded(testbed):
     assert query_keys(node) == [4]
 
 
-@mark_known_issue("L37: with an older head, cleanup takes later commits for garbage")
 def test_cleanup_keeps_later_data_files_after_an_older_head_is_put_back(testbed):
     coordinator = testbed.start_coordinator()
     table = coordinator.create_table([{"id": 0}])
@@ -83,7 +82,6 @@ def test_cleanup_keeps_later_data_files_after_an_older_head_is_put_back(testbed)
     assert data_paths <= testbed.list_objects("data/tables").keys()
 
 
-@mark_known_issue("H24: each merge of small data files discards the restore's new text segment")
 def test_index_restore_commits_under_small_appends(testbed):
     node, keys = testbed.start_cluster(store_proxy=True), itertools.count(20_000)
     coordinator = testbed.coordinator
@@ -122,7 +120,6 @@ def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(testbed, node)
     assert table.verify()["errors"] == []
 
 
-@mark_known_issue("H26: the file store reserves bytes, but no inodes")
 def test_drop_frees_a_disk_whose_inodes_small_appends_exhausted(testbed):
     store, directory, inode_count = testbed.store, testbed.directory / "store", 400
     store.stop()

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from . import mark_known_issue
 from .harness import TABLE, poll_until, wait_for
 from .proxies import create_store_error
 
@@ -29,7 +28,6 @@ def test_versions_expire_while_requests_for_another_table_are_retried(testbed, p
     assert poll_until(lambda: len(table.list_versions()) == 1, 30)
 
 
-@mark_known_issue("P15: at most 16 tables are in a cleanup pass at once")
 def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed):
     coordinator = testbed.start_coordinator(*TIMERS, store_proxy=True)
     for index in range(20):
