@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Test.** `test_one_row_appends_do_not_multiply_the_size_of_the_bucket`, `large_item_is_merged_only_with_as_many_other_bytes`.
 
-**Cost.** A shard can have a few more small fragments and segments: one for each doubling above those sizes. `auto_index_merges_within_each_shard` allowed three segments, which was right before this rule; it now asserts the exact counts, of which one is four.
+**Cost.** A shard can have a few more small fragments and segments: one for each doubling above those sizes. `auto_index_rewrites_a_large_segment_only_for_as_many_other_bytes` has the exact counts.

@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Test.** `test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves`.
 
-**Cost.** The client still has to retry.
+**Cost.** The client still has to retry, so `test_purge_commits_after_an_earlier_build_of_a_new_index` is an expected failure.

@@ -141,6 +141,7 @@ fn create_options(arguments: RunArguments) -> Result<WorkloadOptions> {
         initial_row_count: arguments.rows,
         queries_per_second: arguments.queries_per_second,
         query_timeout: arguments.query_timeout.into(),
+        verify_timeout: None,
         timers: Timers {
             pin_ttl_ms: arguments.pin_ttl.as_millis() as u64,
             cleanup_interval_ms: arguments.cleanup_interval.as_millis() as u64,

@@ -65,13 +65,24 @@ impl SimulatedCluster {
 
     /// Appends a fragment that counts as too large to be merged with others.
     pub async fn append_large_fragment(&self, table: &str, row_count: u32) -> Result<Committed> {
+        self.append_padded_fragment(table, row_count, 100 << 20)
+            .await
+    }
+
+    /// Appends a fragment that counts as `extra_bytes` larger than its rows.
+    pub async fn append_padded_fragment(
+        &self,
+        table: &str,
+        row_count: u32,
+        extra_bytes: u64,
+    ) -> Result<Committed> {
         let node = self.simulation.test_node();
         append_fragment(
             &self.create_client(&node),
             &node.store(),
             table,
             row_count,
-            100 << 20,
+            extra_bytes,
         )
         .await
     }

@@ -60,6 +60,10 @@ impl TierMetrics {
         self.query_failures.get_or_create(&labels).inc();
     }
 
+    pub fn count_failovers(&self) -> u64 {
+        self.failovers.get()
+    }
+
     pub fn count_repeated_requests(&self) -> u64 {
         self.failovers.get() + self.hedges.get()
     }

@@ -303,6 +303,7 @@ fn copies_of_one_vector_are_compared_once() {
             expected[..count]
         );
     }
+    assert!(index.measure_recall(&[query], &filter) >= 0.9);
 }
 
 /// Returns 50 clusters with equal variance in every dimension.

@@ -44,22 +44,23 @@ fn selective_filters_keep_recall() {
 
 #[test]
 fn filters_that_are_far_from_the_query_keep_recall() {
-    // With 30 queries, the standard error of the recall is half of its margin over 0.95.
     let queries: Vec<_> = VECTORS[ROW_COUNT..]
         .iter()
         .filter(|query| query[0] < 0.0)
         .cloned()
         .collect();
+    let first_count = get_queries().iter().filter(|query| query[0] < 0.0).count();
     for index in [&*INDEX, &build_index(Metric::Dot)] {
         for (threshold, selectivity) in [(0.0, 0.5), (3.0, 0.01), (5.0, 1e-4)] {
-            let recall = index.measure_recall(
-                &queries,
-                &RowPredicate(selectivity, |row| VECTORS[row][0] > threshold),
-            );
-            assert!(
-                recall >= 0.95,
-                "recall is {recall} for threshold {threshold}"
-            );
+            let filter = RowPredicate(selectivity, |row| VECTORS[row][0] > threshold);
+            for queries in [&queries[..first_count], &queries] {
+                let recall = index.measure_recall(queries, &filter);
+                assert!(
+                    recall >= 0.95,
+                    "recall is {recall} for threshold {threshold} and {} queries",
+                    queries.len()
+                );
+            }
         }
     }
 }

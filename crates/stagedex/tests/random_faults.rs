@@ -321,6 +321,7 @@ async fn check_random_faults(is_extended: bool) {
         initial_row_count: 5000,
         queries_per_second: 40,
         query_timeout: Duration::from_secs(10),
+        verify_timeout: Some(Duration::from_secs(12)),
         timers: TIMERS,
         bucket: Some(get_bucket_options(&cluster)),
         history_path: directory.join("history.jsonl"),

@@ -85,6 +85,8 @@ pub struct WorkloadOptions {
     pub initial_row_count: u64,
     pub queries_per_second: u32,
     pub query_timeout: Duration,
+    /// The time in which a healthy node must answer `verify`. `None` allows 30 s.
+    pub verify_timeout: Option<Duration>,
     pub timers: Timers,
     /// `None` skips the checks that list the bucket.
     pub bucket: Option<BucketOptions>,

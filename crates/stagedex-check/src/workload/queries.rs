@@ -96,7 +96,7 @@ impl Workload {
     pub(super) async fn send_read(&self, node: &str, request: Request) {
         let start = self.recorder.get_time();
         let timeout = match request {
-            Request::VerifyVersion(_) => VERIFY_TIMEOUT,
+            Request::VerifyVersion(_) => self.options.verify_timeout.unwrap_or(VERIFY_TIMEOUT),
             _ => self.options.query_timeout + REPLY_MARGIN,
         };
         let reply = self.send_once(node, &request, None, timeout).await;

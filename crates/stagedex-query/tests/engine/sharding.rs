@@ -150,6 +150,19 @@ async fn lost_peers_fail_no_query() {
     }
 }
 
+/// Every owner of a shard that `d` does not own is paused, so no hedge can answer for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_peers_cause_a_failover() {
+    let fixture = create_sharded_table(4).await;
+    let tier = TestTier::start(&fixture, &URLS, LARGE_CACHE_BYTES).await;
+    let engine = tier.get_engine("d");
+    check_queries(&fixture, &engine, Metric::L2).await;
+    let start_count = engine.peers().metrics().count_failovers();
+    tier.set_faults(&["a", "b", "c"].map(|url| (url, Fault::Paused)));
+    check_queries(&fixture, &engine, Metric::L2).await;
+    assert!(engine.peers().metrics().count_failovers() > start_count);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn ready_tier_reads_nothing_for_queries_after_commits_or_the_loss_of_a_node() {
     let mut fixture = create_sharded_table(1).await;

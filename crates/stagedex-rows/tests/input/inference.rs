@@ -33,6 +33,7 @@ fn number_lists_are_vectors_only_on_evidence() {
             json!([narrow_sines(384), narrow_sines(383)]),
             "Vector(384)",
         ),
+        ("image", json!([sines(384), sines(383)]), "List(Float64)"),
         ("residuals", json!([sines(384)]), "List(Float64)"),
         ("embedding", json!([sines(384)]), "Vector(384)"),
         (

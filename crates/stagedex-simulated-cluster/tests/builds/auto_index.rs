@@ -1,6 +1,7 @@
 //! Rows that are appended between builds.
 
 use stagedex_build::BuildState;
+use stagedex_table::Settings;
 
 use crate::fixture::*;
 
@@ -84,4 +85,23 @@ fn auto_index_survives_failover_restore_drop_and_rebuild() {
             assert!(cluster.get_head(TABLE).unwrap().transactions.is_empty());
         });
     }
+}
+
+#[test]
+fn merge_that_finishes_tasks_outlasts_the_orphan_timeout() {
+    run_scenario(AUTO_INDEXED, async |cluster| {
+        cluster.time_build().await;
+        let timeout = Settings::default().orphan_timeout;
+        cluster
+            .script
+            .add_callback(move |_, behavior| behavior.compute_time = timeout * 3 / 4);
+        cluster.append_fragment(50).await;
+        let list_open_ids =
+            || Vec::from_iter(cluster.get_head(TABLE).unwrap().transactions.into_keys());
+        cluster.sleep(PAUSE).await;
+        let merge_ids = list_open_ids();
+        assert!(!merge_ids.is_empty());
+        cluster.sleep(timeout * 5 / 4).await;
+        assert_eq!(list_open_ids(), merge_ids);
+    });
 }

@@ -90,27 +90,42 @@ fn rows_appended_during_a_build_get_one_shard_in_all_indexes() {
     }
 }
 
-#[test]
-fn auto_index_merges_within_each_shard() {
-    // By a shard's number of fragments, from 1. Four segments merge, except that one of four large
-    // fragments is not rewritten for three others.
-    const SEGMENT_COUNTS: [usize; 9] = [1, 2, 3, 1, 2, 3, 4, 2, 3];
+/// Passes the numbers of fragments and segments of each shard and index to `check_counts`, after each
+/// append of `fragment_bytes`.
+fn check_merges_within_shards(fragment_bytes: u64, check_counts: fn(usize, usize)) {
     run_scenario(EMPTY, async |cluster| {
-        append_fragments(cluster, 3).await;
+        let append_fragment = || cluster.append_padded_fragment(TABLE, 100, fragment_bytes);
+        for _ in 0..3 {
+            append_fragment().await.unwrap();
+        }
         let mut expected = list_shard_indexes(&*cluster.build_shards(&INDEXES, Some(3)).await);
         for _ in 0..8 {
-            append_fragments(cluster, 1).await;
+            append_fragment().await.unwrap();
             cluster.sleep(LEASE_TIMEOUT).await;
             let manifest = cluster.verify_latest().await;
             let shard_indexes = list_shard_indexes(&manifest);
             assert!(shard_indexes.starts_with(&expected));
             expected = shard_indexes;
             for shard in manifest.compute_shards() {
-                let expected_count = SEGMENT_COUNTS[shard.fragments.len() - 1];
                 for segments in &shard.segments {
-                    assert_eq!(segments.len(), expected_count);
+                    check_counts(shard.fragments.len(), segments.len());
                 }
             }
         }
+    });
+}
+
+#[test]
+fn auto_index_merges_within_each_shard() {
+    check_merges_within_shards(1_000_000, |_, segment_count| assert!(segment_count <= 3));
+}
+
+#[test]
+fn auto_index_rewrites_a_large_segment_only_for_as_many_other_bytes() {
+    // By a shard's number of fragments, from 1. Four segments merge, except that one of four large
+    // fragments is not rewritten for three others.
+    const SEGMENT_COUNTS: [usize; 9] = [1, 2, 3, 1, 2, 3, 4, 2, 3];
+    check_merges_within_shards(100 << 20, |fragment_count, segment_count| {
+        assert_eq!(segment_count, SEGMENT_COUNTS[fragment_count - 1]);
     });
 }

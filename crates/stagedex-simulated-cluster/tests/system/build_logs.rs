@@ -1,6 +1,7 @@
 //! Follows the logs of open builds, and checks that no successor repeats an accepted task.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stagedex_build::{LogEntry, LogRecord, LoggedBuild, TaskId};
 use stagedex_simulated_cluster::StartedAttempt;
@@ -13,6 +14,8 @@ struct Log {
     /// The epoch that accepted each task and generation.
     accepting_epochs: BTreeMap<(TaskId, u32), u64>,
     last_epoch: u64,
+    /// When each record with entries was stored.
+    record_times: Vec<Duration>,
     is_damaged: bool,
 }
 
@@ -54,6 +57,13 @@ impl BuildLogs {
         log.is_some_and(|log| log.entries.contains(&LogEntry::Seal))
     }
 
+    /// Returns a time at or after which the leader saw `build` progress. It writes one record at a
+    /// time, so only the last can be unacknowledged.
+    pub fn get_progress_time(&self, build: TransactionId) -> Option<Duration> {
+        let record_times = &self.logs.get(&build)?.record_times;
+        record_times.iter().nth_back(1).copied()
+    }
+
     pub fn observe_record(&mut self, build: TransactionId, record: LogRecord) {
         let log = self.logs.entry(build).or_default();
         let last_epoch = std::mem::replace(&mut log.last_epoch, record.epoch);
@@ -68,6 +78,8 @@ impl BuildLogs {
                 Some(LogEntry::Seal) => "build resumed after its seal",
                 Some(_) => "build resumed from its log",
             });
+        } else {
+            log.record_times.push(self.simulation.now());
         }
         for entry in record.entries {
             match &entry {

@@ -400,8 +400,14 @@ impl Model {
             }
             (Rejection::Aborted(cause), _) if cause.contains("dropped") => "aborted by a drop",
             (Rejection::Aborted(cause), Operation::AutoIndex) if cause.contains("no task") => {
-                let age = self.simulation.now() - self.open_times[&id];
-                assert!(age >= self.settings.orphan_timeout, "{id} after {age:?}");
+                let progress_time = self.logs.get_progress_time(id);
+                let idle_time =
+                    self.simulation.now() - progress_time.unwrap_or(self.open_times[&id]);
+                let timeout = self
+                    .settings
+                    .orphan_timeout
+                    .max(self.settings.lease_timeout);
+                assert!(idle_time >= timeout, "{id} was idle for {idle_time:?}");
                 "idle auto_index aborted"
             }
             (Rejection::Aborted(_), Operation::Build) => "build aborted",

@@ -24,6 +24,7 @@ fn check_model<const N: usize>(
     let writers = [&[Operation::Create, Operation::Append], &writers[..]].concat();
     run_checker(TableModel {
         writers,
+        keyed_operation: Operation::Append,
         epochs: [1, 2],
         has_compaction: false,
         witness,
@@ -42,6 +43,7 @@ fn check_compaction(
     .concat();
     run_checker(TableModel {
         writers,
+        keyed_operation: Operation::Append,
         epochs: [1, 2],
         has_compaction: true,
         witness,
@@ -269,10 +271,28 @@ fn drops_with_one_key_are_safe() {
         let outcomes = state.head.recent_outcomes.iter();
         outcomes.filter(|outcome| outcome.result.is_ok()).count() == 4
     };
-    check_model(
-        [Operation::Drop; 2],
-        ("a repeat gets the first result", witness),
-    );
+    run_checker(TableModel {
+        writers: vec![
+            Operation::Create,
+            Operation::Append,
+            Operation::Drop,
+            Operation::Drop,
+        ],
+        keyed_operation: Operation::Drop,
+        epochs: [1, 2],
+        has_compaction: false,
+        witness: ("a repeat gets the first result", witness),
+    });
+}
+
+#[test]
+fn drops_without_a_key_are_safe() {
+    let witness = |_: &_, state: &State| {
+        let outcomes = &state.head.recent_outcomes;
+        let success_count = outcomes.iter().filter(|it| it.result.is_ok()).count();
+        outcomes.len() == 4 && success_count == 3 && state.manifests.is_empty()
+    };
+    check_model([Operation::Drop; 2], ("only one drop commits", witness));
 }
 
 #[test]
@@ -304,6 +324,7 @@ fn leader_with_a_repeated_epoch_changes_nothing() {
             Operation::Build,
             Operation::Build,
         ],
+        keyed_operation: Operation::Append,
         epochs: [1, 1],
         has_compaction: false,
         witness: ("a build is refused", has_conflict),

@@ -48,11 +48,17 @@ async fn measure_staleness(cluster: &Cluster, latency: Duration, is_pushed: bool
     };
     let reads = async {
         let (mut history, mut max_staleness) = (Vec::new(), Duration::ZERO);
+        let is_slow = latency >= MILLISECOND * 500;
+        let staleness_limit = MAX_STALENESS + latency * 2 * u32::from(is_slow);
+        // The time at which the last result was known to be the latest version.
+        let mut view_time = simulation.now();
         for _ in 0..1000 {
             simulation.sleep(MILLISECOND * 20).await;
             history.push((simulation.now(), cluster.get_head().latest.unwrap().id));
             let arrival_time = simulation.now();
-            let lease = if is_pushed || latency < MILLISECOND * 250 {
+            // Without a push, a read may wait only if the last result is now too stale.
+            let is_fresh = arrival_time - view_time <= staleness_limit;
+            let lease = if is_pushed || latency < MILLISECOND * 250 || is_fresh {
                 read_without_waiting(&reader)
             } else {
                 resolve_version(&reader, ReadTarget::Bounded).await.unwrap()
@@ -62,6 +68,7 @@ async fn measure_staleness(cluster: &Cluster, latency: Duration, is_pushed: bool
             let successor = history.iter().find(|(_, id)| *id > lease.record().id);
             assert!(successor.is_none_or(|(time, _)| arrival_time - *time <= lease.staleness()));
             max_staleness = max_staleness.max(lease.staleness());
+            view_time = arrival_time - lease.staleness();
         }
         max_staleness
     };
@@ -91,7 +98,13 @@ fn bounded_reads_do_not_wait_for_a_slow_store() {
 #[test]
 fn staleness_keeps_its_limit_if_a_manifest_was_not_pushed() {
     // The delay is added to the store's own latency of up to 30 ms.
-    for (latency_ms, limit_ms) in [(200, 1000), (400, 1000), (460, 1000), (1970, 5000)] {
+    for (latency_ms, limit_ms) in [
+        (200, 1000),
+        (400, 1000),
+        (460, 1000),
+        (1970, 5000),
+        (2000, 5060),
+    ] {
         run_scenario(async move |cluster| {
             // The head, the manifest and a new chunk are read in sequence.
             let staleness = measure_staleness(&cluster, MILLISECOND * latency_ms, false).await;

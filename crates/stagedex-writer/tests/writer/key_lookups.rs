@@ -74,8 +74,8 @@ async fn check_cost(cluster: &Cluster, write: impl AsyncFnOnce(Writer) -> Result
     println!("{} reads, {} bytes", cost.get_count, cost.read_bytes);
     assert_eq!(result.unwrap().row_count, 1);
     assert!(
-        cost.get_count <= 20 && cost.read_bytes <= 2_000_000,
-        "{cost:?}"
+        cost.get_count <= 20 && cost.read_bytes + read_backs.read_bytes <= 2_000_000,
+        "{read_backs:?} {cost:?}"
     );
 }
 

@@ -38,9 +38,10 @@ pub enum Action {
 }
 
 pub struct TableModel {
-    /// All but the last two have run before the initial state. Appends among those two share one key,
-    /// and so do two drops.
+    /// All but the last two have run before the initial state.
     pub writers: Vec<Operation>,
+    /// The operation whose writers among the last two share one idempotency key.
+    pub keyed_operation: Operation,
     pub epochs: [u64; 2],
     /// Whether the first of the last two writers compacts. If the other is a build, it is of another index.
     pub has_compaction: bool,
@@ -74,9 +75,8 @@ impl TableModel {
             Command::Open(writer) => {
                 let operation = self.writers[writer];
                 let key = (writer >= self.count_initial_writers()
-                    && (operation == Operation::Append
-                        || self.writers.ends_with(&[Operation::Drop; 2])))
-                .then_some("key");
+                    && operation == self.keyed_operation)
+                    .then_some("key");
                 let request = OpenRequest::new(operation, key);
                 head.open(archived, writer as u64, &request).ok()?;
             }
