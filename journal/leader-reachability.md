@@ -31,4 +31,4 @@ the old leader.
 
 ## Limits
 
-A leader that one worker still reaches does not resign, however many nodes cannot reach it.
+A leader with workers resigns only if the reporters [outnumber them](bugs/h10-leader-with-one-worker.md).

@@ -31,7 +31,7 @@ pub(crate) struct ElectionState {
 enum TermEnd {
     Stopped,
     Lost(Error),
-    Isolated,
+    Isolated(String),
 }
 
 pub(crate) async fn run_terms(
@@ -56,7 +56,7 @@ pub(crate) async fn run_terms(
             () = stop_requested.cancelled() => TermEnd::Stopped,
             () = term.ended.cancelled() => TermEnd::Lost(Error::unavailable("a higher epoch has acted")),
             cause = candidate.hold_lease() => TermEnd::Lost(cause),
-            () = detector.wait_for_isolation(&term) => TermEnd::Isolated,
+            reason = detector.wait_for_isolation(&term) => TermEnd::Isolated(reason),
         };
         *state.role.lock() = Role::Standby(None);
         term.stop();
@@ -66,13 +66,9 @@ pub(crate) async fn run_terms(
                 break;
             }
             TermEnd::Lost(cause) => tracing::warn!(epoch, %cause, "stepped down"),
-            TermEnd::Isolated => {
+            TermEnd::Isolated(reason) => {
                 let url = &options.url;
-                tracing::warn!(
-                    epoch,
-                    url,
-                    "resigned, because nodes cannot reach its --advertise URL"
-                );
+                tracing::warn!(epoch, url, "resigned, because {reason}");
                 candidate.release_lease().await;
                 // A standby polls several times meanwhile.
                 let delay = store

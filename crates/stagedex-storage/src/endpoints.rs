@@ -1,11 +1,18 @@
 //! The recorded endpoint list. Nodes with different lists would look for a key in different stores.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
+use object_store::GetOptions;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result};
 
+use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
 use crate::store::RESERVED_DIRECTORY;
 use crate::{Payload, Store};
+
+/// A new process has no expired token, so a 401 that lasts this long means a wrong key.
+const FIRST_ACCESS_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What each endpoint records about itself. The list is empty for a single endpoint.
 ///
@@ -31,6 +38,38 @@ fn get_record_path() -> String {
 }
 
 impl Store {
+    /// Fails if the store keeps answering 401 to a process that has just started.
+    pub(crate) async fn check_token(&self) -> Result<()> {
+        let store = self.with_retry_timeout(FIRST_ACCESS_RETRY_TIMEOUT);
+        match store.request_record(0).await? {
+            Err(Failure::TokenRefused(message)) => Err(Error::invalid_input(format!(
+                "the store refuses the credentials: {message}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if one of several endpoints stays unreachable for the retry timeout.
+    pub async fn check_endpoints(&self) -> Result<()> {
+        let check_endpoint = async |index| match self.request_record(index).await? {
+            Err(failure) if failure.is_transient() => {
+                Err(failure.into_error("read", &get_record_path()))
+            }
+            _ => Ok(()),
+        };
+        if self.shared.endpoints.len() > 1 {
+            try_join_all((0..self.shared.endpoints.len()).map(check_endpoint)).await?;
+        }
+        Ok(())
+    }
+
+    async fn request_record(&self, endpoint_index: usize) -> Result<Result<(), Failure>> {
+        let path = get_record_path();
+        let (location, options) = (self.locate_on(endpoint_index, &path)?, GetOptions::new());
+        let response = self.download(&location, &options, SMALL_REQUEST_TIMEOUT);
+        Ok(response.await.map(drop))
+    }
+
     /// Compares `urls` with the list on every endpoint, and records it on a new store.
     pub(crate) async fn check_endpoint_list(&self, urls: &[String]) -> Result<()> {
         let urls = if urls.len() > 1 { urls } else { &[] };

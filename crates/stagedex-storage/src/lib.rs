@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod ascii_headers;
 mod checksum;
 mod confirmation;
 mod content_md5;

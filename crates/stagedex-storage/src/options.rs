@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::client::ReqwestConnector;
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use stagedex_core::{Error, Result};
 
+use crate::ascii_headers::AsciiHeaderConnector;
 use crate::content_md5::ContentMd5Connector;
 use crate::store::{Endpoint, MAX_CONCURRENT_TRANSFERS};
 
@@ -186,6 +188,8 @@ impl StoreOptions {
                 builder = builder.with_config(Key::Client(NoSystemCertificates), "true");
             }
         }
+        let connector = AsciiHeaderConnector(ReqwestConnector::default());
+        let builder = builder.with_http_connector(connector);
         self.finish_client(builder.with_bucket_name(bucket).with_retry(retry).build())
     }
 
@@ -212,7 +216,8 @@ impl StoreOptions {
             keys.into_iter().any(|key| is_set(&builder, key)),
             "GOOGLE_APPLICATION_CREDENTIALS",
         )?;
-        let builder = builder.with_http_connector(ContentMd5Connector::default());
+        let builder =
+            builder.with_http_connector(AsciiHeaderConnector(ContentMd5Connector::default()));
         self.finish_client(builder.with_bucket_name(bucket).with_retry(retry).build())
     }
 
@@ -244,7 +249,7 @@ impl StoreOptions {
             "AZURE_STORAGE_ACCOUNT_NAME and AZURE_STORAGE_ACCOUNT_KEY",
         )?;
         let connector = ContentMd5Connector::default();
-        let builder = builder.with_http_connector(connector.clone());
+        let builder = builder.with_http_connector(AsciiHeaderConnector(connector.clone()));
         let builder = builder.with_container_name(container);
         self.finish_client(builder.with_retry(retry).build().inspect(|client| {
             _ = connector

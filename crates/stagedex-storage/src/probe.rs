@@ -1,4 +1,4 @@
-//! The start-up check that the store's conditional writes are atomic.
+//! The start-up check that the store's conditional writes are atomic, and that it lists and deletes.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use stagedex_core::{Error, Result};
 
 use crate::store::{Location, RESERVED_DIRECTORY};
-use crate::{ObjectVersion, Payload, Store, WriteOutcome};
+use crate::{ObjectInfo, ObjectVersion, Payload, Store, WriteOutcome};
 
 const ROUND_COUNT: usize = 3;
 const RACER_COUNT: usize = 16;
@@ -37,6 +37,10 @@ impl Store {
         let result = try_join_all(rounds).await;
 
         let objects = self.list_on(endpoint_index, &directory).await?;
+        let has_probe = |objects: &[ObjectInfo], paths: &[String]| {
+            objects.iter().any(|object| paths.contains(&object.path))
+        };
+        let is_listed = has_probe(&objects, &paths);
         let times = objects.iter().map(|object| object.modified_time);
         let latest_time = times.max().unwrap_or_default();
         let abandoned = objects
@@ -47,7 +51,18 @@ impl Store {
         self.delete_on(endpoint_index, keys.collect::<Result<_>>()?)
             .await
             .map_err(|failure| failure.error)?;
-        result.map(drop)
+        result?;
+        let objects = self.list_on(endpoint_index, &directory).await?;
+        // A delayed attempt of a write may bring one object back, but hardly all.
+        let is_deleted = paths.chunks(1).any(|path| !has_probe(&objects, path));
+        let operation = match (is_listed, is_deleted) {
+            (true, true) => return Ok(()),
+            (false, _) => "list",
+            (_, false) => "delete",
+        };
+        Err(Error::invalid_input(format!(
+            "the store did not {operation} the objects that were just written to {directory:?}"
+        )))
     }
 
     /// Returns the version that the only winner wrote.

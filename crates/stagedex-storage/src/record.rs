@@ -342,12 +342,13 @@ impl Store {
             payload,
         };
         let object = envelope.encode();
-        let mode = expected.map_or(PutMode::Create, |version| {
+        let create_update = |version: &ObjectVersion| {
             PutMode::Update(UpdateVersion {
                 e_tag: version.etag.clone(),
                 version: version.generation.clone(),
             })
-        });
+        };
+        let mut mode = expected.map_or(PutMode::Create, create_update);
         let mut retry = Retry::new(self, SMALL_REQUEST_TIMEOUT);
         let mut may_be_applied = false;
         let failure = loop {
@@ -372,6 +373,10 @@ impl Store {
                     };
                     if current.as_ref().map(|record| &record.version.etag) != expected_etag {
                         return Ok(decide_outcome(location, &envelope, current, may_be_applied));
+                    }
+                    // On GCS, a copy of the record onto itself changes only its generation.
+                    if let Some(record) = current.filter(|it| it.version.etag.is_some()) {
+                        mode = create_update(&record.version);
                     }
                     // S3 answers 409 to concurrent writes, possibly without applying any of them.
                     Failure::Transient("it conflicted with a concurrent request".into())

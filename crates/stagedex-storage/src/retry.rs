@@ -35,7 +35,7 @@ const TRANSIENT_CODES: [&str; 6] = [
 
 /// Parts of a 400 or 403 response to credentials that a refresh replaces: from S3, from the token
 /// service and the key service behind it, and from Azure. GCS answers 401.
-const CREDENTIAL_ERRORS: [&str; 10] = [
+const CREDENTIAL_ERRORS: [&str; 11] = [
     "<Code>ExpiredToken",
     "<Code>InvalidToken<",
     "<Code>TokenRefreshRequired<",
@@ -45,6 +45,7 @@ const CREDENTIAL_ERRORS: [&str; 10] = [
     "<Code>Throttling",
     "<Code>KMS.ThrottlingException<",
     "token is expired",
+    "Signature not valid in the specified time frame",
     "Request date header too old",
 ];
 
@@ -66,6 +67,8 @@ pub(crate) enum Failure {
     Throttled(String),
     /// The credentials have expired, or could not be refreshed.
     Unauthenticated(String),
+    /// A 401, which GCS and Azure answer to an expired token and to a wrong one alike.
+    TokenRefused(String),
     NotFound,
     NotModified,
     ConditionFailed,
@@ -82,6 +85,7 @@ impl Failure {
                 | Self::Disconnected(_)
                 | Self::Throttled(_)
                 | Self::Unauthenticated(_)
+                | Self::TokenRefused(_)
         )
     }
 
@@ -103,6 +107,7 @@ impl Display for Failure {
             | Self::Disconnected(message)
             | Self::Throttled(message)
             | Self::Unauthenticated(message)
+            | Self::TokenRefused(message)
             | Self::Permanent(message) => message,
             Self::NotFound => "it does not exist",
             Self::NotModified | Self::ConditionFailed => "the request's condition failed",
@@ -132,13 +137,14 @@ impl From<object_store::Error> for Failure {
             }
             E::NotFound { .. } => Self::NotFound,
             E::NotModified { .. } => Self::NotModified,
+            // A 409 that a write without a condition can get too.
+            _ if body.contains("<Code>OperationAborted<") => Self::Transient(error.to_string()),
             E::AlreadyExists { .. } | E::Precondition { .. } => Self::ConditionFailed,
             _ if is_disconnected => Self::Disconnected(error.to_string()),
             _ if status == Some(416) => Self::RangeNotSatisfiable,
             _ if status == Some(429) => Self::Throttled(error.to_string()),
-            _ if status == Some(401)
-                || CREDENTIAL_ERRORS.iter().any(|text| body.contains(text)) =>
-            {
+            _ if status == Some(401) => Self::TokenRefused(error.to_string()),
+            _ if CREDENTIAL_ERRORS.iter().any(|text| body.contains(text)) => {
                 Self::Unauthenticated(error.to_string())
             }
             _ if TRANSIENT_CODES.iter().any(|code| body.contains(code)) => {
@@ -190,7 +196,11 @@ impl<'a> Retry<'a> {
         if !failure.is_transient() || self.elapsed >= self.store.retry_timeout {
             return Err(failure);
         }
-        if matches!(failure, Failure::Unauthenticated(_)) && self.backoff == INITIAL_BACKOFF {
+        if matches!(
+            failure,
+            Failure::Unauthenticated(_) | Failure::TokenRefused(_)
+        ) && self.backoff == INITIAL_BACKOFF
+        {
             tracing::warn!(%failure, "the store refused the credentials; retrying");
         }
         tracing::debug!(%failure, "retrying a store request");

@@ -166,6 +166,13 @@ impl SourceBucket {
         Ok(objects)
     }
 
+    /// Whether an object has exactly this key. A listing shows the marker `key/` as `key` too.
+    pub async fn has_object(&self, key: &str) -> Result<bool> {
+        let object = self.find_object(key).await;
+        let object = object.map_err(|failure| self.create_read_error(key, &failure))?;
+        Ok(object.is_some())
+    }
+
     /// Whether any key is below `directory`. It is false if the store denies the listing, as a policy
     /// may outside the URL.
     pub async fn has_directory(&self, directory: &str) -> Result<bool> {

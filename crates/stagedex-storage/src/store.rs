@@ -80,6 +80,7 @@ impl Store {
         let (endpoints, prefix) = options.build_endpoints()?;
         let store =
             Self::from_endpoints(options.get_cloud_provider(), endpoints, prefix, environment);
+        store.check_token().await?;
         store.check_endpoint_list(&options.endpoints).await?;
         Ok(store)
     }

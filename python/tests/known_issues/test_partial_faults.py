@@ -34,7 +34,6 @@ def measure_append_seconds(node):
     return time.monotonic() - start_time
 
 
-@mark_known_issue("H21: a leader keeps its lease while it reaches the endpoint that stores it")
 def test_standby_replaces_a_leader_that_lost_one_store_endpoint(testbed):
     port = testbed.reserve_port()
     flags = [f"--data-dir={testbed.directory}/second-store", f"--listen=127.0.0.1:{port}"]
@@ -59,7 +58,7 @@ def test_standby_replaces_a_leader_that_lost_one_store_endpoint(testbed):
     reachable_hosts.remove(hosts[1 if has_lease_on_first_endpoint else 0])
     # The keys of one append can all belong to the endpoint that the leader reaches.
     for key in range(1, 11):
-        assert node.send_post("append", [{"id": key}], timeout=25).status == 200
+        assert node.send_post("append", [{"id": key}]).status == 200
 
 
 @mark_known_issue("H22: each commit waits three lease timeouts for an assignment")

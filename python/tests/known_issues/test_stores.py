@@ -19,7 +19,6 @@ from .proxies import HttpProxy, Reply, create_store_error
 PARQUET_CONTENT = encode_parquet(pa.table({"id": [1, 2, 3]}))
 
 
-@mark_known_issue("H16: up gives its processes a fixed 60 s to become ready")
 def test_up_starts_after_a_crash_with_a_lease_timeout_of_over_60_seconds(testbed):
     directory = testbed.directory / "up"
     flags = [f"--data-dir={directory}", "--port=0", "--lease-timeout=65s"]
@@ -35,7 +34,6 @@ def test_up_starts_after_a_crash_with_a_lease_timeout_of_over_60_seconds(testbed
     assert description_path.exists(), process.log_path.read_text()
 
 
-@mark_known_issue("P8: a 409 is retried only for a conditional write", strict=True)
 def test_conflict_of_a_plain_put_is_retried(testbed):
     node = testbed.start_cluster(store_proxy=True)
     node.create_table()
@@ -57,7 +55,6 @@ def test_import_skips_a_directory_marker(testbed, node):
     assert status["state"] == "committed", status["error"]
 
 
-@mark_known_issue("P8: a response with a non-ASCII header counts as a transient failure")
 def test_import_reads_an_object_with_a_non_ascii_header(testbed):
     coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
 
@@ -72,7 +69,6 @@ def test_import_reads_an_object_with_a_non_ascii_header(testbed):
     assert coordinator.wait_for_build(job, 15)["state"] == "committed"
 
 
-@mark_known_issue("P9: the probe checks the result of neither its listing nor its delete")
 @pytest.mark.parametrize(
     ("method", "path_part", "reply"),
     [
@@ -89,7 +85,6 @@ def test_coordinator_refuses_a_store_that_ignores_an_operation(testbed, method, 
     assert not coordinator.is_running()
 
 
-@mark_known_issue("P9: a worker only reads at its start")
 def test_worker_that_may_not_write_exits(testbed):
     testbed.start_coordinator()
     proxy = testbed.create_proxy(testbed.store)
@@ -110,7 +105,6 @@ def refuse_expired_token(request):
     return create_store_error(403, "AuthenticationFailed", message)
 
 
-@mark_known_issue("P8: an expired SAS token counts as a permanent error")
 def test_cached_queries_are_answered_after_an_azure_sas_token_expires(testbed):
     store, node = use_mock_store(testbed, "az"), testbed.start_cluster()
     node.create_table(create_products(0, 10), TextIndex("title")).search("word1").execute()
@@ -121,7 +115,6 @@ def test_cached_queries_are_answered_after_an_azure_sas_token_expires(testbed):
         time.sleep(0.25)
 
 
-@mark_known_issue("P8: an expired SAS token counts as a permanent error")
 def test_build_waits_while_the_azure_sas_token_of_its_worker_is_expired(testbed):
     store, coordinator = use_mock_store(testbed, "az"), testbed.start_coordinator()
     proxy = testbed.stack.enter_context(HttpProxy(store.server_address[1]))
@@ -135,7 +128,6 @@ def test_build_waits_while_the_azure_sas_token_of_its_worker_is_expired(testbed)
     assert status["state"] == "committed", status["error"]
 
 
-@mark_known_issue("P8: every 401 counts as an expired credential")
 def test_node_with_a_wrong_gcs_key_exits(testbed):
     store = use_mock_store(testbed, "gs")
     store.handle_http = lambda _: create_store_error(401, "AuthenticationRequired")
@@ -144,7 +136,6 @@ def test_node_with_a_wrong_gcs_key_exits(testbed):
     assert "AuthenticationRequired" in coordinator.log_path.read_text()
 
 
-@mark_known_issue("P8: writes compare the generation, but reads only the ETag")
 def test_table_takes_writes_after_gcs_rewrites_its_head_with_the_same_content(testbed):
     store, coordinator = use_mock_store(testbed, "gs"), testbed.start_coordinator()
     coordinator.create_table([{"id": 1}])

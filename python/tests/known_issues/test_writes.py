@@ -117,7 +117,6 @@ def test_concurrent_upserts_of_distinct_keys_share_writes_of_the_head(testbed):
     assert sum(response.status == 200 for response in responses) == len(keys)
 
 
-@mark_known_issue("H10: one connected worker keeps an unreachable leader from resigning")
 def test_leader_that_only_one_worker_reaches_resigns(testbed):
     leader = testbed.start_coordinator("--lease-timeout=4s", has_peer_proxy=True)
     workers = [testbed.start_worker() for _ in range(3)]
@@ -126,10 +125,9 @@ def test_leader_that_only_one_worker_reaches_resigns(testbed):
     node.create_table([{"id": 1}])
     leader.peer_proxy.block_all_processes(exempt_processes=[workers[0]])
     time.sleep(2)
-    assert node.send_post("append", [{"id": 2}], timeout=25).status == 200
+    assert node.send_post("append", [{"id": 2}]).status == 200
 
 
-@mark_known_issue("H10: only row writes have a timeout for each attempt to reach the leader")
 def test_build_request_is_answered_after_its_connection_to_the_leader_stalls(testbed):
     leader, node = testbed.start_coordinator(has_peer_proxy=True), testbed.start_query_node()
     node.create_table(create_products(0, 1))

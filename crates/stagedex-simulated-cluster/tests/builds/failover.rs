@@ -84,6 +84,31 @@ fn leader_stays_while_a_worker_reaches_it_or_none_tries() {
 }
 
 #[test]
+fn leader_that_most_workers_cannot_reach_resigns_at_doubling_intervals() {
+    run_scenario(SMALL, async |cluster| {
+        let get_epoch = async || {
+            cluster
+                .wait_for_leader()
+                .await
+                .coordinator
+                .get_epoch()
+                .unwrap()
+        };
+        let first_epoch = get_epoch().await;
+        let workers = cluster.list_workers();
+        assert!(workers.len() > 2);
+        workers[1..]
+            .iter()
+            .for_each(|worker| worker.set_nodes_reachable(false));
+        cluster.sleep(LEASE_TIMEOUT * 5).await;
+        assert!(get_epoch().await > first_epoch);
+        cluster.sleep(LEASE_TIMEOUT * 120).await;
+        let term_count = get_epoch().await - first_epoch;
+        assert!((4..=12).contains(&term_count), "{term_count}");
+    });
+}
+
+#[test]
 fn terms_lengthen_while_no_coordinator_can_be_reached() {
     run_scenario(SMALL, async |cluster| {
         let coordinators = cluster.list_coordinators();

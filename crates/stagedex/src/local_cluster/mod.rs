@@ -31,6 +31,7 @@ pub struct LocalCluster {
     store_environment: Vec<(String, String)>,
     api_key: Option<Secret>,
     startup_timeout: Duration,
+    waits_for_loading: bool,
     supervisor: Option<(mpsc::Sender<Request>, JoinHandle<()>)>,
     _ports: PortReservations,
 }
@@ -59,6 +60,7 @@ impl LocalCluster {
             store_environment: plan.store_environment,
             api_key: options.api_key,
             startup_timeout: options.startup_timeout,
+            waits_for_loading: options.waits_for_loading,
             supervisor: Some((sender, thread)),
             _ports: plan.ports,
         };
@@ -183,7 +185,7 @@ impl LocalCluster {
     }
 
     async fn wait_for_processes(&self, is_selected: impl Fn(&ProcessInfo) -> bool) -> Result<()> {
-        let deadline = Instant::now() + self.startup_timeout;
+        let mut deadline = Instant::now() + self.startup_timeout;
         for (position, process) in self.list_processes().into_iter().enumerate() {
             if !is_selected(&process) {
                 continue;
@@ -197,6 +199,13 @@ impl LocalCluster {
                     bail!("{process} exited{}", quote_log(&process));
                 }
                 if Instant::now() >= deadline {
+                    let is_loading =
+                        process.role == Role::QueryNode && error.get_status().is_some();
+                    if self.waits_for_loading && is_loading {
+                        tracing::info!(%process, %error, "still waiting");
+                        deadline += self.startup_timeout;
+                        continue;
+                    }
                     let (timeout, log) = (self.startup_timeout, quote_log(&process));
                     bail!("{process} is not ready after {timeout:?}: {error}{log}");
                 }

@@ -39,6 +39,8 @@ pub struct ClusterOptions {
     /// Each is called once for each process, the store first, before any process starts.
     pub command_hooks: Vec<CommandHook>,
     pub startup_timeout: Duration,
+    /// Whether a query node that answers, but is still loading, may exceed `startup_timeout`.
+    pub waits_for_loading: bool,
 }
 
 impl ClusterOptions {
@@ -61,6 +63,7 @@ impl ClusterOptions {
             environment: Vec::new(),
             command_hooks: Vec::new(),
             startup_timeout: Duration::from_secs(60),
+            waits_for_loading: false,
         }
     }
 

@@ -52,7 +52,7 @@ pub(crate) struct UpArgs {
 
 pub(crate) async fn run(args: UpArgs) -> Result<()> {
     let shutdown = system::listen_for_shutdown()?;
-    args.settings.to_settings()?;
+    let settings = args.settings.to_settings()?;
     let mut options = ClusterOptions {
         worker_count: args.workers,
         query_node_count: args.query_nodes,
@@ -60,11 +60,16 @@ pub(crate) async fn run(args: UpArgs) -> Result<()> {
         port: args.port,
         store_url: args.store,
         restart: true,
+        waits_for_loading: true,
         api_key: args.keys.api_key,
         read_api_key: args.keys.read_api_key,
         cluster_key: args.keys.cluster_key,
         ..ClusterOptions::new(std::env::current_exe()?, &args.data_dir)
     };
+    // After a crash, the new coordinator waits for the lease of the old one.
+    options.startup_timeout = options
+        .startup_timeout
+        .saturating_add(settings.lease_timeout);
     for role in [Role::Coordinator, Role::QueryNode, Role::Worker] {
         options = options.with_flags(role, args.store_access.to_flags());
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -45,6 +46,13 @@ pub(crate) async fn run(args: WorkerArgs) -> Result<()> {
     args.monitoring.check_listener()?;
     let work = async {
         let store = args.store.open_store().await?;
+        // A worker that may not write would fail each of its tasks. An outage is no reason to wait.
+        let write_check = store.with_retry_timeout(Duration::ZERO);
+        if let Err(error) = write_check.get_store_time("").await
+            && !error.is_retryable()
+        {
+            return Err(error.into());
+        }
         let default_memory = || system::get_memory_bytes() / 4 * 3;
         let memory_limit_bytes = args
             .memory_limit
