@@ -22,7 +22,16 @@ At a latency of 3.5 s, the first query after a pause or an idle minute was 30 s 
 
 Polls and pins now wait 10 s. The tests are `first_read_after_a_pause_keeps_the_staleness_limit_on_a_slow_store` and `test_old_version_is_pinned_if_a_read_of_the_head_takes_over_three_seconds`. If the store is silent, the first query after a pause or an idle minute now waits up to 10 s instead of 3 s, and so does the repeat of a pin whose read was lost.
 
-**Left**, with expected failures in `python/tests/known_issues/test_freshness.py`:
+## Reads of over 10 s
 
-- The same happens above 10 s. A slow store looks like a silent one until it answers, and waiting for the poll of 60 s would make those queries time out in every silent outage.
-- A node without pushes waits for a slow store, against guarantee 5. Its three reads in sequence take longer than the staleness limit allows, so keeping both promises needs a manifest that can be read in one step.
+Any timeout after which the store counts as unreachable lifts the limit for a store that is just slower than that. The limit holds only if that timeout is also the longest that any poll waits, so that such a store answers no read at all. Every poll now waits 60 s. Pins and manifests wait twice the last latency of the head, if that is more than their usual timeout. At 55 s, the simulation then found the latency overestimated by the polls that are cancelled to bound their number; those no longer count.
+
+A silent store still blocks no query of a table in use, since the limit grows with the time for which polls are unanswered. That now includes the polls of an idle table; without them, its first query would wait up to a minute.
+
+**Tests.** `test_resumed_node_keeps_the_staleness_limit_if_reads_take_over_ten_seconds` failed without the fix. `slow_store.rs` in the table's simulation covers latencies of up to 55 s, pins, and the wait of an idle table.
+
+**Cost.** If the store is silent, the first query after an idle minute waits up to 15 s instead of 10 s. The first after a pause of the node waits for half of its version's age, and at most 60 s.
+
+## Two promises conflict on a node without pushes
+
+Such a node learns of a commit by up to three reads, each of which needs the previous one: the head, the manifest, and a new chunk. At a latency of L, its version is then up to 3L + 250 ms old. The limit is 1 s, or 1 s + 2L above 500 ms, so that exceeds it for L from 250 to 500 ms and above 750 ms. A query in that interval must either wait, against guarantee 5, or be too stale. It waits. Keeping both needs a format in which the head holds the latest change. `test_node_without_pushes_does_not_wait_for_a_slow_store` is expected to fail.

@@ -8,8 +8,8 @@ Found by an independent test by a model.
 **Cause.** Only a successful answer from an older version was repeated, and only if the query had no `version`
 field.
 
-**Fix.** A query that is refused as invalid is repeated once with `strong`, and `None` is no version.
+**Fix.** A query that is refused for an outdated version is repeated once with `strong`, and `None` is no version.
 
 **Test.** `test_connection_reads_its_new_columns_on_another_node`.
 
-**Cost.** An invalid query takes two requests, and the second needs the store ([H30](h30-invalid-query-waits-for-the-store.md)).
+**Cost.** Such a query takes two requests. At first every invalid query did ([H30](h30-invalid-query-waits-for-the-store.md)).

@@ -16,6 +16,7 @@ use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
 use stagedex_tier::{Cost, Peers, Session, Tier};
 
 use crate::backend::SearchBackend;
+use crate::error::{CheckedVersion, QueryError};
 use crate::options::QueryEngineOptions;
 use crate::store_files::StoreFiles;
 use crate::thread_pools::{ThreadPool, ThreadPools};
@@ -83,12 +84,12 @@ impl QueryEngine {
         table: &str,
         request: QueryRequest,
         format: OutputFormat,
-    ) -> Result<QueryOutput> {
+    ) -> Result<QueryOutput, QueryError> {
         request.validate()?;
         let environment = self.0.store.environment();
         let (arrival_time, timeout) = (environment.now(), request.get_timeout());
         let (deadline, is_exact) = (arrival_time + timeout, request.version.is_some());
-        let lease = self.select_version(table, &request).await?;
+        let lease = self.select_version(table, &request, deadline).await?;
         let session = self.0.tier.start_session(table, &lease, deadline);
         session.record_query();
         let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());
@@ -109,13 +110,26 @@ impl QueryEngine {
         match result {
             // The node was paused or cut off past its pin. A repeat reads a version that is retained.
             Some(Err(error)) if error.kind == ErrorKind::Expired && !is_exact => {
-                Err(Error::unavailable(format!("{error} during the query")))
+                Err(Error::unavailable(format!("{error} during the query")).into())
             }
-            Some(result) => result,
+            Some(Err(error))
+                if matches!(error.kind, ErrorKind::InvalidInput | ErrorKind::TooLarge) =>
+            {
+                let checked_version = Some(CheckedVersion {
+                    number: lease.record().id.number,
+                    staleness_ms: lease.staleness().as_millis() as u64,
+                });
+                Err(QueryError {
+                    error,
+                    checked_version,
+                })
+            }
+            Some(result) => Ok(result?),
             None => Err(Error::unavailable(format!(
                 "the query exceeded timeout_ms = {}",
                 timeout.as_millis()
-            ))),
+            ))
+            .into()),
         }
     }
 
@@ -205,11 +219,17 @@ impl QueryEngine {
         self.0.tier.leave().await;
     }
 
-    async fn select_version(&self, table: &str, request: &QueryRequest) -> Result<VersionLease> {
+    async fn select_version(
+        &self,
+        table: &str,
+        request: &QueryRequest,
+        deadline: Duration,
+    ) -> Result<VersionLease> {
         let resolve = |target| {
-            self.0
-                .reader
-                .resolve_version(table, target, request.get_timeout())
+            let timeout = deadline.saturating_sub(self.0.store.environment().now());
+            // Error messages quote the timeout.
+            let timeout = Duration::from_millis(timeout.as_micros().div_ceil(1000) as u64);
+            self.0.reader.resolve_version(table, target, timeout)
         };
         if let Some(number) = request.version {
             return resolve(ReadTarget::Exact(number)).await;
@@ -218,12 +238,13 @@ impl QueryEngine {
             Consistency::Strong => resolve(ReadTarget::Strong).await?,
             Consistency::Bounded => resolve(ReadTarget::Bounded).await?,
         };
+        let is_stale = latest.staleness() > MAX_STALENESS;
         match request.min_version {
-            Some(number)
-                if latest.record().id.number < number || latest.staleness() > MAX_STALENESS =>
-            {
+            Some(number) if latest.record().id.number < number || is_stale => {
                 resolve(ReadTarget::MinVersion(number)).await
             }
+            // Nothing tells a node without a valid record that the table was dropped.
+            _ if is_stale && !self.peers().is_registered() => resolve(ReadTarget::Strong).await,
             _ => Ok(latest),
         }
     }

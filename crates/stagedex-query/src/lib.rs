@@ -8,6 +8,7 @@
 
 mod backend;
 mod engine;
+mod error;
 mod load_cores;
 mod options;
 mod store_files;
@@ -15,5 +16,6 @@ mod thread_pools;
 mod verify;
 
 pub use engine::QueryEngine;
+pub use error::{CheckedVersion, QueryError};
 pub use options::QueryEngineOptions;
 pub use verify::VerifyWorkers;

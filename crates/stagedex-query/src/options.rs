@@ -21,6 +21,8 @@ pub struct QueryEngineOptions {
     pub tier_directory: String,
     /// The URL at which other processes reach this node.
     pub advertised_url: String,
+    /// See [`TierOptions::has_loopback_url`].
+    pub has_loopback_url: bool,
     pub transport: Arc<dyn Transport>,
 }
 
@@ -32,6 +34,7 @@ impl QueryEngineOptions {
         TierOptions {
             directory: self.tier_directory.clone(),
             url: self.advertised_url.clone(),
+            has_loopback_url: self.has_loopback_url,
             transport: self.transport.clone(),
             capacity: Capacity {
                 memory_bytes: self.cache.memory_bytes / 16 * 15,

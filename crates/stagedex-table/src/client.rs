@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use stagedex_core::{Error, Result, Schema, SharedEnvironment, codec};
 
 use crate::{
@@ -144,12 +145,43 @@ impl TransactionClient {
         auto_index: bool,
         idempotency_key: Option<&str>,
     ) -> Result<Committed> {
+        self.create_table_after_drop(table, schema, auto_index, idempotency_key, async { Ok(()) })
+            .await
+    }
+
+    /// If an earlier table had the name, `drop_confirmation` must succeed before the commit. It
+    /// starts after the last drop that can precede that commit.
+    pub async fn create_table_after_drop(
+        &self,
+        table: &str,
+        schema: Schema,
+        auto_index: bool,
+        idempotency_key: Option<&str>,
+        drop_confirmation: impl Future<Output = Result<()>>,
+    ) -> Result<Committed> {
         validate_table_name(table)?;
         if schema.key.is_empty() {
             return Err(Error::invalid_input("key must name a column"));
         }
         let change = Change::Create { schema, auto_index };
-        self.run_transaction(table, Operation::Create, change, idempotency_key)
+        let prepare = async |open: OpenTransaction| {
+            if open.transaction.id.number == 0 {
+                return Ok(());
+            }
+            // Version numbers restart at 1, so a node's view of a dropped table would satisfy a
+            // `version` or `min_version` that is meant for its successor. No such view is fresh
+            // after this delay, and another drop during it aborts the transaction.
+            let wait = join(drop_confirmation, self.environment.sleep(MAX_STALENESS));
+            let (result, ()) = self.keep_alive_during(table, &open, wait).await;
+            if result.is_err() {
+                let cause = "query nodes may still serve the dropped table";
+                let rejection = Rejection::Aborted(cause.into());
+                self.abort(table, open.transaction.id, rejection, Bytes::new())
+                    .await?;
+            }
+            result
+        };
+        self.run_prepared_transaction(table, Operation::Create, change, idempotency_key, prepare)
             .await
     }
 
@@ -190,7 +222,6 @@ impl TransactionClient {
             .await
     }
 
-    /// Even a change without files takes two steps, so that a delayed copy of either is harmless.
     async fn run_transaction(
         &self,
         table: &str,
@@ -198,21 +229,31 @@ impl TransactionClient {
         change: Change,
         idempotency_key: Option<&str>,
     ) -> Result<Committed> {
+        let prepare = |_| std::future::ready(Ok(()));
+        self.run_prepared_transaction(table, operation, change, idempotency_key, prepare)
+            .await
+    }
+
+    /// Even a change without files takes two steps, so that a delayed copy of either is harmless.
+    /// `prepare` runs between them.
+    async fn run_prepared_transaction<F: Future<Output = Result<()>>>(
+        &self,
+        table: &str,
+        operation: Operation,
+        change: Change,
+        idempotency_key: Option<&str>,
+        prepare: impl FnOnce(OpenTransaction) -> F,
+    ) -> Result<Committed> {
         let fingerprint = Fingerprint::compute(&codec::encode(&change));
         let request = OpenRequest::new(operation, idempotency_key);
         match self.open(table, request).await? {
             TransactionStatus::Closed(first) => first.replay_result(fingerprint),
             TransactionStatus::Open(open) => {
-                // Version numbers restart at 1, so a node's view of a dropped table would satisfy a
-                // `version` or `min_version` that is meant for its successor. No such view is fresh
-                // after this delay, and another drop during it aborts the transaction.
-                if operation == Operation::Create && open.transaction.id.number > 0 {
-                    self.environment.sleep(MAX_STALENESS).await;
-                }
                 let request = CommitRequest {
                     fingerprint: Some(fingerprint),
                     ..CommitRequest::new(open.transaction.id, change)
                 };
+                prepare(open).await?;
                 self.commit_and_close(table, request).await?.to_result()
             }
         }

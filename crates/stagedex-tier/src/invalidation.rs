@@ -14,6 +14,7 @@ use crate::publisher::broadcast_request;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const REGISTRATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Peers {
     /// Tells the live nodes once that `incarnation` of `table` was dropped.
@@ -32,7 +33,13 @@ impl Peers {
         self.discover_peers().await?;
         let request = &Request::InvalidateTable(table.into());
         let confirmations = self.list_known_peers().into_iter().map(async |peer| {
-            let delivery = self.deliver_request(&peer, request);
+            let delivery = async {
+                tokio::select! {
+                    biased;
+                    () = self.deliver_request(&peer, request) => {}
+                    () = self.wait_until_unregistered(&peer) => {}
+                }
+            };
             let is_delivered = self
                 .environment()
                 .timeout(timeout, delivery)
@@ -50,14 +57,20 @@ impl Peers {
     /// Returns once `peer` has answered `request`, or is known to have exited.
     async fn deliver_request(&self, peer: &Peer, request: &Request) {
         let environment = self.environment();
-        while !peer.has_left() {
-            let attempt = async {
-                peer.send_request::<()>(request, false).await.is_ok() || peer.has_exited().await
-            };
-            if environment.timeout(REQUEST_TIMEOUT, attempt).await == Some(true) {
+        while !peer.has_left() && !peer.is_replaced() {
+            let attempt = peer.send_request::<()>(request, false);
+            if environment.timeout(REQUEST_TIMEOUT, attempt).await == Some(Ok(())) {
                 return;
             }
             environment.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn wait_until_unregistered(&self, peer: &Peer) {
+        // Most nodes answer within this delay, which saves the requests to the store.
+        self.environment().sleep(RETRY_DELAY).await;
+        while self.measure_registration(peer).await != Ok(Duration::ZERO) {
+            self.environment().sleep(REGISTRATION_CHECK_INTERVAL).await;
         }
     }
 }

@@ -35,6 +35,7 @@ mod placement;
 mod protocol;
 mod publisher;
 mod readiness;
+mod registration;
 mod routing;
 mod server;
 mod session;

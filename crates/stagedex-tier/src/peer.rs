@@ -16,6 +16,7 @@ use crate::admission::JobClass;
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(15);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that has been suspected for this long is down.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -27,7 +28,7 @@ pub trait Transport: Send + Sync + 'static {
     /// must not delay the others.
     async fn send_request(&self, url: &str, request: Bytes, is_large: bool) -> Result<Bytes>;
 
-    /// Returns true only with evidence that no node of this cluster runs at `url`. Silence is none.
+    /// Whether connections to `url` are refused, or answered by no node of this cluster.
     async fn is_address_vacant(&self, _url: &str) -> bool {
         false
     }
@@ -104,15 +105,22 @@ impl Peer {
         self.get_health() < Health::Down && status.is_some_and(|status| !status.is_leaving)
     }
 
-    pub fn has_left(&self) -> bool {
-        let status = self.get_status();
-        self.get_health() == Health::Down && status.is_some_and(|status| status.is_leaving)
+    pub fn is_leaving(&self) -> bool {
+        self.get_status().is_some_and(|status| status.is_leaving)
     }
 
-    /// Whether the process is known to have ended, rather than to be paused or cut off.
-    pub async fn has_exited(&self) -> bool {
-        let is_replaced = self.state.lock().is_replaced;
-        is_replaced || self.transport.is_address_vacant(&self.address.url).await
+    pub fn has_left(&self) -> bool {
+        self.get_health() == Health::Down && self.is_leaving()
+    }
+
+    pub fn is_replaced(&self) -> bool {
+        self.state.lock().is_replaced
+    }
+
+    /// See [`Transport::is_address_vacant`].
+    pub async fn probe_vacancy(&self) -> bool {
+        let probe = self.transport.is_address_vacant(&self.address.url);
+        self.environment.timeout(PROBE_TIMEOUT, probe).await == Some(true)
     }
 
     /// Returns for how long the node has been suspected.

@@ -1,6 +1,6 @@
 //! The query nodes that a process knows.
 //!
-//! A node writes one record to the store when it starts. After that, nodes learn of each other and
+//! A node registers in the store when it starts. After that, nodes learn of each other and
 //! of failures over their connections, and the store is listed only rarely.
 
 use std::collections::BTreeMap;
@@ -9,9 +9,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{RemoteHandle, try_join_all};
 use parking_lot::{Mutex, RwLock};
-use stagedex_core::{ErrorKind, Result, SharedEnvironment};
+use stagedex_core::{Result, SharedEnvironment};
 use stagedex_storage::Store;
 use stagedex_table::Settings;
 use tokio::sync::Notify;
@@ -31,7 +32,7 @@ const FAILED_POLL_DELAY: Duration = Duration::from_millis(250);
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 /// The same while no node answers, since none can then tell of a new one.
 const ISOLATED_LISTING_INTERVAL: Duration = Duration::from_secs(2);
-/// A dead node is polled for this long, in case it was only paused or cut off.
+/// A dead node is polled for at least this long, in case it was only paused or cut off.
 const DEAD_NODE_RETENTION: Duration = Duration::from_mins(10);
 
 pub struct Peers {
@@ -40,6 +41,8 @@ pub struct Peers {
     pub(crate) metrics: TierMetrics,
     /// Notified when a node's status or health changes.
     pub(crate) changed: Notify,
+    /// When the last write of this node's record expires.
+    pub(crate) registration_deadline: Mutex<Duration>,
     /// `None` if this process is no query node.
     own_address: Option<NodeAddress>,
     transport: Arc<dyn Transport>,
@@ -67,6 +70,7 @@ impl Peers {
             directory: directory.into(),
             metrics: TierMetrics::default(),
             changed: Notify::new(),
+            registration_deadline: Mutex::default(),
             own_address,
             transport,
             settings: Mutex::default(),
@@ -172,16 +176,6 @@ impl Peers {
         entry.or_insert_with(create_peer).clone()
     }
 
-    pub(crate) async fn write_record(&self, address: &NodeAddress) -> Result<()> {
-        let path = self.get_record_path(address.instance_id);
-        self.store.put_record(&path, address).await
-    }
-
-    pub(crate) async fn delete_record(&self, address: &NodeAddress) -> Result<()> {
-        let path = self.get_record_path(address.instance_id);
-        self.store.delete(&[path]).await
-    }
-
     /// Fails only if the store has never been listed. Without nodes, it is listed often.
     pub(crate) async fn discover_if_unlisted(self: &Arc<Self>) -> Result<()> {
         if !self.has_listed.load(Relaxed) {
@@ -202,40 +196,20 @@ impl Peers {
         Ok(())
     }
 
-    /// Adds the nodes that have a record, and restores this node's own if it is missing.
+    /// Adds the nodes that have a record.
     pub(crate) async fn discover_peers(self: &Arc<Self>) -> Result<()> {
         let directory = format!("{}/nodes", self.directory);
         let mut objects = self.store.list(&directory).await?;
-        let known_peers = self.peers.read().clone();
-        for (&instance_id, peer) in &known_peers {
-            let (path, object_count) = (self.get_record_path(instance_id), objects.len());
+        for &instance_id in self.peers.read().keys() {
+            let path = self.get_record_path(instance_id);
             objects.retain(|object| object.path != path);
-            let is_own = self.own_address.as_ref() == Some(&peer.address);
-            if is_own && objects.len() == object_count && peer.is_available() {
-                self.write_record(&peer.address).await?;
-            }
         }
         let reads = objects.iter().map(|object| self.read_record(&object.path));
-        for address in try_join_all(reads).await?.iter().flatten() {
-            self.add_peer(address);
+        for record in try_join_all(reads).await?.iter().flatten() {
+            self.add_peer(&record.address);
         }
         self.has_listed.store(true, Relaxed);
         Ok(())
-    }
-
-    /// Deletes a damaged record. If its node is alive, it writes the record again.
-    async fn read_record(&self, path: &str) -> Result<Option<NodeAddress>> {
-        match self.store.read_record(path).await {
-            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
-                tracing::warn!(%error, "deleting the damaged record of a query node");
-                self.store.delete(&[path]).await.map(|()| None)
-            }
-            result => Ok(result?.map(|record| record.value)),
-        }
-    }
-
-    fn get_record_path(&self, instance_id: u64) -> String {
-        format!("{}/nodes/{instance_id:016x}", self.directory)
     }
 
     fn is_isolated(&self) -> bool {
@@ -270,24 +244,33 @@ impl Peers {
     }
 }
 
-/// Follows one node's status. Its record is deleted while it is dead.
+/// Follows one node's status. While it is dead, its record is deleted once that has expired.
 async fn run_polls(peers: Arc<Peers>, peer: Arc<Peer>) {
-    let (address, mut has_record) = (&peer.address, true);
+    let (address, mut deletion) = (&peer.address, None::<RemoteHandle<()>>);
     while !peers.is_stopped.load(Relaxed) {
         if peers.poll_status(&peer).await {
-            has_record = has_record || peers.write_record(address).await.is_ok();
+            deletion = None;
             continue;
         }
         let outage_duration = peer.get_outage_duration();
-        if has_record && outage_duration >= peers.get_settings().lease_timeout {
+        if deletion.is_none() && outage_duration >= peers.get_settings().lease_timeout {
             tracing::info!(url = address.url, "a query node is dead");
-            has_record = peers.delete_record(address).await.is_err();
+            let (shared_peers, peer) = (peers.clone(), peer.clone());
+            let task = async move { shared_peers.delete_record_when_expired(&peer).await };
+            let (task, handle) = task.remote_handle();
+            peers.environment().spawn(Box::pin(task));
+            deletion = Some(handle);
         }
-        if outage_duration >= DEAD_NODE_RETENTION {
+        if outage_duration >= DEAD_NODE_RETENTION
+            && deletion
+                .as_mut()
+                .and_then(FutureExt::now_or_never)
+                .is_some()
+        {
             peers.peers.write().remove(&address.instance_id);
             return;
         }
-        let delay = FAILED_POLL_DELAY.max(outage_duration / 64);
+        let delay = FAILED_POLL_DELAY.max(outage_duration.min(DEAD_NODE_RETENTION) / 64);
         peers.environment().sleep(delay).await;
     }
 }

@@ -25,6 +25,7 @@ use crate::pacing::run_pacing;
 use crate::peer::Transport;
 use crate::peers::Peers;
 use crate::protocol::{Capacity, NodeAddress};
+use crate::registration::run_renewals;
 use crate::session::Session;
 
 /// Below the 30 s that Kubernetes grants a process after SIGTERM.
@@ -39,6 +40,8 @@ pub struct TierOptions {
     pub directory: String,
     /// The URL at which other processes reach this node.
     pub url: String,
+    /// Whether `url` is the node's own socket on the loopback interface.
+    pub has_loopback_url: bool,
     pub transport: Arc<dyn Transport>,
     pub capacity: Capacity,
     /// The memory that running queries may hold together.
@@ -61,12 +64,15 @@ impl<B: Backend> Tier<B> {
         backend: Arc<B>,
         options: TierOptions,
     ) -> Result<Self> {
+        let has_loopback_url = options.has_loopback_url;
         let node = Arc::new_cyclic(|node| create_node(node, store, reader, backend, options));
         let mut tier = Self {
             node: node.clone(),
             tasks: Vec::new(),
         };
-        node.peers.write_record(&node.own_peer.address).await?;
+        let (peers, own_peer) = (node.peers.clone(), node.own_peer.clone());
+        let record = peers.create_record(&own_peer.address, has_loopback_url);
+        peers.write_own_record(&record).await?;
         node.peers.discover_peers().await?;
         let spawn = |task: BoxFuture<'static, ()>| {
             let (task, handle) = task.remote_handle();
@@ -74,6 +80,7 @@ impl<B: Backend> Tier<B> {
             handle
         };
         tier.tasks.extend([
+            spawn(Box::pin(run_renewals(peers, own_peer, record))),
             spawn(Box::pin(run_reconciliations(node.clone()))),
             spawn(Box::pin(run_assignment_fetches(node.clone()))),
             spawn(Box::pin(run_assigner(node.clone()))),
@@ -140,7 +147,7 @@ impl<B: Backend> Tier<B> {
         {
             tracing::warn!("leaving before other nodes have loaded this node's shards");
         }
-        // If this fails, the other nodes delete the record after a lease timeout.
+        // If this fails, the other nodes delete the record once it has expired.
         let deletion = node.peers.delete_record(&node.own_peer.address);
         environment.timeout(DEREGISTRATION_TIMEOUT, deletion).await;
     }

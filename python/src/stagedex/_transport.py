@@ -62,16 +62,20 @@ def _decode_error(url: str, status: int, content: bytes) -> errors.StagedexError
     try:
         detail = json.loads(content)["error"]
         message, is_retryable = detail["message"], detail["retryable"]
+        version, staleness_ms = detail.get("version"), detail.get("staleness_ms", 0)
         is_from_node = True
     except (ValueError, LookupError, TypeError):
         message = f"{url} answered with HTTP status {status}"
         is_retryable = status in _RETRYABLE_PROXY_STATUSES
-        is_from_node = False
+        version, staleness_ms, is_from_node = None, 0, False
     if is_retryable:
         error = errors.UnavailableError(message)
         error._is_from_node = is_from_node
         return error
-    return _ERROR_TYPES.get(status, errors.StagedexError)(message)
+    refusal = _ERROR_TYPES.get(status, errors.StagedexError)(message)
+    if isinstance(refusal, errors.InvalidInputError) and version is not None:
+        refusal._checked_version = (version, staleness_ms)
+    return refusal
 
 
 class Transport:

@@ -10,6 +10,9 @@ class StagedexError(Exception):
 class InvalidInputError(StagedexError, ValueError):
     """The request is invalid or exceeds a limit. Nothing changed."""
 
+    # The number and the `staleness_ms` of the version for which a query was refused.
+    _checked_version: tuple[int, int] | None = None
+
 
 class AuthenticationError(StagedexError):
     """The API key is missing or wrong, or does not allow the request."""

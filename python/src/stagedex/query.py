@@ -147,16 +147,20 @@ class Query:
             self._tracker.record_version(result.version)
             return result
         min_version, start_time = self._tracker.version, time.monotonic()
+
+        def is_outdated(version: int, staleness_ms: int) -> bool:
+            # `staleness_ms` is rounded down.
+            latest_time = start_time - (staleness_ms + 1) / 1000
+            return version < min_version or not self._tracker.is_after_reset(latest_time)
+
+        result = None
         try:
             result = self._send_request()
-        except InvalidInputError:
-            # An error names no version, and an older one may lack a column or an index.
-            if self._fields.get("consistency") == "strong":
+        except InvalidInputError as error:
+            # An outdated version may lack a column or an index.
+            if error._checked_version is None or not is_outdated(*error._checked_version):
                 raise
-            result = self.consistency("strong")._send_request()
-        # `staleness_ms` is rounded down.
-        latest_time = start_time - (result.staleness_ms + 1) / 1000
-        if result.version < min_version or not self._tracker.is_after_reset(latest_time):
+        if result is None or is_outdated(result.version, result.staleness_ms):
             # Sending `min_version` instead would block if the table had been created again.
             result = self.consistency("strong")._send_request()
             if result.version < min_version:

@@ -163,13 +163,21 @@ def test_up_applies_the_memory_variable_only_to_workers(tmp_path):
         assert b"is ready" in process.stdout.readline()
 
 
-@mark_known_issue(
-    "H30: the client repeats an invalid query with strong consistency",
-    raises=stagedex.UnavailableError,
-)
 def test_invalid_query_on_a_current_node_needs_no_store(testbed, node):
     table = node.create_table([{"id": 1}])
     table.search().consistency("strong").to_list()
     testbed.store.pause()
     with pytest.raises(stagedex.InvalidInputError, match="invalid filter"):
         table.search().where("id = = 1").timeout(5).to_list()
+    with pytest.raises(stagedex.InvalidInputError, match="missing_column"):
+        table.search().select("missing_column").timeout(5).to_list()
+
+
+def test_refused_query_names_its_version_only_if_that_was_checked(testbed, node):
+    node.create_table([{"id": 1}])
+    for process in (node, testbed.coordinator):
+        error = process.send_query(columns=["missing"], consistency="strong").body["error"]
+        assert (error["code"], error["version"], error["staleness_ms"]) == ("invalid_input", 2, 0)
+        error = process.send_query(timeout_ms=0).body["error"]
+        assert error["code"] == "invalid_input"
+        assert "version" not in error

@@ -66,3 +66,51 @@ def test_cleanup_does_not_restart_the_wait_for_a_dropped_name(testbed):
     time.sleep(26)
     response = create_empty_table(coordinator)
     assert response.status == 201, response
+
+
+def start_cut_off_node(testbed):
+    """Return a node that serves one row for 15 s more, and that only clients reach."""
+    coordinator = testbed.start_coordinator("--lease-timeout=2s", "--pin-ttl=30s")
+    coordinator.create_table([{"id": 1}])
+    node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True)
+    coordinator.send_query(consistency="strong").require_success()
+    node.store_proxy.refuse_requests()
+    node.peer_proxy.block_all_processes()
+    # The proxy closes its open connections at its next poll.
+    time.sleep(0.5)
+    return node
+
+
+def assert_dropped_rows_are_not_served(node):
+    response = node.send_query(timeout_ms=3000)
+    assert response.status == 503, response
+
+
+def test_dropped_table_is_not_served_by_a_node_that_the_creator_never_knew(testbed):
+    node = start_cut_off_node(testbed)
+    # The first coordinator counts the node as dead after a lease timeout.
+    time.sleep(4)
+    coordinator = testbed.coordinator.restart()
+    drop_table(coordinator, "drop-1")
+    create_empty_table(coordinator).require_success()
+    assert_dropped_rows_are_not_served(node)
+
+
+def test_dropped_table_is_not_served_behind_a_firewall_that_refuses_connections(testbed):
+    node = start_cut_off_node(testbed)
+    node.peer_proxy.shutdown()
+    node.peer_proxy.socket.close()
+    drop_table(testbed.coordinator, "drop-1")
+    create_empty_table(testbed.coordinator).require_success()
+    assert_dropped_rows_are_not_served(node)
+
+
+def test_creation_that_arrives_before_the_drop_waits_for_a_cut_off_node(testbed):
+    node = start_cut_off_node(testbed)
+    leader, standby = testbed.coordinator, testbed.start_coordinator(store_proxy=True)
+    with standby.store_proxy.hold_first_response("GET", "/head") as has_arrived:
+        creation = testbed.start_thread(create_empty_table, standby)
+        wait_for("a read of the head", has_arrived.is_set)
+        drop_table(leader, "drop-1")
+    creation.result().require_success()
+    assert_dropped_rows_are_not_served(node)

@@ -130,7 +130,6 @@ def test_waiting_strong_queries_leave_room_for_bounded_ones(testbed):
         assert node.send_query(vector=vector).status == 200
 
 
-@mark_known_issue("H5: polls of a stalled store take 20 connections for each queried table")
 def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):
     for name in [TABLE, *map(str, range(63))]:
         node.create_table(create_products(0, 2), INDEXES[1], name=name).search("word1").execute()
@@ -200,7 +199,6 @@ def test_append_waits_at_most_a_lease_timeout_after_the_loss_of_most_nodes(testb
     assert response.status == 200
 
 
-@mark_known_issue("H11: any process deletes the record of a node that it cannot reach")
 def test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach(testbed):
     node = testbed.start_cluster("--lease-timeout=2s", has_peer_proxy=True)
     partitioned = testbed.coordinator
@@ -229,7 +227,6 @@ def test_node_without_its_cache_directory_serves_from_memory(testbed):
         assert node.send_query(vector=vector, columns=["title"], timeout_ms=3000).status == 200
 
 
-@mark_known_issue("H19: each of two resolutions of the version gets the whole timeout")
 def test_query_with_min_version_ends_at_its_timeout(testbed):
     node = testbed.start_cluster(store_proxy=True)
     node.create_table([{"id": 1}]).search().execute()

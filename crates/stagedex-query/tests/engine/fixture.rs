@@ -181,6 +181,7 @@ pub fn create_options(cache_bytes: u64) -> QueryEngineOptions {
         query_memory_bytes: 1 << 30,
         load_memory_bytes: 1 << 30,
         tier_directory: format!("tier-{}", rand::random::<u64>()),
+        has_loopback_url: true,
         advertised_url: "node".into(),
         transport: Arc::new(Network::default()),
     }

@@ -40,4 +40,8 @@ impl Transport for Network {
         let engine = self.engines.lock().get(url).cloned().ok_or_else(refuse)?;
         Ok(engine.handle_peer_request(&request).await)
     }
+
+    async fn is_address_vacant(&self, url: &str) -> bool {
+        !self.engines.lock().contains_key(url)
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stagedex_core::Result;
@@ -28,6 +29,14 @@ impl ManifestLoader {
     pub fn new(store: Store) -> Self {
         let entries = Arc::default();
         Self { store, entries }
+    }
+
+    /// Returns a clone whose reads wait at least `timeout` for each response.
+    pub(crate) fn with_min_attempt_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            store: self.store.with_min_attempt_timeout(timeout),
+            entries: self.entries.clone(),
+        }
     }
 
     /// `version` must be held by an open transaction or by some node's lease.

@@ -19,6 +19,8 @@ use crate::format::{StoredHead, StoredManifest};
 pub const MAX_STALENESS: Duration = Duration::from_secs(1);
 /// The time between the ticks of a table in use. Each tick starts a poll.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The time between the polls of an idle table that is followed. They make up for lost pushes.
+pub(super) const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// A store that takes this long is slow. That is known one tick before [`MAX_STALENESS`] is reached.
 const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
 /// The latency of a store may vary, so a slow read of the head counts for this long.
@@ -77,6 +79,8 @@ pub(super) struct PollHistory {
     last_success: Option<SuccessfulPoll>,
     /// The start of the latest poll that has read the head, and the latency of that read.
     last_head_read: Option<(Timestamp, Duration)>,
+    /// The start of the oldest running poll that has not read the head.
+    pending_start: Option<Timestamp>,
     /// The end and the latency of each slow read of the head in the last [`SLOW_PERIOD`].
     slow_reads: Vec<(Duration, Duration)>,
     /// The number and the error of the last poll that failed since `last_success`.
@@ -88,6 +92,10 @@ pub(super) struct PollHistory {
     running_time: Duration,
     /// The first poll after the last pause or idle period.
     resumption: Option<Timestamp>,
+    /// The start of the first poll of an idle table since the last read of the head or pause.
+    idle_poll_time: Option<Duration>,
+    /// For how long that poll had been unanswered at `resumption`.
+    idle_wait_duration: Duration,
 }
 
 impl PollHistory {
@@ -101,6 +109,12 @@ impl PollHistory {
 
     pub fn get_loaded_head(&self) -> Option<&LoadedHead> {
         self.last_success.as_ref().map(|poll| &poll.loaded)
+    }
+
+    /// Whether the poll that began at `start`, or a later one, has read the head.
+    pub fn has_read_head(&self, start: Timestamp) -> bool {
+        self.last_head_read
+            .is_some_and(|(latest, _)| start.poll_number <= latest.poll_number)
     }
 
     pub fn get_last_error(&self) -> Option<&Error> {
@@ -147,9 +161,20 @@ impl PollHistory {
         self.get_timestamp(now)
     }
 
-    /// Records a tick, and starts its poll.
-    pub fn start_periodic_poll(&mut self, now: Duration) -> Timestamp {
+    /// Records a tick that was due `interval` after the previous one, and starts its poll.
+    pub fn start_periodic_poll(&mut self, now: Duration, interval: Duration) -> Timestamp {
         let is_resumed = self.is_tick_overdue(POLL_INTERVAL, now);
+        if self.is_tick_overdue(IDLE_POLL_INTERVAL, now) {
+            self.idle_poll_time = None;
+        }
+        if is_resumed {
+            self.idle_wait_duration = now - self.idle_poll_time.unwrap_or(now);
+        }
+        if interval == IDLE_POLL_INTERVAL {
+            self.idle_poll_time.get_or_insert(now);
+        } else {
+            self.idle_poll_time = None;
+        }
         let previous_time = self.last_tick_time.replace(now).unwrap_or(now);
         self.running_time += POLL_INTERVAL.min(now - previous_time);
         let start = self.start_poll(now);
@@ -159,12 +184,17 @@ impl PollHistory {
         start
     }
 
+    pub fn record_oldest_pending_poll(&mut self, start: Option<Timestamp>) {
+        self.pending_start = start;
+    }
+
     /// The poll may still have to read the manifest.
     pub fn record_head_read(&mut self, start: Timestamp, now: Duration) {
+        (self.idle_poll_time, self.idle_wait_duration) = (None, Duration::ZERO);
         // This read also ends the wait for earlier ones, which may have been slower.
         let wait_time = self
             .last_head_read
-            .map(|(previous, _)| self.measure_next_poll(previous));
+            .map(|(previous, _)| self.measure_next_head_read(previous));
         let latency = wait_time.unwrap_or_default().max(now - start.time);
         self.slow_reads
             .retain(|&(time, _)| now < time + SLOW_PERIOD);
@@ -264,7 +294,7 @@ impl PollHistory {
         } else if self.is_unreachable {
             Duration::MAX
         } else {
-            MAX_STALENESS + 2 * min_latency
+            MAX_STALENESS + 2 * (min_latency + self.idle_wait_duration)
         }
     }
 
@@ -275,7 +305,7 @@ impl PollHistory {
             // Without a push, a poll goes on to two more reads: the manifest, and then its chunks.
             Some((head_start, latency)) if head_start.poll_number > start.poll_number => {
                 let latencies = self.slow_reads.iter().map(|&(_, latency)| latency);
-                let latency = latency.max(self.measure_next_poll(head_start));
+                let latency = latency.max(self.measure_next_head_read(head_start));
                 let latency = latencies.fold(latency, Duration::max).min(poll_duration);
                 latency.max((poll_duration - latency) / 2)
             }
@@ -290,6 +320,14 @@ impl PollHistory {
             .map_or(Duration::ZERO, |resumption| resumption.running_time);
         let next_poll_time = resumption_time.max(start.running_time + POLL_INTERVAL);
         self.running_time.saturating_sub(next_poll_time)
+    }
+
+    /// Like [`Self::measure_next_poll`], without the polls that were cancelled, which show nothing.
+    fn measure_next_head_read(&self, start: Timestamp) -> Duration {
+        let pending_start = self.pending_start.filter(|_| self.last_failure.is_none());
+        let pending_time = pending_start.map_or(Duration::ZERO, |it| it.running_time);
+        self.measure_next_poll(start)
+            .min(self.running_time - pending_time)
     }
 
     fn is_tick_overdue(&self, interval: Duration, now: Duration) -> bool {

@@ -8,6 +8,7 @@ mod watcher;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use stagedex_core::{Error, Result};
@@ -24,8 +25,9 @@ use crate::{ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
 const HEAD_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
-/// A store that does not answer a read of the head within this time counts as unreachable.
-const HEAD_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A store that does not answer a read of the head within this time counts as unreachable. With a
+/// shorter time, a store that is only slow would lift the limit on staleness.
+const HEAD_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 const MIN_VERSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -49,6 +51,8 @@ pub struct TableReader {
     loader: ManifestLoader,
     leader: SharedLeader,
     watchers: Arc<Watchers>,
+    /// The running polls of all tables.
+    poll_count: Arc<AtomicUsize>,
 }
 
 impl TableReader {
@@ -58,6 +62,7 @@ impl TableReader {
             store,
             leader: Arc::default(),
             watchers: Arc::default(),
+            poll_count: Arc::default(),
         }
     }
 
@@ -219,7 +224,9 @@ impl TableReader {
             .pins
             .acquire_lease(head.resolve_version(number)?)
             .await?;
-        let stored = self.loader.load_stored(&head.name, record.manifest).await?;
+        let timeout = watcher.pins.estimate_read_timeout();
+        let loader = self.loader.with_min_attempt_timeout(timeout);
+        let stored = loader.load_stored(&head.name, record.manifest).await?;
         Ok(VersionLease::new(
             watcher.pins.clone(),
             record,
@@ -245,6 +252,7 @@ impl TableReader {
             self.loader.clone(),
             self.leader.clone(),
             registry,
+            self.poll_count.clone(),
         ));
         watchers.insert(table.into(), watcher.clone());
         watcher

@@ -20,11 +20,14 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, Result, SharedEnvironment};
 use stagedex_storage::WriteOutcome;
 
+use super::HEAD_ATTEMPT_TIMEOUT;
 use crate::format::{MetadataStore, StoredHead, find_version};
 use crate::{Head, TransactionClient, VersionId, VersionRecord};
 
 /// A pin competes with the leader's swaps, which may follow each other without a gap.
 const MAX_ATTEMPT_COUNT: usize = 256;
+/// A pin waits at least this long for each response, and repeats a lost request only then.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Set once the process can send requests to the leader.
@@ -46,6 +49,8 @@ struct Leases {
     by_serial: BTreeMap<u64, Lease>,
     /// The highest sequence number read, and a time before the swap of any higher one.
     last_observation: Option<(u64, Duration)>,
+    /// The duration of the last read of the head.
+    read_latency: Duration,
 }
 
 impl Leases {
@@ -109,6 +114,7 @@ impl Pins {
     pub fn observe_head(&self, head: &Head, start_time: Duration) {
         let duration = head.get_lease_duration();
         let mut leases = self.leases.lock();
+        leases.read_latency = self.environment().now().saturating_sub(start_time);
         leases
             .by_serial
             .retain(|_, lease| lease.deadline > start_time);
@@ -124,6 +130,19 @@ impl Pins {
             leases.extend_lease(serial, time, duration);
         }
         leases.last_observation = Some((sequence.max(head.sequence), time.max(start_time)));
+    }
+
+    /// Returns a timeout that the store's current latency does not exceed.
+    pub fn estimate_read_timeout(&self) -> Duration {
+        HEAD_ATTEMPT_TIMEOUT.min(2 * self.leases.lock().read_latency)
+    }
+
+    fn create_timed_metadata(&self) -> MetadataStore {
+        let timeout = self.estimate_read_timeout().max(MIN_ATTEMPT_TIMEOUT);
+        MetadataStore {
+            store: self.metadata.store.with_min_attempt_timeout(timeout),
+            ..self.metadata.clone()
+        }
     }
 
     pub fn get_time_until_renewal(&self, version: VersionId) -> Duration {
@@ -158,7 +177,10 @@ impl Pins {
             let start_time = self.environment().now();
             let read = |stored| self.find_records(stored, version, &records);
             let stored;
-            (stored, records) = self.metadata.read_with_head(None, read).await?;
+            (stored, records) = self
+                .create_timed_metadata()
+                .read_with_head(None, read)
+                .await?;
             let read_duration = self.environment().now() - start_time;
             self.observe_head(&stored.head, start_time);
             if self.pin_versions(&stored, &records, start_time).await? {
@@ -215,7 +237,8 @@ impl Pins {
             let mut next = stored.head.create_successor();
             unpinned.iter().try_for_each(|record| next.pin(record.id))?;
             start_time = self.environment().now();
-            let WriteOutcome::Applied(_) = self.metadata.swap_pins(stored, &next).await? else {
+            let metadata = self.create_timed_metadata();
+            let WriteOutcome::Applied(_) = metadata.swap_pins(stored, &next).await? else {
                 return Ok(false);
             };
         }
@@ -275,7 +298,7 @@ impl Pins {
             let known = known_records.iter().find(|record| record.id == id);
             match known.copied().or(self.get_lease(id).record) {
                 Some(record) => Ok(record),
-                None => find_version(&self.metadata, &stored.head, id).await,
+                None => find_version(&self.create_timed_metadata(), &stored.head, id).await,
             }
         };
         let other_records = join_all(others.into_iter().map(&find_record));

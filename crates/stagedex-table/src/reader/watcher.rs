@@ -1,6 +1,8 @@
 //! Polls one table's head while the table is in use or followed.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -11,22 +13,20 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, Result, SharedEnvironment};
 use tokio::sync::Notify;
 
-use super::freshness::{Freshness, LoadedHead, PollHistory, Timestamp, View};
+use super::freshness::{Freshness, IDLE_POLL_INTERVAL, LoadedHead, PollHistory, Timestamp, View};
 use super::pins::{Pins, SharedLeader};
 use crate::ManifestLoader;
 use crate::format::{MetadataStore, StoredHead};
 
 /// A table is idle after this long without a read.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The time between the polls of an idle table that is followed. They make up for lost pushes.
-const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// A request starts a poll only while fewer than this many run. Otherwise it shares the next one.
 const MAX_REQUESTED_POLL_COUNT: usize = 2;
 const MAX_POLL_COUNT: usize = 32;
-/// One poll in this many has [`LONG_POLL_TIMEOUT`], so that a very slow store is still read. The
-/// others show an outage sooner.
-const LONG_POLL_PERIOD: u64 = 4;
-const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each poll holds up to two connections while the store stalls. Once all tables together run this
+/// many, each keeps only [`MIN_POLL_COUNT`].
+const MAX_TOTAL_POLL_COUNT: usize = 128;
+const MIN_POLL_COUNT: usize = 4;
 
 pub(super) type Watchers = Mutex<BTreeMap<String, Arc<HeadWatcher>>>;
 
@@ -34,13 +34,49 @@ pub(super) type Watchers = Mutex<BTreeMap<String, Arc<HeadWatcher>>>;
 #[derive(Default)]
 struct RunningPolls<'a>(Vec<(Timestamp, BoxFuture<'a, Result<LoadedHead>>)>);
 
+/// Adds one to a counter until it is dropped.
+struct CountGuard<'a>(&'a AtomicUsize);
+
+impl<'a> CountGuard<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for CountGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
 impl<'a> RunningPolls<'a> {
-    fn add_poll(&mut self, start: Timestamp, poll: BoxFuture<'a, Result<LoadedHead>>) {
-        // The oldest end first if the store is slow, and the newest if it has just recovered.
-        if self.0.len() == MAX_POLL_COUNT {
-            drop(self.0.remove(MAX_POLL_COUNT / 2));
+    fn add_poll(
+        &mut self,
+        start: Timestamp,
+        poll: BoxFuture<'a, Result<LoadedHead>>,
+        total_count: usize,
+        history: &mut PollHistory,
+    ) {
+        let max_count = if total_count < MAX_TOTAL_POLL_COUNT {
+            MAX_POLL_COUNT
+        } else {
+            MIN_POLL_COUNT
+        };
+        // Polls that wait for a manifest must not displace reads of the head, whose absence would
+        // look like a slower store.
+        let head_index = self
+            .0
+            .partition_point(|(start, _)| history.has_read_head(*start));
+        for range in [head_index..self.0.len(), 0..head_index] {
+            // The oldest end first if the store is slow, and the newest if it has just recovered.
+            if range.len() >= max_count {
+                drop(self.0.remove(range.start.midpoint(range.end)));
+            }
         }
         self.0.push((start, poll));
+        let mut starts = self.0.iter().map(|(start, _)| *start);
+        history.record_oldest_pending_poll(starts.find(|start| !history.has_read_head(*start)));
     }
 
     /// Removes a poll that has ended. A success cancels all polls that began before it.
@@ -87,6 +123,8 @@ pub(super) struct HeadWatcher {
     metadata: MetadataStore,
     loader: ManifestLoader,
     registry: Weak<Watchers>,
+    /// The running polls of all tables.
+    poll_count: Arc<AtomicUsize>,
     pub pins: Arc<Pins>,
     state: Mutex<State>,
     /// Notified after each tick and after the end of each poll.
@@ -100,12 +138,14 @@ impl HeadWatcher {
         loader: ManifestLoader,
         leader: SharedLeader,
         registry: Weak<Watchers>,
+        poll_count: Arc<AtomicUsize>,
     ) -> Self {
         Self {
             pins: Arc::new(Pins::new(metadata.clone(), leader)),
             metadata,
             loader,
             registry,
+            poll_count,
             state: Mutex::default(),
             history_changed: Notify::new(),
             demand_changed: Notify::new(),
@@ -189,7 +229,7 @@ impl HeadWatcher {
                 let now = self.environment().now();
                 let start = if now >= history.get_next_tick_time(interval) {
                     self.history_changed.notify_waiters();
-                    Some(history.start_periodic_poll(now))
+                    Some(history.start_periodic_poll(now, interval))
                 } else if !history.is_required_poll_started()
                     && polls.0.len() < MAX_REQUESTED_POLL_COUNT
                 {
@@ -198,7 +238,8 @@ impl HeadWatcher {
                     None
                 };
                 if let Some(start) = start {
-                    polls.add_poll(start, self.read_head(start).boxed());
+                    let total_count = self.poll_count.load(Relaxed);
+                    polls.add_poll(start, self.read_head(start).boxed(), total_count, history);
                 }
                 history.get_next_tick_time(interval) - now
             };
@@ -215,6 +256,7 @@ impl HeadWatcher {
 
     /// Reads the head, and its latest manifest unless that is cached, as it is after a push.
     async fn read_head(&self, start: Timestamp) -> Result<LoadedHead> {
+        let _guard = CountGuard::new(&self.poll_count);
         let previous = self.get_loaded_head().map(|loaded| loaded.stored);
         let load_latest = |stored: StoredHead| async move {
             self.pins.observe_head(&stored.head, start.time);
@@ -223,6 +265,7 @@ impl HeadWatcher {
             let latest = match stored.head.latest {
                 Some(record) => Some(
                     self.loader
+                        .with_min_attempt_timeout(self.pins.estimate_read_timeout())
                         .load_stored(&self.metadata.table, record.manifest)
                         .await?,
                 ),
@@ -230,11 +273,7 @@ impl HeadWatcher {
             };
             Ok(LoadedHead { stored, latest })
         };
-        let mut metadata = self.metadata.clone();
-        if start.poll_number.is_multiple_of(LONG_POLL_PERIOD) {
-            metadata.store = metadata.store.with_min_attempt_timeout(LONG_POLL_TIMEOUT);
-        }
-        metadata
+        self.metadata
             .read_with_head(previous.as_ref(), load_latest)
             .await
     }

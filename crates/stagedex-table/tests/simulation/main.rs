@@ -11,5 +11,6 @@ mod publication;
 mod random_faults;
 mod reads;
 mod scale;
+mod slow_store;
 mod transactions;
 mod upgrade;

@@ -113,6 +113,7 @@ impl Cluster {
         let options = TierOptions {
             directory: DEFAULT_TIER_DIRECTORY.into(),
             url: url.clone(),
+            has_loopback_url: false,
             transport: Arc::new(SimulatedTransport(self.network.clone(), node.clone())),
             capacity: Capacity {
                 memory_bytes,

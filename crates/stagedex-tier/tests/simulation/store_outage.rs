@@ -134,3 +134,29 @@ fn node_without_the_manifest_and_the_store_answers_its_peers() {
         assert!(owner.backend.shard_task_count.load(Relaxed) > 0);
     });
 }
+
+#[test]
+fn record_of_a_cut_off_node_is_deleted_only_after_the_node_counts_it_as_expired() {
+    run_scenario(async |cluster, _| {
+        let (simulation, cut_off) = (&cluster.simulation, cluster.get_node(0));
+        let count_records = || {
+            simulation
+                .object_store()
+                .list_paths("query-tier/v2/nodes")
+                .len()
+        };
+        let record_count = count_records();
+        cut_off.node.set_nodes_reachable(false);
+        simulation.sleep(400 * SECOND).await;
+        cut_off.node.set_store_reachable(false);
+        let lease_deadline = simulation.now() + Settings::default().pin_ttl / 2;
+        while cut_off.tier.peers().is_registered() {
+            assert_eq!(count_records(), record_count);
+            assert!(simulation.now() < lease_deadline + 91 * SECOND);
+            simulation.sleep(SECOND).await;
+        }
+        assert!(simulation.now() > lease_deadline);
+        simulation.sleep(40 * SECOND).await;
+        assert_eq!(count_records(), record_count - 1);
+    });
+}

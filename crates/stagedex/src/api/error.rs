@@ -14,6 +14,12 @@ pub struct ErrorDetail {
     pub message: String,
     /// Whether the same request may succeed later. Repeat a write with the same `Idempotency-Key`.
     pub retryable: bool,
+    /// The version for which a query was refused. It is absent if every version would refuse it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
+    /// The `staleness_ms` of `version`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staleness_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

@@ -5,6 +5,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use stagedex_core::{Error, ErrorKind};
+use stagedex_query::QueryError;
 
 use crate::api::{ErrorCode, ErrorDetail, ErrorResponse};
 
@@ -36,6 +37,23 @@ impl From<Error> for ApiError {
             code,
             retryable: matches!(code, ErrorCode::Overloaded | ErrorCode::Unavailable),
             message: error.message,
+            version: None,
+            staleness_ms: None,
+        })
+    }
+}
+
+impl From<QueryError> for ApiError {
+    fn from(
+        QueryError {
+            error,
+            checked_version,
+        }: QueryError,
+    ) -> Self {
+        Self(ErrorDetail {
+            version: checked_version.map(|version| version.number),
+            staleness_ms: checked_version.map(|version| version.staleness_ms),
+            ..Self::from(error).0
         })
     }
 }

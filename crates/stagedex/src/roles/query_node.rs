@@ -56,7 +56,10 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         let client = args.api.create_node_client(&store, &trust)?;
         let transport = Arc::new(TierTransport::new(client.clone()));
         let (listener, advertised_url) = args.api.bind_listener(args.listen)?;
+        let address = listener.socket.local_addr()?;
         let options = QueryEngineOptions {
+            has_loopback_url: address.ip().is_loopback()
+                && advertised_url.ends_with(&format!("//{address}")),
             thread_count: args.get_thread_count(),
             cache: memory.cache.clone(),
             file_store: Some(file_store.clone()),

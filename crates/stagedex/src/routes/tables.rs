@@ -71,12 +71,14 @@ async fn create_table(
     if let Some(idempotency_key) = &idempotency_key {
         claim_key(&node.store, idempotency_key, &name).await?;
     }
+    // The first wait holds no transaction open. The second covers a drop that commits meanwhile.
     wait_for_reusable_name(&node, &name).await?;
-    let create = node.transactions.create_table_with_schema(
+    let create = node.transactions.create_table_after_drop(
         &name,
         schema,
         auto_index,
         idempotency_key.as_deref(),
+        wait_for_reusable_name(&node, &name),
     );
     let version = create.await?.version;
     node.tables.invalidate_table(&name);

@@ -162,7 +162,7 @@ impl NodeClient {
             .await
         {
             Err(error) => anyhow::Chain::new(&error).any(is_refusal),
-            Ok(response) if matches!(response.status().as_u16(), 401 | 403 | 404) => true,
+            Ok(response) if response.status() == StatusCode::NOT_FOUND => true,
             Ok(_) => matches!(self.identify_instance(url).await, Ok(None)),
         }
     }

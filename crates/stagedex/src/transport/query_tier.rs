@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result, codec};
-use stagedex_query::QueryEngine;
+use stagedex_query::{QueryEngine, QueryError};
 use stagedex_search::{OutputFormat, QueryOutput};
 use stagedex_tier::{Peers, Transport};
 
@@ -125,8 +125,11 @@ async fn answer_forwarded_request(
     let request = serde_json::from_slice(&read_message(body).await?);
     let result = match request.map_err(Error::invalid_input)? {
         ForwardedRequest::Query(table, request, format) => {
-            let output = engine.run_query(&table, *request, format).await;
-            output.map(|output| codec::encode(&EncodedOutput::from(output)))
+            match engine.run_query(&table, *request, format).await {
+                // The sender fails over only after an error of the route itself.
+                Err(error) if error.checked_version.is_none() => Err(error.into()),
+                result => Ok(codec::encode(&result.map(EncodedOutput::from))),
+            }
         }
         ForwardedRequest::Verify(table, request) => {
             let response = engine.verify_table(&table, request, Some(&*leader)).await;
@@ -148,7 +151,7 @@ impl QueryForwarder {
         table: String,
         request: QueryRequest,
         format: OutputFormat,
-    ) -> Result<EncodedOutput> {
+    ) -> Result<EncodedOutput, QueryError> {
         let timeout = request.get_timeout().max(MIN_TIMEOUT);
         let request = ForwardedRequest::Query(table, Box::new(request), format);
         let forward = self.forward_request(request, timeout.mul_f64(HEDGE_TIMEOUT_FRACTION));
@@ -156,7 +159,7 @@ impl QueryForwarder {
         let milliseconds = timeout.as_millis();
         result.map_err(|_| {
             Error::unavailable(format!("the query exceeded timeout_ms {milliseconds}"))
-        })?
+        })??
     }
 
     pub async fn verify_table(

@@ -1,0 +1,57 @@
+//! Reads of a store whose latency is tens of seconds, or that is silent.
+
+use stagedex_simulation::Fault;
+use stagedex_table::ReadTarget;
+
+use crate::cluster::*;
+use crate::reads::resolve_number;
+
+#[test]
+fn store_that_answers_within_a_minute_never_lifts_the_staleness_limit() {
+    for latency in [SECOND * 11, SECOND * 25, SECOND * 55] {
+        run_scenario(async move |cluster| {
+            let (node, reader) = cluster.start_reader();
+            resolve_number(&reader, ReadTarget::Bounded).await;
+            node.pause();
+            let (objects, id) = (cluster.simulation.object_store(), node.id());
+            objects.add_persistent_rule(Fault::Delay(latency), move |request| request.node == id);
+            cluster.append_rows(1).await;
+            cluster.simulation.sleep(MINUTE * 3).await;
+            node.resume();
+            let lease = reader.resolve_version(TABLE, ReadTarget::Bounded, MINUTE * 5);
+            let staleness = lease.await.unwrap().staleness();
+            assert!(staleness <= SECOND * 2 + latency * 2, "{staleness:?}");
+            let lease = reader.resolve_version(TABLE, ReadTarget::Strong, MINUTE * 5);
+            assert_eq!(lease.await.unwrap().record().id.number, 2);
+        });
+    }
+}
+
+#[test]
+fn old_version_is_pinned_on_a_very_slow_store() {
+    run_scenario(async |cluster| {
+        cluster.append_rows(1).await;
+        let (node, reader) = cluster.start_reader();
+        resolve_number(&reader, ReadTarget::Bounded).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        objects.add_persistent_rule(Fault::Delay(SECOND * 15), move |request| request.node == id);
+        let lease = reader.resolve_version(TABLE, ReadTarget::Exact(1), MINUTE * 3);
+        assert_eq!(lease.await.unwrap().record().id.number, 1);
+    });
+}
+
+#[test]
+fn first_query_of_a_followed_table_waits_at_most_16_s_for_a_silent_store() {
+    for outage_seconds in (0..240).step_by(7) {
+        run_scenario(async move |cluster| {
+            let (node, reader) = cluster.start_reader();
+            let _follower = reader.follow_table(TABLE);
+            cluster.simulation.sleep(MINUTE * 2 - SECOND).await;
+            let (objects, id) = (cluster.simulation.object_store(), node.id());
+            objects.add_persistent_rule(Fault::Delay(HOUR), move |request| request.node == id);
+            cluster.simulation.sleep(SECOND * outage_seconds).await;
+            let lease = reader.resolve_version(TABLE, ReadTarget::Bounded, SECOND * 16);
+            assert_eq!(lease.await.unwrap().record().id.number, 1);
+        });
+    }
+}

@@ -1,0 +1,134 @@
+//! The record in the store by which other processes find a query node.
+//!
+//! The record is also a lease. A node serves stale versions only within the `validity` of its last
+//! write, and no other process deletes a valid record of a node that may be running. So a listing
+//! has every node that can still serve a dropped table.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stagedex_core::{ErrorKind, Result};
+
+use crate::peer::Peer;
+use crate::peers::Peers;
+use crate::protocol::NodeAddress;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// A renewal may be this late without shortening the node's service during an outage.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(30);
+const MIN_EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Long enough for a very slow store.
+const RENEWAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NodeRecord {
+    pub address: NodeAddress,
+    /// Whether the URL is the node's own socket on the loopback interface. At any other URL, a
+    /// firewall or a proxy may refuse connections while the node serves its clients.
+    has_loopback_url: bool,
+    validity: Duration,
+}
+
+impl Peers {
+    /// Whether every other process can still find this node in the store.
+    pub fn is_registered(&self) -> bool {
+        self.environment().now() < *self.registration_deadline.lock()
+    }
+
+    /// Its validity outlasts the leases that the node can take before its next renewal.
+    pub(crate) fn create_record(
+        &self,
+        address: &NodeAddress,
+        has_loopback_url: bool,
+    ) -> NodeRecord {
+        NodeRecord {
+            address: address.clone(),
+            has_loopback_url,
+            validity: self.get_settings().pin_ttl / 2 + RENEWAL_INTERVAL + RENEWAL_MARGIN,
+        }
+    }
+
+    pub(crate) async fn write_own_record(&self, record: &NodeRecord) -> Result<()> {
+        let path = self.get_record_path(record.address.instance_id);
+        let store = self.store.with_min_attempt_timeout(RENEWAL_ATTEMPT_TIMEOUT);
+        let start_time = self.environment().now();
+        store.put_record(&path, record).await?;
+        *self.registration_deadline.lock() = start_time.saturating_add(record.validity);
+        Ok(())
+    }
+
+    pub(crate) async fn delete_record(&self, address: &NodeAddress) -> Result<()> {
+        let path = self.get_record_path(address.instance_id);
+        self.store.delete(&[path]).await
+    }
+
+    /// Deletes a damaged record. If its node is alive, it writes the record again.
+    pub(crate) async fn read_record(&self, path: &str) -> Result<Option<NodeRecord>> {
+        match self.store.read_record(path).await {
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
+                tracing::warn!(%error, "deleting the damaged record of a query node");
+                self.store.delete(&[path]).await.map(|()| None)
+            }
+            result => Ok(result?.map(|record| record.value)),
+        }
+    }
+
+    /// Returns for how much longer `peer` may serve stale versions, unless it renews its record. That
+    /// is zero if it is known to have exited.
+    pub(crate) async fn measure_registration(&self, peer: &Peer) -> Result<Duration> {
+        if peer.is_replaced() {
+            return Ok(Duration::ZERO);
+        }
+        let path = self.get_record_path(peer.address.instance_id);
+        let Some(record) = self.read_record(&path).await? else {
+            return Ok(Duration::ZERO);
+        };
+        if record.has_loopback_url && peer.probe_vacancy().await {
+            return Ok(Duration::ZERO);
+        }
+        let now = self.store.get_store_time(&path).await?;
+        let object = self.store.get_object_info(&path).await?;
+        Ok(object.map_or(Duration::ZERO, |object| {
+            let write_time = object.modified_time + STORE_CLOCK_RESOLUTION;
+            write_time
+                .saturating_add(record.validity)
+                .saturating_sub(now)
+        }))
+    }
+
+    /// Returns once the record of `peer` has been deleted, because it expired or `peer` exited.
+    pub(crate) async fn delete_record_when_expired(&self, peer: &Peer) {
+        loop {
+            let duration = self.measure_registration(peer).await;
+            if duration == Ok(Duration::ZERO) && self.delete_record(&peer.address).await.is_ok() {
+                return;
+            }
+            let delay = duration.unwrap_or_default().max(MIN_EXPIRY_CHECK_INTERVAL);
+            self.environment().sleep(delay).await;
+        }
+    }
+
+    pub(crate) fn get_record_path(&self, instance_id: u64) -> String {
+        format!("{}/nodes/{instance_id:016x}", self.directory)
+    }
+}
+
+/// Renews `record`, which has just been written, until the node is leaving.
+pub(crate) async fn run_renewals(peers: Arc<Peers>, own_peer: Arc<Peer>, mut record: NodeRecord) {
+    let environment = peers.environment();
+    let mut write_time = environment.now();
+    while !own_peer.is_leaving() {
+        let next = peers.create_record(&record.address, record.has_loopback_url);
+        let now = environment.now();
+        if next != record || now >= write_time + RENEWAL_INTERVAL {
+            match peers.write_own_record(&next).await {
+                Ok(()) => (record, write_time) = (next, now),
+                Err(error) => tracing::debug!(%error, "cannot renew the record of this node"),
+            }
+        }
+        environment.sleep(RENEWAL_CHECK_INTERVAL).await;
+    }
+}
