@@ -151,7 +151,7 @@ class TcpConnection(socketserver.BaseRequestHandler):
                     if not (data := source.recv(1 << 20)):
                         return
                     if start_time > proxy.stall_time:
-                        sink.sendall(data)
+                        sink.sendall(proxy.edit_data(data))
 
     def is_from_process(self, process):
         with contextlib.suppress(psutil.Error):
@@ -163,7 +163,15 @@ class TcpConnection(socketserver.BaseRequestHandler):
 class TcpProxy(LoopbackServer):
     def __init__(self, target_port):
         self.is_blocked, self.stall_time = lambda is_from_process: False, 0
+        self.replacement = None
         super().__init__(TcpConnection, target_port)
+
+    def edit_data(self, data):
+        """Apply `replacement`, a pair of old and new bytes, to the first data that has the old."""
+        if (replacement := self.replacement) and replacement[0] in data:
+            self.replacement = None
+            return data.replace(*replacement)
+        return data
 
     def block_process(self, process):
         """Close the present and future connections of `process`."""

@@ -20,6 +20,7 @@ use stagedex_storage::Store;
 use stagedex_table::{TableClient, TableRequest, TableResponse};
 
 use super::NodeClient;
+use super::heartbeat::send_heartbeats;
 use super::node_client::{encode_result, read_message};
 use crate::api::{Fleet, TableCleanup, WorkerStatus};
 use crate::estimate::plan_build;
@@ -108,9 +109,10 @@ pub(crate) fn create_leader_routes(coordinator: Coordinator) -> Router {
     router.with_state(coordinator)
 }
 
-async fn answer_request(State(coordinator): State<Coordinator>, body: Body) -> ApiResult<Bytes> {
+async fn answer_request(State(coordinator): State<Coordinator>, body: Body) -> ApiResult<Body> {
     let request = codec::decode(&read_message(body).await?).map_err(Error::invalid_input)?;
-    Ok(encode_result(run_request(&coordinator, request).await))
+    let answer = async move { encode_result(run_request(&coordinator, request).await) };
+    Ok(send_heartbeats(answer).await)
 }
 
 async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Bytes> {
@@ -238,7 +240,7 @@ impl LeaderClient {
             None => self.discover_leader().await?,
         };
         let result = tokio::select! {
-            result = self.client.call_route(&leader.url, LEADER_PATH, message) => result,
+            result = self.client.call_with_heartbeats(&leader.url, LEADER_PATH, message) => result,
             error = self.watch_leader(&leader, deadline) => Err(error),
         };
         if result.as_ref().is_err_and(Error::is_retryable) {

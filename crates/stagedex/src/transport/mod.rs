@@ -20,6 +20,8 @@ macro_rules! internal_path {
     };
 }
 
+mod checksum;
+mod heartbeat;
 mod identity;
 mod leader;
 mod node_client;

@@ -17,6 +17,8 @@ use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::protocol::Role;
 
 use super::MAX_MESSAGE_BYTES;
+use super::checksum::{append_checksum, strip_checksum};
+use super::heartbeat::{limit_silence, skip_heartbeats};
 use super::identity::{CHALLENGE_PATH, INSTANCE_HEADER, INSTANCE_PATH, InstanceVerifier};
 use super::websocket::create_client_configuration;
 use crate::Secret;
@@ -57,7 +59,7 @@ impl NodeClient {
             let response = self.send_verified(url, create_request).await?;
             read_response(url, response).await
         };
-        exchange.await.map_err(make_refusal_retryable)
+        check_response(url, &exchange.await.map_err(make_refusal_retryable)?)
     }
 
     /// Makes one attempt, without a timeout. Fails with `Unauthorized` if the node has another key.
@@ -119,7 +121,7 @@ impl NodeClient {
             let exchange = async move {
                 let request = request.header(INSTANCE_HEADER, instance_id);
                 let response = read_response(&url, send_request(&url, request).await?).await?;
-                codec::decode::<Result<Bytes>>(&response)?
+                decode_result(&url, &check_response(&url, &response)?)
             };
             exchange.boxed()
         };
@@ -132,7 +134,7 @@ impl NodeClient {
     fn create_post(&self, url: &str, path: &str, message: Bytes) -> RequestBuilder {
         self.authorize_request(self.http.post(format!("{url}{path}")))
             .header(CONTENT_TYPE, "application/octet-stream")
-            .body(message)
+            .body(append_checksum(message))
     }
 
     fn authorize_request(&self, request: RequestBuilder) -> RequestBuilder {
@@ -144,10 +146,27 @@ impl NodeClient {
 
     /// Like [`Self::send_message`], for a route that answers with [`encode_result`].
     pub async fn call_route(&self, url: &str, path: &str, message: Bytes) -> Result<Bytes> {
-        let response = self.send_message(url, path, message).await?;
-        // Another program may have the address of a node that has exited.
-        codec::decode::<Result<Bytes>>(&response)
-            .map_err(|error| Error::unavailable(format!("{url} is not a Stagedex node: {error}")))?
+        decode_result(url, &self.send_message(url, path, message).await?)
+    }
+
+    /// Like [`Self::call_route`], for a route that sends heartbeats.
+    pub(super) async fn call_with_heartbeats(
+        &self,
+        url: &str,
+        path: &str,
+        message: Bytes,
+    ) -> Result<Bytes> {
+        let create_request = || self.create_post(url, path, message.clone());
+        let exchange = async {
+            let response = limit_silence(url, self.send_verified(url, create_request)).await??;
+            if response.status().is_success() {
+                skip_heartbeats(url, response).await
+            } else {
+                limit_silence(url, read_response(url, response)).await?
+            }
+        };
+        let response = exchange.await.map_err(make_refusal_retryable)?;
+        decode_result(url, &check_response(url, &response)?)
     }
 
     /// Whether nothing listens at `url`, or a process that is no node of this cluster.
@@ -172,6 +191,16 @@ impl NodeClient {
         let request = self.http.get(format!("{url}/healthz"));
         request.timeout(LIVENESS_TIMEOUT).send().await.is_ok()
     }
+}
+
+fn check_response(url: &str, response: &Bytes) -> Result<Bytes> {
+    strip_checksum(response).map_err(|error| error.with_context(url))
+}
+
+fn decode_result(url: &str, response: &[u8]) -> Result<Bytes> {
+    // Another program may have the address of a node that has exited.
+    codec::decode::<Result<Bytes>>(response)
+        .map_err(|error| Error::unavailable(format!("{url} is not a Stagedex node: {error}")))?
 }
 
 async fn send_request(url: &str, request: RequestBuilder) -> Result<Response> {
@@ -214,12 +243,12 @@ fn convert_error(url: &str, error: ClientError) -> Error {
 
 pub(super) async fn read_message(body: Body) -> Result<Bytes> {
     let body = LimitedBody::new(body, MAX_MESSAGE_BYTES as u64)?;
-    body.read_to_end().await
+    strip_checksum(&body.read_to_end().await?)
 }
 
 /// Encodes a response so that an error keeps its exact kind.
 pub(super) fn encode_result(result: Result<Bytes>) -> Bytes {
-    codec::encode(&result)
+    append_checksum(codec::encode(&result))
 }
 
 #[cfg(test)]
@@ -235,7 +264,10 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = Router::new()
-            .route("/internal/v2/same", post(async || "answer"))
+            .route(
+                "/internal/v2/same",
+                post(async || append_checksum("answer".into())),
+            )
             .route("/internal/v1/other", post(async || "answer"))
             .route("/internal/0.2.0/other", post(async || "answer"));
         let store = Store::new_in_memory();

@@ -18,6 +18,7 @@ use stagedex_query::{QueryEngine, QueryError};
 use stagedex_search::{OutputFormat, QueryOutput};
 use stagedex_tier::{Peers, Transport};
 
+use super::checksum::append_checksum;
 use super::node_client::{encode_result, read_message};
 use super::peer_socket::{PEER_PATH, PeerSockets, accept_peer};
 use super::{LeaderClient, NodeClient};
@@ -115,7 +116,8 @@ pub(crate) fn create_query_tier_routes(engine: QueryEngine, leader: LeaderClient
 }
 
 async fn answer_large_request(State(engine): State<QueryEngine>, body: Body) -> ApiResult<Bytes> {
-    Ok(engine.handle_peer_request(&read_message(body).await?).await)
+    let response = engine.handle_peer_request(&read_message(body).await?).await;
+    Ok(append_checksum(response))
 }
 
 async fn answer_forwarded_request(

@@ -14,6 +14,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::MAX_MESSAGE_BYTES;
+use super::checksum::{append_checksum, strip_checksum};
 
 /// Each read clears this buffer. The default of 128 KiB would also cost a leader over 1 GiB for
 /// 10,000 workers.
@@ -73,7 +74,7 @@ async fn relay_messages<Frame, SocketError, Incoming, Outgoing>(
     let (mut sink, mut stream) = socket.split();
     let receive = async {
         while let Some(Ok(frame)) = stream.next().await {
-            match get_payload(frame).map(|bytes| codec::decode(&bytes)) {
+            match get_payload(frame).map(|bytes| codec::decode(&strip_checksum(&bytes)?)) {
                 Some(Ok(message)) => drop(sender.send(message)),
                 Some(Err(error)) => return tracing::warn!(%error, "closing a connection"),
                 None => {}
@@ -83,7 +84,8 @@ async fn relay_messages<Frame, SocketError, Incoming, Outgoing>(
     let send = async {
         // Queued messages share one write.
         let messages = futures::stream::poll_fn(|context| receiver.poll_recv(context));
-        let mut frames = messages.map(|message| Ok(create_frame(codec::encode(&message))));
+        let mut frames =
+            messages.map(|message| Ok(create_frame(append_checksum(codec::encode(&message)))));
         let _ = sink.send_all(&mut frames).await;
     };
     tokio::select! {
