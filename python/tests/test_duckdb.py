@@ -82,3 +82,14 @@ def test_duckdb_reads_a_table_whose_rows_are_all_deleted(read_version, table):
     table.add([{"id": 1}])
     table.delete("id = 1")
     assert read_version(table).fetchall() == []
+
+
+@pytest.mark.parametrize(
+    ("data_type", "expected"), [(pa.float16(), 1.5), (pa.decimal256(50, 2), "1.50")], ids=str
+)
+def test_duckdb_reads_a_type_that_it_lacks(read_version, table, data_type, expected):
+    weights = pa.array([1.5]).cast(data_type)
+    table.add(
+        pa.table({"id": [1], "one": weights, "many": pa.ListArray.from_arrays([0, 1], weights)})
+    )
+    assert read_version(table).select("one", "many").fetchall() == [(expected, [expected])]

@@ -6,9 +6,11 @@ import math
 import numbers
 import re
 from collections import UserString
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from collections.abc import Set as AbstractSet
+from typing import Any, cast
 
+from ._modules import get_imported_module
 from .errors import InvalidInputError
 
 # Strings, quoted names and comments are matched so that a question mark in them is skipped.
@@ -56,7 +58,7 @@ def _format_literal(value: object) -> str:
         case str():
             return "'" + value.replace("'", "''") + "'"
         # These have no literal, although they pass for a number or a collection.
-        case _ if _is_ambiguous(value):
+        case _ if is_ambiguous(value):
             pass
         case numbers.Integral():
             return str(int(value))
@@ -70,7 +72,7 @@ def _format_literal(value: object) -> str:
         case datetime.date() | datetime.time() if value == value:  # noqa: PLR0124
             return _format_literal(value.isoformat())
         case Collection() if getattr(value, "ndim", 1) > 0:
-            literals = list(map(_format_literal, value))
+            literals = list(map(_format_literal, _list_items(value)))
             # A repeat with the same idempotency key needs the same text, in any process.
             if isinstance(value, AbstractSet):
                 literals.sort()
@@ -81,7 +83,24 @@ def _format_literal(value: object) -> str:
     )
 
 
-def _is_ambiguous(value: object) -> bool:
+def _list_items(values: Any) -> Iterable[object]:
+    """Iterating over a polars column would truncate its times to microseconds."""
+    polars = get_imported_module("polars")
+    if polars is None or not isinstance(values, polars.Series):
+        return cast(Iterable[object], values)
+    is_time = values.dtype == polars.Time
+    has_nanoseconds = is_time or (
+        values.dtype == polars.Datetime and values.dtype.time_unit == "ns"
+    )
+    if has_nanoseconds and (values.to_physical() % 1000 != 0).any():
+        time_format = "%T%.9f" if is_time else "%FT%T%.9f"
+        if not is_time and values.dtype.time_zone:
+            values, time_format = values.dt.convert_time_zone("UTC"), time_format + "%:z"
+        values = values.dt.to_string(time_format)
+    return cast(Iterable[object], values)
+
+
+def is_ambiguous(value: object) -> bool:
     """Whether `value` is binary data, a mapping, a data frame or a numpy duration."""
     return (
         isinstance(value, bytes | bytearray | memoryview | Mapping | UserString)

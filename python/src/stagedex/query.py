@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Literal, Protocol
 
 import pyarrow as pa
 
-from ._filters import bind_values
+from ._filters import bind_values, is_ambiguous
 from ._results import convert_to_list, convert_to_pandas, convert_to_polars
 from ._transport import ARROW_MEDIA_TYPE, Transport, encode_json, format_path
 from ._versions import VersionTracker
@@ -66,6 +66,10 @@ class Query:
         self, vector: Vector, *, index: str | None = None, column: str | None = None
     ) -> "Query":
         """Rank by `_distance` to `vector`. With `text` or `phrase`, the search is hybrid."""
+        if is_ambiguous(vector) or isinstance(vector, str | set | frozenset):
+            raise InvalidInputError(
+                f"vector must be a sequence of numbers, not a {type(vector).__name__}"
+            )
         values = vector.tolist() if hasattr(vector, "tolist") else vector
         try:
             components = list(map(float, values))
