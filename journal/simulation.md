@@ -38,7 +38,8 @@ or a delete, and delay that request past the takeover.
 
 **Marks.** The default 128 seeds must reach each of the faults and rare branches in `marks.rs`. They
 take 11 s on two threads of a loaded machine. The first version never reached "version expired under
-a paused query", because its pauses were too short.
+a paused query", because its pauses were too short. The two marks of a round after a seal are required
+of 64 further runs, in which the leader also fails at every seal.
 
 ## Bugs
 

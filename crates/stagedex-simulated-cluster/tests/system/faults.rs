@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use stagedex_build::{AttemptId, LeaderRecord};
+use stagedex_build::{AttemptId, LeaderRecord, LogEntry, LogRecord};
 use stagedex_simulated_cluster::CoordinatorNode;
 use stagedex_simulation::{Fault, NetworkFaults, Node, Operation, Request, StoreFaults};
 use stagedex_storage::decode_record;
@@ -53,6 +53,28 @@ pub async fn inject_faults(world: &Arc<World>) {
         simulation.heal();
     };
     join(join(random_faults, request_cleanups(world)), healing).await;
+}
+
+/// Fails the leader as it seals a build, so that writes can commit before a successor does.
+pub fn fail_leaders_at_seals(world: &Arc<World>) {
+    let shared = world.clone();
+    world.simulation.object_store().add_observer(move |event| {
+        let object = TableLayout::new(TABLE).parse_path(&event.path);
+        let (Some(TableObject::Log(_)), Some(body)) = (object, &event.body) else {
+            return;
+        };
+        let record: LogRecord = decode_record(&event.path, body).unwrap();
+        if record.entries.contains(&LogEntry::Seal) {
+            let world = shared.clone();
+            shared.simulation.spawn(async move {
+                for CoordinatorNode { node, coordinator } in world.list_coordinators() {
+                    if coordinator.get_epoch() == Some(record.epoch) {
+                        fail_node(&world, &node);
+                    }
+                }
+            });
+        }
+    });
 }
 
 /// Runs extra passes, also on a leader that has been replaced, so that they race other work.

@@ -27,8 +27,6 @@ use stagedex_simulation::{Simulation, run_seeds};
 use crate::world::{HOUR, MINUTE, World};
 
 const QUICK_SEED_COUNT: u64 = 128;
-/// One seed in a hundred reaches the rarest marks, and any change of timing draws all runs anew.
-const MAX_SEED_BATCH_COUNT: u64 = 8;
 
 async fn run_system(world: Arc<World>) {
     let simulation = &world.simulation;
@@ -47,43 +45,54 @@ async fn run_system(world: Arc<World>) {
     world.model.lock().check_final_state();
 }
 
-/// Returns the run's trace hash and marks.
-fn run_seed(seed: u64) -> (u64, BTreeMap<&'static str, u64>) {
+/// Returns the run's trace hash and marks. `add_faults` adds to those of every run.
+fn run_seed(seed: u64, add_faults: fn(&Arc<World>)) -> (u64, BTreeMap<&'static str, u64>) {
     let simulation = Simulation::new(seed);
     let world = World::start(simulation.handle());
+    add_faults(&world);
     simulation.set_time_limit(world.healing_time + HOUR + MINUTE);
     simulation.block_on(run_system(world));
     (simulation.get_trace_hash(), simulation.get_marks())
 }
 
-#[test]
-fn promises_hold_under_random_faults() {
+fn check_seeds(seed_count: u64, add_faults: fn(&Arc<World>), required_marks: &[&str]) {
     let totals = Mutex::new(BTreeMap::<&str, u64>::new());
-    let mut missing = marks::REQUIRED_MARKS.to_vec();
-    for batch in 0..MAX_SEED_BATCH_COUNT {
-        let first_seed = batch * QUICK_SEED_COUNT;
-        run_seeds(first_seed..first_seed + QUICK_SEED_COUNT, |seed| {
-            let (_, marks) = run_seed(seed);
-            let mut totals = totals.lock();
-            for (name, count) in marks.into_iter().chain([("seed passed", 1)]) {
-                *totals.entry(name).or_default() += count;
-            }
-        });
-        missing.retain(|name| !totals.lock().contains_key(name));
-        if missing.is_empty() || std::env::var_os("STAGEDEX_SEEDS").is_some() {
-            break;
+    run_seeds(0..seed_count, |seed| {
+        let (_, marks) = run_seed(seed, add_faults);
+        let mut totals = totals.lock();
+        for (name, count) in marks.into_iter().chain([("seed passed", 1)]) {
+            *totals.entry(name).or_default() += count;
         }
-    }
+    });
     let totals = totals.into_inner();
     for (name, count) in &totals {
         println!("{count:>12} {name}");
     }
-    if totals["seed passed"] >= QUICK_SEED_COUNT {
+    if totals["seed passed"] >= seed_count {
+        let mut missing = required_marks.to_vec();
+        missing.retain(|name| !totals.contains_key(name));
         assert!(missing.is_empty(), "no seed reached {missing:?}");
     }
 }
 
 #[test]
+fn promises_hold_under_random_faults() {
+    check_seeds(QUICK_SEED_COUNT, |_| {}, marks::REQUIRED_MARKS);
+}
+
+/// Random faults alone cause a round after a seal in only a few seeds of a hundred.
+#[test]
+fn promises_hold_if_leaders_also_fail_at_a_seal() {
+    check_seeds(
+        QUICK_SEED_COUNT / 2,
+        faults::fail_leaders_at_seals,
+        marks::MARKS_AFTER_SEAL,
+    );
+}
+
+#[test]
 fn seed_replays_identically() {
-    run_seeds(0..2, |seed| assert_eq!(run_seed(seed), run_seed(seed)));
+    run_seeds(0..2, |seed| {
+        assert_eq!(run_seed(seed, |_| {}), run_seed(seed, |_| {}))
+    });
 }

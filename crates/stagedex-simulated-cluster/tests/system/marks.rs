@@ -24,7 +24,6 @@ pub const REQUIRED_MARKS: &[&str] = &[
     "intermediate file corrupted",
     "final file lost",
     "final file corrupted",
-    "output of a round after a seal damaged",
     "log record lost",
     "log record corrupted",
     "lease lost",
@@ -60,7 +59,6 @@ pub const REQUIRED_MARKS: &[&str] = &[
     "build failed on a damaged log",
     "catch-up round planned",
     "catch-up round planned beside other jobs",
-    "catch-up round planned after a seal",
     "sharded build committed",
     "output invalidated",
     "late completion rejected",
@@ -86,4 +84,9 @@ pub const REQUIRED_MARKS: &[&str] = &[
     "attempt of a running build swept",
     "file written after its transaction closed",
     "log record written after its build closed",
+];
+
+pub const MARKS_AFTER_SEAL: &[&str] = &[
+    "catch-up round planned after a seal",
+    "output of a round after a seal damaged",
 ];
