@@ -138,6 +138,21 @@ fn compute_retry_fingerprint(retried_build: TransactionId) -> Fingerprint {
     Fingerprint::compute(&codec::encode_stored(&retried_build))
 }
 
+/// Whether both are imports of one source in format 1, which recorded no link from a retry to its
+/// predecessor. The later one may then be a retry of the earlier.
+fn is_same_legacy_import(left: &Transaction, right: &Transaction) -> bool {
+    let [left, right] = [left, right].map(|transaction| {
+        let is_legacy =
+            transaction.format_version == 1 && transaction.operation == Operation::Import;
+        let decode = || BuildDescription::<ImportRequest>::decode(transaction).ok();
+        is_legacy
+            .then(decode)
+            .flatten()
+            .map(|description| description.request)
+    });
+    left.is_some() && left == right
+}
+
 /// Fails if `retry`, an earlier retry of an import, has appended the rows or may still do so.
 fn check_retry_has_failed(retry: &TransactionState) -> Result<()> {
     let state = match retry {
@@ -190,12 +205,22 @@ impl Submission<'_> {
                 first = transaction;
             }
         }
+        let is_earlier_failure = |state: &&TransactionState| {
+            check_retry_has_failed(state).is_ok()
+                && is_same_legacy_import(state.transaction(), first)
+        };
+        let first = builds
+            .iter()
+            .find(is_earlier_failure)
+            .map_or(first, TransactionState::transaction);
         let mut fingerprints = vec![compute_retry_fingerprint(first.id)];
         for state in &builds {
             let Transaction {
                 id, fingerprint, ..
             } = *state.transaction();
-            if fingerprint.is_some_and(|fingerprint| fingerprints.contains(&fingerprint)) {
+            if fingerprint.is_some_and(|fingerprint| fingerprints.contains(&fingerprint))
+                || (id > first.id && is_same_legacy_import(state.transaction(), first))
+            {
                 check_retry_has_failed(state)?;
                 fingerprints.push(compute_retry_fingerprint(id));
             }

@@ -1,10 +1,12 @@
 //! Imports into a table that has indexes.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use stagedex_build::{BuildState, ImportRequest, LogEntry};
 use stagedex_core::{ErrorKind, Result, codec};
 use stagedex_simulation::Fault;
-use stagedex_table::{Fingerprint, OpenRequest, Operation, Rejection, TransactionState};
+use stagedex_table::{Fingerprint, Head, OpenRequest, Operation, Rejection, TransactionState};
 
 use crate::fixture::*;
 
@@ -170,6 +172,40 @@ fn retries_of_an_import_and_of_its_retry_by_release_0_3_append_its_rows_once() {
             let error = retry_build(cluster, id, "c").await.unwrap_err();
             assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
         }
+        assert_eq!(cluster.verify_latest().await.count_live_rows(), 1000);
+    });
+}
+
+#[test]
+fn import_whose_retry_committed_in_format_1_is_not_retried_again() {
+    run_scenario(SMALL, async |cluster| {
+        let first_id = submit_import(cluster, 2).await;
+        cluster.abort_build(TABLE, &first_id).await.unwrap();
+        let submit = cluster.call_leader(|leader| async move {
+            let request = ImportRequest {
+                source: "2".into(),
+                ignore_extensions: false,
+            };
+            leader.submit_import(TABLE, request, Some("second")).await
+        });
+        let second_id = submit.await.unwrap().build_id;
+        cluster.load_committed_manifest(&second_id).await;
+
+        // In that format, only the source tells that the second import may be a retry.
+        let (objects, path) = (cluster.simulation.object_store(), "heads/products");
+        let mut head = objects.get_record::<Head>(path).unwrap().create_successor();
+        let transactions = head
+            .recent_outcomes
+            .iter_mut()
+            .map(|it| &mut it.transaction);
+        for transaction in transactions.filter(|it| it.operation == Operation::Import) {
+            transaction.format_version = 1;
+            transaction.description = codec::encode(&("2", false, Duration::ZERO));
+        }
+        let store = cluster.simulation.store();
+        store.put_record(path, &head).await.unwrap();
+        let error = retry_build(cluster, &first_id, "a").await.unwrap_err();
+        assert!(error.message.contains(&second_id), "{error}");
         assert_eq!(cluster.verify_latest().await.count_live_rows(), 1000);
     });
 }

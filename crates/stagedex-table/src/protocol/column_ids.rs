@@ -3,12 +3,13 @@
 //! Each schema of format 1 numbers its columns from 0, so a restored schema can have ids beyond the
 //! table's `next_column_id`. Release 0.3.0 gave them to added columns, which then shared derived files.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stagedex_core::IndexKind;
 
-use crate::Manifest;
+use crate::{Manifest, NewRows};
 
 impl Manifest {
     pub fn has_valid_column_ids(&self) -> bool {
@@ -49,5 +50,27 @@ impl Manifest {
             }
         }
         self
+    }
+}
+
+impl NewRows {
+    /// Returns the rows without what [`Manifest::repair_column_ids`] removes from `table`. A transaction
+    /// that was open during the repair still has the shared ids in its schema.
+    pub(super) fn omit_ambiguous_files(&self, table: &Manifest) -> Cow<'_, Self> {
+        let mut rows = Cow::Borrowed(self);
+        for ambiguous in self.schema.iterate_ambiguous_columns() {
+            let rows = rows.to_mut();
+            for fragment in &mut rows.fragments {
+                let files = &mut fragment.derived_files;
+                files.retain(|file| file.column_id != ambiguous.id);
+            }
+            rows.segments.retain(|entry| {
+                let kind = table
+                    .find_index(&entry.index_name)
+                    .map(|index| &index.spec.kind);
+                !matches!(kind, Some(IndexKind::Vector { column, .. }) if *column == ambiguous.name)
+            });
+        }
+        rows
     }
 }

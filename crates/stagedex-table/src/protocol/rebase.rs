@@ -294,6 +294,7 @@ impl<'a> Rebase<'a> {
         if rows.schema.columns.is_empty() && rows.fragments.is_empty() {
             return Ok(());
         }
+        let rows = rows.omit_ambiguous_files(&self.next);
         let rows = &*rows.omit_removed_columns(&self.next.schema);
         if self.next.schema.columns.is_empty() && rows.schema.key == self.next.schema.key {
             // A restore of version 1 removes the columns, but their ids stay used.

@@ -213,3 +213,42 @@ fn restore_discards_what_depends_on_a_reused_column_id() {
         assert!(latest.indexes.iter().map(|i| i.segments.len()).eq([1, 0]));
     });
 }
+
+#[test]
+fn append_that_was_open_during_the_repair_commits_nothing_of_a_reused_column_id() {
+    run_scenario(async |cluster| {
+        recreate_table(&cluster, &[("id", 0), ("body", 1), ("added", 1)], 2).await;
+        let mut build = cluster.prepare_build("vector", &[]).await;
+        let (build_id, index) = (build.transaction, get_new_index(&mut build));
+        index.spec.kind = IndexKind::Vector {
+            column: "added".into(),
+            metric: Metric::L2,
+            partition_count: None,
+            quantizer: None,
+            target_recall: None,
+        };
+        cluster.commit_transaction(build).await.unwrap();
+        let id = cluster.open_transaction(Operation::Append).await.id;
+        let mut rows = create_rows(cluster.write_file(id).await, 1);
+        rows.schema = (*cluster.load_latest().await.schema).clone();
+        rows.fragments[0].column_bytes = vec![8; 3];
+        let file = create_derived_file(cluster.write_file(id).await, 0..1);
+        rows.fragments[0].derived_files = Vec::from_iter([0, 1].map(|column_id| {
+            let file = file.clone();
+            DerivedFile { column_id, ..file }
+        }));
+        rows.segments.push(RowSegments {
+            index_name: "vector".into(),
+            build_id,
+            segments: vec![cluster.create_segment(id, &[0]).await],
+        });
+
+        cluster.client.repair_column_ids(TABLE).await.unwrap();
+        let request = CommitRequest::new(id, Change::Append(rows));
+        cluster.commit_transaction(request).await.unwrap();
+        let latest = cluster.load_latest().await;
+        let derived_files = latest.fragments[0].derived_files.iter();
+        assert!(derived_files.map(|file| file.column_id).eq([0]));
+        assert_eq!(latest.indexes[0].segments, []);
+    });
+}
