@@ -6,7 +6,7 @@ Found by an independent test by a model.
 
 **Cause.** One delay, from the highest `--pin-ttl` under which a lease might exist, applied to all versions.
 
-**Fix.** The head's `short_lease_serial` marks the first version that no long lease can hold. Versions from there on expire after the short delay, while the earlier ones and their pins stay until the long one ends. Those are listed in `held_serials`, so with over 4,096 of them the table waits as before, rather than making each commit write a large head.
+**Fix.** The head's `short_lease_serial` marks the first version that no long lease can hold. Versions from there on expire after the short delay, while the earlier ones and their pins stay until the long one ends. The head [stores those as ranges](p1-short-terms-and-long-histories.md).
 
 **Tests.** table: `shorter_pin_ttl_applies_at_once_to_later_versions_only`; `test_version_that_was_written_after_pin_ttl_was_lowered_expires`.
 

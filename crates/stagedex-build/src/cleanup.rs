@@ -5,7 +5,7 @@ use std::future::ready;
 
 use futures::{FutureExt, StreamExt, stream};
 use stagedex_core::Result;
-use stagedex_table::{CleanupReport, TransactionId};
+use stagedex_table::{CleanupReport, TransactionId, get_head_name};
 
 use crate::term::{MAX_CONCURRENT_TABLE_COUNT, Term};
 use crate::{AttemptId, LoggedBuild};
@@ -23,7 +23,7 @@ pub(crate) async fn run_cleanup(term: &Term, dry_run: bool) -> Result<Vec<TableC
     let run_pass = async |head_path: String| match term.leader.read_table_name(&head_path).await {
         Ok(table) => Some(clean_table(term, table?, dry_run).await),
         Err(error) => Some(TableCleanup {
-            table: head_path.rsplit('/').next()?.into(),
+            table: get_head_name(&head_path).into(),
             result: Err(error),
         }),
     };

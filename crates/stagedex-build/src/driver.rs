@@ -70,6 +70,18 @@ impl<'a> Driver<'a> {
                 .get_unix_time()
                 .saturating_sub(submitted_at),
         });
+        if !build.is_new {
+            let progress_time = log.progress_time.unwrap_or(submitted_at);
+            let idle_time = term
+                .environment
+                .get_unix_time()
+                .saturating_sub(progress_time);
+            let load_time = term.dispatcher.inspect(|it| it.get_progress_time(key));
+            build
+                .handle
+                .inherited_idle_time
+                .get_or_init(|| (load_time, idle_time));
+        }
         build.handle.key.get_or_init(|| key);
         build.handle.loaded.cancel();
         let mut checksums = ExpectedChecksums::new(term.environment.clone());

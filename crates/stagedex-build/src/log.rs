@@ -7,6 +7,8 @@
 //! epoch 2:                     read 0, read 1, create 2 (no entries)
 //! ```
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
@@ -26,6 +28,9 @@ pub struct LogRecord {
     pub entries: Vec<LogEntry>,
     /// The counters when the record was written. A successor continues from them.
     pub counters: AttemptCounters,
+    /// The leader's Unix time, for metrics only. Earlier releases wrote none.
+    #[serde(default)]
+    pub write_time: Option<Duration>,
 }
 
 /// The writer of a log. Its methods fail with `Conflict` once a higher epoch has written to it.
@@ -35,6 +40,8 @@ pub(crate) struct BuildLog {
     transaction: TransactionId,
     epoch: u64,
     next_record_number: u64,
+    /// The Unix time of the last replayed record that has entries.
+    pub progress_time: Option<Duration>,
 }
 
 impl BuildLog {
@@ -46,6 +53,7 @@ impl BuildLog {
             transaction: scope.transaction,
             epoch,
             next_record_number: 0,
+            progress_time: None,
         }
     }
 
@@ -64,6 +72,10 @@ impl BuildLog {
                     return Err(self.create_gap_error());
                 }
                 counters = record.counters;
+                if !record.entries.is_empty() {
+                    let now = self.store.environment().get_unix_time();
+                    self.progress_time = record.write_time.or(Some(now));
+                }
                 for entry in record.entries {
                     logged.apply_entry(entry);
                 }
@@ -96,6 +108,7 @@ impl BuildLog {
             epoch: self.epoch,
             entries,
             counters,
+            write_time: Some(self.store.environment().get_unix_time()),
         };
         let environment = self.store.environment();
         let epoch = retry_until_available(environment, || self.create_record(&record)).await?;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::join;
 use stagedex_core::{Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::{
@@ -28,6 +27,7 @@ use crate::{BuildRequest, CoordinatorOptions};
 const MAX_AUTO_INDEX_FAILURE_DELAY: Duration = Duration::from_mins(10);
 /// A table whose takeover or cleanup takes longer no longer counts against the limit of tables.
 const MAX_PERMIT_DURATION: Duration = Duration::from_secs(5);
+const MAX_FIRST_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) fn start_term(
     store: &Store,
@@ -114,7 +114,8 @@ async fn maintain_tables(term: Arc<Term>) -> Infallible {
     let mut known_paths = BTreeSet::new();
     loop {
         let listing = retry_until_available(&term.environment, || term.leader.list_head_paths());
-        let head_paths = listing.await.unwrap_or_else(|error| {
+        let listing = listing.await.inspect(|paths| term.record_head_paths(paths));
+        let head_paths = listing.unwrap_or_else(|error| {
             tracing::error!(%error, "cannot list the tables");
             Vec::new()
         });
@@ -140,13 +141,25 @@ async fn maintain_table(
             None => Ok(false),
         }
     };
+    // Returns whether a wait for expiry began before the pass, and continues.
     let run_pass = || async {
         match term.leader.read_table_name(&head_path).await {
-            Ok(Some(table)) => drop(clean_table(&term, table, false).await),
+            Ok(Some(table)) => {
+                let had_timer = has_expiry_timer(&term, &table);
+                let cleanup = clean_table(&term, table, false).await;
+                return had_timer
+                    && cleanup.result.is_ok()
+                    && has_expiry_timer(&term, &cleanup.table);
+            }
             Ok(None) => {}
             Err(error) => tracing::warn!(head_path, %error, "a cleanup pass failed"),
         }
+        false
     };
+    let settings = &term.options.settings;
+    // Only a pass stores the time that this leader has waited for expiry. So if it inherits a wait, its
+    // first passes come early, or a series of short terms would never end that.
+    let mut early_interval = MAX_FIRST_CLEANUP_INTERVAL.min(settings.pin_ttl / 4);
     let mut is_taken_over = false;
     loop {
         if !is_taken_over {
@@ -156,10 +169,23 @@ async fn maintain_table(
                 Err(error) => tracing::error!(head_path, %error, "cannot take over a table"),
             }
         }
-        let interval = term.options.settings.cleanup_interval;
-        let pass = run_with_permit(&term, &permits.cleanup, run_pass());
-        join(term.environment.sleep(interval), pass).await;
+        let start_time = term.environment.now();
+        let is_waiting = run_with_permit(&term, &permits.cleanup, run_pass()).await;
+        let mut interval = settings.cleanup_interval;
+        if is_waiting {
+            interval = interval.min(early_interval);
+        }
+        early_interval = interval.saturating_mul(2);
+        let pass_duration = term.environment.now() - start_time;
+        term.environment
+            .sleep(interval.saturating_sub(pass_duration))
+            .await;
     }
+}
+
+fn has_expiry_timer(term: &Term, table: &str) -> bool {
+    term.get_table(table)
+        .is_some_and(|state| state.head.expiry_timer.is_some())
 }
 
 /// Opens an `auto_index` transaction whenever one is due. Its driver does the rest.

@@ -1,6 +1,6 @@
 //! One period of leadership. It knows the latest head of each table, and the builds that it runs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use stagedex_core::{SharedEnvironment, codec};
 use stagedex_storage::Store;
 use stagedex_table::{
-    Leader, LeaderEvent, TableState, Transaction, TransactionClient, TransactionId,
+    Leader, LeaderEvent, TableLayout, TableState, Transaction, TransactionClient, TransactionId,
+    get_head_name,
 };
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -35,6 +36,8 @@ const MAX_CLOSED_BUILD_COUNT: usize = 16;
 pub(crate) struct BuildHandle {
     /// Set once the log is replayed.
     pub key: OnceLock<BuildKey>,
+    /// The scheduler's progress time after the replay, and for how long the build had been idle then.
+    pub inherited_idle_time: OnceLock<(Option<Duration>, Duration)>,
     /// Cancelled once `key` is set or the build is closed.
     pub loaded: CancellationToken,
     /// Set once the build is closed.
@@ -72,6 +75,8 @@ struct Registry {
     tables: BTreeMap<String, TableEntry>,
     builds: BTreeMap<BuildScope, Arc<BuildHandle>>,
     closed_builds: VecDeque<BuildScope>,
+    /// When this term first listed each other table, by the last segment of its head's path.
+    unloaded_tables: BTreeMap<String, Duration>,
 }
 
 pub(crate) struct Term {
@@ -153,6 +158,10 @@ impl Term {
             return discoveries;
         }
         discoveries.is_new_table = known.is_none();
+        if discoveries.is_new_table {
+            let path = TableLayout::new(&head.name).get_head_path();
+            registry.unloaded_tables.remove(get_head_name(&path));
+        }
         let entry = registry.tables.entry(head.name.clone());
         let entry = entry.or_insert_with(|| TableEntry {
             state: state.clone(),
@@ -181,6 +190,19 @@ impl Term {
         discoveries
     }
 
+    /// Gives each of the listed tables that this term has not loaded an orphan age too.
+    pub fn record_head_paths(&self, head_paths: &[String]) {
+        let registry = &mut *self.registry.lock();
+        let loaded = registry.tables.keys();
+        let loaded = BTreeSet::from_iter(loaded.map(|name| TableLayout::new(name).get_head_path()));
+        let unloaded = head_paths.iter().filter(|path| !loaded.contains(*path));
+        let unloaded = unloaded.map(|path| get_head_name(path)).map(|name| {
+            let time = registry.unloaded_tables.get(name).copied();
+            (name.to_owned(), time.unwrap_or(self.environment.now()))
+        });
+        registry.unloaded_tables = unloaded.collect();
+    }
+
     /// Returns the latest state of `table` that this term has seen.
     pub fn get_table(&self, table: &str) -> Option<TableState> {
         Some(self.registry.lock().tables.get(table)?.state.clone())
@@ -190,19 +212,40 @@ impl Term {
         let progress_times = self.dispatcher.inspect(Scheduler::list_progress_times);
         let attempts = self.dispatcher.inspect(Scheduler::get_attempt_totals);
         let now = self.environment.now();
+        let registry = self.registry.lock();
+        let measure_idle_time = |scope: &BuildScope, progress_time: Duration| {
+            let handle = registry.builds.get(scope);
+            let inherited = handle.and_then(|handle| handle.inherited_idle_time.get());
+            let inherited = inherited.filter(|(load_time, _)| *load_time == Some(progress_time));
+            now.saturating_sub(progress_time) + inherited.map_or(Duration::ZERO, |(_, time)| *time)
+        };
         let describe_table = |(name, entry): (&String, &TableEntry)| TableStatistics {
             name: name.clone(),
             manifest: entry.state.manifest.clone(),
             build_idle_times: progress_times
                 .iter()
-                .filter(|(table, _)| table == name)
-                .map(|(_, time)| now.saturating_sub(*time))
+                .filter(|(scope, _)| scope.table == *name)
+                .map(|(scope, time)| measure_idle_time(scope, *time))
                 .collect(),
             max_orphan_age: now.saturating_sub(entry.cleaned_at),
             undeleted_orphan_count: entry.undeleted_orphan_count,
         };
-        let registry = self.registry.lock();
-        let tables = registry.tables.iter().map(describe_table).collect();
+        let unloaded = registry
+            .unloaded_tables
+            .iter()
+            .map(|(name, time)| TableStatistics {
+                name: name.clone(),
+                manifest: None,
+                build_idle_times: Vec::new(),
+                max_orphan_age: now.saturating_sub(*time),
+                undeleted_orphan_count: 0,
+            });
+        let tables = registry
+            .tables
+            .iter()
+            .map(describe_table)
+            .chain(unloaded)
+            .collect();
         LeaderStatistics { tables, attempts }
     }
 

@@ -30,6 +30,13 @@ pub fn validate_table_name(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// Returns the last segment of the path of a head: the table's name, or a hash of it.
+pub fn get_head_name(head_path: &str) -> &str {
+    head_path
+        .rsplit_once('/')
+        .map_or(head_path, |(_, name)| name)
+}
+
 /// What a key below a table's prefix holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TableObject<'a> {

@@ -40,7 +40,7 @@ mod settings;
 pub use client::TransactionClient;
 pub use format::{ManifestDelta, ManifestLoader};
 pub use identifiers::{Fingerprint, FingerprintHasher, ObjectId, TransactionId, VersionId};
-pub use layout::{TABLE_PREFIX, TableLayout, TableObject, validate_table_name};
+pub use layout::{TABLE_PREFIX, TableLayout, TableObject, get_head_name, validate_table_name};
 pub use leader::{
     BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, MAX_RESERVATION_DURATION, TableState,
 };

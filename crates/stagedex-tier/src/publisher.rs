@@ -11,10 +11,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use stagedex_core::{FileRef, Result, codec};
+use stagedex_core::{Error, ErrorKind, FileRef, Result, codec};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    Change, ManifestDelta, Publication, Publisher, TransactionId, VersionId, VersionRecord,
+    Change, ManifestDelta, Publication, Publisher, TableLayout, TransactionId, VersionId,
+    VersionRecord,
 };
 use tokio::sync::Notify;
 
@@ -254,6 +255,26 @@ impl Announcement {
         }
     }
 
+    /// Whether `error` is about a file that the change adds. A node also loads those of the version that
+    /// it takes for the latest, which cleanup may have removed while the node was paused.
+    fn is_damage_of_change(&self, revision: Option<&Revision>, error: &Error) -> Result<bool> {
+        let (Some(revision), ErrorKind::DamagedFile { path }) = (revision, &error.kind) else {
+            return Ok(true);
+        };
+        if TableLayout::new(&self.table).is_file_of(path, self.transaction) {
+            return Ok(true);
+        }
+        let change: Change = codec::decode(&revision.change)?;
+        let segments = change.list_new_segments();
+        let mut files = Vec::from_iter(segments.iter().flat_map(|segment| &segment.files));
+        if let Change::Build(indexes) = &change {
+            let derived_files = indexes.iter().flat_map(|index| &index.derived_files);
+            files.extend(derived_files.map(|(_, derived)| &derived.file));
+        }
+        let is_restore = matches!(change, Change::Restore { .. });
+        Ok(is_restore || files.iter().any(|file| *file.path == **path))
+    }
+
     /// `marks` has the start of each node's current interval of progress, and its bytes then.
     fn collect_reports(&self, marks: &mut BTreeMap<u64, (Duration, u64)>) -> Result<Vec<Report>> {
         let (state, now) = (self.state.lock(), self.peers.environment().now());
@@ -262,8 +283,12 @@ impl Announcement {
         let create_report = |peer: Arc<Peer>| {
             let id = peer.address.instance_id;
             let progress = state.progress.get(&id).cloned().unwrap_or_default();
-            if let PreparationState::Damaged(error) = progress.state {
-                return Err(error);
+            let mut has_base_damage = false;
+            if let PreparationState::Damaged(error) = &progress.state {
+                if self.is_damage_of_change(state.revision.as_ref(), error)? {
+                    return Err(error.clone());
+                }
+                has_base_damage = true;
             }
             let mark = marks.entry(id).or_insert((now, 0));
             if progress.loaded_bytes >= mark.1 + min_bytes {
@@ -274,7 +299,7 @@ impl Announcement {
             Ok(Report {
                 key: peer.key,
                 is_down: peer.get_health() == Health::Down,
-                is_stalled: now >= mark.0 + interval || is_store_unreachable,
+                is_stalled: now >= mark.0 + interval || is_store_unreachable || has_base_damage,
                 progress,
             })
         };

@@ -268,7 +268,10 @@ impl Writer {
             let outcome = transaction.run_change(change, fingerprint, guard).await?;
             // If another append fixed other types meanwhile, or a restore removed an added column,
             // this input may fit the new schema too.
-            let columns = &transaction.get_schema()?.columns;
+            let Some(schema) = &transaction.open.schema else {
+                return Ok(outcome.to_result()?.into());
+            };
+            let columns = &schema.columns;
             let may_change = columns.last().is_none_or(|column| column.is_optional)
                 || columns.iter().any(Column::is_untyped);
             let may_have_lost_race = may_change
@@ -338,6 +341,17 @@ impl WriteTransaction<'_> {
     }
 
     async fn commit_metadata(&self, change: &Change, fingerprint: Fingerprint) -> Result<Outcome> {
+        // The leader gives no schema if the latest manifest is damaged.
+        if let (Change::Restore { version }, None) = (change, &self.open.schema) {
+            let source = self.pin_restore_source(*version).await?;
+            let request = CommitRequest {
+                fingerprint: Some(fingerprint),
+                ..CommitRequest::new(self.id(), change.clone())
+            };
+            // Query nodes cannot preview a change of that version, so it is not announced.
+            let commit = self.writer.client.commit_and_close(self.table, request);
+            return source.protect(commit).await;
+        }
         let schema = self.get_schema()?;
         // The commit refuses a table without columns, and a name that exists.
         if let Change::AddColumn { name, column_type } = change

@@ -106,8 +106,9 @@ class Connection:
         self._get_tracker(name).reset_version()
 
     def list_tables(self) -> list[str]:
-        tables = self._transport.get_json(format_path("tables"))["tables"]
-        return [table["name"] for table in tables]
+        response = self._transport.get_json(format_path("tables"))
+        tables = response["tables"] + response.get("damaged_tables", [])
+        return sorted(table["name"] for table in tables)
 
     def _get_tracker(self, name: str) -> VersionTracker:
         return self._trackers.setdefault(name, VersionTracker())

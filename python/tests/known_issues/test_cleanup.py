@@ -45,7 +45,6 @@ def test_versions_expire_under_frequent_leader_changes(testbed):
     assert list_versions(table) == [2]
 
 
-@mark_known_issue("P1: a leader that lasts under --cleanup-interval adds no time towards expiry")
 def test_versions_expire_although_each_leader_runs_one_pass(testbed):
     timers = ("--cleanup-interval=1h", "--version-retention=0s", "--pin-ttl=1s")
     coordinator = testbed.start_coordinator(*timers)
@@ -65,7 +64,6 @@ def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
     assert poll_until(lambda: version not in list_versions(table), 10)
 
 
-@mark_known_issue("P1: with over 4,096 retained versions, new ones wait out the former --pin-ttl")
 def test_version_after_a_long_history_expires_after_pin_ttl_was_lowered(testbed):
     coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d")
     coordinator.create_table([{"id": 1}])
@@ -82,7 +80,6 @@ def test_version_after_a_long_history_expires_after_pin_ttl_was_lowered(testbed)
     assert poll_until(lambda: version not in list_versions(table), 20)
 
 
-@mark_known_issue("P1: after --pin-ttl is lowered, the new delay restarts with each leader")
 def test_versions_expire_under_frequent_leader_changes_after_pin_ttl_was_lowered(testbed):
     testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
     testbed.coordinator.stop(signal.SIGTERM)
@@ -133,7 +130,6 @@ def test_query_metrics_escape_the_table_label_once(node):
     assert node.sum_metric("query_duration_seconds_count", r'table="shop\\products"') > 0
 
 
-@mark_known_issue("K20: the idle time of a build restarts with each leader", strict=True)
 def test_idle_time_of_a_stalled_build_survives_a_leader_change(testbed):
     coordinator = testbed.start_coordinator()
     coordinator.create_table(create_products(0, 10)).create_index(TextIndex("title"))

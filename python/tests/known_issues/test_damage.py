@@ -116,26 +116,31 @@ def damaged_node(request, testbed):
 with_damaged_manifest = pytest.mark.parametrize("damaged_node", ["manifest"], indirect=True)
 
 
-@mark_known_issue("H12: one damaged table fails the list of tables", strict=True)
 def test_intact_table_is_listed_beside_a_damaged_one(damaged_node):
     response = damaged_node.send_request("GET", "/v1/tables")
     assert response.status == 200
     assert "intact" in [table["name"] for table in response.body["tables"]]
+    assert [table["name"] for table in response.body["damaged_tables"]] == [TABLE]
 
 
-@mark_known_issue("H12: a drop needs the head and the latest manifest", strict=True)
+@pytest.mark.parametrize(
+    "damaged_node",
+    [
+        pytest.param("head", marks=mark_known_issue("H12: a drop needs the head", strict=True)),
+        "manifest",
+    ],
+    indirect=True,
+)
 def test_damaged_table_can_be_dropped(damaged_node):
     assert damaged_node.send_request("DELETE", "").status == 204
 
 
-@mark_known_issue("H12: every version needs the latest manifest", strict=True)
 @with_damaged_manifest
 @pytest.mark.parametrize("route", ["query", "restore"])
 def test_version_before_a_damaged_manifest_is_usable(damaged_node, route):
     assert damaged_node.send_post(route, {"version": 2}).status == 200
 
 
-@mark_known_issue("H12: the leader exports no orphan age for a table that it cannot load")
 @with_damaged_manifest
 def test_orphan_age_grows_while_the_cleanup_of_a_damaged_table_fails(testbed, damaged_node):
     assert poll_until(lambda: testbed.coordinator.sum_metric("orphan_age_seconds", TABLE) > 3, 10)
@@ -194,7 +199,6 @@ def test_write_that_a_drop_aborted_reports_no_damage(testbed):
     assert append.result().get_error_code() in ("conflict", "not_found")
 
 
-@mark_known_issue("H18: a node reports the swept files of its stale version as damaged")
 def test_node_that_resumes_with_a_swept_version_fails_no_build(testbed):
     node = testbed.start_cluster(*SHORT_RETENTION, "--lease-timeout=3s")
     for _ in range(2):

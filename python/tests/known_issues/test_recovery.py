@@ -10,7 +10,6 @@ import pyarrow as pa
 from cluster import is_listening
 from stagedex import TextIndex, VectorIndex
 
-from . import mark_known_issue
 from .harness import TABLE, create_products, list_paths, poll_until, require_condition, wait_for
 from .test_writes import SLOW_INDEXING_SECONDS
 
@@ -104,7 +103,6 @@ def test_index_restore_commits_under_small_appends(testbed):
     assert response.status == 200, response
 
 
-@mark_known_issue("P16: only a vector build of its column repairs a refine file", strict=True)
 def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(testbed, node):
     # Only vectors of a low intrinsic dimension get refine files.
     generator = np.random.default_rng(0)

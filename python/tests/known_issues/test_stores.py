@@ -155,7 +155,6 @@ def test_import_skips_a_key_with_a_double_slash_in_a_skipped_directory(testbed):
     assert status["state"] == "committed", status["error"]
 
 
-@mark_known_issue("H14: the file store's reserve is open to small data files")
 def test_drop_frees_a_disk_that_small_appends_filled(testbed):
     store, directory = testbed.store, testbed.directory / "store"
     store.stop()

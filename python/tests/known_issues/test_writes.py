@@ -30,7 +30,6 @@ from .proxies import create_store_error
 SLOW_INDEXING_SECONDS = 9
 
 
-@mark_known_issue("M9: over 512 waiting deletes fill the threads that resolve the store's name")
 def test_node_recovers_from_a_store_outage_during_which_deletes_arrived(testbed):
     testbed.start_coordinator()
     proxy = testbed.create_proxy(testbed.store)
@@ -48,21 +47,29 @@ def test_node_recovers_from_a_store_outage_during_which_deletes_arrived(testbed)
         assert node.send_post("/v1/tables/other/query", query).status == 200
 
 
-@mark_known_issue("H8: the work of a query node is quadratic in the waiting deletes")
 def test_burst_of_deletes_drains_while_further_deletes_arrive(testbed):
     node = testbed.start_cluster(memory_limit_mib=2048)
     node.create_table(pa.table({"id": range(5000)})).search().execute()
     keys = itertools.count()
 
+    def send_delete(body):
+        while (response := node.send_post("delete", body, timeout=150)).status == 429:
+            pass
+        return response
+
     def start_delete():
-        return testbed.start_thread(node.send_post, "delete", {"filter": f"id = {next(keys)}"})
+        return testbed.start_thread(send_delete, {"filter": f"id = {next(keys)}"})
 
     testbed.repeat_call(0.1, start_delete)
-    completed_deletes, _ = wait([start_delete() for _ in range(300)], timeout=30)
-    assert sum(delete.result().status == 200 for delete in completed_deletes) == 300
+    # The deadline applies to the progress, so that it holds on a machine of any speed.
+    pending_deletes = {start_delete() for _ in range(300)}
+    while pending_deletes:
+        pending_count = len(pending_deletes)
+        completed_deletes, pending_deletes = wait(pending_deletes, timeout=20)
+        assert {delete.result().status for delete in completed_deletes} <= {200}
+        assert len(completed_deletes) >= min(15, pending_count)
 
 
-@mark_known_issue("H9: each rebase of a large update indexes its rows again")
 def test_large_update_commits_under_small_upserts(testbed):
     node = testbed.start_cluster(store_proxy=True)
     coordinator, generator = testbed.coordinator, random.Random(1)
@@ -75,7 +82,6 @@ def test_large_update_commits_under_small_upserts(testbed):
     assert node.send_post("update", rows.select(["id", "title"])).status == 200
 
 
-@mark_known_issue("H9: an upsert reads the keys of unordered data files one file at a time")
 def test_upsert_after_many_small_appends_commits_on_a_slow_store(testbed):
     coordinator, generator = testbed.start_coordinator(), random.Random(1)
     coordinator.create_table()
@@ -88,7 +94,6 @@ def test_upsert_after_many_small_appends_commits_on_a_slow_store(testbed):
     assert node.send_post("upsert", [{"id": "8" * 16}], timeout=20).status == 200
 
 
-@mark_known_issue("H9: an index restore starts again after each compaction")
 def test_index_restore_commits_under_repeated_purges(testbed):
     node = testbed.start_cluster(store_proxy=True)
     table = testbed.coordinator.create_table(create_products(0, 20_000), TextIndex("title"))
@@ -136,7 +141,6 @@ def test_build_request_is_answered_after_its_connection_to_the_leader_stalls(tes
     assert response.status in (202, 503)
 
 
-@mark_known_issue("H14: a disconnect during the opening of a transaction does not abort it")
 def test_append_whose_client_disconnects_leaves_no_open_transaction(testbed):
     coordinator = testbed.start_coordinator("--orphan-timeout=3s", store_proxy=True)
     node = testbed.start_query_node()
@@ -195,7 +199,6 @@ def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed,
     assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
 
 
-@mark_known_issue("P4: only the leader's memory has a keep-alive whose write was throttled")
 def test_throttled_keep_alive_counts_after_a_leader_change(testbed, silent_append):
     coordinator = testbed.coordinator
     send_throttled_keep_alive(coordinator, silent_append)

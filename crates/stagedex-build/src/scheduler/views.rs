@@ -1,5 +1,6 @@
 //! Read-only views of the scheduler's state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_core::Error;
@@ -99,11 +100,11 @@ impl Scheduler {
         })
     }
 
-    /// Returns, for each build, its table and the time at which it last logged an entry.
-    pub fn list_progress_times(&self) -> Vec<(String, Duration)> {
+    /// Returns, for each build, its scope and the time at which it last logged an entry.
+    pub fn list_progress_times(&self) -> Vec<(Arc<BuildScope>, Duration)> {
         let builds = self.builds.values();
         builds
-            .map(|build| (build.scope.table.clone(), build.progressed_at))
+            .map(|build| (build.scope.clone(), build.progressed_at))
             .collect()
     }
 

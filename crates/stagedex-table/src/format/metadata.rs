@@ -13,7 +13,7 @@ use stagedex_storage::{ObjectVersion, Payload, RecordChange, Store, WriteOutcome
 
 use super::format_1;
 use crate::layout::HEAD_PREFIX;
-use crate::{Head, ObjectId, TableLayout};
+use crate::{Head, ObjectId, TableLayout, get_head_name};
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 
@@ -36,25 +36,24 @@ pub(crate) async fn read_listed_head(store: &Store, path: &str) -> Result<Option
     Ok(record.await?.map(|record| record.value))
 }
 
-/// Returns the head of every table, dropped ones included, in order of name. An error stands for
-/// each damaged head.
-pub(crate) async fn list_heads(store: &Store) -> Result<Vec<Result<Head>>> {
+/// Returns the name of every table that is not dropped, in order. One whose head is damaged has its
+/// [`get_head_name`] and the error.
+pub(crate) async fn list_table_names(store: &Store) -> Result<Vec<(String, Option<Error>)>> {
     let paths = list_head_paths(store).await?;
     let reads = paths.iter().map(|path| async {
         match read_listed_head(store, path).await {
             Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
-                Ok(Some(Err(error)))
+                Ok(Some((get_head_name(path).into(), Some(error))))
             }
-            result => Ok(result?.map(Ok)),
+            result => {
+                let existing = result?.filter(|head| head.latest.is_some());
+                Ok(existing.map(|head| (head.name, None)))
+            }
         }
     });
-    let mut heads: Vec<_> = map_concurrently(reads)
-        .await?
-        .into_iter()
-        .flatten()
-        .collect();
-    heads.sort_by_cached_key(|head| head.as_ref().ok().map(|head| head.name.clone()));
-    Ok(heads)
+    let mut tables = Vec::from_iter(map_concurrently(reads).await?.into_iter().flatten());
+    tables.sort_by(|left, right| left.0.cmp(&right.0));
+    Ok(tables)
 }
 
 /// The content of an immutable metadata object.

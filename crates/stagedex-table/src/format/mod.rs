@@ -12,6 +12,6 @@ pub use loader::ManifestLoader;
 pub use manifest::ManifestDelta;
 pub(crate) use manifest::{ManifestRecord, StoredManifest};
 pub(crate) use metadata::{
-    MetadataObject, MetadataStore, NewObjects, StoredHead, list_head_paths, list_heads,
+    MetadataObject, MetadataStore, NewObjects, StoredHead, list_head_paths, list_table_names,
     map_concurrently, read_listed_head,
 };

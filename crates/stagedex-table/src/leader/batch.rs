@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stagedex_core::Result;
+use stagedex_core::{Error, Result};
 
 use super::LeaderContext;
 use crate::format::{Archive, NewObjects, StoredHead, StoredManifest};
 use crate::{
-    ArchivedOutcomes, CommitContext, CommitRequest, CommitResponse, Head, ObjectId, Observation,
-    OpenTransaction, Rejection, TableCommand, TableResponse, TransactionId, TransactionState,
-    TransactionStatus,
+    ArchivedOutcomes, Change, CommitContext, CommitRequest, CommitResponse, Head, Manifest,
+    ObjectId, Observation, OpenTransaction, Operation, Rejection, TableCommand, TableResponse,
+    TransactionId, TransactionState, TransactionStatus,
 };
 
 /// A head and what the leader has loaded from it.
@@ -19,6 +19,8 @@ use crate::{
 pub(super) struct Snapshot {
     pub stored: StoredHead,
     pub latest: Option<Arc<StoredManifest>>,
+    /// Set instead of `latest` if that is damaged. Only a drop or a restore can then commit.
+    pub latest_error: Option<Error>,
     pub archive: Arc<Archive>,
 }
 
@@ -76,6 +78,7 @@ pub(super) struct Batch<'a> {
     archived: &'a ArchivedOutcomes,
     pub head: Head,
     latest: Option<Arc<StoredManifest>>,
+    latest_error: Option<Error>,
     new_manifests: Vec<Arc<StoredManifest>>,
     trimmed_archive: Option<Archive>,
     objects: NewObjects,
@@ -97,10 +100,16 @@ impl<'a> Batch<'a> {
             objects: NewObjects::new(head.sequence, context.store.environment().clone()),
             head,
             latest: previous.latest.clone(),
+            latest_error: previous.latest_error.clone(),
             new_manifests: Vec::new(),
             trimmed_archive: None,
             is_forced: false,
         })
+    }
+
+    /// Fails if the latest manifest is damaged.
+    pub fn check_latest(&self) -> Result<()> {
+        self.latest_error.clone().map_or(Ok(()), Err)
     }
 
     /// `restore_source` is the manifest that a restore names, if the previous head retains it.
@@ -114,6 +123,9 @@ impl<'a> Batch<'a> {
                 request_id,
                 request,
             } => {
+                if !matches!(request.operation, Operation::Drop | Operation::Restore) {
+                    self.check_latest()?;
+                }
                 let state = self.head.open(self.archived, *request_id, request)?;
                 Ok(self.create_status(state))
             }
@@ -150,6 +162,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn apply_cleanup(&mut self, plan: &CleanupPlan) -> Result<()> {
+        self.check_latest()?;
         let timeout = self.context.settings.orphan_timeout;
         let rejection = Rejection::Aborted(format!("its writer was unresponsive for {timeout:?}"));
         for &id in &plan.unresponsive_transactions {
@@ -196,6 +209,7 @@ impl<'a> Batch<'a> {
         let snapshot = Snapshot {
             stored: StoredHead::new(self.head),
             latest: self.latest,
+            latest_error: self.latest_error,
             archive,
         };
         Some((snapshot, self.objects))
@@ -211,10 +225,12 @@ impl<'a> Batch<'a> {
             let mut manifests = self.new_manifests.iter();
             manifests.find(|m| m.manifest.version == version).cloned()
         });
+        let substitute = self.substitute_latest(request, restore_source.as_deref())?;
+        let latest = self.latest.as_ref().map(|stored| &*stored.manifest);
         let environment = self.context.store.environment();
         let context = CommitContext {
             archived: self.archived,
-            latest: self.latest.as_ref().map(|stored| &*stored.manifest),
+            latest: latest.or(substitute.as_ref()),
             restore_source: restore_source.as_ref().map(|stored| &*stored.manifest),
             manifest_id: self.objects.generate_id(),
             timestamp_ms: environment.get_unix_time().as_millis() as u64,
@@ -227,11 +243,30 @@ impl<'a> Batch<'a> {
             let id = context.manifest_id;
             let stored = StoredManifest::encode(id, manifest, &predecessors, &mut self.objects);
             self.latest = Some(Arc::new(stored));
+            self.latest_error = None;
             self.new_manifests.extend(self.latest.clone());
         } else if self.head.latest.is_none() {
-            self.latest = None;
+            (self.latest, self.latest_error) = (None, None);
         }
         Ok(response)
+    }
+
+    /// If the latest manifest is damaged, returns what `request` uses instead, or fails.
+    fn substitute_latest(
+        &self,
+        request: &CommitRequest,
+        restore_source: Option<&StoredManifest>,
+    ) -> Result<Option<Manifest>> {
+        let is_open = self.head.transactions.contains_key(&request.transaction);
+        let Some(error) = self.latest_error.as_ref().filter(|_| is_open) else {
+            return Ok(None);
+        };
+        let substitute = match (&request.change, restore_source) {
+            (Change::Drop, _) => return Ok(None),
+            (Change::Restore { .. }, Some(source)) => self.head.substitute_latest(&source.manifest),
+            _ => None,
+        };
+        substitute.map(Some).ok_or_else(|| error.clone())
     }
 
     fn create_status(&self, state: TransactionState) -> TableResponse {

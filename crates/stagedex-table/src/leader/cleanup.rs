@@ -1,5 +1,6 @@
 //! One cleanup pass over one table: list, read the head, expire by a swap, sweep.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -62,13 +63,17 @@ impl CleanupState {
         for (_, age) in observations.iter_mut() {
             *age += elapsed;
         }
-        if let Some(timer) = head.expiry_timer.filter(|_| observations.is_empty()) {
-            let inherited = Observation {
-                sequence: timer.sequence,
-                current_serial: timer.current_serial,
-                ..observation
-            };
-            observations.push((inherited, timer.elapsed));
+        if observations.is_empty() {
+            let timers = head.expiry_timer.into_iter().chain(head.short_expiry_timer);
+            observations.extend(timers.map(|timer| {
+                let inherited = Observation {
+                    sequence: timer.sequence,
+                    current_serial: timer.current_serial,
+                    ..observation
+                };
+                (inherited, timer.elapsed)
+            }));
+            observations.sort_by_key(|&(_, age)| Reverse(age));
         }
         if observations.last().map(|(last, _)| *last) != Some(observation) {
             observations.push((observation, Duration::ZERO));

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::WriteOutcome;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -105,6 +105,7 @@ impl Committer {
             snapshot: Snapshot {
                 stored,
                 latest: None,
+                latest_error: None,
                 archive: Arc::default(),
             },
             snapshot_sender: watch::Sender::default(),
@@ -146,7 +147,9 @@ impl Committer {
 
     async fn decide_batch(&mut self, holder: Option<TransactionId>) -> Result<Decisions> {
         // A swap proves that the snapshot was current. Without one, only a read does.
-        let mut is_fresh = self.snapshot.stored.version.is_none();
+        // A damaged manifest may have been repaired.
+        let mut is_fresh =
+            self.snapshot.stored.version.is_none() || self.snapshot.latest_error.is_some();
         let environment = self.context.store.environment().clone();
         let deadline = environment.now() + BATCH_TIMEOUT;
         for _ in (0..MAX_ATTEMPT_COUNT).take_while(|_| environment.now() < deadline) {
@@ -194,7 +197,10 @@ impl Committer {
             }
             let response = match &pending.command {
                 _ if pending.is_blocked(holder) => continue,
-                Command::Inspect => Ok(None),
+                Command::Inspect => batch.check_latest().map(|()| None),
+                Command::Reserve(..) if batch.check_latest().is_err() => {
+                    batch.check_latest().map(|()| None)
+                }
                 &Command::Reserve(transaction, duration) => {
                     holder = Some(transaction);
                     decisions.requested_reservation = Some((transaction, duration));
@@ -267,14 +273,22 @@ impl Committer {
     }
 
     async fn reload_snapshot(&mut self) -> Result<()> {
-        let read = |stored| self.load_snapshot(stored);
         let previous = Some(&self.snapshot.stored);
-        let next = self.metadata.read_with_head(previous, read).await?;
+        let read = |stored| self.load_snapshot(stored, false);
+        let next = match self.metadata.read_with_head(previous, read).await {
+            // The head did not change meanwhile, so no sweep is the cause.
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
+                let read = |stored| self.load_snapshot(stored, true);
+                self.metadata.read_with_head(previous, read).await?
+            }
+            result => result?,
+        };
         self.replace_snapshot(next);
         Ok(())
     }
 
-    async fn load_snapshot(&self, stored: StoredHead) -> Result<Snapshot> {
+    /// With `allows_damage`, a damaged latest manifest becomes [`Snapshot::latest_error`].
+    async fn load_snapshot(&self, stored: StoredHead, allows_damage: bool) -> Result<Snapshot> {
         let (head, cached) = (&stored.head, &self.snapshot);
         self.context.observe_head(head)?;
         if stored.version.is_none() {
@@ -288,13 +302,24 @@ impl Committer {
             let evidence = format!("this leader has seen sequence number {}", known.sequence);
             return Err(self.metadata.create_older_head_error(&evidence));
         }
-        let latest = match head.latest {
-            _ if head.latest == cached.stored.head.latest => cached.latest.clone(),
-            Some(latest) => {
-                let loader = &self.context.loader;
-                Some(loader.load_stored(&head.name, latest.manifest).await?)
+        let (latest, latest_error) = match (head.latest, &cached.latest) {
+            (Some(record), Some(latest)) if record.manifest == latest.id => {
+                (Some(latest.clone()), None)
             }
-            None => None,
+            (Some(record), _) => match self
+                .context
+                .loader
+                .load_stored(&head.name, record.manifest)
+                .await
+            {
+                Err(error)
+                    if allows_damage && matches!(error.kind, ErrorKind::DamagedFile { .. }) =>
+                {
+                    (None, Some(error))
+                }
+                result => (Some(result?), None),
+            },
+            (None, _) => (None, None),
         };
         let archive = if head.archive == cached.stored.head.archive {
             cached.archive.clone()
@@ -304,6 +329,7 @@ impl Committer {
         Ok(Snapshot {
             stored,
             latest,
+            latest_error,
             archive,
         })
     }
@@ -345,7 +371,9 @@ impl Committer {
                 .publisher
                 .push_manifest(&head.name, record, delta);
         }
-        if head.sequence == previous_head.sequence || head.epoch != self.context.epoch {
+        let is_changed = head.sequence != previous_head.sequence || previous.latest_error.is_some();
+        // To the host, a state without a manifest is that of a dropped table.
+        if !is_changed || head.epoch != self.context.epoch || self.snapshot.latest_error.is_some() {
             return;
         }
         self.snapshot_sender

@@ -159,7 +159,10 @@ impl ReferenceCache {
 
 /// `serials` must not be empty.
 fn retains_any(head: &Head, serials: &Range<u64>) -> bool {
-    serials.end > head.expiry_serial || head.held_serials.range(serials.clone()).next().is_some()
+    let overlaps = |range: &Range<u64>| range.start < serials.end && serials.start < range.end;
+    serials.end > head.expiry_serial
+        || head.held_serials.range(serials.clone()).next().is_some()
+        || head.long_lease_serials.iter().any(overlaps)
 }
 
 /// Iterates over the hashes of those `objects` that `other` lacks.

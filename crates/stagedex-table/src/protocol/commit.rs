@@ -13,6 +13,9 @@ use crate::{
     VersionId, VersionRecord,
 };
 
+/// Above the number of columns of any table.
+const MAX_COLUMN_IDS_PER_VERSION: u64 = 2048;
+
 /// Fails if an index cannot be built on the columns of a schema.
 pub type IndexCheck = dyn Fn(&IndexSpec, &Schema) -> Result<()> + Send + Sync;
 
@@ -144,6 +147,34 @@ impl Head {
         }
     }
 
+    /// Returns what a restore of `source` can use instead of a damaged latest manifest: its counters,
+    /// or upper bounds of them. Returns `None` if that would skip most column ids.
+    pub fn substitute_latest(&self, source: &Manifest) -> Option<Manifest> {
+        let version = self.latest?.id;
+        let mut schema = Schema::clone(&source.schema);
+        let id_count = (version.number - source.version.number + 1) * MAX_COLUMN_IDS_PER_VERSION;
+        let next_column_id = i32::try_from(u64::from(schema.next_column_id) + id_count).ok()?;
+        schema.next_column_id = next_column_id as u32;
+        Some(Manifest {
+            version,
+            schema: Arc::new(schema),
+            next_fragment_id: self.next_fragment_id,
+            ..source.clone()
+        })
+    }
+
+    /// Whether a transaction other than `transaction` may commit vector segments that need the
+    /// derived files of existing fragments.
+    fn may_reuse_derived_files(&self, transaction: &Transaction) -> bool {
+        self.transactions.values().any(|open| {
+            open.id != transaction.id
+                && matches!(
+                    open.operation,
+                    Operation::Build | Operation::AutoIndex | Operation::Restore
+                )
+        })
+    }
+
     /// Returns the result for a transaction that cannot bind its idempotency key.
     fn replay_key(
         &self,
@@ -234,10 +265,14 @@ impl Head {
                 let names = Vec::from_iter(indexes.iter().map(|index| index.spec.name.as_str()));
                 self.check_build_conflict(rebase.latest, rebase.base_version, &names)?;
                 self.check_compaction_conflict(transaction, whole_change)?;
-                match compaction {
+                let mut manifest = match compaction {
                     Some(compaction) => self.compact_fragments(rebase, compaction, change)?,
                     None => rebase.apply_build(indexes)?,
+                };
+                if !self.may_reuse_derived_files(transaction) {
+                    manifest.remove_unused_derived_files();
                 }
+                manifest
             }
             (Operation::AutoIndex, Change::AutoIndex(updates)) => {
                 build_id = updates.first().map(|update| update.build_id);

@@ -12,9 +12,6 @@ use stagedex_core::{Error, ErrorKind, Result};
 
 use crate::{Head, TableObject, VersionId};
 
-/// Limits the growth of the head through [`Head::expire_short_leases`].
-const MAX_LONG_LEASE_VERSION_COUNT: u64 = 4096;
-
 /// What cleanup saw in one read of the head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Observation {
@@ -37,7 +34,7 @@ impl Head {
     pub(super) fn set_pin_ttl(&mut self, pin_ttl: Duration) {
         if pin_ttl != self.pin_ttl {
             // A pin from before the timer's observation can grant a lease under the new `pin_ttl`.
-            self.expiry_timer = None;
+            (self.expiry_timer, self.short_expiry_timer) = (None, None);
         }
         let serial = self.short_lease_serial.filter(|_| pin_ttl >= self.pin_ttl);
         self.pin_ttl = pin_ttl;
@@ -49,6 +46,10 @@ impl Head {
     pub fn is_retained(&self, serial: u64) -> bool {
         (self.expiry_serial..self.next_serial).contains(&serial)
             || self.held_serials.contains(&serial)
+            || self
+                .long_lease_serials
+                .iter()
+                .any(|range| range.contains(&serial))
     }
 
     /// Returns the id of version `number` of the current table, or `Expired` if it is not retained.
@@ -129,7 +130,6 @@ impl Head {
         if let Some(first_serial) = self.short_lease_serial
             && observation.epoch == self.epoch
             && observation.current_serial > first_serial
-            && first_serial.saturating_sub(self.expiry_serial) <= MAX_LONG_LEASE_VERSION_COUNT
         {
             self.expire_from(first_serial, observation, retention_serial);
         }
@@ -142,19 +142,25 @@ impl Head {
         observations: &[(Observation, Duration)],
         retention_serial: u64,
     ) {
-        let index = observations.partition_point(|&(observation, _)| {
-            let mut next = self.clone();
-            next.expire(observation, retention_serial);
-            (next.expiry_serial, &next.held_serials, next.max_pin_ttl)
-                == (self.expiry_serial, &self.held_serials, self.max_pin_ttl)
-        });
-        self.expiry_timer = observations
-            .get(index)
-            .map(|&(observation, elapsed)| ExpiryTimer {
+        let find_timer = |expire: fn(&mut Self, Observation, u64)| {
+            let index = observations.partition_point(|&(observation, _)| {
+                let mut next = self.clone();
+                expire(&mut next, observation, retention_serial);
+                (next.expiry_serial, &next.held_serials, next.max_pin_ttl)
+                    == (self.expiry_serial, &self.held_serials, self.max_pin_ttl)
+                    && next.long_lease_serials == self.long_lease_serials
+            });
+            let &(observation, elapsed) = observations.get(index)?;
+            Some(ExpiryTimer {
                 sequence: observation.sequence,
                 current_serial: observation.current_serial,
                 elapsed,
-            });
+            })
+        };
+        (self.expiry_timer, self.short_expiry_timer) = (
+            find_timer(Self::expire),
+            find_timer(Self::expire_short_leases),
+        );
     }
 
     /// Keeps the versions and the pins below `first_serial`.
@@ -171,7 +177,6 @@ impl Head {
             .min(observation.current_serial);
         let mut held_serials: Vec<u64> = self.pins.keys().copied().collect();
         held_serials.extend(self.held_serials.range(..first_serial));
-        held_serials.extend(self.expiry_serial..first_serial);
         for transaction in self.transactions.values() {
             match transaction.base.map(|base| base.id.serial()) {
                 Some(base) if transaction.operation.reads_later_versions() => {
@@ -183,6 +188,18 @@ impl Head {
         held_serials.retain(|&serial| serial < limit && self.is_retained(serial));
         self.held_serials.retain(|&serial| serial >= limit);
         self.held_serials.extend(held_serials);
+        let ranges = &mut self.long_lease_serials;
+        if first_serial == 0 {
+            ranges
+                .iter_mut()
+                .for_each(|range| range.start = range.start.max(limit));
+        }
+        let kept = self.expiry_serial..first_serial.min(limit);
+        match ranges.last_mut() {
+            Some(last) if last.end == kept.start => last.end = last.end.max(kept.end),
+            _ => ranges.push(kept),
+        }
+        ranges.retain(|range| !range.is_empty());
         self.expiry_serial = self.expiry_serial.max(limit);
     }
 

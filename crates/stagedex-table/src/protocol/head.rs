@@ -1,6 +1,7 @@
 //! The head, and its transitions that open and abort transactions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +49,10 @@ pub struct Head {
     pub expiry_serial: u64,
     /// The serials below `expiry_serial` that a pin or a transaction has kept.
     pub held_serials: BTreeSet<u64>,
+    /// Further retained serials below `expiry_serial`, on which only a lease under a higher `pin_ttl`
+    /// may exist. An older node may drop them, since no lease outlasts a change of the protocol.
+    #[serde(default)]
+    pub long_lease_serials: Vec<Range<u64>>,
     /// For each recently pinned serial, the sequence number of its last pin.
     pub pins: BTreeMap<u64, u64>,
     pub transactions: BTreeMap<TransactionId, Transaction>,
@@ -72,6 +77,9 @@ pub struct Head {
     /// The progress of expiry, for the next leader. An older node may drop it, which restarts the wait.
     #[serde(default)]
     pub expiry_timer: Option<crate::ExpiryTimer>,
+    /// Like `expiry_timer`, for the versions from `short_lease_serial` on.
+    #[serde(default)]
+    pub short_expiry_timer: Option<crate::ExpiryTimer>,
     /// While `max_pin_ttl` exceeds `pin_ttl`, the serial from which on no version has had a lease
     /// under a higher `pin_ttl`. An older node may drop it, and the next fence then sets a later one.
     #[serde(default)]

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{DerivedFile, FileRef, Fragment, FragmentId, IndexSpec, Schema, Segment};
+use stagedex_core::{
+    ColumnType, DerivedFile, FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Schema, Segment,
+};
 
 use crate::{TransactionId, VersionId};
 
@@ -89,6 +91,26 @@ impl Manifest {
     /// Returns the position in `fragments` of the fragment `id`.
     pub fn locate_fragment(&self, id: FragmentId) -> Option<usize> {
         self.fragments.binary_search_by_key(&id, |f| f.id).ok()
+    }
+
+    /// Removes the derived files of vector columns without a vector index, which no rebuild would repair.
+    pub(super) fn remove_unused_derived_files(&mut self) {
+        let is_indexed = |name: &String| {
+            let mut kinds = self.indexes.iter().map(|index| &index.spec.kind);
+            kinds.any(|kind| matches!(kind, IndexKind::Vector { column, .. } if column == name))
+        };
+        let unindexed = self.schema.columns.iter().filter(|column| {
+            matches!(column.column_type, ColumnType::Vector { .. }) && !is_indexed(&column.name)
+        });
+        let column_ids = Vec::from_iter(unindexed.map(|column| column.id));
+        let is_unused = |file: &DerivedFile| column_ids.contains(&file.column_id);
+        for fragment in &mut self.fragments {
+            if fragment.derived_files.iter().any(is_unused) {
+                Arc::make_mut(fragment)
+                    .derived_files
+                    .retain(|file| !is_unused(file));
+            }
+        }
     }
 
     pub fn find_index(&self, name: &str) -> Option<&Index> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::Store;
 
 pub use self::follower::TableFollower;
@@ -20,8 +20,8 @@ use self::freshness::{Freshness, View};
 pub use self::lease::{FileKind, VersionFile, VersionLease};
 use self::pins::SharedLeader;
 use self::watcher::{HeadWatcher, Watchers};
-use crate::format::{MetadataStore, StoredHead, list_heads, list_versions};
-use crate::{ManifestLoader, TransactionClient, VersionRecord};
+use crate::format::{MetadataStore, StoredHead, list_table_names, list_versions};
+use crate::{Head, ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
 const HEAD_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -87,7 +87,18 @@ impl TableReader {
         timeout: Duration,
     ) -> Result<VersionLease> {
         let watcher = self.get_watcher(&mut self.watchers.lock(), table);
-        let resolution = self.resolve_target(&watcher, target);
+        let resolution = async {
+            match (self.resolve_target(&watcher, target).await, target) {
+                // A view needs the latest manifest, but an exact version needs only the head.
+                (Err(error), ReadTarget::Exact(number))
+                    if matches!(error.kind, ErrorKind::DamagedFile { .. }) =>
+                {
+                    let stored = watcher.pins.metadata.read_head(None).await?;
+                    self.pin_version(&watcher, &stored.head, number).await
+                }
+                (result, _) => result,
+            }
+        };
         let result = self.store.environment().timeout(timeout, resolution).await;
         result.unwrap_or_else(|| {
             let cause = match (watcher.get_last_error(), target) {
@@ -151,12 +162,18 @@ impl TableReader {
         TableFollower::new(self.get_watcher(&mut watchers, table))
     }
 
-    /// Returns the names of the existing tables, in order.
+    /// Returns the names of the existing tables whose heads are intact, in order.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
-        let heads = list_heads(&self.store).await?.into_iter();
-        let heads: Vec<_> = heads.collect::<Result<_>>()?;
-        let existing = heads.into_iter().filter(|head| head.latest.is_some());
-        Ok(existing.map(|head| head.name).collect())
+        let tables = self.list_tables_with_damage().await?.into_iter();
+        Ok(tables
+            .filter(|(_, error)| error.is_none())
+            .map(|(name, _)| name)
+            .collect())
+    }
+
+    /// Like [`Self::list_tables`], but also has each damaged head, with its error.
+    pub async fn list_tables_with_damage(&self) -> Result<Vec<(String, Option<Error>)>> {
+        list_table_names(&self.store).await
     }
 
     /// Returns the retained versions, oldest first.
@@ -195,7 +212,9 @@ impl TableReader {
             view = watcher.wait_for_view(Freshness::Strong).await?;
         }
         if let ReadTarget::Exact(number) = target {
-            return self.pin_version(watcher, &view, number).await;
+            return self
+                .pin_version(watcher, &view.loaded.stored.head, number)
+                .await;
         }
         loop {
             let latest = *view.loaded.stored.head.get_latest()?;
@@ -216,10 +235,9 @@ impl TableReader {
     async fn pin_version(
         &self,
         watcher: &HeadWatcher,
-        view: &View,
+        head: &Head,
         number: u64,
     ) -> Result<VersionLease> {
-        let head = &view.loaded.stored.head;
         let record = watcher
             .pins
             .acquire_lease(head.resolve_version(number)?)

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use stagedex_core::ErrorKind;
+use stagedex_core::{ColumnType, DerivedFile, ErrorKind};
 use stagedex_simulation::{Fault, Operation as StoreOperation};
+use stagedex_storage::Payload;
 use stagedex_table::*;
 
 use crate::cluster::*;
@@ -490,5 +491,164 @@ fn version_whose_manifest_is_lost_expires() {
         cluster.simulation.sleep(HOUR + MINUTE).await;
         cluster.run_cleanup().await;
         assert!(!cluster.is_retained(version));
+    });
+}
+
+/// Damages the latest manifest, and returns its path and its content. A new leader has no copy.
+async fn damage_latest_manifest(cluster: &Cluster) -> (String, Payload) {
+    let manifest = cluster.get_head().latest.unwrap().manifest;
+    let path = cluster.layout.get_metadata_path(manifest);
+    let record = cluster.simulation.store().read_payload(&path).await;
+    cluster.simulation.object_store().corrupt_object(&path);
+    cluster.start_leader(create_settings());
+    (path, record.unwrap().unwrap().value)
+}
+
+#[test]
+fn damaged_latest_manifest_stops_writes_and_cleanup_until_a_restore() {
+    run_scenario(async |cluster| {
+        let source = cluster.append_rows(1).await;
+        cluster.append_rows(2).await;
+        let (open_append, damaged) = (cluster.prepare_append(4).await, cluster.load_latest().await);
+        let (path, _) = damage_latest_manifest(&cluster).await;
+        let (expected, paths) = (ErrorKind::DamagedFile { path }, cluster.list_paths());
+        let commit = cluster.commit_transaction(open_append.clone()).await;
+        assert_eq!(get_error_kind(commit), expected);
+        let coordinator = cluster.get_coordinator();
+        let pass = coordinator.spawn_cleanup(false).await.unwrap();
+        assert_eq!(get_error_kind(pass), expected);
+        assert!(coordinator.take_events().is_empty());
+        assert_eq!(cluster.list_paths(), paths);
+
+        let (_, reader) = cluster.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Exact(source.number), MINUTE);
+        assert_eq!(lease.await.unwrap().manifest().count_live_rows(), 1);
+        let restore = cluster.client.restore_table(TABLE, source.number, None);
+        assert_eq!(restore.await.unwrap().version.number, 4);
+        let restored = cluster.load_latest().await;
+        assert_eq!(restored.next_fragment_id, damaged.next_fragment_id);
+        assert!(restored.schema.next_column_id >= damaged.schema.next_column_id);
+        cluster.commit_transaction(open_append).await.unwrap();
+        assert_eq!(cluster.load_latest().await.count_live_rows(), 5);
+        coordinator.spawn_cleanup(false).await.unwrap().unwrap_err();
+        cluster.simulation.sleep(MINUTE * 16).await;
+        cluster.run_cleanup().await;
+    });
+}
+
+#[test]
+fn table_with_a_damaged_latest_manifest_is_repaired_or_dropped() {
+    run_scenario(async |cluster| {
+        cluster.append_rows(1).await;
+        let (path, content) = damage_latest_manifest(&cluster).await;
+        let coordinator = cluster.get_coordinator();
+        coordinator.leader.fence_table(TABLE).await.unwrap_err();
+        let store = cluster.simulation.store();
+        store.put_payload(&path, content).await.unwrap();
+        let state = coordinator.leader.fence_table(TABLE).await.unwrap();
+        assert_eq!(state.manifest.unwrap().count_live_rows(), 1);
+        assert_eq!(coordinator.take_events().len(), 1);
+
+        damage_latest_manifest(&cluster).await;
+        cluster.client.drop_table(TABLE, None).await.unwrap();
+        let pass = cluster.get_coordinator().spawn_cleanup(false);
+        pass.await.unwrap().unwrap_err();
+        cluster.simulation.sleep(MINUTE * 16).await;
+        cluster.run_cleanup().await;
+        assert!(cluster.list_paths().is_empty());
+    });
+}
+
+#[test]
+fn short_terms_add_up_to_the_delay_of_a_lowered_pin_ttl() {
+    run_scenario(async |cluster| {
+        let start_leader = |pin_ttl| {
+            cluster.start_leader(Settings {
+                pin_ttl,
+                ..create_settings()
+            })
+        };
+        start_leader(HOUR * 24);
+        let earlier = cluster.append_rows(1).await;
+        start_leader(MINUTE * 10);
+        cluster.run_cleanup().await;
+        let later = cluster.replace_rows().await;
+        let pinned = cluster.replace_rows().await;
+        cluster.replace_rows().await;
+        let run_term = async || {
+            start_leader(MINUTE * 10);
+            cluster.run_cleanup_for(MINUTE * 5).await;
+        };
+        for _ in 0..2 {
+            run_term().await;
+        }
+        assert!(cluster.is_retained(later));
+        let (node, reader) = cluster.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Exact(pinned.number), MINUTE);
+        lease.await.unwrap();
+        node.kill();
+        for _ in 0..2 {
+            run_term().await;
+        }
+        let retention = [earlier, later, pinned].map(|id| cluster.is_retained(id));
+        assert_eq!(retention, [true, false, true]);
+    });
+}
+
+/// A vector build that is open may have planned to use the files of the dropped index.
+#[test]
+fn build_removes_the_derived_files_of_unindexed_vectors_unless_another_is_open() {
+    run_scenario(async |cluster| {
+        let id = cluster.open_transaction(Operation::Append).await.id;
+        let mut rows = create_rows(cluster.write_file(id).await, 1);
+        rows.schema.columns[1].column_type = ColumnType::new_vector(4);
+        for column in &rows.schema.columns {
+            rows.fragments[0].derived_files.push(DerivedFile {
+                column_id: column.id,
+                encoding: "codes".into(),
+                offsets: 0..1,
+                file: cluster.write_file(id).await,
+            });
+        }
+        let request = CommitRequest::new(id, Change::Append(rows));
+        cluster.commit_transaction(request).await.unwrap();
+        let count_files = async || cluster.load_latest().await.fragments[0].derived_files.len();
+        let other_build = cluster.prepare_build("other", &[0]).await;
+        cluster.build_index("index", &[0]).await;
+        assert_eq!(count_files().await, 2);
+        cluster.commit_transaction(other_build).await.unwrap();
+        assert_eq!(count_files().await, 1);
+    });
+}
+
+/// A paused reader may hold any version from before a change until the delay of its `pin_ttl` ends.
+#[test]
+fn versions_under_each_higher_pin_ttl_keep_their_files_while_later_ones_expire() {
+    run_scenario(async |cluster| {
+        let mut versions = Vec::new();
+        for pin_ttl in [HOUR * 4, MINUTE * 10, MINUTE] {
+            cluster.start_leader(Settings {
+                pin_ttl,
+                ..create_settings()
+            });
+            cluster.run_cleanup().await;
+            for index in 0..3 {
+                let id = cluster.replace_rows().await;
+                let file = cluster.load_latest().await.fragments[0].file.clone();
+                versions.push((id, file, pin_ttl == HOUR * 4 || index == 2));
+            }
+            cluster.run_cleanup_for(MINUTE * 30).await;
+            for (id, file, is_kept) in &versions {
+                let state = (cluster.is_retained(*id), cluster.has_object(&file.path));
+                assert_eq!(state, (*is_kept, *is_kept), "{id:?}");
+            }
+        }
+        assert!(cluster.get_head().held_serials.is_empty());
+        cluster.run_cleanup_for(HOUR * 5).await;
+        assert!(cluster.is_retained(versions[0].0));
+        cluster.run_cleanup_for(HOUR).await;
+        assert!(cluster.get_head().long_lease_serials.is_empty());
+        let paths = cluster.list_paths();
+        assert_eq!(paths, cluster.check_retained_versions().await);
     });
 }

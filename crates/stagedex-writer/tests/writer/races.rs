@@ -219,3 +219,25 @@ async fn random_concurrent_histories_are_serializable() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_burst_of_deletes_opens_few_transactions_at_once() {
+    let (cluster, writer) = create_cluster().await;
+    let deletes = (0..100).map(|id| {
+        let writer = &writer;
+        async move { writer.delete(TABLE, &format!("id = {id}"), None).await }
+    });
+    let mut max_open_count = 0;
+    let count_transactions = async {
+        loop {
+            let state = cluster.leader.fence_table(TABLE).await.unwrap();
+            max_open_count = max_open_count.max(state.head.transactions.len());
+        }
+    };
+    let results = tokio::select! {
+        results = futures::future::try_join_all(deletes) => results.unwrap(),
+        () = count_transactions => unreachable!(),
+    };
+    assert_eq!(results.iter().map(|it| it.row_count).sum::<u64>(), 3);
+    assert!((1..=16).contains(&max_open_count), "{max_open_count}");
+}

@@ -29,7 +29,7 @@ pub use self::cluster::{
 pub use self::error::{ErrorCode, ErrorDetail, ErrorResponse};
 pub use self::rows::{CommitTransactionRequest, DeleteRequest, TransactionResponse};
 pub use self::tables::{
-    AddColumnResponse, CreateTableRequest, FileDescription, FileList, RestoreRequest,
+    AddColumnResponse, CreateTableRequest, DamagedTable, FileDescription, FileList, RestoreRequest,
     RestoreResponse, TableList, VersionDescription, VersionList,
 };
 

@@ -40,6 +40,16 @@ fn get_default_key() -> String {
 pub struct TableList {
     /// In the order of their names.
     pub tables: Vec<TableDescription>,
+    /// The tables whose head or latest manifest is damaged. It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub damaged_tables: Vec<DamagedTable>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DamagedTable {
+    /// If the head is damaged, the last segment of its key, which may be a hash of the name.
+    pub name: String,
+    pub error: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

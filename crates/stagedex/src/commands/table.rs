@@ -162,7 +162,10 @@ fn format_tables(list: &TableList) -> String {
             indexes.collect::<Vec<_>>().join(", "),
         ]
     });
-    format_table(&["TABLE", "VERSION", "ROWS", "INDEXES"], rows)
+    let mut lines = vec![format_table(&["TABLE", "VERSION", "ROWS", "INDEXES"], rows)];
+    let damaged_tables = list.damaged_tables.iter();
+    lines.extend(damaged_tables.map(|table| format!("Table {:?}: {:?}", table.name, table.error)));
+    lines.join("\n")
 }
 
 fn format_description(table: &TableDescription) -> String {

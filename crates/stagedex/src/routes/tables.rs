@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use axum::http::StatusCode;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::Deserialize;
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_rows::{declare_schema, parse_column_type};
@@ -16,8 +16,9 @@ use utoipa_axum::routes;
 use super::creation_keys::claim_key;
 use super::{ApiNode, NodeRouter, NodeState};
 use crate::api::{
-    AddColumnResponse, ColumnDescription, CreateTableRequest, FileDescription, FileList,
-    RestoreRequest, RestoreResponse, TableDescription, TableList, VersionDescription, VersionList,
+    AddColumnResponse, ColumnDescription, CreateTableRequest, DamagedTable, FileDescription,
+    FileList, RestoreRequest, RestoreResponse, TableDescription, TableList, VersionDescription,
+    VersionList,
 };
 use crate::http::{ApiResult, IdempotencyHeader, JsonBody, Path, Query};
 
@@ -117,21 +118,32 @@ async fn wait_for_reusable_name(node: &ApiNode, name: &str) -> Result<()> {
 /// Lists the tables.
 #[utoipa::path(get, path = "/v1/tables", tag = "tables", responses((status = 200, body = TableList)))]
 async fn list_tables(node: NodeState) -> ApiResult<Json<TableList>> {
-    let names = limit_duration(node.tables.list_tables()).await?;
+    let names = limit_duration(node.tables.list_tables_with_damage()).await?;
     let node = &*node.0;
-    let descriptions = stream::iter(names).map(|name| async move {
-        match resolve_version(node, &name, None).await {
-            Ok(version) => Ok(Some(describe_manifest(&name, version.manifest()))),
-            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
-        }
+    let versions = stream::iter(names).map(|(name, head_error)| async move {
+        let version = match head_error {
+            Some(error) => Err(error),
+            None => resolve_version(node, &name, None).await,
+        };
+        (name, version)
     });
-    let tables: Vec<_> = descriptions
-        .buffered(LIST_CONCURRENCY)
-        .try_collect()
-        .await?;
-    let tables = tables.into_iter().flatten().collect();
-    Ok(Json(TableList { tables }))
+    let mut versions = versions.buffered(LIST_CONCURRENCY);
+    let (mut tables, mut damaged_tables) = (Vec::new(), Vec::new());
+    while let Some((name, version)) = versions.next().await {
+        match version {
+            Ok(version) => tables.push(describe_manifest(&name, version.manifest())),
+            Err(error) if error.kind == ErrorKind::NotFound => {}
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
+                let error = error.message;
+                damaged_tables.push(DamagedTable { name, error });
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(Json(TableList {
+        tables,
+        damaged_tables,
+    }))
 }
 
 /// Describes a version of a table.
