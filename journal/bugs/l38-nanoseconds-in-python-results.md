@@ -9,9 +9,11 @@ Found by an independent test by a model.
 
 **Fix.** `to_pandas` converts such nested columns as `to_list` does, to pandas `Timestamp` and `Timedelta`.
 
-**Left.** `Time64(ns)`: an exact result needs another Python type, which would break callers. `to_arrow` is exact.
+A `Time64(ns)` value with nanoseconds is a `NanosecondTime`, at any depth. It is a subclass of `datetime.time`, as
+pandas' `Timestamp` is of `datetime`, so callers keep working, and other values keep their type. Its comparisons and
+its text include the nanoseconds, so it is exact as a `?` value. In a dict it is refused, like any object with nanoseconds.
 
-**Test.** `test_pandas_result_keeps_nanosecond_times_in_structs_and_maps`, and two expected failures in
+**Tests.** `test_pandas_result_keeps_nanosecond_times_in_structs_and_maps`, and the tests of times in
 `known_issues/test_times.py`.
 
 **Cost.** The lists in such a column are Python lists, not numpy arrays. The time was not measured.

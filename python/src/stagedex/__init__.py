@@ -16,6 +16,7 @@ from .indexes import ScalarIndex, TextIndex, VectorIndex
 from .query import Query, QueryResult
 from .responses import BuildStatus, TableDescription, WriteResult
 from .table import Table
+from .times import NanosecondTime
 
 __all__ = [
     "AuthenticationError",
@@ -26,6 +27,7 @@ __all__ = [
     "Connection",
     "ExpiredError",
     "InvalidInputError",
+    "NanosecondTime",
     "NotFoundError",
     "Query",
     "QueryResult",

@@ -7,6 +7,9 @@ import threading
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
+
+from .times import NanosecondTime
 
 if TYPE_CHECKING:
     import pandas
@@ -37,7 +40,11 @@ def convert_to_list(table: pa.Table) -> list[dict[str, Any]]:
         _disabling_threads.add(threading.get_ident())
         gc.disable()
     try:
+        table, time_columns = _extract_nanosecond_times(table)
         rows: list[dict[str, Any]] = table.to_pylist()
+        for name, values in time_columns.items():
+            for row, value in zip(rows, values, strict=True):
+                row[name] = value
     finally:
         if was_enabled:
             gc.enable()
@@ -46,10 +53,13 @@ def convert_to_list(table: pa.Table) -> list[dict[str, Any]]:
 
 
 def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
+    table, time_columns = _extract_nanosecond_times(table)
     # By default, integers beside a null become floats, which round them.
     frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
     for name, column in zip(table.column_names, table.columns, strict=True):
-        if pa.types.is_integer(column.type) and column.null_count:
+        if name in time_columns:
+            frame[name] = time_columns[name]
+        elif pa.types.is_integer(column.type) and column.null_count:
             prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
             frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
         elif pa.types.is_nested(column.type) and (
@@ -58,6 +68,39 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
             # pyarrow would make such a time an integer, and such a null NaN.
             frame[name] = column.to_pylist()
     return frame
+
+
+def _extract_nanosecond_times(table: pa.Table) -> tuple[pa.Table, dict[str, list[Any]]]:
+    """Convert the columns with a time of day that pyarrow would truncate, and make them null."""
+    time_columns = {}
+    for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
+        if any(map(_has_nanosecond_time, column.chunks)):
+            time_columns[name] = list(map(_convert_scalar, column))
+            table = table.set_column(index, name, pa.nulls(len(column)))
+    return table, time_columns
+
+
+def _has_nanosecond_time(array: pa.Array) -> bool:
+    if pa.types.is_struct(array.type):
+        return any(map(_has_nanosecond_time, array.flatten()))
+    if pa.types.is_list(array.type) or pa.types.is_map(array.type):
+        return _has_nanosecond_time(array.values)
+    return array.type == pa.time64("ns") and bool(pc.max(pc.nanosecond(array)).as_py())
+
+
+def _convert_scalar(scalar: pa.Scalar) -> Any:
+    """Like `scalar.as_py()`, but keep the nanoseconds of times of day."""
+    if not scalar.is_valid:
+        return None
+    if pa.types.is_struct(scalar.type):
+        return {name: _convert_scalar(field) for name, field in scalar.items()}
+    if pa.types.is_map(scalar.type):
+        return [(_convert_scalar(pair[0]), _convert_scalar(pair[1])) for pair in scalar.values]
+    if pa.types.is_list(scalar.type):
+        return list(map(_convert_scalar, scalar.values))
+    if scalar.type == pa.time64("ns") and scalar.value % 1000:
+        return NanosecondTime.from_nanoseconds(scalar.value)
+    return scalar.as_py()
 
 
 def _has_nanosecond_field(data_type: pa.DataType) -> bool:
