@@ -4,10 +4,10 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Decimal128Type, Float64Type, Int64Type, UInt64Type};
+use arrow_array::types::{Decimal128Type, Decimal256Type, Float64Type, Int64Type, UInt64Type};
 use arrow_array::{Array, ArrayRef, ArrowPrimitiveType, ListArray};
-use arrow_buffer::ScalarBuffer;
-use arrow_schema::{DataType, Field, TimeUnit};
+use arrow_buffer::{ScalarBuffer, i256};
+use arrow_schema::{DECIMAL128_MAX_PRECISION, DataType, Field, TimeUnit};
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Key, Result};
 
@@ -16,6 +16,7 @@ use stagedex_core::{Error, Key, Result};
 pub(crate) enum Value<'a> {
     /// An integer, a boolean, a count of decimal or time units, or the rank of a float.
     Number(i128),
+    /// UTF-8, or the result of [`Value::from_wide_units`].
     Text(Cow<'a, [u8]>),
 }
 
@@ -55,6 +56,13 @@ impl Value<'_> {
         })
     }
 
+    /// Encodes a count of decimal units as bytes with the same order. The first byte, 0, keeps them
+    /// below [`Self::MAX`] and from being read as a time.
+    pub fn from_wide_units(units: i256) -> Self {
+        let bytes = units.wrapping_sub(i256::MIN).to_be_bytes();
+        Self::Text([&[0][..], &bytes].concat().into())
+    }
+
     /// Returns the least value that is greater than `self`.
     pub fn get_successor(&self) -> Value<'static> {
         match self {
@@ -70,6 +78,10 @@ pub(crate) enum Domain {
     Boolean,
     /// Integers and decimals, counted in units of `10^-scale`.
     Exact {
+        scale: i8,
+    },
+    /// Decimals whose units may exceed 128 bits.
+    WideExact {
         scale: i8,
     },
     Float,
@@ -96,9 +108,13 @@ impl Domain {
         Some(match data_type {
             DataType::Boolean => Self::Boolean,
             DataType::Utf8View => Self::Text,
+            &DataType::Decimal256(precision, scale) if precision > DECIMAL128_MAX_PRECISION => {
+                Self::WideExact { scale }
+            }
             &DataType::Decimal32(_, scale)
             | &DataType::Decimal64(_, scale)
-            | &DataType::Decimal128(_, scale) => Self::Exact { scale },
+            | &DataType::Decimal128(_, scale)
+            | &DataType::Decimal256(_, scale) => Self::Exact { scale },
             DataType::Date32 => create_instant(86_400 * 1_000_000_000),
             DataType::Date64 => create_instant(1_000_000),
             DataType::Timestamp(unit, _) => create_instant(get_nanoseconds(unit)),
@@ -182,9 +198,13 @@ pub(crate) fn visit_values<'a>(
         DataType::UInt64 => {
             visit_cast::<UInt64Type>(array, &DataType::UInt64, convert_integer, visit)
         }
+        data_type @ &DataType::Decimal256(precision, _) if precision > DECIMAL128_MAX_PRECISION => {
+            visit_cast::<Decimal256Type>(array, data_type, Value::from_wide_units, visit)
+        }
         &DataType::Decimal32(_, scale)
         | &DataType::Decimal64(_, scale)
-        | &DataType::Decimal128(_, scale) => {
+        | &DataType::Decimal128(_, scale)
+        | &DataType::Decimal256(_, scale) => {
             let widest = DataType::Decimal128(38, scale);
             visit_cast::<Decimal128Type>(array, &widest, convert_integer, visit)
         }

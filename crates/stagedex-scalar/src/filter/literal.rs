@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use arrow_array::timezone::Tz;
+use arrow_buffer::i256;
 use arrow_cast::parse::{string_to_datetime, string_to_time_nanoseconds};
 use arrow_schema::DataType;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive};
@@ -83,6 +84,9 @@ impl Literal {
                 create_point(Value::Text(text.clone().into_bytes().into()))
             }
             (Self::Number(digits), Some(Domain::Exact { scale })) => parse_exact(digits, scale)?,
+            (Self::Number(digits), Some(Domain::WideExact { scale })) => {
+                parse_wide_exact(digits, scale)?
+            }
             (Self::Number(digits), Some(Domain::Float)) => {
                 create_point(Value::from_float(parse_float(digits, data_type)?))
             }
@@ -133,6 +137,19 @@ fn parse_exact(digits: &str, scale: i8) -> Result<EqualRange> {
         let (units, _) = rounded.into_bigint_and_exponent();
         let limit = [i128::MAX, i128::MIN][usize::from(units.is_negative())];
         Value::Number(units.to_i128().unwrap_or(limit))
+    };
+    let end = count_units(RoundingMode::Floor).get_successor();
+    Ok((count_units(RoundingMode::Ceiling), end))
+}
+
+fn parse_wide_exact(digits: &str, scale: i8) -> Result<EqualRange> {
+    let number = parse_number(digits)?;
+    let count_units = |mode| {
+        let (units, _) = number
+            .with_scale_round(scale.into(), mode)
+            .into_bigint_and_exponent();
+        let limit = [i256::MAX, i256::MIN][usize::from(units.is_negative())];
+        Value::from_wide_units(i256::from_string(&units.to_string()).unwrap_or(limit))
     };
     let end = count_units(RoundingMode::Floor).get_successor();
     Ok((count_units(RoundingMode::Ceiling), end))

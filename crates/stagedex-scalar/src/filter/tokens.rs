@@ -11,6 +11,8 @@ use stagedex_core::{Error, Result};
 
 const MAX_FILTER_BYTES: usize = 512 * 1024;
 const MAX_NESTING_DEPTH: usize = 64;
+/// For each pair of parentheses, the parser recurses up to four times, as in `a OR b AND NOT (`.
+const MAX_RECURSION_DEPTH: usize = 4 * (MAX_NESTING_DEPTH + 2);
 /// The parser's recursion limit does not bound a chain such as `a OR b OR c`, whose tree is as
 /// deep as the chain is long.
 const MAX_OPERATOR_COUNT: usize = 4096;
@@ -27,6 +29,21 @@ const FUNCTION_KEYWORDS: [Keyword; 9] = [
     Keyword::LOCALTIMESTAMP,
     Keyword::SESSION_USER,
     Keyword::USER,
+];
+
+/// The words of literals such as `NULL` and `TIMESTAMP WITH TIME ZONE '2024-01-31 12:00:00Z'`.
+const LITERAL_KEYWORDS: [Keyword; 11] = [
+    Keyword::DATE,
+    Keyword::DATETIME,
+    Keyword::FALSE,
+    Keyword::NULL,
+    Keyword::TIME,
+    Keyword::TIMESTAMP,
+    Keyword::TIMESTAMPTZ,
+    Keyword::TRUE,
+    Keyword::WITH,
+    Keyword::WITHOUT,
+    Keyword::ZONE,
 ];
 
 /// Every subquery needs one of these. Filters have none, and the parser's recursion limit does not
@@ -87,13 +104,30 @@ pub(super) fn parse_expression(text: &str) -> Result<Expr> {
             "it has more than {MAX_OPERATOR_COUNT} names and operators; use IN for long lists"
         )));
     }
+    if measure_nesting_depth(&tokens) > MAX_NESTING_DEPTH {
+        return Err(Error::invalid_input(format!(
+            "its parentheses exceed the recursion limit of {MAX_NESTING_DEPTH} levels"
+        )));
+    }
     let mut parser = Parser::new(&GenericDialect)
-        .with_recursion_limit(MAX_NESTING_DEPTH)
+        .with_recursion_limit(MAX_RECURSION_DEPTH)
         .with_tokens_with_locations(adjust_tokens(tokens));
     let expression = parser.parse_expr().map_err(Error::invalid_input)?;
     let end = parser.expect_token(&Token::EOF);
     end.map_err(Error::invalid_input)?;
     Ok(expression)
+}
+
+fn measure_nesting_depth(tokens: &[TokenWithSpan]) -> usize {
+    let depths = tokens.iter().scan(0usize, |depth, token| {
+        match token.token {
+            Token::LParen => *depth += 1,
+            Token::RParen => *depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        Some(*depth)
+    });
+    depths.max().unwrap_or(0)
 }
 
 fn is_executable_comment(token: &TokenWithSpan) -> bool {
@@ -132,12 +166,17 @@ pub(super) fn is_empty_list(list: &[Expr]) -> bool {
 
 /// Counts the tokens that are not part of a list of literals.
 fn count_operators<'a>(tokens: impl Iterator<Item = &'a Token>) -> usize {
-    let mut previous = &Token::EOF;
+    let mut is_item_start = false;
     let significant = tokens.filter(|token| !matches!(token, Token::Whitespace(_)));
     let is_operator = |token: &&'a Token| {
-        let follows_comma = std::mem::replace(&mut previous, token) == &Token::Comma;
+        if is_item_start
+            && matches!(token, Token::Word(word) if LITERAL_KEYWORDS.contains(&word.keyword))
+        {
+            return false;
+        }
+        let follows_comma = std::mem::replace(&mut is_item_start, **token == Token::Comma);
         match token {
-            Token::Minus => !follows_comma,
+            Token::Minus | Token::Plus => !follows_comma,
             Token::Comma | Token::Number(..) | Token::SingleQuotedString(_) => false,
             _ => true,
         }

@@ -47,7 +47,13 @@ impl Header {
     pub fn get_flags(data_type: &DataType) -> u32 {
         match find_element_type(data_type) {
             Some(element_type) => Self::LIST_FLAG | Self::get_flags(&element_type),
-            None if *data_type == DataType::Utf8View => Self::TEXT_FLAG,
+            None if matches!(
+                Domain::from_type(data_type),
+                Some(Domain::Text | Domain::WideExact { .. })
+            ) =>
+            {
+                Self::TEXT_FLAG
+            }
             None if data_type.is_floating() => Self::FLOAT_FLAG,
             None => Self::INTEGER_FLAG | Self::find_unit_flag(data_type).unwrap_or(0),
         }
