@@ -22,6 +22,18 @@ A connection now counts there only from its first byte. Until it is read it has 
 
 The test is `test_connections_that_send_their_first_request_late_are_served`. The test of eviction now gets a response on its first connection, so that this one is certainly the oldest.
 
-It costs one `peek` for each connection, not measured. A flood without a key can delay a new connection by 10 s, or by a minute with TLS, and the kernel buffers what unread connections have sent. In a burst of over 512 TLS connections, a client that needs over 3 s from its first byte to its request is still reset.
+It costs one `peek` for each connection, not measured. A flood without a key can delay a new connection by 10 s, or by a minute with TLS, and the kernel buffers what unread connections have sent.
 
-The 10,000 ignore the limit on file descriptors. Another independent test by a model stopped a node with a hard limit of 4,096 that way, as it did 0.3.0. `test_silent_connections_leave_file_descriptors_for_a_request` is expected to fail.
+## TLS connections that waited after their handshake were reset
+
+A TLS connection counted among the 512 from its first byte to its key, so a client that opened 600 and used them 4 s later lost some. It now leaves them after its handshake, and waits among at most 4,096 until its request begins. It holds only its session then. The test is `test_tls_connections_that_send_their_first_request_late_are_served`.
+
+In a burst of over 512, the handshake itself still has only 3 s. A bound on memory needs some such limit.
+
+## Silent connections used all file descriptors
+
+Another independent test by a model stopped a node with a hard limit of 4,096 descriptors by silent connections, as it did 0.3.0.
+
+Lowering the 10,000 to a share of that limit would reset the bursts above although descriptors are free. Instead, the number of the accepted descriptor shows how many are in use, because the kernel assigns the lowest free one. A connection in the last quarter of the limit goes to separate pools, of a 32nd of the limit each. The test is `test_silent_connections_leave_file_descriptors_for_a_request`.
+
+It costs one `getrlimit` for each connection, and one more `peek` with TLS; not measured.

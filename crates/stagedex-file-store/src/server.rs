@@ -155,7 +155,7 @@ impl FileStore {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept() => match accepted {
                     Ok((socket, _)) => {
-                        let connection = anonymous_connections.admit_connection().await;
+                        let connection = anonymous_connections.admit_connection(&socket).await;
                         let server = self.clone();
                         connections.spawn(async move {
                             let wait = connection.wait_for_data(&socket, CONNECTION_IDLE_TIMEOUT);

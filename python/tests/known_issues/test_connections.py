@@ -11,7 +11,6 @@ from http.client import HTTPConnection, HTTPSConnection
 import trustme
 from cluster import is_listening
 
-from . import mark_known_issue
 from .harness import TABLE, wait_for
 from .proxies import HttpProxy, Reply
 
@@ -32,7 +31,6 @@ def test_connections_that_send_their_first_request_late_are_served(testbed):
                 connection.close()
 
 
-@mark_known_issue("M5: a TLS connection has 3 s from its first byte to its key", raises=OSError)
 def test_tls_connections_that_send_their_first_request_late_are_served(testbed):
     authority, directory = trustme.CA(), testbed.directory
     certificate, context = authority.issue_cert("127.0.0.1"), ssl.create_default_context()
@@ -68,7 +66,6 @@ def test_write_finds_the_leader_although_the_former_leader_address_answers_200(t
     assert response.status == 200, response
 
 
-@mark_known_issue("M5: silent connections can use all file descriptors", raises=OSError)
 def test_silent_connections_leave_file_descriptors_for_a_request(testbed):
     coordinator = testbed.start_coordinator()
     coordinator.create_table()

@@ -74,14 +74,14 @@ impl Keys {
         )))
     }
 
-    pub fn authorize(&self, required: Access, headers: &HeaderMap) -> Result<()> {
+    pub fn authorize(&self, required: Access, headers: &HeaderMap, has_tls: bool) -> Result<()> {
         let guarding_key = match required {
             Access::Public => return Ok(()),
             Access::Read | Access::Write => self.api_key.as_ref(),
             Access::Cluster => self.get_internal_key(),
         };
         if guarding_key.is_none() {
-            return check_origin(headers);
+            return check_origin(headers, has_tls);
         }
         let unauthorized = |message| Error::new(ErrorKind::Unauthorized, message);
         let token = get_bearer_token(headers)
@@ -112,14 +112,15 @@ fn get_bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
 /// Keeps web pages away from a listener that has no keys. A page reaches loopback either across
 /// origins, which its browser declares in `Origin`, or by pointing its own DNS name at loopback,
 /// which shows in `Host`.
-fn check_origin(headers: &HeaderMap) -> Result<()> {
+fn check_origin(headers: &HeaderMap, has_tls: bool) -> Result<()> {
     let host = headers.get(HOST).map(|host| host.as_bytes());
     if host.is_some_and(|host| !is_loopback_host(host)) {
         return Err(create_refusal(
             "without --api-key, the Host header must be localhost or a loopback address",
         ));
     }
-    let is_same_origin = |origin: &[u8]| host.is_some() && origin.strip_prefix(b"http://") == host;
+    let scheme: &[u8] = if has_tls { b"https://" } else { b"http://" };
+    let is_same_origin = |origin: &[u8]| host.is_some() && origin.strip_prefix(scheme) == host;
     match headers.get(ORIGIN) {
         Some(origin) if !is_same_origin(origin.as_bytes()) => Err(create_refusal(
             "without --api-key, requests from another Origin are refused",
@@ -189,7 +190,7 @@ mod tests {
             api_key: Some(Secret::generate()),
             ..Keys::default()
         };
-        let result = keys.authorize(Access::Cluster, &HeaderMap::new());
+        let result = keys.authorize(Access::Cluster, &HeaderMap::new(), false);
         assert_eq!(result.unwrap_err().kind, ErrorKind::Unauthorized);
     }
 }

@@ -12,9 +12,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use stagedex_file_store::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -23,6 +24,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that requests in flight get to finish after a shutdown signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An extension of each request: whether its connection has TLS.
+#[derive(Clone, Copy)]
+pub(super) struct HasTls(pub bool);
 
 pub(crate) struct Listener {
     pub socket: TcpListener,
@@ -33,7 +38,7 @@ impl Listener {
     /// Serves `router` until `shutdown` is cancelled and the requests in flight have finished.
     pub(super) async fn serve(mut self, router: Router, shutdown: CancellationToken) {
         let connections = TaskTracker::new();
-        let anonymous_connections = AnonymousConnections::new(self.acceptor.is_some());
+        let anonymous_connections = Arc::new(AnonymousConnections::new(self.acceptor.is_some()));
         let idle_timeout = match self.acceptor {
             Some(_) => HANDSHAKE_TIMEOUT,
             None => HEADER_TIMEOUT,
@@ -48,27 +53,29 @@ impl Listener {
             let (acceptor, router) = (self.acceptor.clone(), router.clone());
             // With its own token, a connection polls no lock that the others share.
             let shutdown = shutdown.child_token();
-            let connection = anonymous_connections.admit_connection().await;
+            let connection = anonymous_connections.admit_connection(&stream).await;
+            let anonymous_connections = anonymous_connections.clone();
             connections.spawn(async move {
                 let wait = connection.wait_for_data(&stream, idle_timeout);
                 let Some(Some(permit)) = shutdown.run_until_cancelled(wait).await else {
                     return;
                 };
-                let request_permit = permit.clone();
-                let serve = async move {
-                    let Some(acceptor) = acceptor else {
-                        return serve_connection(stream, router, request_permit, shutdown).await;
-                    };
-                    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-                        Ok(Ok(stream)) => {
-                            serve_connection(stream, router, request_permit, shutdown).await
-                        }
-                        Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-                        Err(_) => tracing::debug!("a TLS handshake timed out"),
-                    }
+                // The boxes keep the task of an unread connection small.
+                let Some(acceptor) = acceptor else {
+                    let serve = serve_connection(stream, router, permit, HasTls(false), shutdown);
+                    return Box::pin(serve).await;
                 };
-                // The box keeps the task of an unread connection small.
-                permit.run_connection(Box::pin(serve)).await;
+                let accept = Box::pin(accept_tls(stream, acceptor, permit, &anonymous_connections));
+                if let Some(Some((stream, permit))) = shutdown.run_until_cancelled(accept).await {
+                    Box::pin(serve_connection(
+                        stream,
+                        router,
+                        permit,
+                        HasTls(true),
+                        shutdown,
+                    ))
+                    .await;
+                }
             });
         }
         drop(self.socket);
@@ -77,15 +84,49 @@ impl Listener {
     }
 }
 
+/// Completes the handshake, and waits for the first byte of a request. In between, the connection
+/// gives up `permit`, because a client may open many connections before it uses any.
+async fn accept_tls(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+    permit: Arc<ConnectionPermit>,
+    connections: &AnonymousConnections,
+) -> Option<(TlsStream<TcpStream>, Arc<ConnectionPermit>)> {
+    let handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket));
+    let stream = match permit.run_connection(handshake).await? {
+        Ok(Ok(stream)) => stream,
+        Ok(Err(error)) => {
+            tracing::debug!(%error, "a TLS handshake failed");
+            return None;
+        }
+        Err(_) => {
+            tracing::debug!("a TLS handshake timed out");
+            return None;
+        }
+    };
+    let (socket, session) = stream.get_ref();
+    // The request may have been read together with the end of the handshake.
+    if !session.wants_read() {
+        return Some((stream, permit));
+    }
+    let admission = connections.admit_idle_tls_connection(socket);
+    let connection = permit.run_connection(admission).await?;
+    drop(permit);
+    let permit = connection.wait_for_data(socket, HEADER_TIMEOUT).await?;
+    Some((stream, permit))
+}
+
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     permit: Arc<ConnectionPermit>,
+    has_tls: HasTls,
     shutdown: CancellationToken,
 ) {
-    let router = TowerToHyperService::new(router);
+    let (router, request_permit) = (TowerToHyperService::new(router), permit.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(permit.clone());
+        request.extensions_mut().insert(request_permit.clone());
+        request.extensions_mut().insert(has_tls);
         router.call(request)
     });
     let connection = http1::Builder::new()
@@ -96,13 +137,16 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     let mut connection = std::pin::pin!(connection);
-    if shutdown
-        .run_until_cancelled(&mut connection)
-        .await
-        .is_none()
-    {
-        connection.as_mut().graceful_shutdown();
-        // An error means that the client has gone, and there is no one to report it to.
-        let _ = connection.await;
-    }
+    let serve = async {
+        if shutdown
+            .run_until_cancelled(&mut connection)
+            .await
+            .is_none()
+        {
+            connection.as_mut().graceful_shutdown();
+            // An error means that the client has gone, and there is no one to report it to.
+            let _ = connection.await;
+        }
+    };
+    permit.run_connection(serve).await;
 }

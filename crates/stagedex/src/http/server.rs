@@ -22,6 +22,7 @@ use utoipa_axum::routes;
 
 use super::admission::RequestLimits;
 use super::auth::Access;
+use super::listener::HasTls;
 use super::metrics::{self, Metrics};
 use super::{ApiError, ApiResult, Keys, LimitedBody, Listener};
 use crate::api::ProcessUsage;
@@ -127,7 +128,10 @@ async fn admit_request(
     let route = route.as_ref().map(MatchedPath::as_str);
     let required = Access::get_required(&method, route);
     let admission = async {
-        server.keys.authorize(required, request.headers())?;
+        let has_tls = request.extensions().get::<HasTls>().is_some_and(|it| it.0);
+        server
+            .keys
+            .authorize(required, request.headers(), has_tls)?;
         if required > Access::Public
             && let Some(permit) = request.extensions().get::<Arc<ConnectionPermit>>()
         {
