@@ -9,7 +9,7 @@ first 128 lists.
 
 **Fix.** The heuristic is gone: values make a vector only if none in the whole input loses a digit. Embeddings
 from float32 models pass, also as decimal text. A name or a declared type still rounds. Once a column is a
-vector, later inputs are rounded as in any vector column; that includes later files of a first append.
+vector, later appends are rounded as in any vector column, but [not later files of the first](l18-later-parts-rounded.md).
 
 **Test.** `number_lists_are_vectors_only_on_evidence`, `one_late_double_keeps_a_list_from_becoming_a_vector`.
 The tests that expected float64 values under any name to be vectors now use float32 values, and expect a list

@@ -18,6 +18,4 @@ measured.
 The script that found it also expects normalized float64 lists named `features` to be a vector. They are now a
 list whichever part comes first, because [values alone no longer round](l18-doubles-rounded-by-inference.md).
 
-**Open.** A further independent test by a model showed that a first part whose values all fit float32 still makes
-a vector, which rounds the doubles of later parts. No fix was tried: the stored parts would have to change their
-type. `test_later_part_of_a_first_add_keeps_its_doubles` is expected to fail.
+A first part could still make a vector that [rounded later parts](l18-later-parts-rounded.md).

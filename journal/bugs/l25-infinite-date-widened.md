@@ -9,9 +9,13 @@ column failed with `damaged_file`.
 microseconds.
 
 **Fix.** Such a date ends the column's widening, so a later timestamp is refused. A date that 0.3.0 stored
-left no such mark, so that column can still widen. Overwriting the date with an update repairs it.
+left only the mark of the range of nanoseconds, which `9999-12-31` leaves too. So before a `Date32` column with
+that mark widens, the writer or the import's `inspect` task scans it (`stored_dates.rs`), and refuses the write if a
+live row has such a date. Refusing by the mark alone would have broken tables with `9999-12-31`.
 
-**Test.** `test_infinite_date_keeps_its_column_from_widening`. The remainder is the expected failure
-`test_infinite_date_of_format_2_stays_readable_after_an_append_of_a_timestamp`, on a store that 0.3.0 wrote.
+In a table that has already widened, overwriting the date with an update repairs it.
 
-**Cost.** None. The format is unchanged.
+**Tests.** `test_infinite_date_keeps_its_column_from_widening`, and
+`test_infinite_date_of_format_2_stays_readable_after_an_append_of_a_timestamp` on a store that 0.3.0 wrote.
+
+**Cost.** One scan of the column for each input that widens such a column; not measured. The format is unchanged.

@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Cost.** One new field in the head, which an older node may drop.
 
-**Left.** The error of a failed import is its only report, so it is stored, and may quote 60 characters of the invalid value. The number of outcomes of writes is bounded only by their two hours.
+**Left.** The number of outcomes of writes is bounded only by their two hours.

@@ -12,6 +12,6 @@ Found by an independent test by a model.
 
 **Cost.** None.
 
-**Regression.** Found by a further independent test by a model: every later part stored the added column, so a restore that removed it failed the commit. A part is now decoded with the recorded schema first, and with the added columns only if that refuses it, or could ignore a partition's values. Dropping all-null columns at the commit would be unsafe: files find columns by name, and the name can return with another type. A part that has one added column still stores all of them. Test: `test_restore_removes_a_column_that_no_part_has`. Cost: a part that has an added column may be decoded twice; not measured.
+**Regression.** Found by a further independent test by a model: every later part stored the added column, so a restore that removed it failed the commit. Dropping all-null columns at the commit would be unsafe: files find columns by name, and the name can return with another type.
 
-**Left.** Such a part makes the commit fail if a restore removes another of the added columns. `test_restore_removes_a_column_that_a_part_with_another_added_column_lacks` is expected to fail.
+The first repair decoded a part without the added columns, and with all of them if that failed. A restore that removed an added column then still failed a part that had another. A part now gets exactly the added columns that it has, as a column or as a partition (`Input::find_column_names`). Tests: `test_restore_removes_a_column_that_no_part_has`, `test_restore_removes_a_column_that_a_part_with_another_added_column_lacks`. Cost: after a column is added, each later part of JSON Lines is searched for its name; not measured.

@@ -85,8 +85,10 @@ def test_int96_timestamps_keep_any_year(table, append_parquet, use_dictionary):
 def test_int96_nanoseconds_are_kept_and_never_wrap(table, append_parquet):
     times = pa.array([1_700_000_000_123_456_789], pa.timestamp("ns"))
     append_parquet(encode_parquet({"id": [0], "time": times}, **SPARK_OPTIONS))
-    with pytest.raises(stagedex.StagedexError, match='row 0, column "time": 9999-12-31'):
+    with pytest.raises(stagedex.StagedexError, match='row 0, column "time": ') as refusal:
         append_parquet(encode_parquet({"id": [1, 2, 3], "time": FAR_TIMES}, **SPARK_OPTIONS))
+    # The error of an import is stored, so it must not quote the value.
+    assert ("9999-12-31" in str(refusal.value)) != isinstance(refusal.value, stagedex.BuildError)
     assert read_column(table, "time") == times.to_pylist()
 
 

@@ -106,7 +106,7 @@ impl Column {
     }
 
     /// Returns this column with a type that also holds the values of `other`, if there is one.
-    fn merge_column(&self, other: &Self) -> Option<Self> {
+    pub fn merge_column(&self, other: &Self) -> Option<Self> {
         let mut merged = self.clone();
         if self.is_untyped() && !(other.is_untyped() && other.column_type == ColumnType::Text) {
             merged.column_type = other.column_type.clone();

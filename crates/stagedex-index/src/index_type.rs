@@ -125,6 +125,12 @@ pub trait TaskContext: Sync {
         Ok(())
     }
 
+    /// Fails with `TooLarge` if the worker cannot hold `bytes` for the task even alone. Unlike those of
+    /// [`Self::require_memory`], which may be a worst case, they are what the task does need.
+    fn check_memory(&self, _bytes: u64) -> Result<()> {
+        Ok(())
+    }
+
     /// Reports that the task advanced, and fails if the attempt was cancelled. Call it at least
     /// every 100 ms of computation.
     fn report_progress(&self) -> Result<()>;

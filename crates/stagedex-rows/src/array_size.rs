@@ -10,7 +10,7 @@ const LENGTH_BYTES: u64 = 4;
 
 /// Returns the bytes that the rows of `array` need. Unlike Arrow's buffer sizes, it excludes rows
 /// outside a slice and counts a dictionary entry or a viewed string once for each use.
-pub(crate) fn measure_array(array: &dyn Array) -> u64 {
+pub fn measure_array(array: &dyn Array) -> u64 {
     let row_count = array.len() as u64;
     let add_lengths = |bytes: u64| bytes.saturating_add(row_count.saturating_mul(LENGTH_BYTES));
     match array.data_type() {
@@ -50,6 +50,22 @@ pub(crate) fn measure_array(array: &dyn Array) -> u64 {
                 .sum()
         }
         other => row_count.saturating_mul(other.primitive_width().map_or(1, |width| width as u64)),
+    }
+}
+
+/// Returns the result of [`measure_array`] for one null of `data_type`, which is canonical.
+pub(crate) fn measure_null(data_type: &DataType) -> u64 {
+    match data_type {
+        DataType::Struct(fields) => {
+            let sizes = fields.iter().map(|field| measure_null(field.data_type()));
+            1 + sizes.sum::<u64>()
+        }
+        DataType::FixedSizeList(item, length) => *length as u64 * measure_null(item.data_type()),
+        DataType::FixedSizeBinary(width) => *width as u64,
+        DataType::Boolean => 1,
+        other => other
+            .primitive_width()
+            .map_or(LENGTH_BYTES, |width| width as u64),
     }
 }
 

@@ -9,15 +9,18 @@ mod fragment;
 mod input;
 mod json_output;
 mod leaves;
+mod stored_dates;
 
+pub use array_size::measure_array;
 pub use column_type::{create_arrow_schema, format_column_type, replace_view_types};
 pub use fragment::{
     EncodedFragment, EncoderOptions, FragmentCache, FragmentEncoder, FragmentFooter,
     FragmentMetadata, MAX_ORDINARY_WINDOW_BYTES, RowReader, create_memory_fragment,
 };
 pub use input::{
-    FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool, Omissions, PartialRows,
-    declare_schema, find_field_values, is_input_path, join_input_path, list_transaction_log_names,
-    parse_column_type,
+    DecoderDemand, FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool, Omissions,
+    PartialRows, declare_schema, find_field_values, is_input_path, join_input_path,
+    limit_decoder_memory, list_transaction_log_names, parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json};
+pub use stored_dates::{check_stored_dates, list_unchecked_date_columns};

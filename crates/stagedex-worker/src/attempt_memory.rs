@@ -75,22 +75,20 @@ impl AttemptMemory {
         self.0.lock().is_exclusive
     }
 
+    /// Fails with `TooLarge` unless the worker can hold `bytes` of the task's own data, beside the
+    /// attempt's thread and scans.
+    pub fn check_task_bytes(&self, bytes: u64) -> Result<()> {
+        let state = self.0.lock();
+        state.check_total_bytes(bytes + state.overhead_bytes)
+    }
+
     /// Like [`Self::require_overhead_bytes`], but never exceeds the worker's limit. Beyond the
     /// worker's capacity, the attempt restarts alone and with only `min_task_bytes`.
     pub fn fit_overhead_bytes(&self, bytes: u64, min_task_bytes: u64) -> Result<()> {
         let mut state = self.0.lock();
-        let budget = state.reservation.as_ref().map(Reservation::budget);
-        let budget = budget.ok_or_else(|| Error::internal("the attempt is not running"))?;
-        let (capacity_bytes, max_bytes) =
-            (budget.get_capacity_bytes(), budget.get_exclusive_bytes());
+        let capacity_bytes = state.get_budget()?.get_capacity_bytes();
         let min_task_bytes = min_task_bytes.min(state.task_bytes);
-        if min_task_bytes + bytes > max_bytes {
-            return Err(Error::internal(format!(
-                "the task needs {} MiB, but this worker's --memory-limit leaves it {} MiB",
-                (min_task_bytes + bytes).div_ceil(MIB),
-                max_bytes / MIB
-            )));
-        }
+        state.check_total_bytes(min_task_bytes + bytes)?;
         if state.task_bytes + bytes > capacity_bytes && !state.is_exclusive {
             (state.task_bytes, state.overhead_bytes) = (min_task_bytes, capacity_bytes);
             state.is_exclusive = true;
@@ -102,6 +100,25 @@ impl AttemptMemory {
 }
 
 impl State {
+    fn get_budget(&self) -> Result<&MemoryBudget> {
+        let budget = self.reservation.as_ref().map(Reservation::budget);
+        budget.ok_or_else(|| Error::internal("the attempt is not running"))
+    }
+
+    /// Fails with `TooLarge` if `bytes` exceed what the attempt may use even alone.
+    fn check_total_bytes(&self, bytes: u64) -> Result<()> {
+        let max_bytes = self.get_budget()?.get_exclusive_bytes();
+        if bytes <= max_bytes {
+            return Ok(());
+        }
+        let message = format!(
+            "the task needs {} MiB, but this worker's --memory-limit leaves it {} MiB",
+            bytes.div_ceil(MIB),
+            max_bytes / MIB
+        );
+        Err(Error::new(ErrorKind::TooLarge, message))
+    }
+
     fn count_bytes(&self) -> u64 {
         self.task_bytes + self.overhead_bytes
     }

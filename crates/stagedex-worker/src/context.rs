@@ -42,7 +42,7 @@ pub(crate) struct AttemptFiles {
     resources: Arc<Resources>,
     layout: TableLayout,
     /// Counts requests under the name of the task's stage.
-    store: Store,
+    pub store: Store,
     control: Arc<AttemptControl>,
     pub memory: Arc<AttemptMemory>,
     claim: Mutex<PermitClaim>,
@@ -259,6 +259,10 @@ impl TaskContext for AttemptContext<'_> {
 
     fn require_memory(&self, bytes: u64) -> Result<()> {
         self.files.memory.require_task_bytes(bytes)
+    }
+
+    fn check_memory(&self, bytes: u64) -> Result<()> {
+        self.files.memory.check_task_bytes(bytes)
     }
 
     fn report_progress(&self) -> Result<()> {

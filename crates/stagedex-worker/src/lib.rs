@@ -19,4 +19,4 @@ mod verification;
 pub use executor::{Executor, ExecutorOptions};
 pub use import::ParquetImportPlanner;
 pub use index_types::{IndexPlanner, get_index_type};
-pub use memory::limit_retained_memory;
+pub use memory::{limit_retained_memory, measure_allocated_bytes};

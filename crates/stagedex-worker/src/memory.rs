@@ -129,7 +129,7 @@ impl MemoryBudget {
 /// Makes the allocator keep freed memory for `retention_time` if the process is within
 /// `max_resident_bytes`, and otherwise return it to the kernel at once, until the next call.
 pub fn limit_retained_memory(max_resident_bytes: u64, retention_time: Duration) {
-    let has_room = read_resident_bytes().is_some_and(|bytes| bytes <= max_resident_bytes);
+    let has_room = read_resident_sizes().is_some_and(|[bytes, _]| bytes <= max_resident_bytes);
     let delay = if has_room {
         retention_time.as_millis()
     } else {
@@ -141,11 +141,24 @@ pub fn limit_retained_memory(max_resident_bytes: u64, retention_time: Duration) 
     }
 }
 
-/// Returns `None` without `/proc`.
-fn read_resident_bytes() -> Option<u64> {
+/// Returns the resident size without mapped files, or `None` without `/proc`. If that exceeds
+/// `max_bytes`, it first returns freed memory to the kernel.
+pub fn measure_allocated_bytes(max_bytes: u64) -> Option<u64> {
+    let read_bytes = || read_resident_sizes().map(|[all, mapped]| all.saturating_sub(mapped));
+    read_bytes()
+        .filter(|&bytes| bytes <= max_bytes)
+        .or_else(|| {
+            mimalloc::collect(true);
+            read_bytes()
+        })
+}
+
+/// Returns the resident size, and its part in mapped files; or `None` without `/proc`.
+fn read_resident_sizes() -> Option<[u64; 2]> {
     let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let page_count: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
-    Some(page_count * rustix::param::page_size() as u64)
+    let mut page_counts = sizes.split(' ').skip(1).map(str::parse::<u64>);
+    let page_counts = [page_counts.next()?.ok()?, page_counts.next()?.ok()?];
+    Some(page_counts.map(|count| count * rustix::param::page_size() as u64))
 }
 
 /// One attempt's share of a [`MemoryBudget`].

@@ -5,9 +5,12 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Column, Error, ErrorKind, IndexKind, MemoryFiles, Result, Schema};
 use stagedex_index::{KeyColumn, KeyColumnBuilder};
-use stagedex_rows::{EncodedFragment, FragmentEncoder, Input, Omissions, PartialRows};
+use stagedex_rows::{
+    EncodedFragment, FragmentEncoder, Input, Omissions, PartialRows, check_stored_dates,
+    list_unchecked_date_columns,
+};
 use stagedex_storage::{EncodedFile, Store};
-use stagedex_table::{NewFragment, NewRows, TransactionId};
+use stagedex_table::{Manifest, NewFragment, NewRows, TransactionId};
 use tokio::sync::mpsc;
 
 use crate::key_budget::KeyBudget;
@@ -97,7 +100,18 @@ impl WriteTransaction<'_> {
             }
         }
         let choose = move |input: &Input| input.choose_schema(&schema).map(Arc::new);
-        self.inspect_input(input, choose).await
+        let widened = self.inspect_input(input, choose).await?;
+        if !list_unchecked_date_columns(self.get_schema()?, &widened).is_empty() {
+            let (manifest, widened) = (self.load_base_manifest().await?, widened.clone());
+            let check = self.search_rows(&manifest, 0, move |search| {
+                let Manifest {
+                    schema, fragments, ..
+                } = search.manifest;
+                check_stored_dates(schema, &widened, fragments, &search.rows)
+            });
+            check.await?;
+        }
+        Ok(widened)
     }
 
     pub async fn inspect_input<T: Send + 'static>(

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, ErrorKind, Result, Schema, codec, format_1};
+use stagedex_core::{Error, Result, Schema, codec, format_1};
 use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
@@ -257,28 +257,27 @@ impl WriteTransaction<'_> {
         format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
     }
 
-    /// Uploads `input` with the transaction's `schema`, widened as it requires. Only an input that
-    /// needs them gets the columns added since `schema` was recorded, which a restore may remove.
+    /// Uploads `input` with the transaction's `schema`, widened as it requires. Of the columns
+    /// added since `schema` was recorded, which a restore may remove, it gets only those that it has.
     async fn upload_part_rows(
         &self,
         part_index: u32,
         input: &Input,
         schema: &Arc<Schema>,
     ) -> Result<UploadedRows> {
-        let upload = |schema| async move {
-            let schema = self.adapt_schema(schema, input).await?;
-            self.upload_input(input, part_index, &schema, None).await
-        };
-        let mut extended = Schema::clone(schema);
-        extended.add_optional_columns(self.get_schema()?);
-        let added = &extended.columns[schema.columns.len()..];
-        if !added.is_empty() && !added.iter().any(|c| input.may_ignore_column(&c.name)) {
-            match upload(schema.clone()).await {
-                Err(error) if error.kind == ErrorKind::InvalidInput => {}
-                result => return result,
-            }
+        let (mut extended, mut added) = (Schema::clone(schema), Schema::clone(self.get_schema()?));
+        added
+            .columns
+            .retain(|column| column.is_optional && schema.find_column(&column.name).is_err());
+        if !added.columns.is_empty() {
+            let names = Vec::from_iter(added.columns.iter().map(|column| column.name.clone()));
+            let find_names = move |input: &Input| input.find_column_names(&names);
+            let names = self.inspect_input(input, find_names).await?;
+            added.columns.retain(|column| names.contains(&column.name));
+            extended.add_optional_columns(&added);
         }
-        upload(Arc::new(extended)).await
+        let schema = self.adapt_schema(Arc::new(extended), input).await?;
+        self.upload_input(input, part_index, &schema, None).await
     }
 
     /// Returns the summary of whichever attempt at this part was recorded first.
@@ -289,11 +288,17 @@ impl WriteTransaction<'_> {
         }
         let schema_path = self.get_file_path(SCHEMA_RECORD_NAME);
         let recorded_schema: Option<Arc<Schema>> = self.read_record(&schema_path).await?;
-        let mut schema = match &recorded_schema {
-            Some(schema) => schema.clone(),
-            None => self.choose_schema(input).await?,
+        let table_schema = self.get_schema()?;
+        let (mut schema, checked_input) = match &recorded_schema {
+            Some(schema) => (
+                schema.clone(),
+                input.with_exact_vectors(table_schema, schema),
+            ),
+            None => (self.choose_schema(input).await?, input.clone()),
         };
-        let mut uploaded = self.upload_part_rows(part_index, input, &schema).await?;
+        let mut uploaded = self
+            .upload_part_rows(part_index, &checked_input, &schema)
+            .await?;
         // Only the upload shows that the rows are valid, and an invalid part must not fix the schema.
         if recorded_schema.is_none() && !schema.columns.is_empty() {
             let proposal = schema.clone();
@@ -301,7 +306,8 @@ impl WriteTransaction<'_> {
             if schema != proposal {
                 let adapted = self.adapt_schema(schema.clone(), input).await;
                 if !adapted.is_ok_and(|adapted| *adapted == uploaded.rows.schema) {
-                    uploaded = self.upload_part_rows(part_index, input, &schema).await?;
+                    let input = input.with_exact_vectors(table_schema, &schema);
+                    uploaded = self.upload_part_rows(part_index, &input, &schema).await?;
                 }
             }
         }

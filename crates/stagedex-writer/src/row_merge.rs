@@ -12,7 +12,7 @@ use arrow_select::zip::zip;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Key, Result, RowAddress, Schema, split_by_bytes};
 use stagedex_index::KeyColumnBuilder;
-use stagedex_rows::{Input, InputPart, Omissions, PartialRows, RowReader};
+use stagedex_rows::{FieldPath, Input, InputPart, Omissions, PartialRows, RowReader};
 use stagedex_storage::StoreFileSource;
 use stagedex_table::{Manifest, NewRows};
 use tokio::runtime::Handle;
@@ -168,9 +168,10 @@ fn check_repeat(
 ) -> Result<()> {
     let iterate_omitted =
         |row: RowAddress| omitted_values[row.fragment_id() as usize].iterate_paths(row.offset());
-    let Some(path) =
-        iterate_omitted(later).find(|&path| iterate_omitted(earlier).all(|other| other != path))
-    else {
+    // A row that omits a struct omits its fields too.
+    let is_given_earlier =
+        |path: &&FieldPath| !iterate_omitted(earlier).any(|other| path.starts_with(other));
+    let Some(path) = iterate_omitted(later).find(is_given_earlier) else {
         return Ok(());
     };
     let name = path.join(".");

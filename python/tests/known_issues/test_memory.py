@@ -14,6 +14,7 @@ from .harness import (
     ARROW_MEDIA_TYPE,
     IMPORT_PREFIX,
     MIN_NODE_MEMORY_MIB,
+    TABLE,
     create_products,
     create_vectors,
     encode_parquet,
@@ -23,6 +24,8 @@ from .harness import (
 )
 
 WORKER_MEMORY_MIB = 256
+# A task that fits no worker waits three lease timeouts for a larger one.
+JOB_TIMEOUT = 1200
 ACCEPT_ARROW = {"Accept": ARROW_MEDIA_TYPE}
 
 
@@ -94,16 +97,26 @@ def test_small_commits_to_many_tables_stay_within_the_limit(testbed, small_node)
     assert small_node.is_running()
 
 
-@mark_known_issue("M8: batches of JSON Lines are sized by top-level columns", strict=True)
 def test_append_of_sparse_json_objects_stays_within_the_limit(small_node):
     small_node.create_table()
     rows = [{"id": key, "attributes": {f"key{key % 1000}": "a"}} for key in range(100_000)]
     response = small_node.send_post("append", rows)
     assert_within_memory_limit(small_node)
-    assert response.status in (200, 400, 413)
+    assert response.status == 200
+    query = small_node.connect().open_table(TABLE).search().select("attributes")
+    for row in query.where("id IN (0, 54321, 99999)").to_list():
+        values = {name: value for name, value in row["attributes"].items() if value}
+        assert values == rows[row["id"]]["attributes"]
 
 
-@mark_known_issue("M8: the fields of a declared struct are not limited", strict=True)
+def test_json_line_of_many_sparse_objects_is_refused_within_the_limit(small_node):
+    small_node.create_table()
+    items = [{f"key{index}": "a" for index in range(1000)}] + [{}] * 300_000
+    response = small_node.send_post("append", [{"id": 1, "items": items}])
+    assert_within_memory_limit(small_node)
+    assert response.status == 413
+
+
 def test_wide_struct_is_refused_or_takes_appends_within_the_limit(small_node):
     small_node.create_table([{"id": 0}])
     fields = ", ".join(f'"k{index}": Int64' for index in range(50_000))
@@ -113,16 +126,27 @@ def test_wide_struct_is_refused_or_takes_appends_within_the_limit(small_node):
     assert response.status == 200
 
 
-@mark_known_issue("M8: each string view is validated before any limit applies")
-def test_string_views_that_share_400_gb_are_refused_at_once(node):
+@pytest.mark.parametrize("compression", [None, "lz4", "zstd"])
+@pytest.mark.parametrize("nesting", ["none", "list", "dictionary"])
+def test_string_views_that_share_400_gb_are_refused_at_once(node, nesting, compression):
     node.create_table()
     row_count, value = 100_000, "é".encode() * (2 << 20)
     views = np.zeros((row_count, 4), np.uint32)
     views[:, 0], views[:, 1] = len(value), int.from_bytes(value[:4], "little")
     buffers = [None, pa.py_buffer(views.tobytes()), pa.py_buffer(value)]
     titles = pa.Array.from_buffers(pa.string_view(), row_count, buffers)
-    rows = pa.table({"id": range(row_count), "title": titles})
-    assert node.send_post("append", rows, timeout=15).status == 413
+    indexes = np.arange(row_count + 1, dtype=np.int32)
+    if nesting == "list":
+        titles = pa.ListArray.from_arrays(indexes, titles)
+    elif nesting == "dictionary":
+        titles = pa.DictionaryArray.from_arrays(indexes[:-1], titles, safe=False)
+    names = pa.array(["a name of over twelve bytes"] * row_count, pa.string_view())
+    rows = pa.table({"id": range(row_count), "name": names, "title": titles})
+    sink, options = pa.BufferOutputStream(), pa.ipc.IpcWriteOptions(compression=compression)
+    with pa.ipc.new_stream(sink, rows.schema, options=options) as writer:
+        writer.write_table(rows)
+    body, headers = sink.getvalue().to_pybytes(), {"Content-Type": ARROW_MEDIA_TYPE}
+    assert node.send_post("append", body, headers=headers, timeout=15).status == 413
 
 
 def test_concurrent_deletes_with_long_filters_stay_within_the_limit(small_node):
@@ -201,17 +225,18 @@ def test_upsert_of_20_million_keys_stays_within_the_limit(small_node):
     assert response.status in (200, 413)
 
 
-@mark_known_issue("M10: a Parquet page may decode to 32 times its stored size at any limit")
-def test_append_of_a_page_of_600_mib_stays_within_the_limit(small_node):
+@pytest.mark.parametrize(("page_mib", "expected_status"), [(200, 200), (600, 413)])
+def test_append_of_a_huge_page_stays_within_the_limit(small_node, page_mib, expected_status):
     small_node.create_table()
-    bodies = (random.Random(key).randbytes(40_000).hex().ljust(1 << 20) for key in range(600))
-    rows = pa.table({"id": range(600), "body": pa.array(bodies, pa.string(), size=600)})
+    keys = range(page_mib)
+    bodies = (random.Random(key).randbytes(40_000).hex().ljust(1 << 20) for key in keys)
+    rows = pa.table({"id": keys, "body": pa.array(bodies, pa.string(), size=page_mib)})
     options = {"compression": "zstd", "use_dictionary": False, "write_statistics": False}
     response = small_node.send_post(
         "append", encode_parquet(rows, data_page_size=1 << 30, **options)
     )
     assert_within_memory_limit(small_node)
-    assert response.status in (200, 413)
+    assert response.status == expected_status, response
 
 
 @mark_known_issue("M10: writes cache 512 MiB of models at any limit")
@@ -248,10 +273,13 @@ def test_response_of_long_rows_over_512_mib_is_refused(testbed, node):
     assert node.send_post("query", query, headers=ACCEPT_ARROW).status == 413
 
 
-def assert_job_ends_within_memory_limit(job, worker):
-    poll_until(lambda: job.status()["state"] != "running" or not worker.is_running(), 45)
+def assert_job_ends_within_memory_limit(job, worker, *, may_fail=False):
+    """With `may_fail`, the job may instead fail with the memory that it needs."""
+    poll_until(lambda: job.status()["state"] != "running" or not worker.is_running(), JOB_TIMEOUT)
     assert_within_memory_limit(worker)
-    assert job.status()["state"] in ("committed", "failed")
+    status = job.status()
+    if not (may_fail and status["state"] == "failed" and "--memory-limit" in status["error"]):
+        assert status["state"] == "committed", status["error"]
 
 
 @pytest.fixture
@@ -260,26 +288,28 @@ def small_worker(testbed):
     return testbed.start_worker(memory_limit_mib=WORKER_MEMORY_MIB)
 
 
-@mark_known_issue("M11: a text task does not limit the memory of one row", strict=True)
 def test_text_index_of_a_row_of_30_mib_stays_within_the_limit(testbed, small_worker):
     letters = np.random.default_rng(0).integers(97, 123, 30 << 20, np.uint8)
     letters[::9] = ord(" ")
     table = testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
     job = table.create_index(TextIndex("body", tokenizer="ngram5"))
-    assert_job_ends_within_memory_limit(job, small_worker)
+    assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
 
 
-@mark_known_issue("M11: an import does not count the decoded footer", strict=True)
+def test_long_row_with_few_terms_is_indexed_on_a_small_worker(testbed, small_worker):
+    table = testbed.coordinator.create_table([{"id": 1, "body": "repeated words " * (1 << 20)}])
+    assert_job_ends_within_memory_limit(table.create_index(TextIndex("body")), small_worker)
+
+
 def test_import_of_many_row_groups_stays_within_the_limit(testbed, small_worker):
     keys = np.arange(6000, dtype=np.int32)
     rows = pa.table({"id": keys} | {f"column{index}": keys for index in range(100)})
     content = encode_parquet(rows, row_group_size=1, use_dictionary=False)
     testbed.write_object("incoming/rows.parquet", content)
     job = testbed.coordinator.create_table().import_parquet(IMPORT_PREFIX)
-    assert_job_ends_within_memory_limit(job, small_worker)
+    assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
 
 
-@mark_known_issue("M11: a compaction does not allow for large rows")
 def test_purge_of_rows_of_30_mib_stays_within_the_limit(testbed, small_worker):
     table = testbed.coordinator.create_table()
     for key in range(5):
@@ -287,7 +317,11 @@ def test_purge_of_rows_of_30_mib_stays_within_the_limit(testbed, small_worker):
         table.add(pa.table({"id": [key, 100 + key], "image": images}))
     table.create_index(ScalarIndex("id")).wait()
     table.delete("id >= 100")
-    assert_job_ends_within_memory_limit(table.rebuild_indexes(purge=True), small_worker)
+    job = table.rebuild_indexes(purge=True)
+    assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
+    small_worker.stop()
+    worker = testbed.start_worker(memory_limit_mib=352)
+    assert_job_ends_within_memory_limit(table.rebuild_indexes(purge=True), worker)
 
 
 def replace_worker_after_planning(testbed, start_build):
@@ -300,7 +334,6 @@ def replace_worker_after_planning(testbed, start_build):
     return job, testbed.start_worker(memory_limit_mib=WORKER_MEMORY_MIB)
 
 
-@mark_known_issue("M11: a scalar merge holds all of its inputs")
 def test_scalar_merge_that_was_planned_for_a_larger_worker_stays_within_the_limit(testbed):
     table = testbed.start_coordinator("--lease-timeout=3s").create_table()
     for first_key in range(0, 1_000_000, 250_000):
@@ -312,7 +345,6 @@ def test_scalar_merge_that_was_planned_for_a_larger_worker_stays_within_the_limi
     assert_job_ends_within_memory_limit(job, worker)
 
 
-@mark_known_issue("M11: each shard's calibration reads the reports of all shards")
 def test_vector_index_of_256_shards_stays_within_the_limit(testbed):
     table = testbed.start_coordinator().create_table()
     worker = testbed.start_worker(thread_count=6, memory_limit_mib=WORKER_MEMORY_MIB)
@@ -323,7 +355,6 @@ def test_vector_index_of_256_shards_stays_within_the_limit(testbed):
     assert_job_ends_within_memory_limit(job, worker)
 
 
-@mark_known_issue("M11: the task of a key lookup cannot shrink")
 def test_key_lookup_that_was_planned_for_a_larger_worker_stays_within_the_limit(testbed):
     table = testbed.start_coordinator("--lease-timeout=3s").create_table()
     generator, titles = np.random.default_rng(0), pa.nulls(4_000_000, pa.string())

@@ -1,22 +1,19 @@
 """Dates and times that must be returned as they were stored."""
 
-import contextlib
 import datetime
+import pickle
 import shutil
 
 import pyarrow as pa
+import pytest
 import stagedex
 from cluster import REPOSITORY
 
-from . import mark_known_issue
-from .harness import TABLE, require_condition
+from .harness import IMPORT_PREFIX, TABLE, encode_parquet
 
 INFINITE_DAY_COUNT = 2**31 - 1
 
 
-@mark_known_issue(
-    "L25: an infinite date that 0.3.0 stored does not end its column's widening", strict=True
-)
 def test_infinite_date_of_format_2_stays_readable_after_an_append_of_a_timestamp(testbed):
     testbed.store.stop()
     shutil.rmtree(testbed.directory / "store")
@@ -27,26 +24,54 @@ def test_infinite_date_of_format_2_stays_readable_after_an_append_of_a_timestamp
     node = testbed.start_cluster()
     table = node.connect().open_table(TABLE)
     rows = table.search().select("day").to_arrow()
-    require_condition(rows["day"][1].value == INFINITE_DAY_COUNT, "the infinite date")
+    assert rows["day"][1].value == INFINITE_DAY_COUNT
 
-    with contextlib.suppress(stagedex.InvalidInputError):
-        table.add([{"id": 2, "day": datetime.datetime(2024, 2, 1, 12)}])
+    noon = datetime.datetime(2024, 2, 1, 12)
+    with pytest.raises(stagedex.InvalidInputError, match="infinity"):
+        table.add([{"id": 2, "day": noon}])
+    testbed.write_object("incoming/a.parquet", encode_parquet(pa.table({"id": [2], "day": [noon]})))
+    assert "infinity" in node.wait_for_build(table.import_parquet(IMPORT_PREFIX))["error"]
     response = node.send_query(columns=["day"], consistency="strong")
     assert response.status == 200, response
 
+    table.update([{"id": rows["id"][1].as_py(), "day": datetime.date.max}])
+    table.import_parquet(IMPORT_PREFIX).wait()
+    days = table.search().select("day").consistency("strong").to_arrow()["day"].to_pylist()
+    assert days[1:] == [datetime.datetime(9999, 12, 31), noon]
 
-@mark_known_issue("L38: `to_list` truncates Time64(ns) to microseconds", strict=True)
+
 def test_list_result_distinguishes_times_that_differ_in_nanoseconds(table):
     table.add(pa.table({"id": [1, 2], "at": pa.array([1000, 1001], pa.time64("ns"))}))
     first_row, second_row = table.search().select("at").to_list()
     assert first_row["at"] != second_row["at"]
 
 
-@mark_known_issue(
-    "L38: `to_pandas` fails on a Time64(ns) value with nanoseconds",
-    strict=True,
-    raises=pa.ArrowInvalid,
-)
 def test_pandas_result_distinguishes_times_that_differ_in_nanoseconds(table):
     table.add(pa.table({"id": [1, 2], "at": pa.array([1000, 1001], pa.time64("ns"))}))
     assert table.search().select("at").to_pandas()["at"].nunique() == 2
+
+
+def test_nested_times_keep_their_nanoseconds(table):
+    time_type, nanoseconds = pa.time64("ns"), 86_399_999_999_001
+    columns = {
+        "list": pa.array([[nanoseconds, 1000, None], None], pa.list_(time_type)),
+        "struct": pa.array([{"at": nanoseconds}, None], pa.struct({"at": time_type})),
+        "map": pa.array([[("at", nanoseconds)], None], pa.map_(pa.string(), time_type)),
+    }
+    table.add(pa.table({"id": [1, 2]} | columns))
+    time = stagedex.NanosecondTime.from_nanoseconds(nanoseconds)
+    first_row = {"list": [time, datetime.time(0, 0, 0, 1), None], "struct": {"at": time}}
+    expected = [{"id": 1, **first_row, "map": [("at", time)]}, {"id": 2} | dict.fromkeys(columns)]
+    query = table.search().select(*columns)
+    assert query.to_list() == query.to_pandas().to_dict("records") == expected
+
+
+def test_nanosecond_time_is_never_truncated_silently(table):
+    table.add(pa.table({"id": [1, 2], "at": pa.array([1000, 1001], pa.time64("ns"))}))
+    whole, time = (row["at"] for row in table.search().select("at").to_list())
+    assert type(whole) is datetime.time
+    assert whole < time == pickle.loads(pickle.dumps(time))
+    assert str(time) == "00:00:00.000001001"
+    assert table.search().where("at = ?", time).to_list() == [{"id": 2}]
+    with pytest.raises(stagedex.InvalidInputError, match="cannot be stored exactly"):
+        table.add([{"id": 3, "at": time}])

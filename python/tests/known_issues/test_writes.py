@@ -337,7 +337,6 @@ def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_
     assert sorted(stored_keys.to_pylist()) == [key for key in range(1000) if key != 7]
 
 
-@mark_known_issue("M2: the stored error of a failed import quotes its invalid value")
 def test_head_of_a_dropped_table_has_no_value_of_a_failed_import(testbed, node):
     table = node.create_table(schema={"id": "Int64", "birth_time": "Timestamp(us)"})
     rows = pa.table({"id": [1], "birth_time": ["private-value"]})
@@ -348,14 +347,12 @@ def test_head_of_a_dropped_table_has_no_value_of_a_failed_import(testbed, node):
     assert b"private-value" not in testbed.read_object(f"data/heads/{TABLE}")
 
 
-@mark_known_issue("M16: a column that widens to a struct skips the limit on names", strict=True)
 def test_field_names_of_a_widened_column_are_limited(node):
     node.create_table()
     node.send_post("append", [{"id": 1, "size": None}]).require_success()
     assert node.send_post("append", [{"id": 2, "size": {"x" * 4097: 1}}]).status == 400
 
 
-@mark_known_issue("P5: a part with one added column stores all of them", strict=True)
 def test_restore_removes_a_column_that_a_part_with_another_added_column_lacks(node):
     table = node.create_table(schema={"id": "Int64"})
     path = node.open_append([{"id": 0}])

@@ -47,32 +47,43 @@ pub(super) fn is_convertible(source: &DataType, target: &DataType) -> bool {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct ConversionRules {
+    /// Whether an error may quote the invalid value.
+    pub quotes_values: bool,
+    /// Whether a vector refuses an element whose digits `f32` would lose.
+    pub requires_exact_vectors: bool,
+}
+
 /// `canonical_type` is that of `array`, and is convertible to `target`.
 pub(super) fn convert_column(
     array: &ArrayRef,
     canonical_type: &DataType,
     target: &DataType,
+    rules: ConversionRules,
 ) -> Result<ArrayRef, ValueError> {
     if *canonical_type == DataType::Null {
         return Ok(new_null_array(target, array.len()));
     }
     if let DataType::FixedSizeList(item, dimension) = target {
-        return convert_vectors(array, item, *dimension as usize);
+        return convert_vectors(array, item, *dimension as usize, rules);
     }
     let convert =
         |array: &ArrayRef| check_precision(convert_exactly(array, canonical_type, target)?);
     convert(array).map_err(|error| {
         let fails = |&row: &usize| convert(&array.slice(row, 1)).is_err();
-        let Some(row) = (0..array.len()).find(fails) else {
-            return ValueError {
-                row: 0,
-                message: error.to_string(),
-            };
+        let row = (0..array.len()).find(fails);
+        let message = match row {
+            _ if !rules.quotes_values => format!("the value cannot be stored exactly as {target}"),
+            Some(row) => {
+                let value = format_value(array, row).unwrap_or_default();
+                format!("{value:.80} cannot be stored exactly as {target}")
+            }
+            None => error.to_string(),
         };
-        let value = format_value(array, row).unwrap_or_default();
         ValueError {
-            row,
-            message: format!("{value:.80} cannot be stored exactly as {target}"),
+            row: row.unwrap_or(0),
+            message,
         }
     })
 }

@@ -129,6 +129,10 @@ fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
     (!name.is_empty() && !name.starts_with('.')).then_some((name, value))
 }
 
+pub(super) fn has_partition(input: &Input, name: &str) -> bool {
+    parse_partitions(input).any(|partition| partition.name == name)
+}
+
 /// Adds a text column for each partition that the file lacks.
 pub(super) fn add_partition_columns(mut schema: Schema, input: &Input) -> Result<Schema> {
     for Partition { name, .. } in parse_partitions(input) {

@@ -44,7 +44,7 @@ pub(super) fn create_vector_type(
 }
 
 /// Whether `value` is an `f32`, or the text of one in its shortest form or at a fixed precision.
-fn fits_float32(value: f64) -> bool {
+pub(super) fn fits_float32(value: f64) -> bool {
     let rounded = value as f32;
     keeps_digits(value, rounded.into()) || rounded.to_string().parse() == Ok(value)
 }

@@ -7,7 +7,8 @@ use arrow_buffer::Buffer;
 use arrow_ipc::reader::StreamDecoder;
 use stagedex_core::{Error, Result};
 
-use super::expansion::BATCH_LIMIT;
+use super::expansion::{BATCH_LIMIT, TOTAL_LIMIT};
+use super::ipc_views::count_viewed_bytes;
 use super::pandas_metadata::check_range_index;
 use super::source::Source;
 use super::{RawBatch, RawBatches};
@@ -21,6 +22,7 @@ pub(super) fn read_batches(source: &Source) -> RawBatches {
         position: 0,
         decoder: StreamDecoder::new(),
         dictionary_bytes: (0, 0),
+        viewed_bytes: 0,
     };
     let read_batch = move || Some(reader.read_batch().transpose()?.map(RawBatch::from));
     Box::new(std::iter::from_fn(read_batch).fuse())
@@ -36,6 +38,8 @@ struct MessageReader {
     decoder: StreamDecoder,
     /// The stored and decoded sizes of all dictionaries, which the decoder may retain.
     dictionary_bytes: (u64, u64),
+    /// The summed lengths of the string views in all messages so far.
+    viewed_bytes: u64,
 }
 
 impl MessageReader {
@@ -100,14 +104,29 @@ impl MessageReader {
         let metadata = self.read_bytes(metadata_length as usize)?;
         let message = arrow_ipc::root_as_message(&metadata).map_err(report_invalid)?;
         let body = self.read_bytes(message.bodyLength().try_into().map_err(report_invalid)?)?;
+        let (held_bytes, mut decoded_bytes) = (self.dictionary_bytes.1, 0);
         if let Some(batch) = message.header_as_record_batch() {
-            BATCH_LIMIT.check_size(body.len() as u64, count_decoded_bytes(&batch, &body))?;
+            decoded_bytes = count_decoded_bytes(&batch, &body);
+            BATCH_LIMIT.check_size(body.len() as u64, decoded_bytes)?;
         }
         if let Some(batch) = message.header_as_dictionary_batch().and_then(|d| d.data()) {
             let (stored, decoded) = &mut self.dictionary_bytes;
             *stored += body.len() as u64;
-            *decoded = decoded.saturating_add(count_decoded_bytes(&batch, &body));
+            decoded_bytes = count_decoded_bytes(&batch, &body);
+            *decoded = decoded.saturating_add(decoded_bytes);
             BATCH_LIMIT.check_size(*stored, *decoded)?;
+        }
+        // Buffers that are not compressed are not copied.
+        let new_bytes = if decoded_bytes > body.len() as u64 {
+            decoded_bytes
+        } else {
+            0
+        };
+        let _allocation = self.source.require_memory(held_bytes, 0, new_bytes)?;
+        if let Some(schema) = self.decoder.schema() {
+            let viewed_bytes = count_viewed_bytes(&message, &body, schema.fields());
+            self.viewed_bytes = self.viewed_bytes.saturating_add(viewed_bytes);
+            TOTAL_LIMIT.check_size(self.source.len(), self.viewed_bytes)?;
         }
         // The decoder finishes a message with an empty body only when it sees another byte, so
         // each message is followed, instead of preceded, by a continuation marker.

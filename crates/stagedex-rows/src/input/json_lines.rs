@@ -1,23 +1,30 @@
 //! Reads JSON Lines: one object a line, in any key order, with missing keys as nulls.
 
 use std::collections::BTreeMap;
+use std::iter::{from_fn, once};
+use std::sync::Arc;
 
 use arrow_array::RecordBatch;
-use arrow_schema::SchemaRef;
+use arrow_schema::{DataType, SchemaRef};
 use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
 use super::json_numbers::{RawEntries, needs_text, parse_again, restore_numbers};
 use super::json_parser::parse_object;
 use super::json_times::clear_empty_times;
-use super::json_values::{check_value, create_array};
+use super::json_values::{check_value, create_array, get_entry_type};
 use super::line_chunks::{LineChunk, LineChunkReader, MAX_LINE_BYTES, map_chunks};
+use super::normalizer::{MAX_BATCH_BYTES, check_row_size};
 use super::omissions::{Omissions, add_omitted_fields};
 use super::source::Source;
 use super::{RawBatch, RawBatches, ValueError, format_location};
+use crate::array_size::measure_null;
 use crate::create_arrow_schema;
 
 pub(super) const BATCH_VALUE_COUNT: usize = 1 << 16;
+/// A struct has a slot for each field, however few an object has. A chunk whose structs take more than
+/// this is not decoded in parallel with others, but in several batches, one at a time.
+const MAX_PARALLEL_STRUCT_BYTES: u64 = 1 << 20;
 /// An error quotes this much of the line on each side of its position.
 const EXCERPT_BYTES: usize = 12;
 
@@ -34,7 +41,11 @@ impl JsonRow {
 }
 
 pub(super) fn parse_rows(chunk: &LineChunk) -> impl Iterator<Item = Result<JsonRow>> {
-    let lines = (chunk.first_row..).zip(&chunk.lines);
+    parse_rows_from(chunk, 0)
+}
+
+fn parse_rows_from(chunk: &LineChunk, start: usize) -> impl Iterator<Item = Result<JsonRow>> {
+    let lines = (chunk.first_row + start as u64..).zip(&chunk.lines[start..]);
     lines.map(|(index, (number, range))| parse_row(index, *number, &chunk.text[range.clone()]))
 }
 
@@ -69,24 +80,102 @@ fn parse_row(index: u64, line_number: u64, line: &[u8]) -> Result<JsonRow> {
 pub(super) fn read_batches(source: &Source, schema: &Schema) -> Result<RawBatches> {
     let max_row_count = BATCH_VALUE_COUNT.div_ceil(schema.columns.len().max(1));
     let mut reader = LineChunkReader::new(source, max_row_count)?;
-    let (schema, arrow_schema) = (schema.clone(), create_arrow_schema(schema)?);
-    let read_group = move || match reader.read_group() {
-        Ok(chunks) if chunks.is_empty() => None,
-        Ok(chunks) => Some(map_chunks(&chunks, |chunk| {
-            parse_batch(chunk, &schema, &arrow_schema)
-        })),
-        Err(error) => Some(vec![Err(error)]),
+    let (schema, arrow_schema) = (Arc::new(schema.clone()), create_arrow_schema(schema)?);
+    let read_group = move || -> Option<Vec<RawBatches>> {
+        let chunks = match reader.read_group() {
+            Ok(chunks) if chunks.is_empty() => return None,
+            Ok(chunks) => chunks,
+            Err(error) => return Some(vec![Box::new(once(Err(error)))]),
+        };
+        let batches = map_chunks(&chunks, |chunk| {
+            let rows = check_rows(chunk, 0, MAX_PARALLEL_STRUCT_BYTES, &schema, &arrow_schema)?;
+            let is_small = rows.struct_bytes <= MAX_PARALLEL_STRUCT_BYTES;
+            is_small
+                .then(|| create_batch(rows, &arrow_schema))
+                .transpose()
+        });
+        let complete = |(chunk, batch): (_, Result<_>)| match batch.transpose() {
+            Some(batch) => Box::new(once(batch)) as RawBatches,
+            None => split_chunk(chunk, schema.clone(), arrow_schema.clone()),
+        };
+        Some(chunks.into_iter().zip(batches).map(complete).collect())
     };
-    Ok(Box::new(std::iter::from_fn(read_group).flatten()))
+    Ok(Box::new(from_fn(read_group).flatten().flatten()))
 }
 
-fn parse_batch(chunk: &LineChunk, schema: &Schema, arrow_schema: &SchemaRef) -> Result<RawBatch> {
+/// Decodes `chunk` on demand, in batches of bounded size. The iterator ends after an error.
+fn split_chunk(chunk: LineChunk, schema: Arc<Schema>, arrow_schema: SchemaRef) -> RawBatches {
+    let mut start = 0;
+    Box::new(from_fn(move || {
+        (start < chunk.lines.len()).then(|| {
+            let first = std::mem::replace(&mut start, chunk.lines.len());
+            let checked = check_rows(&chunk, first, MAX_BATCH_BYTES / 2, &schema, &arrow_schema)?;
+            let batch = create_batch(checked, &arrow_schema)?;
+            start = first + batch.rows.num_rows();
+            Ok(batch)
+        })
+    }))
+}
+
+/// Returns the bytes of the slots that the structs in `value` have once they are decoded. Those of
+/// `data_type` itself, which even a null has, are excluded.
+fn measure_nested_structs(value: &Value, data_type: &DataType) -> u64 {
+    let measure_items = |items: &mut dyn Iterator<Item = &Value>, item_type: &DataType| {
+        if !item_type.is_nested() {
+            return 0;
+        }
+        let slot_bytes = measure_null(item_type);
+        let sizes = items.map(|item| slot_bytes + measure_nested_structs(item, item_type));
+        sizes.sum()
+    };
+    match (value, data_type) {
+        (Value::Array(items), DataType::List(item)) => {
+            measure_items(&mut items.iter(), item.data_type())
+        }
+        (Value::Object(entries), DataType::Map(..)) => get_entry_type(data_type, "")
+            .map_or(0, |item_type| {
+                measure_items(&mut entries.values(), item_type)
+            }),
+        (Value::Object(entries), _) => entries
+            .iter()
+            .filter(|(_, value)| value.is_array() || value.is_object())
+            .filter_map(|(name, value)| {
+                Some(measure_nested_structs(
+                    value,
+                    get_entry_type(data_type, name)?,
+                ))
+            })
+            .sum(),
+        _ => 0,
+    }
+}
+
+/// Parsed rows whose values fit their columns.
+struct CheckedRows {
+    /// Their entries have moved to `columns`.
+    rows: Vec<JsonRow>,
+    columns: Vec<Vec<Value>>,
+    omitted_flags: Vec<Vec<bool>>,
+    struct_bytes: u64,
+}
+
+/// Parses the lines of `chunk` from `start` on, up to the one that exceeds `max_struct_bytes`.
+fn check_rows(
+    chunk: &LineChunk,
+    start: usize,
+    max_struct_bytes: u64,
+    schema: &Schema,
+    arrow_schema: &SchemaRef,
+) -> Result<CheckedRows> {
     let fields = arrow_schema.fields();
     let mut columns = vec![Vec::new(); fields.len()];
     let mut omitted_flags = vec![Vec::new(); fields.len()];
-    let mut rows = Vec::new();
-    for (row, (_, range)) in parse_rows(chunk).zip(&chunk.lines) {
-        let mut row = row?;
+    let types = fields.iter().map(|field| field.data_type());
+    let structs = types.filter(|data_type| matches!(data_type, DataType::Struct(_)));
+    let column_struct_bytes: u64 = structs.map(measure_null).sum();
+    let (mut rows, mut struct_bytes) = (Vec::new(), 0);
+    for (row, (_, range)) in parse_rows_from(chunk, start).zip(&chunk.lines[start..]) {
+        let (mut row, mut row_bytes) = (row?, column_struct_bytes);
         let mut raw_entries: Option<RawEntries<'_>> = None;
         for ((field, values), is_omitted) in fields.iter().zip(&mut columns).zip(&mut omitted_flags)
         {
@@ -106,6 +195,7 @@ fn parse_batch(chunk: &LineChunk, schema: &Schema, arrow_schema: &SchemaRef) -> 
             }
             clear_empty_times(&mut value, field.data_type());
             check_value(&value, field.data_type()).map_err(locate_error)?;
+            row_bytes += measure_nested_structs(&value, field.data_type());
             values.push(value);
         }
         for unknown_name in row.entries.keys() {
@@ -113,8 +203,29 @@ fn parse_batch(chunk: &LineChunk, schema: &Schema, arrow_schema: &SchemaRef) -> 
                 .find_column(unknown_name)
                 .map_err(|error| row.locate_error(None, error))?;
         }
+        check_row_size(row_bytes).map_err(|error| row.locate_error(None, error))?;
         rows.push(row);
+        struct_bytes += row_bytes;
+        if struct_bytes > max_struct_bytes {
+            break;
+        }
     }
+    Ok(CheckedRows {
+        rows,
+        columns,
+        omitted_flags,
+        struct_bytes,
+    })
+}
+
+fn create_batch(checked: CheckedRows, arrow_schema: &SchemaRef) -> Result<RawBatch> {
+    let CheckedRows {
+        rows,
+        columns,
+        omitted_flags,
+        ..
+    } = checked;
+    let fields = arrow_schema.fields();
     let arrays = fields.iter().zip(&columns).map(|(field, values)| {
         let array = create_array(field, values).map_err(|ValueError { row, message }| {
             rows[row].locate_error(Some(field.name()), Error::invalid_input(message))

@@ -7,6 +7,7 @@ mod embeddings;
 mod expansion;
 mod inferred_columns;
 mod ipc;
+mod ipc_views;
 mod json_inference;
 mod json_lines;
 mod json_numbers;
@@ -23,6 +24,7 @@ mod parquet_file;
 mod parquet_int96;
 mod parquet_pages;
 mod parquet_schema;
+mod process_memory;
 mod schema_inference;
 mod source;
 mod survey;
@@ -41,7 +43,7 @@ use std::sync::Arc;
 use arrow_array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, Schema};
+use stagedex_core::{ColumnType, Error, Result, Schema};
 
 pub(crate) use conversion::convert_exactly;
 pub use declared_schema::{declare_schema, parse_column_type};
@@ -49,6 +51,7 @@ pub use directories::{is_input_path, join_input_path, list_transaction_log_names
 use inferred_columns::align_inferred_columns;
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
+pub use process_memory::{DecoderDemand, limit_decoder_memory};
 use source::Source;
 pub use source::{InputReader, InputSpool};
 use survey::widen_columns;
@@ -166,6 +169,8 @@ pub struct Input {
     format: InputFormat,
     source: Source,
     fingerprint: u128,
+    /// The vector columns that refuse a value whose digits `f32` would lose.
+    exact_vector_names: Vec<String>,
 }
 
 impl Input {
@@ -177,10 +182,12 @@ impl Input {
             format,
             fingerprint: twox_hash::XxHash3_128::oneshot(&content),
             source: Source::Memory(content),
+            exact_vector_names: Vec::new(),
         }
     }
 
-    /// Returns a Parquet input of `size_bytes` that is read on demand. Its fingerprint is 0.
+    /// Returns a Parquet input of `size_bytes` that is read on demand. Its fingerprint is 0. Its
+    /// errors quote no value of a row, because an import stores them.
     pub fn from_reader(name: &str, reader: Arc<dyn InputReader>, size_bytes: u64) -> Self {
         Self {
             name: name.into(),
@@ -188,6 +195,7 @@ impl Input {
             format: InputFormat::Parquet,
             fingerprint: 0,
             source: Source::Remote(reader, size_bytes),
+            exact_vector_names: Vec::new(),
         }
     }
 
@@ -196,6 +204,24 @@ impl Input {
     pub fn without_partitions(&self) -> Self {
         Self {
             has_partitions: false,
+            ..self.clone()
+        }
+    }
+
+    /// Returns this input as a later one of a write whose earlier inputs changed `table_schema` to
+    /// `schema`. Where they made a vector without an embedding's name, this input may not lose digits:
+    /// in a single input, its values would have made a list.
+    #[must_use]
+    pub fn with_exact_vectors(&self, table_schema: &Schema, schema: &Schema) -> Self {
+        let list_vector_names = |schema: &Schema| -> Vec<String> {
+            let columns = schema.columns.iter();
+            let vectors = columns.filter(|it| matches!(it.column_type, ColumnType::Vector { .. }));
+            vectors.map(|column| column.name.clone()).collect()
+        };
+        let (table_names, mut names) = (list_vector_names(table_schema), list_vector_names(schema));
+        names.retain(|name| !table_names.contains(name) && !embeddings::is_embedding_name(name));
+        Self {
+            exact_vector_names: names,
             ..self.clone()
         }
     }
@@ -220,13 +246,13 @@ impl Input {
         self.guard_decoder(|| self.widen_schema(table_schema.clone()))
     }
 
-    /// Whether a schema without the column `name` may ignore this input's values of it instead of
-    /// refusing them, as it does for pandas' index and for a partition at the end of the root.
-    pub fn may_ignore_column(&self, name: &str) -> bool {
-        let decoded = urlencoding::decode_binary(self.name.as_bytes());
-        let paths = [self.name.as_str().into(), String::from_utf8_lossy(&decoded)];
-        name == schema_inference::PANDAS_INDEX_NAME
-            || paths.iter().any(|path| path.contains(&format!("{name}=")))
+    /// Returns those of `names` that this input has as a column, even of nulls, or as a partition.
+    pub fn find_column_names(&self, names: &[String]) -> Result<Vec<String>> {
+        let are_present = self.guard_decoder(|| survey::find_columns(self, names))?;
+        let names = names.iter().zip(are_present);
+        let found = names
+            .filter(|(name, is_present)| *is_present || directories::has_partition(self, name));
+        Ok(found.map(|(name, _)| name.clone()).collect())
     }
 
     /// Returns the schema that this input gives to a table whose key column is `key`, or `None`
@@ -249,7 +275,9 @@ impl Input {
     }
 
     fn widen_schema(&self, mut schema: Schema) -> Result<Schema> {
+        let earlier = schema.clone();
         widen_columns::<UntypedSurvey>(self, &mut schema)?;
+        schema_inference::check_widened_schema(&earlier, &schema)?;
         widen_columns::<NumberSurvey>(self, &mut schema)?;
         widen_columns::<TimeSurvey>(self, &mut schema)?;
         directories::fix_partition_types(&mut schema, self);
@@ -309,8 +337,8 @@ impl Input {
                 directories::fill_partition_columns(batches, self, schema, missing_columns)?,
                 schema,
                 missing_columns,
-                part.first_row,
-                part.stored_bytes.min(self.source.len()),
+                self,
+                part,
             )
         })?);
         Ok(std::iter::from_fn(move || {

@@ -3,21 +3,26 @@
 use arrow_array::{Array, ArrayRef, RecordBatch, new_null_array};
 use arrow_buffer::BooleanBuffer;
 use arrow_schema::{DataType, Field, Fields, SchemaRef};
-use stagedex_core::{ColumnType, Error, ErrorKind, Result, Schema};
+use stagedex_core::{Error, ErrorKind, Result, Schema};
 
-use super::conversion::{convert_column, is_convertible};
+use super::conversion::{ConversionRules, convert_column, is_convertible};
 use super::expansion::TOTAL_LIMIT;
 use super::schema_inference::{check_unique_names, is_pandas_index};
+use super::source::Source;
 use super::{
-    Omissions, PartialRows, RawBatch, RawBatches, ValueError, find_field_values, format_location,
+    Input, InputPart, Omissions, PartialRows, RawBatch, RawBatches, ValueError, find_field_values,
+    format_location,
 };
-use crate::array_size::measure_array;
+use crate::array_size::{measure_array, measure_null};
 use crate::column_type::canonicalize_type;
 use crate::{create_arrow_schema, format_column_type};
 
-const MAX_BATCH_BYTES: u64 = 8 << 20;
+pub(super) const MAX_BATCH_BYTES: u64 = 8 << 20;
 const MAX_BATCH_ROW_COUNT: u64 = 8192;
 const MAX_ROW_BYTES: u64 = 32 << 20;
+/// The slots of null vectors, and of the flat columns that an update or an upsert omits, cost little
+/// more than zeroing them. So only this fraction of them counts against [`TOTAL_LIMIT`].
+const NULL_COLUMN_DIVISOR: u64 = 64;
 /// Other extension types are stored as their storage types, which hold their values.
 const PANDAS_PERIOD: &str = "pandas.period";
 
@@ -33,6 +38,8 @@ struct SourceColumn {
     /// `None` for a column of nulls.
     index: Option<usize>,
     canonical_type: DataType,
+    /// Present if the type does not fit the table's column, so that only nulls are valid.
+    type_error: Option<Error>,
 }
 
 pub(super) struct Normalizer {
@@ -40,6 +47,8 @@ pub(super) struct Normalizer {
     schema: Schema,
     arrow_schema: SchemaRef,
     missing_columns: MissingColumns,
+    /// For each column of `schema`.
+    rules: Vec<ConversionRules>,
     /// Empty until the first row, since an input without rows may have any columns.
     sources: Vec<SourceColumn>,
     /// The current batch, and the index in it of the next row.
@@ -55,30 +64,29 @@ impl Normalizer {
         batches: RawBatches,
         schema: &Schema,
         missing_columns: MissingColumns,
-        first_row: u64,
-        input_bytes: u64,
+        input: &Input,
+        part: &InputPart,
     ) -> Result<Self> {
+        let arrow_schema = create_arrow_schema(schema)?;
         // A null takes no room in the input, but a whole slot after conversion.
-        let slot_bytes = schema
-            .columns
-            .iter()
-            .map(|column| match column.column_type {
-                ColumnType::Vector { dimension, .. } => {
-                    u64::from(dimension) * size_of::<f32>() as u64
-                }
-                _ => 16,
-            });
+        let fields = arrow_schema.fields().iter();
+        let slot_bytes = fields.map(|field| measure_null(field.data_type()).max(16));
         let max_row_count = MAX_BATCH_BYTES / slot_bytes.sum::<u64>().max(1);
+        let rules = schema.columns.iter().map(|column| ConversionRules {
+            quotes_values: !matches!(input.source, Source::Remote(..)),
+            requires_exact_vectors: input.exact_vector_names.contains(&column.name),
+        });
         Ok(Self {
             batches,
             schema: schema.clone(),
-            arrow_schema: create_arrow_schema(schema)?,
+            arrow_schema,
             missing_columns,
+            rules: rules.collect(),
             sources: Vec::new(),
             current: None,
-            next_row: first_row,
+            next_row: part.first_row,
             max_row_count: max_row_count.clamp(1, MAX_BATCH_ROW_COUNT) as usize,
-            input_bytes,
+            input_bytes: part.stored_bytes.min(input.source.len()),
             decoded_bytes: 0,
         })
     }
@@ -107,26 +115,47 @@ impl Normalizer {
         let arrays = self.slice_columns(&raw.rows, start);
         let arrays = arrays.map_err(|error| error.with_context(locate(0, None)))?;
         let mut columns = Vec::with_capacity(arrays.len());
-        for ((array, source), field) in arrays
+        for (((array, source), &rules), field) in arrays
             .iter()
             .zip(&self.sources)
+            .zip(&self.rules)
             .zip(self.arrow_schema.fields())
         {
-            let mut converted = convert_column(array, &source.canonical_type, field.data_type());
+            if let Some(error) = &source.type_error
+                && array.logical_null_count() < array.len()
+            {
+                return Err(error
+                    .clone()
+                    .with_context(format!("column {:?}", field.name())));
+            }
+            let mut converted =
+                convert_column(array, &source.canonical_type, field.data_type(), rules);
             if *field.name() == self.schema.key {
                 converted = converted.and_then(check_keys);
             }
             let converted = converted.map_err(|ValueError { row, message }| {
                 Error::invalid_input(message).with_context(locate(row, Some(field.name())))
             })?;
-            self.decoded_bytes += measure_array(&converted);
+            let has_cheap_nulls = match field.data_type() {
+                DataType::FixedSizeList(..) => true,
+                DataType::Struct(_) => false,
+                _ => self.missing_columns == MissingColumns::Allow,
+            };
+            self.decoded_bytes += if has_cheap_nulls && converted.null_count() == converted.len() {
+                measure_array(&converted).div_ceil(NULL_COLUMN_DIVISOR)
+            } else {
+                measure_array(&converted)
+            };
             columns.push(converted);
         }
         TOTAL_LIMIT.check_size(self.input_bytes, self.decoded_bytes)?;
         let batch = RecordBatch::try_new(self.arrow_schema.clone(), columns);
         let batch = batch.map_err(Error::internal)?;
         self.next_row += batch.num_rows() as u64;
-        let omissions = self.find_omissions(&raw.omissions, start, &batch);
+        let omissions = match self.missing_columns {
+            MissingColumns::Allow => self.find_omissions(&raw.omissions, start, &batch),
+            MissingColumns::Refuse => Omissions::new(),
+        };
         self.current = Some((raw, start + batch.num_rows()));
         Ok(Some(PartialRows {
             rows: batch,
@@ -174,16 +203,23 @@ impl Normalizer {
             let arrays: Vec<_> = self.sources.iter().map(slice_column).collect();
             let sizes = arrays.iter().map(|array| measure_array(array));
             let bytes = sizes.fold(0, u64::saturating_add);
-            if bytes <= MAX_BATCH_BYTES || (row_count == 1 && bytes <= MAX_ROW_BYTES) {
+            if bytes <= MAX_BATCH_BYTES {
                 return Ok(arrays);
             }
             if row_count == 1 {
-                let message = format!("the row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
-                return Err(Error::new(ErrorKind::TooLarge, message));
+                return check_row_size(bytes).map(|()| arrays);
             }
             row_count /= 2;
         }
     }
+}
+
+pub(super) fn check_row_size(bytes: u64) -> Result<()> {
+    if bytes > MAX_ROW_BYTES {
+        let message = format!("the row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
+    Ok(())
 }
 
 fn check_keys(keys: ArrayRef) -> Result<ArrayRef, ValueError> {
@@ -221,6 +257,7 @@ fn match_columns(
                 return Ok(SourceColumn {
                     index: None,
                     canonical_type: DataType::Null,
+                    type_error: None,
                 });
             }
             return Err(Error::invalid_input(
@@ -236,13 +273,17 @@ fn match_columns(
         let canonical_type = canonicalize_type(field.data_type(), &DataType::Null)?;
         if !is_convertible(&canonical_type, &column_type) {
             let (actual, expected) = (field.data_type(), format_column_type(&column.column_type));
-            return Err(Error::invalid_input(format!(
-                "the type is {actual}, expected {expected}"
-            )));
+            let message = format!("the type is {actual}, expected {expected}");
+            return Ok(SourceColumn {
+                index: Some(index),
+                canonical_type: DataType::Null,
+                type_error: Some(Error::invalid_input(message)),
+            });
         }
         Ok(SourceColumn {
             index: Some(index),
             canonical_type,
+            type_error: None,
         })
     };
     let columns = schema.columns.iter().map(|column| {

@@ -47,6 +47,9 @@ pub(super) fn add_omitted_fields(
         return;
     };
     let values: Vec<_> = values.collect();
+    if !values.iter().any(|value| value.is_object()) {
+        return;
+    }
     for field in fields {
         let name = field.name();
         let path = [path, std::slice::from_ref(name)].concat();

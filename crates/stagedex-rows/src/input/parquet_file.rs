@@ -31,14 +31,17 @@ fn report_invalid(cause: impl Display) -> Error {
     Error::invalid_input(format!("not a valid Parquet file: {cause}"))
 }
 
-fn read_metadata(source: &Source) -> Result<ArrowReaderMetadata> {
-    let schema = read_schema(source).map_err(report_invalid)?;
+/// Returns the decoded footer, and its memory.
+fn read_metadata(source: &Source) -> Result<(ArrowReaderMetadata, u64)> {
+    let (schema, footer_bytes) = read_schema(source).map_err(report_invalid)?;
+    let _allocation = source.require_memory(0, 0, footer_bytes)?;
     let options = ArrowReaderOptions::new().with_parquet_schema(schema);
-    ArrowReaderMetadata::load(source, options).map_err(report_invalid)
+    let metadata = ArrowReaderMetadata::load(source, options).map_err(report_invalid)?;
+    Ok((metadata, footer_bytes))
 }
 
 pub(super) fn split_parts(source: &Source, part_bytes: u64) -> Result<Vec<InputPart>> {
-    let metadata = read_metadata(source)?;
+    let (metadata, _) = read_metadata(source)?;
     let mut parts: Vec<InputPart> = Vec::new();
     let (mut first_row, mut bytes) = (0u64, 0u64);
     for (index, row_group) in metadata.metadata().row_groups().iter().enumerate() {
@@ -73,7 +76,7 @@ pub(super) fn read_batches(
     part: Option<&InputPart>,
     column_names: Option<&[String]>,
 ) -> Result<RawBatches> {
-    let metadata = read_metadata(source)?;
+    let (metadata, footer_bytes) = read_metadata(source)?;
     if metadata.metadata().file_metadata().num_rows() > 0 {
         check_range_index(metadata.schema())?;
     }
@@ -101,7 +104,7 @@ pub(super) fn read_batches(
             source: &source,
             metadata: metadata.metadata(),
             row_group: metadata.metadata().row_group(index),
-            budget: PageBudget::default(),
+            budget: PageBudget::new(footer_bytes),
         };
         row_group
             .read_batches(&levels)

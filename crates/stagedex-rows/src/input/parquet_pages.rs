@@ -21,6 +21,7 @@ use stagedex_core::Error;
 use super::expansion::BATCH_LIMIT;
 use super::parquet_codecs::decompress;
 use super::parquet_deltas::{count_length_lists, count_prefix_bytes};
+use super::process_memory::PendingAllocation;
 use super::source::{Source, SourceReader};
 use super::thrift_cursor::{I32_TYPE, ThriftCursor};
 
@@ -107,7 +108,7 @@ struct PageCost {
 struct BudgetState {
     /// The cost of the pages from which the current batch is decoded, in all columns.
     total: PageCost,
-    /// The memory of the pages that have not been dropped.
+    /// The memory of the footer, and of the pages that have not been dropped.
     allocated_bytes: u64,
     batch_index: u64,
     /// Kept because the Arrow reader reduces errors to text.
@@ -119,6 +120,14 @@ struct BudgetState {
 pub(super) struct PageBudget(Arc<Mutex<BudgetState>>);
 
 impl PageBudget {
+    /// `footer_bytes` is the memory of the decoded footer, which the decoder holds beside its pages.
+    pub fn new(footer_bytes: u64) -> Self {
+        Self(Arc::new(Mutex::new(BudgetState {
+            allocated_bytes: footer_bytes,
+            ..BudgetState::default()
+        })))
+    }
+
     fn lock(&self) -> MutexGuard<'_, BudgetState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -205,13 +214,16 @@ impl BoundedPageReader {
         result.map_err(|error| ParquetError::General(state.error.insert(error).to_string()))
     }
 
-    /// Asks the input's reader for `bytes` beyond the pages that are allocated.
-    fn require_memory(&self, bytes: u64) -> Result<()> {
-        if let Source::Remote(reader, _) = &self.chunk.source {
-            let allocated_bytes = self.budget.lock().allocated_bytes;
-            reader.require_memory(allocated_bytes + bytes)?;
-        }
-        Ok(())
+    /// Calls [`Source::require_memory`] for a page beyond those that are allocated.
+    fn require_memory(&self, stored_bytes: u64, new_bytes: u64) -> Result<PendingAllocation> {
+        let held_bytes = self.budget.lock().allocated_bytes;
+        let result = self
+            .chunk
+            .source
+            .require_memory(held_bytes, stored_bytes, new_bytes);
+        result.map_err(|error| {
+            ParquetError::General(self.budget.lock().error.insert(error).to_string())
+        })
     }
 
     /// Returns the memory that decoding the values of `page` may take within one batch.
@@ -262,7 +274,7 @@ impl BoundedPageReader {
             memory_bytes,
             budget: self.budget.clone(),
         });
-        self.require_memory(0)
+        self.require_memory(0, 0).map(drop)
     }
 }
 
@@ -311,10 +323,11 @@ impl PageReader for BoundedPageReader {
         }
         let sizes = self.chunk.read_next_sizes()?;
         let sizes = sizes.ok_or_else(|| report_corrupt("header"))?;
-        self.require_memory(match self.codec {
-            CompressionCodec::UNCOMPRESSED => sizes.stored_bytes,
-            _ => sizes.stored_bytes + sizes.decoded_bytes,
-        })?;
+        let new_bytes = match self.codec {
+            CompressionCodec::UNCOMPRESSED => 0,
+            _ => sizes.decoded_bytes,
+        };
+        let _allocation = self.require_memory(sizes.stored_bytes, new_bytes)?;
         let mut page = self.pages.get_next_page()?;
         if let Some(page) = &mut page {
             self.prepare_page(page, sizes.decoded_bytes)?;

@@ -18,14 +18,16 @@ use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
 use super::widening::has_int64_leaf;
 use crate::column_type::{MAX_COLUMN_COUNT, canonicalize_type, get_item_type};
-use crate::leaves::{map_leaf_types, visit_leaves};
+use crate::leaves::{count_leaves, map_leaf_types, visit_leaves};
 use crate::{convert_to_json, format_column_type};
 
 /// Query results add these names to a row's columns.
 const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
-pub(super) const PANDAS_INDEX_NAME: &str = "__index_level_0__";
+const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 /// Every manifest holds the names, and a leader caches many manifests.
 const MAX_NAME_BYTES: usize = 4096;
+/// Each leaf is a Parquet column, for which the encoder of every fragment holds buffers.
+pub(super) const MAX_LEAF_COUNT: usize = 16_384;
 
 /// Whether `field` is pandas' unnamed integer index, which only filtered or shuffled frames have
 /// unless it holds data. The first append stores it. In later ones it is optional, and it is taken
@@ -267,9 +269,41 @@ pub(super) fn check_name_lengths(name: &str, data_type: &DataType) -> Result<()>
     }
 }
 
+fn check_leaf_count(schema: &Schema) -> Result<()> {
+    let types = schema
+        .columns
+        .iter()
+        .map(|it| get_arrow_type(&it.column_type));
+    let leaf_count: usize = types.map(|it| Ok(count_leaves(&it?))).sum::<Result<_>>()?;
+    if leaf_count > MAX_LEAF_COUNT {
+        return Err(Error::invalid_input(format!(
+            "there are {leaf_count} columns and nested fields; the limit is {MAX_LEAF_COUNT}"
+        )));
+    }
+    Ok(())
+}
+
+/// Applies the limits on fields to the columns whose types in `widened` differ from those in
+/// `earlier`. The other columns may predate the limits.
+pub(super) fn check_widened_schema(earlier: &Schema, widened: &Schema) -> Result<()> {
+    let mut has_new_leaves = false;
+    for (earlier, column) in earlier.columns.iter().zip(&widened.columns) {
+        if earlier.column_type != column.column_type {
+            let data_type = get_arrow_type(&column.column_type)?;
+            check_name_lengths("", &data_type)?;
+            has_new_leaves |= count_leaves(&data_type) > 1;
+        }
+    }
+    if has_new_leaves {
+        check_leaf_count(widened)?;
+    }
+    Ok(())
+}
+
 /// Returns `schema` if a table can have it.
 pub(super) fn check_schema(schema: Schema) -> Result<Schema> {
     check_column_count(schema.columns.len())?;
+    check_leaf_count(&schema)?;
     for column in &schema.columns {
         check_name_lengths(&column.name, &get_arrow_type(&column.column_type)?)?;
     }

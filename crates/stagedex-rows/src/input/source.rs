@@ -11,6 +11,7 @@ use bytes::Bytes;
 use stagedex_core::{Error, Result};
 use twox_hash::XxHash3_128;
 
+use super::process_memory::PendingAllocation;
 use super::{Input, InputFormat};
 
 const MAX_MEMORY_BYTES: usize = 8 << 20;
@@ -77,6 +78,7 @@ impl InputSpool {
             has_partitions: true,
             format,
             fingerprint: self.hasher.finish_128(),
+            exact_vector_names: Vec::new(),
             source: match self.file {
                 Some(file) => Source::File(Arc::new(file), self.length),
                 None => Source::Memory(self.buffer.into()),
@@ -90,7 +92,7 @@ pub trait InputReader: Send + Sync {
     /// Returns all of `range`, which lies within the input.
     fn read_range(&self, range: Range<u64>) -> io::Result<Bytes>;
 
-    /// Reports the memory of the pages that the decoder is about to hold. An error ends the decoding.
+    /// Reports the memory of the footer and the pages that the decoder is about to hold. An error ends the decoding.
     fn require_memory(&self, bytes: u64) -> io::Result<()>;
 }
 
@@ -134,6 +136,27 @@ impl Source {
                 };
                 Ok(Bytes::from_owner(map?))
             }
+        }
+    }
+
+    /// Fails unless a decoder that holds `held_bytes` may read `stored_bytes` and allocate `new_bytes`.
+    pub fn require_memory(
+        &self,
+        held_bytes: u64,
+        stored_bytes: u64,
+        new_bytes: u64,
+    ) -> Result<PendingAllocation> {
+        match self {
+            Self::Remote(reader, _) => {
+                let result = reader.require_memory(held_bytes + stored_bytes + new_bytes);
+                result.map_err(Error::invalid_input)?;
+                Ok(PendingAllocation::default())
+            }
+            Self::File(..) if stored_bytes <= MAX_COPY_BYTES as u64 => {
+                PendingAllocation::new(held_bytes, stored_bytes + new_bytes)
+            }
+            // The stored bytes are in memory already, or are mapped.
+            _ => PendingAllocation::new(held_bytes, new_bytes),
         }
     }
 

@@ -102,6 +102,31 @@ pub(super) fn has_values(input: &Input, name: &str) -> Result<bool> {
     Ok(false)
 }
 
+/// Returns for each of `names` whether the rows of `input` have that column, even if only as null.
+pub(super) fn find_columns(input: &Input, names: &[String]) -> Result<Vec<bool>> {
+    let mut are_present = vec![false; names.len()];
+    if input.format == InputFormat::JsonLines {
+        let columns = Vec::from_iter(names.iter().map(|name| SurveyedColumn {
+            schema_index: 0,
+            name: name.clone(),
+            value_pattern: r"\S",
+        }));
+        visit_json_values(&input.source, &columns, |index, _| {
+            are_present[index] = true;
+            if are_present.contains(&false) {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        })?;
+    } else if let Some(batch) = read_columns(input, names)?.next().transpose()? {
+        for (name, is_present) in names.iter().zip(&mut are_present) {
+            *is_present = batch.rows.column_by_name(name).is_some();
+        }
+    }
+    Ok(are_present)
+}
+
 /// Returns the rows of Parquet or Arrow, with at least those of the columns `names` that it has.
 fn read_columns(input: &Input, names: &[String]) -> Result<RawBatches> {
     if input.format == InputFormat::Parquet {

@@ -7,7 +7,7 @@ const FALSE_TYPE: u8 = 2;
 const BYTE_TYPE: u8 = 3;
 const I16_TYPE: u8 = 4;
 pub(super) const I32_TYPE: u8 = 5;
-const I64_TYPE: u8 = 6;
+pub(super) const I64_TYPE: u8 = 6;
 const BINARY_TYPE: u8 = 8;
 pub(super) const LIST_TYPE: u8 = 9;
 const STRUCT_TYPE: u8 = 12;
@@ -31,6 +31,13 @@ impl ThriftCursor<'_> {
         self.read_varint()
             .filter(|value| value % 2 == 0)
             .map(|value| value / 2)
+    }
+
+    pub fn read_list_length(&mut self) -> Option<u64> {
+        match self.read_byte()? >> 4 {
+            15 => self.read_varint(),
+            length => Some(length.into()),
+        }
     }
 
     /// Returns the id and type of the field after `previous_id`. Type 0 ends the struct.

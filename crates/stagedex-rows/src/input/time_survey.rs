@@ -2,7 +2,7 @@
 
 use arrow_array::ArrayRef;
 use arrow_array::cast::AsArray;
-use arrow_array::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY};
+use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
 use arrow_array::types::{Date32Type, Int64Type};
 use arrow_cast::parse::Parser;
 use arrow_schema::{DataType, FieldRef, TimeUnit};
@@ -13,6 +13,7 @@ use super::json_times::{TimeParts, exceeds_nanosecond_range};
 use super::json_values::count_nanosecond_digits;
 use super::survey::ColumnSurvey;
 use crate::column_type::canonicalize_type;
+use crate::stored_dates::exceeds_microsecond_range;
 
 pub(super) fn is_narrow_time(data_type: &DataType) -> bool {
     matches!(
@@ -40,8 +41,7 @@ impl TimeSurvey {
         if parts.is_none()
             && let Some(days) = Date32Type::parse(text.trim())
         {
-            self.exceeds_microsecond_range |=
-                MICROSECONDS_IN_DAY.checked_mul(days.into()).is_none();
+            self.exceeds_microsecond_range |= exceeds_microsecond_range(days);
         }
     }
 }

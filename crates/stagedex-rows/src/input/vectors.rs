@@ -9,6 +9,8 @@ use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array};
 use arrow_schema::{DataType, FieldRef};
 
 use super::ValueError;
+use super::conversion::ConversionRules;
+use super::embeddings::fits_float32;
 
 /// Any kind of Arrow list.
 pub(super) struct ListRows<'a>(pub &'a dyn Array);
@@ -48,6 +50,7 @@ pub(super) fn convert_vectors(
     array: &dyn Array,
     item: &FieldRef,
     dimension: usize,
+    rules: ConversionRules,
 ) -> Result<ArrayRef, ValueError> {
     let lists = ListRows(array);
     let (start, end) = (
@@ -61,9 +64,10 @@ pub(super) fn convert_vectors(
         message: error.to_string(),
     })?;
     let elements = converted.as_primitive::<Float32Type>();
-    let integers = original
-        .data_type()
-        .is_integer()
+    let has_integers = original.data_type().is_integer();
+    let must_keep_digits =
+        rules.requires_exact_vectors && *original.data_type() != DataType::Float32;
+    let doubles = (has_integers || must_keep_digits)
         .then(|| arrow_cast::cast(&original, &DataType::Float64).ok())
         .flatten();
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
@@ -95,17 +99,13 @@ pub(super) fn convert_vectors(
         if (!is_finite || elements.null_count() > 0)
             && let Some(index) = range.clone().find(is_invalid)
         {
-            let problem = describe_element(&original, index);
+            let problem = describe_element(&original, index, rules);
             let message = format!("element {} of the vector is {problem}", index - range.start);
             return Err(ValueError { row, message });
         }
-        if let Some(integers) = &integers {
-            let integers = &integers.as_primitive::<Float64Type>().values()[range];
-            if let Some(index) = integers.iter().position(|&value| !is_exact_element(value)) {
-                let message =
-                    format!("element {index} of the vector is an integer that float32 would round");
-                return Err(ValueError { row, message });
-            }
+        if let Some(doubles) = &doubles {
+            let doubles = &doubles.as_primitive::<Float64Type>().values()[range];
+            check_rounding(doubles, has_integers).map_err(|message| ValueError { row, message })?;
         }
         if nulls.is_some() {
             padded.extend_from_slice(vector);
@@ -121,12 +121,33 @@ pub(super) fn convert_vectors(
     )))
 }
 
-fn describe_element(elements: &dyn Array, index: usize) -> String {
+/// Fails if `f32` would change one of `elements` if they `are_integers`, or else lose a digit of one.
+fn check_rounding(elements: &[f64], are_integers: bool) -> Result<(), String> {
+    let (fits, problem): (fn(f64) -> bool, _) = if are_integers {
+        (is_exact_element, "is an integer that float32 would round")
+    } else {
+        (
+            fits_float32,
+            "has digits that float32 would lose, but an earlier part of this append made the column \
+             a vector; create the table with a schema that declares the column as List(Float64) to \
+             keep them, or as a vector to round them",
+        )
+    };
+    match elements.iter().position(|&element| !fits(element)) {
+        Some(index) => Err(format!("element {index} of the vector {problem}")),
+        None => Ok(()),
+    }
+}
+
+fn describe_element(elements: &dyn Array, index: usize, rules: ConversionRules) -> String {
     let element = arrow_cast::cast(&elements.slice(index, 1), &DataType::Float64).ok();
     match element.and_then(|element| element.as_primitive::<Float64Type>().iter().next()?) {
         None => "null".into(),
         Some(value) if value.is_nan() => "NaN".into(),
         Some(value) if value.is_infinite() => "infinity".into(),
-        Some(value) => format!("{value:e}, which is outside the range of float32"),
+        Some(value) if rules.quotes_values => {
+            format!("{value:e}, which is outside the range of float32")
+        }
+        Some(_) => "outside the range of float32".into(),
     }
 }

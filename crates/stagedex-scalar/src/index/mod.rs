@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stagedex_core::{
     ColumnType, Error, FileRef, FileSource, Fragment, IndexKind, IndexSpec, PlanRequest, Result,
-    RowAddress, Segment, Stage, TaskAssignment, TaskGraph, TaskOutput, TaskSpec,
+    RowAddress, Segment, Stage, TaskAssignment, TaskGraph, TaskOutput, TaskSpec, split_by_bytes,
 };
 use stagedex_index::{FileAccess, IndexType, SharedObject, TaskContext, get_arrow_type};
 
@@ -77,10 +77,6 @@ impl IndexType for ScalarIndex {
             });
         }
         let mut builder = PartBuilder::default();
-        for part in Part::open_all(&files, context.files())? {
-            builder.append_part(&part)?;
-            context.report_progress()?;
-        }
         let columns = [get_column(&task.spec)?];
         let mut output = TaskOutput::default();
         let mut write_part = |builder: PartBuilder| {
@@ -96,11 +92,25 @@ impl IndexType for ScalarIndex {
         };
         // Skewed values, or a worker smaller than the plan assumed, give several parts.
         let max_bytes = task.task.memory_bytes.max(MIN_PART_MEMORY_BYTES);
+        let is_full = |builder: &PartBuilder| {
+            let (row_count, value_bytes) = builder.measure_size();
+            estimate_part_memory(row_count, value_bytes) > max_bytes + max_bytes / 16
+        };
+        for files in split_by_bytes(&files, max_bytes / VALUE_COPY_COUNT, |it| it.content_length) {
+            // The input, the dictionary and the output each hold the values of a part.
+            context.check_memory(3 * files[0].content_length)?;
+            for part in Part::open_all(files, context.files())? {
+                if is_full(&builder) {
+                    write_part(std::mem::take(&mut builder))?;
+                }
+                builder.append_part(&part)?;
+                context.report_progress()?;
+            }
+        }
         context
             .rows()
             .scan_rows(&task.slices, &columns, &mut |batch| {
-                let (row_count, value_bytes) = builder.measure_size();
-                if estimate_part_memory(row_count, value_bytes) > max_bytes + max_bytes / 16 {
+                if is_full(&builder) {
                     write_part(std::mem::take(&mut builder))?;
                 }
                 builder.append_batch(&batch)?;

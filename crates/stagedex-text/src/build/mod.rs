@@ -2,6 +2,7 @@
 
 mod document_buffer;
 mod inverter;
+mod large_rows;
 mod occurrences;
 mod plan;
 #[cfg(test)]

@@ -7,6 +7,7 @@ use twox_hash::XxHash3_64;
 
 use super::document_buffer::{DocumentBuffer, TextColumn};
 use super::inverter::Inverter;
+use super::large_rows::estimate_row_memory;
 use super::plan::{TaskKind, TaskParameters, estimate_column_bytes};
 use super::run::{Run, encode_run};
 use crate::definition::TextDefinition;
@@ -152,7 +153,16 @@ impl<'a> TaskRunner<'a> {
             let mut start = 0;
             while start < batch.addresses.len() {
                 let (end, text_bytes) = find_step_end(&batch, start);
-                let buffer = self.reserve_buffer(text_bytes * MAX_MEMORY_PER_TEXT_BYTE)?;
+                let max_bytes = text_bytes * MAX_MEMORY_PER_TEXT_BYTE;
+                // Most text needs far less than the worst case.
+                if self.context.check_memory(max_bytes as u64).is_err() {
+                    self.flush_buffer()?;
+                    let bytes = estimate_row_memory(&batch, start..end, text_bytes, &mut tokenizer);
+                    let result = self.context.check_memory(bytes as u64);
+                    let subject = || format!("a row has {text_bytes} bytes of text");
+                    result.map_err(|error| error.with_context(subject()))?;
+                }
+                let buffer = self.reserve_buffer(max_bytes)?;
                 buffer.push_rows(&batch, start..end, &mut tokenizer)?;
                 start = end;
             }

@@ -45,6 +45,8 @@ const MAX_RESCORE_TASK_COUNT: u32 = 64;
 const REFINE_FILE_COST_BYTES: u64 = 256 << 10;
 /// Row batches, read buffers and other memory that does not depend on the plan.
 const FIXED_MEMORY_BYTES: u64 = 16 << 20;
+/// What a task that reads the reports of all shards holds for each partition of each shard.
+const REPORTED_LIST_BYTES: u64 = 128;
 
 pub fn create_graph(plan: &Plan, request: &PlanRequest<'_>) -> TaskGraph {
     let mut builder = GraphBuilder {
@@ -252,10 +254,13 @@ impl GraphBuilder<'_> {
                 model_bytes + query_bytes + plan.batch_bytes * 5 / 2
             }
             TaskKind::Merge { .. } => 2 * plan.batch_bytes,
-            TaskKind::MergeReports
-            | TaskKind::ListCandidates
-            | TaskKind::Rescore
-            | TaskKind::Calibrate => model_bytes + query_bytes + FIXED_MEMORY_BYTES,
+            TaskKind::MergeReports | TaskKind::Rescore => {
+                model_bytes + query_bytes + FIXED_MEMORY_BYTES
+            }
+            TaskKind::ListCandidates | TaskKind::Calibrate => {
+                let list_count = plan.shard_bytes.len() as u64 * plan.partition_count as u64;
+                model_bytes + query_bytes + FIXED_MEMORY_BYTES + list_count * REPORTED_LIST_BYTES
+            }
         };
         let partition_count = plan.partition_count as u64;
         let max_bytes = fit_task_memory(self.request, partition_count, plan.padded_dimension());

@@ -8,13 +8,16 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stagedex_core::{Error, FileRef, FragmentSlice, Result, TaskOutput, codec};
+use stagedex_core::{Error, FileRef, FragmentSlice, Result, TaskOutput, codec, split_by_bytes};
 use stagedex_index::TaskContext;
 
 use super::plan::Plan;
 use super::sample::HeldOutRow;
 use super::{exchange, partition, report, rescore, sample, segment, shuffle, single_task, train};
 use crate::VectorModel;
+
+/// The most stored input that a task holds while it decodes values. Its fixed memory covers that.
+const MAX_INPUT_READ_BYTES: u64 = 4 << 20;
 
 pub const MODEL_FILE_NAME: &str = "model";
 pub const DIRECTORY_FILE_NAME: &str = "directory";
@@ -106,7 +109,9 @@ impl Step<'_> {
 
     /// Decodes the first file of each input, in order.
     pub fn visit_input_values<T: DeserializeOwned>(self, mut visit: impl FnMut(T)) -> Result<()> {
-        for inputs in self.inputs.chunks(64) {
+        let get_bytes = |input: &Arc<TaskOutput>| input.files[0].content_length;
+        let groups = split_by_bytes(self.inputs, MAX_INPUT_READ_BYTES, get_bytes);
+        for inputs in groups.flat_map(|inputs| inputs.chunks(64)) {
             let files = inputs.iter().map(|input| &input.files[0]);
             let requests: Vec<_> = files.map(|file| (file, 0..file.content_length)).collect();
             for content in self.context.files().read_ranges(&requests)? {

@@ -52,8 +52,8 @@ enum ImportTask {
 struct Inspection {
     /// The parts of each of the task's objects.
     parts: Vec<Vec<InputPart>>,
-    /// For a table without a schema, the one that the task's first object with rows implies. An
-    /// error matters only if no earlier task has such an object. For a table with a column that can
-    /// widen, its schema as all of the objects require it.
+    /// For a table without a schema, the one that the task's first object with rows implies, widened
+    /// as its later objects require. An error matters only if no earlier task has such an object. For
+    /// a table with a column that can widen, its schema as all of the objects require it.
     schema: Option<Result<Schema>>,
 }

@@ -97,7 +97,14 @@ impl ObjectReader {
         result.map_err(|error| {
             let name = self.bucket.url().format_object(&self.object.key);
             let page_mib = bytes / MIB;
-            error.with_context(format!("{name}: its pages take {page_mib} MiB at once"))
+            let error = error.with_context(format!(
+                "{name}: its pages take {page_mib} MiB at once, with its footer"
+            ));
+            // Unlike the input's own `TooLarge`, this must leave the task to another worker.
+            match error.kind {
+                ErrorKind::TooLarge => Error::internal(error),
+                _ => error,
+            }
         })
     }
 

@@ -124,7 +124,7 @@ fn decode_outputs<T: DeserializeOwned>(rounds: &[RoundOutputs], round: usize) ->
 }
 
 /// Returns the table's schema, widened as the objects require, or, if it has none, that of the first
-/// object with rows.
+/// object with rows, in which later objects give untyped columns their types.
 fn choose_schema(table_schema: &Schema, inspections: &[Inspection]) -> Result<Schema> {
     if !table_schema.columns.is_empty() {
         let mut schemas = inspections
@@ -134,13 +134,29 @@ fn choose_schema(table_schema: &Schema, inspections: &[Inspection]) -> Result<Sc
             merged.merge_types(&schema?)
         });
     }
-    let inferred = inspections
+    let mut schemas = inspections
         .iter()
-        .find_map(|inspection| inspection.schema.clone());
-    let mut schema = inferred.unwrap_or_else(|| Ok(table_schema.clone()))?;
-    // One object says nothing of the values in the others.
+        .filter_map(|inspection| inspection.schema.as_ref());
+    let mut schema = schemas
+        .next()
+        .cloned()
+        .unwrap_or_else(|| Ok(table_schema.clone()))?;
     for column in &mut schema.columns {
-        column.can_widen = false;
+        for other in schemas.clone() {
+            if !column.is_untyped() {
+                break;
+            }
+            let other = other
+                .as_ref()
+                .ok()
+                .and_then(|it| it.find_column(&column.name).ok());
+            match other.and_then(|(_, other)| column.merge_column(other)) {
+                Some(merged) => *column = merged,
+                None => column.can_widen = false,
+            }
+        }
+        // Only an untyped column was compared with all objects.
+        column.can_widen = column.is_untyped();
     }
     Ok(schema)
 }

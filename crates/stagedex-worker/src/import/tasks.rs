@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Error, Result, Schema, TaskOutput, codec};
-use stagedex_rows::{Input, InputFormat, InputPart, is_input_path, list_transaction_log_names};
+use stagedex_rows::{
+    Input, InputFormat, InputPart, check_stored_dates, is_input_path, list_transaction_log_names,
+    list_unchecked_date_columns,
+};
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
-use stagedex_table::NewFragment;
+use stagedex_table::{NewFragment, ReadTarget, TableReader};
 use stagedex_writer::{FRAGMENT_BYTES, compute_part_bytes};
 
 use super::object_reader::{MIN_BLOCK_BYTES, ObjectReader, choose_block_bytes};
@@ -17,12 +21,13 @@ use super::{
     DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_FRAGMENT_BYTES,
     RoundParameters,
 };
-use crate::context::AttemptFiles;
+use crate::context::{AttemptFiles, FragmentFiles};
 use crate::fragment_writer::{FragmentWriter, list_fragment_files};
 use crate::memory::MIB;
 
 /// The listing passes through the leader and its log.
 const MAX_OBJECT_COUNT: usize = 100_000;
+const VERSION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Runs the attempt on the calling thread.
 pub(crate) fn run_import_task(
@@ -138,9 +143,14 @@ impl ImportAttempt<'_> {
             inspection
                 .parts
                 .push(self.decode_object(object, MIN_BLOCK_BYTES, split)?);
-            if self.schema.columns.is_empty() && inspection.schema.is_none() {
+            if self.schema.columns.is_empty() {
                 // Only a failed read fails the task.
-                let infer = |input: &Input| Ok(input.infer_schema(&self.schema.key).transpose());
+                let infer = |input: &Input| {
+                    Ok(match inspection.schema.take() {
+                        None => input.infer_schema(&self.schema.key).transpose(),
+                        Some(schema) => Some(schema.and_then(|it| input.choose_schema(&it))),
+                    })
+                };
                 inspection.schema = self.decode_object(object, MIB, infer)?;
             }
             if self.schema.columns.iter().any(|column| column.can_widen)
@@ -151,7 +161,25 @@ impl ImportAttempt<'_> {
                 *schema = self.decode_object(object, MIB, |input| input.choose_schema(schema))?;
             }
         }
+        if let Some(Ok(widened)) = &inspection.schema
+            && !list_unchecked_date_columns(&self.schema, widened).is_empty()
+        {
+            self.check_table_dates(widened)?;
+        }
         Ok(inspection)
+    }
+
+    /// Fails if the table's latest version has a date that its column in `widened` does not hold.
+    fn check_table_dates(&self, widened: &Schema) -> Result<()> {
+        let version = self.files.block_on(async {
+            let tables = TableReader::new(self.files.store.clone());
+            tables
+                .resolve_version(&self.lease.scope.table, ReadTarget::Strong, VERSION_TIMEOUT)
+                .await
+        })?;
+        let (manifest, files) = (version.manifest(), FragmentFiles(&self.files));
+        let rows = files.create_reader(manifest.schema.clone());
+        check_stored_dates(&manifest.schema, widened, &manifest.fragments, &rows)
     }
 
     /// Returns the fragments that hold the rows of `parts`, in order.
@@ -168,6 +196,7 @@ impl ImportAttempt<'_> {
         let mut writer = FragmentWriter::new(self.lease, &self.files, &self.schema, fragment_bytes);
         for (object, part) in parts {
             self.decode_object(object, block_bytes, |input| {
+                let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
                 for batch in input.read_part(part, &self.schema)? {
                     writer.write_batch(&batch?)?;
                 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use stagedex_cache::CacheOptions;
+use stagedex_core::{Error, ErrorKind};
+use stagedex_rows::DecoderDemand;
 
 /// The memory outside the cache, unless `--memory-limit` is below twice or above nine times this.
 const USUAL_WORKING_BYTES: u64 = 1 << 30;
@@ -63,8 +65,13 @@ impl MemoryPlan {
         }
     }
 
-    /// Starts a thread that keeps freed memory from filling the limit. It ends with the process.
+    /// Refuses inputs whose pages exceed the limit, and starts a thread that keeps freed memory from
+    /// filling it. The thread ends with the process.
     pub fn watch_resident_size(&self) {
+        let (limit_bytes, budgets) = (self.get_limit_bytes(), self.divide_working_memory());
+        stagedex_rows::limit_decoder_memory(move |demand| {
+            check_decoder_memory(demand, limit_bytes, budgets.write_bytes / 2)
+        });
         let max_resident_bytes = self.cache.memory_bytes + self.working_bytes / 2;
         std::thread::spawn(move || {
             loop {
@@ -73,6 +80,37 @@ impl MemoryPlan {
             }
         });
     }
+}
+
+/// The budget of writes covers a decoder of up to `reserved_bytes`. A larger one may use whatever memory
+/// is free, apart from as much as it adds, up to `reserved_bytes`, for the encoder of those rows.
+fn check_decoder_memory(
+    demand: DecoderDemand,
+    limit_bytes: u64,
+    reserved_bytes: u64,
+) -> stagedex_core::Result<()> {
+    let max_bytes =
+        limit_bytes.saturating_sub(demand.pending_bytes + reserved_bytes.min(demand.pending_bytes));
+    if demand.total_bytes <= reserved_bytes
+        || stagedex_worker::measure_allocated_bytes(max_bytes).unwrap_or(0) < max_bytes
+    {
+        return Ok(());
+    }
+    let (kind, remedy) = if demand.total_bytes + reserved_bytes + PROCESS_BYTES > limit_bytes {
+        (ErrorKind::TooLarge, "raise that limit")
+    } else {
+        (
+            ErrorKind::Overloaded,
+            "repeat the request later, raise that limit",
+        )
+    };
+    let message = format!(
+        "decoding it takes {} at once, which this node does not have free within its --memory-limit \
+         of {}; {remedy}, or write the file with smaller pages or batches, or fewer row groups",
+        ByteSize(demand.total_bytes),
+        ByteSize(limit_bytes)
+    );
+    Err(Error::new(kind, message))
 }
 
 fn parse_memory_limit(text: &str) -> Result<ByteSize> {
