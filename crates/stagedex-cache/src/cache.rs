@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_core::{Cancellation, FileRef, FileSource, Result, copy_aligned};
@@ -114,8 +115,7 @@ impl Cache {
     /// `None` if pins leave no room for it.
     pub fn pin_content(&self, file: &FileRef, content: Bytes) -> Option<Pin> {
         let (length, memory) = (file.content_length, &self.0.memory);
-        drop(memory.reserve_bytes(length));
-        if !memory.has_room(length) {
+        if !self.make_room(length) {
             return None;
         }
         let is_in_memory = |content: &_| matches!(content, LoadedContent::Memory(_));
@@ -129,6 +129,20 @@ impl Cache {
             entries: vec![extent.entry],
             is_retained: false,
         })
+    }
+
+    /// Evicts unpinned content until `size_bytes` are free. Returns whether they are.
+    pub fn make_room(&self, size_bytes: u64) -> bool {
+        drop(self.0.memory.reserve_bytes(size_bytes));
+        self.0.memory.has_room(size_bytes)
+    }
+
+    /// Returns for how long the oldest running write of the local disk has lasted.
+    pub fn measure_disk_stall(&self) -> Duration {
+        self.0
+            .disk
+            .as_deref()
+            .map_or(Duration::ZERO, Disk::measure_stall)
     }
 
     /// Creates the object of `key`, unless it is cached.

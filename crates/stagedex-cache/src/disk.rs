@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Weak;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -44,6 +45,8 @@ pub(crate) struct Disk {
     /// Further files are opened for each read.
     max_descriptor_count: u64,
     state: Mutex<State>,
+    /// The start of each running write, the oldest first.
+    write_times: Mutex<Vec<Instant>>,
 }
 
 impl Disk {
@@ -53,6 +56,7 @@ impl Disk {
             capacity_bytes,
             max_descriptor_count: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4,
             state: Mutex::default(),
+            write_times: Mutex::default(),
         };
         disk.adopt_files().map_err(|error| {
             let directory = disk.directory.display();
@@ -63,6 +67,25 @@ impl Disk {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.state.lock().used_bytes
+    }
+
+    /// Runs `write`, which a faulty disk may block for any time.
+    pub fn track_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        let start_time = Instant::now();
+        self.write_times.lock().push(start_time);
+        let result = write();
+        let mut times = self.write_times.lock();
+        if let Some(index) = times.iter().position(|&time| time == start_time) {
+            times.remove(index);
+        }
+        result
+    }
+
+    pub fn measure_stall(&self) -> Duration {
+        self.write_times
+            .lock()
+            .first()
+            .map_or(Duration::ZERO, Instant::elapsed)
     }
 
     pub fn get_path(&self, key: u128) -> PathBuf {

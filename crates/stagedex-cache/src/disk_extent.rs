@@ -50,7 +50,10 @@ impl DiskExtent {
             file: None,
         };
         let convert_error = |error| Error::internal(format!("cannot write --cache-dir: {error}"));
-        let local_file = extent.open_file().map_err(convert_error)?;
+        let local_file = extent
+            .disk
+            .track_write(|| extent.open_file())
+            .map_err(convert_error)?;
         if local_file.metadata().map_err(convert_error)?.len() != stored_length {
             let (mut offset, mut pending) = (0, Vec::new());
             download(&mut |chunk| {
@@ -147,7 +150,8 @@ impl DiskExtent {
             stored.extend_from_slice(block);
             stored.extend(self.compute_checksum(offset, block));
         }
-        file.write_all_at(&stored, get_stored_offset(offset))
+        self.disk
+            .track_write(|| file.write_all_at(&stored, get_stored_offset(offset)))
     }
 
     /// The seed binds a block to its file and position.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -27,9 +28,14 @@ pub(crate) struct SearchBackend {
 }
 
 impl SearchBackend {
-    pub fn new(cache: Cache, pools: ThreadPools, scan_thread_count: usize) -> Self {
+    pub fn new(
+        cache: Cache,
+        pools: ThreadPools,
+        scan_thread_count: usize,
+        max_result_memory_bytes: u64,
+    ) -> Self {
         Self {
-            searcher: Searcher::new(cache.clone()),
+            searcher: Searcher::new(cache.clone()).with_result_memory(max_result_memory_bytes),
             cache,
             pools,
             scan_threads: Arc::new(Semaphore::new(scan_thread_count)),
@@ -130,6 +136,10 @@ impl Backend for SearchBackend {
 
     fn count_read_bytes(&self) -> u64 {
         self.cache.get_statistics().store_read_bytes
+    }
+
+    fn measure_disk_stall(&self) -> Duration {
+        self.cache.measure_disk_stall()
     }
 
     fn run_task(

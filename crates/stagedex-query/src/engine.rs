@@ -60,7 +60,12 @@ impl QueryEngine {
         let pools = ThreadPools::new(threads_per_core * thread_count)?;
         let max_scan_thread_count = options.query_memory_bytes / 4 / SCAN_THREAD_BYTES;
         let scan_thread_count = (thread_count - 1).min(max_scan_thread_count as usize);
-        let backend = Arc::new(SearchBackend::new(cache, pools, scan_thread_count));
+        let backend = Arc::new(SearchBackend::new(
+            cache,
+            pools,
+            scan_thread_count,
+            options.max_result_memory_bytes,
+        ));
         tokio::spawn(run_evictions(Arc::downgrade(&backend)));
         let reader = TableReader::new(store.clone());
         let tier = Tier::join(
@@ -259,7 +264,7 @@ impl QueryEngine {
             let (query, results) = &mut *state.lock();
             query.advance_query(std::mem::take(results))
         };
-        let mut task_cost = Cost::default();
+        let (mut task_cost, mut result_permit) = (Cost::default(), None);
         loop {
             let is_cheap = {
                 let (query, results) = &*state.lock();
@@ -286,6 +291,9 @@ impl QueryEngine {
                     shard_indexes,
                     cost,
                 } => {
+                    if result_permit.is_none() {
+                        result_permit = session.reserve_result_memory(cost.result_bytes).await?;
+                    }
                     task_cost = Cost {
                         cpu_time: cost.cpu_time,
                         memory_bytes: cost.memory_bytes,

@@ -17,6 +17,8 @@ pub struct QueryEngineOptions {
     pub query_memory_bytes: u64,
     /// The same for the buffers of running loads.
     pub load_memory_bytes: u64,
+    /// The most that the copies of one result may take outside the cache, if nothing else runs.
+    pub max_result_memory_bytes: u64,
     /// Nodes with the same directory in the store form one tier.
     pub tier_directory: String,
     /// The URL at which other processes reach this node.

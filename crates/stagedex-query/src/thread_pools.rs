@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use stagedex_core::{Cancellation, Error, ErrorKind, Result};
-use stagedex_tier::{JobClass, Permit};
+use stagedex_tier::{COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, Permit};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::load_cores::LoadCores;
+use crate::store_files::READ_CANCELLATION;
 
 /// A thread of normal priority gets nine tenths of a core that it shares with one of these.
 const BACKGROUND_NICENESS: i32 = 10;
-/// Admission and the loader keep the number of background jobs below this.
-const MAX_BACKGROUND_THREAD_COUNT: usize = 4096;
+/// For the background jobs that need no permit, such as the checks of attached files.
+const SPARE_THREAD_COUNT: usize = 32;
 /// A new thread must fault its heap in again, which delays its first jobs.
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -44,11 +45,13 @@ impl ThreadPool {
         )
     }
 
-    fn for_background(name: &str) -> Result<Self> {
+    /// A job that follows another at once finds that one's thread still busy, so only
+    /// `max_thread_count` keeps a stream of short jobs from starting a thread each.
+    fn for_background(name: &str, max_thread_count: usize) -> Result<Self> {
         Self::new(
             Builder::new_current_thread()
                 .thread_name(name)
-                .max_blocking_threads(MAX_BACKGROUND_THREAD_COUNT)
+                .max_blocking_threads(max_thread_count)
                 .on_thread_start(lower_thread_priority),
         )
     }
@@ -80,8 +83,11 @@ impl ThreadPools {
                     .max_blocking_threads(foreground_thread_count)
                     .thread_keep_alive(FOREGROUND_IDLE_TIMEOUT),
             )?,
-            background: ThreadPool::for_background("query-slow")?,
-            loads: ThreadPool::for_background("load")?,
+            background: ThreadPool::for_background(
+                "query-slow",
+                COLD_SLOT_COUNT + 2 * foreground_thread_count + SPARE_THREAD_COUNT,
+            )?,
+            loads: ThreadPool::for_background("load", MAX_RUNNING_LOAD_COUNT)?,
         })
     }
 
@@ -117,6 +123,7 @@ impl ThreadPools {
         let load_cores = self.load_cores.clone();
         spawn_job(&self.loads, Duration::MAX, move |cancellation| {
             load_cores.restrict_thread();
+            READ_CANCELLATION.set(Some(cancellation.clone()));
             work(cancellation)
         })
     }

@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use stagedex_core::{Error, ErrorKind, Result, RowAddress};
+use stagedex_core::{Result, RowAddress};
 use stagedex_text::estimate_text_cost;
 use stagedex_vector::{estimate_exact_nanoseconds, estimate_search_cost};
 
 use crate::describe::get_indexed_columns;
 use crate::local_segment::BUILD_MEMORY_BYTES;
 use crate::plan::{Plan, TextPlan, VectorPlan};
+use crate::result_limit::{MAX_COLUMN_BYTES, check_column_bytes};
 use crate::snapshot::{ShardView, Snapshot, sum_column_bytes};
 
-/// The largest decoded size of the columns of one response.
-const MAX_COLUMN_BYTES: u64 = 512 << 20;
 /// The most that a scan of fragments or of scalar parts reads at once.
 const SCAN_BUFFER_BYTES: u64 = 24 << 20;
 /// A search of index files that are not loaded reads up to about this much for each row of the shard,
@@ -40,6 +39,8 @@ pub struct Cost {
     pub memory_bytes: u64,
     /// The further memory of a task that reads the store.
     pub store_memory_bytes: u64,
+    /// The results of all shards together, those of later steps included.
+    pub result_bytes: u64,
 }
 
 impl Cost {
@@ -55,6 +56,7 @@ impl Cost {
             view.live_row_count.min(plan.candidate_count as u64),
             HIT_NANOSECONDS,
         );
+        cost.result_bytes = cost.memory_bytes * u64::from(snapshot.shard_count());
         // This bounds the deleted offsets, at one bit a row.
         cost.store_memory_bytes += view.fragments.row_count() / 8;
         cost.store_memory_bytes += SCAN_BUFFER_BYTES.min(
@@ -98,14 +100,7 @@ impl Cost {
                 column_bytes += bytes / u64::from(fragment.row_count) * group.len() as u64;
             }
         }
-        if column_bytes > MAX_COLUMN_BYTES {
-            let message = format!(
-                "the requested columns of {} rows hold about {column_bytes} bytes; the limit is \
-                 {MAX_COLUMN_BYTES}, so lower limit or request fewer columns",
-                addresses.len()
-            );
-            return Err(Error::new(ErrorKind::TooLarge, message));
-        }
+        check_column_bytes(column_bytes, addresses.len())?;
         let mut cost = Self::default();
         cost.add_columns((addresses.len() * columns.len()) as u64, column_bytes);
         Ok(cost)
@@ -167,6 +162,7 @@ impl Cost {
     }
 
     fn add_columns(&mut self, value_count: u64, column_bytes: u64) {
+        self.result_bytes += column_bytes;
         self.add_rows(value_count, POINT_READ_NANOSECONDS);
         self.add_nanoseconds((COLUMN_COPY_COUNT * column_bytes) as f64);
         self.memory_bytes += COLUMN_COPY_COUNT * column_bytes

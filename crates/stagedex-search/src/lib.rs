@@ -21,6 +21,7 @@ mod query;
 mod ranking;
 mod resource;
 mod resource_list;
+mod result_limit;
 mod routing;
 mod searcher;
 mod shard;

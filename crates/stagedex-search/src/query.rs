@@ -14,6 +14,7 @@ use crate::output::{EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summar
 use crate::plan::Plan;
 use crate::profile::{PlanProfile, QueryProfile, StepProfile};
 use crate::ranking::{Ranking, list_sorted_addresses};
+use crate::result_limit::{ResultLimit, check_column_bytes};
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
 use crate::task::{Operation, ShardOutput, ShardResult, ShardTask};
@@ -35,6 +36,7 @@ pub enum Step {
 
 pub struct Query {
     cache: Cache,
+    result_limit: ResultLimit,
     snapshot: Arc<Snapshot>,
     request: QueryRequest,
     format: OutputFormat,
@@ -50,6 +52,7 @@ pub struct Query {
 impl Query {
     pub(crate) fn new(
         cache: Cache,
+        result_limit: ResultLimit,
         snapshot: Arc<Snapshot>,
         request: QueryRequest,
         format: OutputFormat,
@@ -58,6 +61,7 @@ impl Query {
         Self {
             profile: (request.profile == Some(true)).then(|| (Vec::new(), Instant::now())),
             cache,
+            result_limit,
             snapshot,
             request,
             format,
@@ -168,6 +172,8 @@ impl Query {
     fn create_column_step(&mut self, plan: &Plan, hits: Vec<Hit>) -> Result<Step> {
         let addresses = list_sorted_addresses(self.hits.insert(hits));
         let cost = Cost::for_columns(&self.snapshot, &plan.columns, &addresses)?;
+        self.result_limit
+            .check_memory(self.format, cost.result_bytes)?;
         let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
         let shard_indexes: BTreeSet<_> = groups
             .filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()))
@@ -193,6 +199,9 @@ impl Query {
     }
 
     fn finish_query(&mut self, plan: &Plan, hits: &[Hit], parts: &[EncodedRows]) -> Result<Step> {
+        check_column_bytes(parts.iter().map(|part| part.column_bytes).sum(), hits.len())?;
+        let encoded_bytes = parts.iter().map(|part| part.content.len() as u64).sum();
+        self.result_limit.check_memory(self.format, encoded_bytes)?;
         self.encode_response(&ResponseRows {
             hits,
             value_field: plan.get_value_field(),

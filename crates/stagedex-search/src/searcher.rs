@@ -11,6 +11,7 @@ use crate::context::JobState;
 use crate::output::OutputFormat;
 use crate::query::Query;
 use crate::resource::Resource;
+use crate::result_limit::ResultLimit;
 use crate::snapshot::Snapshot;
 use crate::task::{Job, ShardResult, ShardTask};
 use crate::{resource_list, shard};
@@ -19,11 +20,26 @@ use crate::{resource_list, shard};
 #[derive(Clone)]
 pub struct Searcher {
     cache: Cache,
+    result_limit: ResultLimit,
 }
 
 impl Searcher {
     pub fn new(cache: Cache) -> Self {
-        Self { cache }
+        let result_limit = ResultLimit {
+            cache: cache.clone(),
+            memory_bytes: u64::MAX,
+        };
+        Self {
+            cache,
+            result_limit,
+        }
+    }
+
+    /// Refuses a result whose copies fit neither in `memory_bytes` nor in the cache's spare room.
+    #[must_use]
+    pub fn with_result_memory(mut self, memory_bytes: u64) -> Self {
+        self.result_limit.memory_bytes = memory_bytes;
+        self
     }
 
     /// Returns all that a warm query of the shard needs, in the order in which to start loading it.
@@ -54,7 +70,14 @@ impl Searcher {
         format: OutputFormat,
         staleness: Duration,
     ) -> Query {
-        Query::new(self.cache.clone(), snapshot, request, format, staleness)
+        Query::new(
+            self.cache.clone(),
+            self.result_limit.clone(),
+            snapshot,
+            request,
+            format,
+            staleness,
+        )
     }
 
     /// Runs `task` on the distinct shards `shard_indexes`. It may be repeated after any failure.
@@ -66,6 +89,13 @@ impl Searcher {
         job: &Job<'_>,
     ) -> Result<ShardResult> {
         let state = JobState::new(&self.cache, job.cancellation);
-        shard::run_task(snapshot, task, shard_indexes, job, &state)
+        shard::run_task(
+            snapshot,
+            task,
+            shard_indexes,
+            job,
+            &state,
+            &self.result_limit,
+        )
     }
 }

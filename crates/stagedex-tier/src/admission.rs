@@ -17,7 +17,7 @@ use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 use crate::metrics::{TierMetrics, create_labels};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
-const COLD_SLOT_COUNT: usize = 128;
+pub const COLD_SLOT_COUNT: usize = 128;
 /// A backlog that is younger than this, and drains within it, is never refused.
 const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
 const MIN_RATE_JOBS_PER_SLOT: usize = 8;
@@ -296,6 +296,8 @@ pub struct Admission {
     cheap: Arc<Queue>,
     cold: Arc<Queue>,
     expensive: Arc<Queue>,
+    /// Its permits are for the results that a query collects from other nodes.
+    results: Arc<Queue>,
 }
 
 impl Admission {
@@ -320,8 +322,13 @@ impl Admission {
         Self {
             thread_count,
             cheap: create_queue(JobClass::Cheap, slot_count, memory_bytes / 4),
-            cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT, memory_bytes / 8 * 3),
-            expensive: create_queue(JobClass::Expensive, slot_count.max(4), memory_bytes / 8 * 3),
+            cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT, memory_bytes / 16 * 5),
+            expensive: create_queue(
+                JobClass::Expensive,
+                slot_count.max(4),
+                memory_bytes / 16 * 5,
+            ),
+            results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 8),
         }
     }
 
@@ -335,6 +342,24 @@ impl Admission {
             state.measurement_time = now;
         }
         state.utilization
+    }
+
+    pub(crate) async fn reserve_result_memory(
+        &self,
+        table: &Arc<str>,
+        memory_bytes: u64,
+        deadline: Duration,
+    ) -> Result<Permit> {
+        let job = Job {
+            table: table.clone(),
+            cost: Cost {
+                memory_bytes,
+                ..Cost::default()
+            },
+            may_read_store: false,
+            arrival_time: self.results.environment.now(),
+        };
+        self.results.acquire_permit(job, deadline).await
     }
 
     /// Runs a job in the class that fits `cost`, and again in another if that was too optimistic.

@@ -84,7 +84,8 @@ impl Assigner {
             self.read_record(node).await?;
         }
 
-        let nodes = &self.record.nodes;
+        let mut nodes = self.record.nodes.clone();
+        nodes.retain(|&key| !node.peers.is_departing(key));
         let available_count = nodes
             .iter()
             .filter(|&&it| node.peers.is_available(it))
@@ -126,6 +127,7 @@ impl Assigner {
             }
             result => result,
         };
+        node.record_store_result(record.is_ok());
         let (version, record) = record?.map(|it| (it.version, it.value)).unzip();
         let now = node.environment().now();
         if version != self.version {
@@ -154,10 +156,11 @@ impl Assigner {
         let start_time = node.environment().now();
         self.read_time = None;
         let outcome = match &self.version {
-            Some(version) => store.update_record(&path, &next, version).await?,
-            None => store.create_record(&path, &next).await?,
+            Some(version) => store.update_record(&path, &next, version).await,
+            None => store.create_record(&path, &next).await,
         };
-        let WriteOutcome::Applied(version) = outcome else {
+        node.record_store_result(outcome.is_ok());
+        let WriteOutcome::Applied(version) = outcome? else {
             return Err(Error::unavailable("another node may hold the lease"));
         };
         (self.record, self.version) = (Arc::new(next), Some(version));
@@ -174,7 +177,7 @@ impl Assigner {
     ) -> Result<Option<Assignment>> {
         if self.listed_tables.is_none() {
             let names = match node.catalog.reader.list_tables().await {
-                Err(error) if !error.is_retryable() => {
+                Err(error) if !error.is_retryable() || node.is_store_healthy() => {
                     tracing::warn!(%error, "cannot list the tables; each loads at its first query");
                     Vec::new()
                 }
@@ -187,7 +190,12 @@ impl Assigner {
         let (Some(view), Some(names)) = (node.view.read().clone(), &mut self.listed_tables) else {
             return Ok(None);
         };
-        names.retain(|name| !view.tables.get(&**name).is_some_and(|it| it.is_resolved));
+        names.retain(|name| {
+            !view
+                .tables
+                .get(&**name)
+                .is_some_and(|it| view.has_read_table(it))
+        });
         if !names.is_empty() && self.record.writer != Some(view.own_key) {
             return Ok(None);
         }

@@ -1,6 +1,7 @@
 //! What the tier needs from the code that understands index files.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -90,6 +91,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the bytes that were read from the store so far, as evidence of progress.
     fn count_read_bytes(&self) -> u64;
+
+    /// Returns for how long the local disk has left a write unfinished.
+    fn measure_disk_stall(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Runs `task` as `permit`'s class allows, and holds `permit` until the work has ended.
     fn run_task(

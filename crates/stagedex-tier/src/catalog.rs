@@ -24,6 +24,8 @@ const MAX_VIEW_COUNT: usize = 16;
 const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// An announcement that its writer has not renewed for this long is withdrawn.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The revision of a pushed version that queries cannot use yet. Those of announcements are random.
+const PUSHED_REVISION: u64 = 0;
 
 pub(crate) type Resources<S> = Arc<[Resource<S>]>;
 
@@ -55,6 +57,8 @@ impl<B: Backend> View<B> {
 /// One table at one moment.
 pub(crate) struct TableViews<B: Backend> {
     pub is_resolved: bool,
+    /// For how long the node has followed the table.
+    pub follow_duration: Duration,
     /// `None` if the table does not exist, or is not resolved.
     pub committed: Option<Arc<View<B>>>,
     /// By the revision of the announcement.
@@ -103,6 +107,8 @@ struct Announcement<B: Backend> {
 struct State<B: Backend> {
     /// With the time at which it was first seen.
     latest: Option<(Duration, ObjectId, Arc<View<B>>)>,
+    /// The latest version in the last head that was read. A push can make `latest` newer.
+    confirmed: Option<Arc<View<B>>>,
     /// Other versions, with the time of their last use, the most recent first.
     views: VecDeque<(Duration, ObjectId, Arc<View<B>>)>,
     announcements: BTreeMap<TransactionId, Announcement<B>>,
@@ -123,6 +129,7 @@ pub(crate) struct Table<B: Backend> {
     backend: Arc<B>,
     environment: SharedEnvironment,
     changed: Arc<Notify>,
+    follow_time: Duration,
     state: Mutex<State<B>>,
 }
 
@@ -162,6 +169,11 @@ impl<B: Backend> Table<B> {
             state.views.push_front(entry);
         }
         view
+    }
+
+    fn confirm_version(&self, version: &VersionRecord, manifest: &Arc<Manifest>) {
+        let view = self.add_version(version, manifest);
+        self.state.lock().confirmed = Some(view);
     }
 
     pub fn record_query(&self) {
@@ -275,6 +287,7 @@ impl<B: Backend> Table<B> {
         let mut views = TableViews {
             attached_revisions: attached.map(|it| it.revision).collect(),
             is_resolved: state.activity.is_resolved,
+            follow_duration: self.environment.now() - self.follow_time,
             committed: state.latest.as_ref().map(|(.., view)| view.clone()),
             announced: BTreeMap::new(),
         };
@@ -283,6 +296,7 @@ impl<B: Backend> Table<B> {
             let key = (transaction, it.revision);
             (key, it.content.clone(), it.is_partial, it.preview.clone())
         }));
+        let confirmed = state.confirmed.clone().filter(|_| state.activity.is_stale);
         drop(state);
         let Some(base) = views.committed.as_ref().map(|view| &view.manifest) else {
             return views;
@@ -302,6 +316,13 @@ impl<B: Backend> Table<B> {
             }
             views.announced.insert(revision, view);
         }
+        // Without the store, queries stay on the confirmed version, so it must stay loaded.
+        if let Some(confirmed) = confirmed.filter(|view| view.manifest.version < base.version) {
+            let pushed = views.committed.replace(confirmed);
+            views
+                .announced
+                .extend(pushed.map(|view| (PUSHED_REVISION, view)));
+        }
         views
     }
 
@@ -310,6 +331,7 @@ impl<B: Backend> Table<B> {
         let mut state = self.state.lock();
         state.latest.take_if(|(time, ..)| *time <= start_time);
         state.views.clear();
+        state.confirmed = None;
         state.activity.is_resolved = true;
         self.changed.notify_waiters();
     }
@@ -326,7 +348,7 @@ impl<B: Backend> Table<B> {
         let read = reader.resolve_version(&self.name, ReadTarget::Bounded, MAX_HEALTHY_STALENESS);
         let is_stale = match read.await {
             Ok(lease) => {
-                self.add_version(lease.record(), lease.manifest());
+                self.confirm_version(lease.record(), lease.manifest());
                 lease.staleness() > MAX_HEALTHY_STALENESS
             }
             Err(error) if error.is_retryable() => true,
@@ -346,7 +368,7 @@ async fn run_follower<B: Backend>(table: Weak<Table<B>>, reader: TableReader, na
         let (environment, change) = (&table.environment, follower.wait_for_change());
         match environment.timeout(HEAD_CHECK_INTERVAL, change).await {
             Some(Some((version, manifest))) => {
-                table.add_version(&version, &manifest);
+                table.confirm_version(&version, &manifest);
                 table.state.lock().activity.is_stale = false;
             }
             Some(None) => table.record_absence(environment.now()),
@@ -415,8 +437,10 @@ impl<B: Backend> Catalog<B> {
             backend: self.backend.clone(),
             environment: self.environment.clone(),
             changed: self.changed.clone(),
+            follow_time: self.environment.now(),
             state: Mutex::new(State {
                 latest: None,
+                confirmed: None,
                 views: VecDeque::new(),
                 announcements: BTreeMap::new(),
                 activity: Activity {

@@ -12,8 +12,9 @@ use crate::peers::Peers;
 /// Ends a forwarded request that has no timeout, if its node stays unresponsive.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// `Internal` is also the error of a misconfigured node, such as one that the store denies.
 fn can_other_node_succeed(error: &Error) -> bool {
-    error.is_retryable() || error.kind == ErrorKind::NotCached
+    error.is_retryable() || matches!(error.kind, ErrorKind::NotCached | ErrorKind::Internal)
 }
 
 /// Returns the result of `attempt`, or of the future of `create_fallback`.
@@ -39,7 +40,9 @@ pub(crate) async fn run_with_fallback<T, F: Future<Output = Result<T>>>(
     };
     match select(attempt, std::pin::pin!(fallback)).await {
         Either::Left((Err(error), fallback)) if can_other_node_succeed(&error) => fallback.await,
-        Either::Right((Err(error), attempt)) if error.kind == ErrorKind::Unavailable => {
+        Either::Right((Err(error), attempt))
+            if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Internal) =>
+        {
             attempt.await.or(Err(error))
         }
         Either::Left((result, _)) | Either::Right((result, _)) => result,

@@ -54,10 +54,10 @@ impl Peers {
             .collect())
     }
 
-    /// Returns once `peer` has answered `request`, or is known to have exited.
+    /// Returns once `peer` has answered `request`, or another process has.
     async fn deliver_request(&self, peer: &Peer, request: &Request) {
         let environment = self.environment();
-        while !peer.has_left() && !peer.is_replaced() {
+        while !peer.is_replaced() {
             let attempt = peer.send_request::<()>(request, false);
             if environment.timeout(REQUEST_TIMEOUT, attempt).await == Some(Ok(())) {
                 return;

@@ -41,8 +41,9 @@ mod server;
 mod session;
 mod tier;
 
-pub use admission::{Admission, Cost, JobClass, Permit};
+pub use admission::{Admission, COLD_SLOT_COUNT, Cost, JobClass, Permit};
 pub use backend::{Backend, Placement, Resource, ResourceKind};
+pub use load_limit::MAX_RUNNING_LOAD_COUNT;
 pub use metrics::TierMetrics;
 pub use pacing::MAX_LOAD_STEP_BYTES;
 pub use peer::Transport;

@@ -6,6 +6,8 @@
 /// Without the reserved slots.
 const MAX_LOAD_COUNT: usize = 64;
 const MAX_RESERVED_UNIT_SIZE: usize = 8;
+/// With the reserved slots.
+pub const MAX_RUNNING_LOAD_COUNT: usize = MAX_LOAD_COUNT + 3 * MAX_RESERVED_UNIT_SIZE;
 /// Above this utilization by queries, loads get little more than the idle CPU time.
 const BUSY_UTILIZATION: f64 = 0.4;
 

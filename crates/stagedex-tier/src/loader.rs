@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -55,7 +57,8 @@ struct Entry<B: Backend> {
     /// Dropping it cancels the load.
     load: Option<RemoteHandle<()>>,
     loaded: Option<(Placement, B::Loaded)>,
-    failure: Option<(Error, Duration)>,
+    /// With the time at which the placement may be tried again.
+    failure: Option<(Error, Placement, Duration)>,
 }
 
 impl<B: Backend> Entry<B> {
@@ -77,11 +80,12 @@ impl<B: Backend> Entry<B> {
     }
 
     fn needs_load(&self, now: Duration) -> bool {
-        let failure_time = self.failure.as_ref().map(|(_, time)| *time);
         self.load.is_none()
             && self.placement.is_some()
             && self.placement != self.loaded.as_ref().map(|(placement, _)| *placement)
-            && failure_time.is_none_or(|time| now >= time + FAILURE_RETRY_DELAY)
+            && self.failure.as_ref().is_none_or(|&(_, placement, time)| {
+                now >= time || self.placement != Some(placement)
+            })
     }
 
     fn add_to_progress(&self, all_progress: &mut [DemandProgress]) {
@@ -98,7 +102,7 @@ impl<B: Backend> Entry<B> {
             } else {
                 progress.missing_bytes += self.count_bytes();
                 progress.is_search_resource_missing |= self.resource().kind != ResourceKind::Column;
-                if let Some((error, _)) = &self.failure
+                if let Some((error, ..)) = &self.failure
                     && matches!(error.kind, ErrorKind::DamagedFile { .. })
                     && !self.is_committed
                 {
@@ -244,6 +248,7 @@ pub(crate) struct Loader<B: Backend> {
     capacity: Capacity,
     /// The number of large loads for whose buffers the node has memory.
     buffer_count: usize,
+    is_store_healthy: AtomicBool,
     state: Mutex<State<B>>,
 }
 
@@ -260,6 +265,7 @@ impl<B: Backend> Loader<B> {
             environment,
             capacity,
             buffer_count,
+            is_store_healthy: AtomicBool::new(false),
             state: Mutex::new(State {
                 demands: Vec::new(),
                 progress: Vec::new(),
@@ -322,6 +328,11 @@ impl<B: Backend> Loader<B> {
         state.count_large_loads()
     }
 
+    /// Loads outlast an outage of the store. On a healthy store, they fail after their retries.
+    pub fn record_store_health(&self, is_healthy: bool) {
+        self.is_store_healthy.store(is_healthy, Relaxed);
+    }
+
     pub fn record_utilization(self: &Arc<Self>, utilization: f64) {
         let mut state = self.state.lock();
         state.utilization = utilization;
@@ -379,7 +390,10 @@ impl<B: Backend> Loader<B> {
             let Resource { id, source, .. } = &resources[index];
             let result = loop {
                 let result = backend.load_resource(source, placement).await;
-                if !result.as_ref().is_err_and(Error::is_retryable) {
+                let is_store_healthy = loader
+                    .upgrade()
+                    .is_some_and(|it| it.is_store_healthy.load(Relaxed));
+                if is_store_healthy || !result.as_ref().is_err_and(Error::is_retryable) {
                     break result;
                 }
                 environment.sleep(RETRY_DELAY).await;
@@ -417,7 +431,17 @@ impl<B: Backend> Loader<B> {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot load part of a shard");
-                entry.failure = Some((error, now));
+                if placement == Placement::Disk && error.kind == ErrorKind::Internal {
+                    // The disk may be unwritable. A plan prefers the last placement, if that has room.
+                    let footprint = Footprint::estimate(entry.resource(), Placement::Memory);
+                    entry.footprint = footprint.map(|footprint| (Placement::Memory, footprint));
+                }
+                let delay = if error.is_retryable() {
+                    RETRY_DELAY
+                } else {
+                    FAILURE_RETRY_DELAY
+                };
+                entry.failure = Some((error, placement, now + delay));
             }
         }
         if was_loading {

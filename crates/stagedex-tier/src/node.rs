@@ -24,6 +24,8 @@ use crate::protocol::NodeStatus;
 
 /// Events start a reconciliation at once. This interval covers what changes with time alone.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_millis(250);
+/// A read that keeps failing while the store answers others for this long is of a faulty object.
+pub(crate) const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(25);
 
 pub(crate) struct Node<B: Backend> {
     pub backend: Arc<B>,
@@ -40,6 +42,8 @@ pub(crate) struct Node<B: Backend> {
     /// The result of the last reconciliation.
     pub view: RwLock<Option<Arc<TierView<B>>>>,
     pub reconciled: Notify,
+    /// Since when every read and write of the assignment has succeeded.
+    pub store_recovery_time: Mutex<Option<Duration>>,
 }
 
 impl<B: Backend> Node<B> {
@@ -64,6 +68,16 @@ impl<B: Backend> Node<B> {
         }
     }
 
+    pub fn record_store_result(&self, is_success: bool) {
+        let mut time = self.store_recovery_time.lock();
+        *time = is_success.then(|| time.unwrap_or(self.environment().now()));
+    }
+
+    pub fn is_store_healthy(&self) -> bool {
+        let time = *self.store_recovery_time.lock();
+        time.is_some_and(|time| self.environment().now() >= time + MIN_HEALTHY_DURATION)
+    }
+
     pub fn get_assignment(&self) -> Arc<Assignment> {
         self.assignment.read().clone()
     }
@@ -85,11 +99,13 @@ impl<B: Backend> Node<B> {
         }
         let mut view = TierView {
             own_key: self.own_peer.key,
+            is_store_healthy: self.is_store_healthy(),
             tables: self.catalog.collect_views(&assignment),
             assignment,
             statuses,
         };
         ownership.update_evictable_shards(&view);
+        self.loader.record_store_health(view.is_store_healthy);
         self.loader.set_demands(ownership.list_demands(&view));
         let (progress, now) = (self.loader.get_progress(), self.environment().now());
         let served_shards = ownership.update_served_shards(&view, &progress, now);

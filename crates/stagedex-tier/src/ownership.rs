@@ -9,6 +9,7 @@ use crate::backend::Backend;
 use crate::catalog::TableViews;
 use crate::load_plan::{Demand, DemandKey};
 use crate::loader::{DemandProgress, UNLOAD_DELAY};
+use crate::node::MIN_HEALTHY_DURATION;
 use crate::peer::{Health, Peer};
 use crate::protocol::{NodeKey, NodeStatus, ShardKey, ShardState};
 
@@ -18,6 +19,7 @@ const MAX_SERVED_LAG: Duration = Duration::from_millis(200);
 /// What this node knows of the tier at one moment.
 pub(crate) struct TierView<B: Backend> {
     pub own_key: NodeKey,
+    pub is_store_healthy: bool,
     pub assignment: Arc<Assignment>,
     pub tables: BTreeMap<Arc<str>, TableViews<B>>,
     /// Of the nodes that are not down, this one included.
@@ -62,6 +64,12 @@ impl<B: Backend> TierView<B> {
             .then(|| first.iter().map(|&(_, status)| status).collect())
     }
 
+    /// Whether the first read of the table has succeeded, or keeps failing on a healthy store.
+    pub fn has_read_table(&self, views: &TableViews<B>) -> bool {
+        views.is_resolved
+            || (self.is_store_healthy && views.follow_duration >= MIN_HEALTHY_DURATION)
+    }
+
     /// Whether this node's share, and one replica of every assigned shard, has finished loading.
     pub fn is_ready(&self) -> bool {
         let is_shard_ready = |shard: ShardKey| match self.assignment.find_owners(&shard) {
@@ -75,9 +83,14 @@ impl<B: Backend> TierView<B> {
             && self.assignment.tables.iter().all(|table| {
                 let views = self.tables.get(&table.name);
                 views
-                    .filter(|views| views.is_resolved)
+                    .filter(|views| self.has_read_table(views))
                     .is_some_and(|views| {
-                        let shard_count = views.committed.as_ref().map_or(0, |it| it.shard_count);
+                        // During a first build, the shards are assigned only for the announcement.
+                        let view = views
+                            .committed
+                            .as_ref()
+                            .filter(|it| it.is_needed(table.is_queried));
+                        let shard_count = view.map_or(0, |it| it.shard_count);
                         iterate_shards(&table.name, shard_count).all(is_shard_ready)
                     })
             })

@@ -52,6 +52,8 @@ struct State {
     is_ping_pending: bool,
     /// Whether another process has answered at the node's URL.
     is_replaced: bool,
+    /// The result of the last probe since the last response.
+    is_vacant: bool,
     /// Moving averages, of pings and of cheap tasks.
     round_trip_time: Duration,
     task_latency: Duration,
@@ -120,7 +122,17 @@ impl Peer {
     /// See [`Transport::is_address_vacant`].
     pub async fn probe_vacancy(&self) -> bool {
         let probe = self.transport.is_address_vacant(&self.address.url);
-        self.environment.timeout(PROBE_TIMEOUT, probe).await == Some(true)
+        let is_vacant = self.environment.timeout(PROBE_TIMEOUT, probe).await == Some(true);
+        self.state.lock().is_vacant = is_vacant;
+        is_vacant
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.state.lock().is_vacant
+    }
+
+    pub fn has_connection_failed(&self) -> bool {
+        self.state.lock().has_connection_failed
     }
 
     /// Returns for how long the node has been suspected.
@@ -168,6 +180,7 @@ impl Peer {
         state.has_connection_failed = response.is_err();
         if response.is_ok() {
             (state.response_time, state.suspicion_time) = (now, None);
+            state.is_vacant = false;
         } else {
             state.suspicion_time.get_or_insert(now);
         }

@@ -3,7 +3,7 @@
 //! A node registers in the store when it starts. After that, nodes learn of each other and
 //! of failures over their connections, and the store is listed only rarely.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,8 +41,8 @@ pub struct Peers {
     pub(crate) metrics: TierMetrics,
     /// Notified when a node's status or health changes.
     pub(crate) changed: Notify,
-    /// When the last write of this node's record expires.
-    pub(crate) registration_deadline: Mutex<Duration>,
+    /// When the last write of this node's record expires. `None` once the node has deregistered.
+    pub(crate) registration_deadline: Mutex<Option<Duration>>,
     /// `None` if this process is no query node.
     own_address: Option<NodeAddress>,
     transport: Arc<dyn Transport>,
@@ -70,7 +70,7 @@ impl Peers {
             directory: directory.into(),
             metrics: TierMetrics::default(),
             changed: Notify::new(),
-            registration_deadline: Mutex::default(),
+            registration_deadline: Mutex::new(Some(Duration::ZERO)),
             own_address,
             transport,
             settings: Mutex::default(),
@@ -143,6 +143,26 @@ impl Peers {
     /// Like [`Self::list_live_peers`], with the nodes that count as dead but may only be cut off.
     pub(crate) fn list_known_peers(&self) -> Vec<Arc<Peer>> {
         self.peers.read().values().cloned().collect()
+    }
+
+    /// Returns the known nodes of which no process is live.
+    pub(crate) fn list_dead_keys(&self) -> BTreeSet<NodeKey> {
+        let mut keys = BTreeSet::from_iter(self.peers.read().values().map(|peer| peer.key));
+        for peer in self.list_live_peers() {
+            keys.remove(&peer.key);
+        }
+        keys
+    }
+
+    /// Whether the node is leaving or has just exited, rather than being cut off. A firewall that
+    /// refuses connections looks like an exit, so a refusal counts only for a lease timeout.
+    pub(crate) fn is_departing(&self, key: NodeKey) -> bool {
+        let lease_timeout = self.get_settings().lease_timeout;
+        let is_departing = |peer: &Arc<Peer>| {
+            let has_exited = peer.is_vacant() && peer.get_outage_duration() < lease_timeout;
+            peer.key == key && (peer.is_leaving() || has_exited)
+        };
+        !self.is_available(key) && self.peers.read().values().any(is_departing)
     }
 
     pub(crate) fn is_available(&self, key: NodeKey) -> bool {
@@ -253,6 +273,13 @@ async fn run_polls(peers: Arc<Peers>, peer: Arc<Peer>) {
             continue;
         }
         let outage_duration = peer.get_outage_duration();
+        if outage_duration < POLL_TIMEOUT
+            && peer.has_connection_failed()
+            && !peer.is_vacant()
+            && peer.probe_vacancy().await
+        {
+            peers.changed.notify_waiters();
+        }
         if deletion.is_none() && outage_duration >= peers.get_settings().lease_timeout {
             tracing::info!(url = address.url, "a query node is dead");
             let (shared_peers, peer) = (peers.clone(), peer.clone());

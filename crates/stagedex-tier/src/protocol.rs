@@ -165,6 +165,8 @@ pub(crate) struct Progress {
     pub is_stale: bool,
     /// For how long loads have been running without any increase of `loaded_bytes`.
     pub stall_duration: Duration,
+    /// For how long the local disk has left a write unfinished.
+    pub disk_stall_duration: Duration,
     /// Whether `auto_index` has announced a change of the table, which is queried.
     pub is_merging: bool,
 }

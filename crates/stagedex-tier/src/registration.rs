@@ -35,7 +35,7 @@ pub(crate) struct NodeRecord {
 impl Peers {
     /// Whether every other process can still find this node in the store.
     pub fn is_registered(&self) -> bool {
-        self.environment().now() < *self.registration_deadline.lock()
+        Some(self.environment().now()) < *self.registration_deadline.lock()
     }
 
     /// Its validity outlasts the leases that the node can take before its next renewal.
@@ -56,11 +56,18 @@ impl Peers {
         let store = self.store.with_min_attempt_timeout(RENEWAL_ATTEMPT_TIMEOUT);
         let start_time = self.environment().now();
         store.put_record(&path, record).await?;
-        *self.registration_deadline.lock() = start_time.saturating_add(record.validity);
+        if let Some(deadline) = &mut *self.registration_deadline.lock() {
+            *deadline = start_time.saturating_add(record.validity);
+        }
         Ok(())
     }
 
-    pub(crate) async fn delete_record(&self, address: &NodeAddress) -> Result<()> {
+    pub(crate) async fn delete_own_record(&self, address: &NodeAddress) -> Result<()> {
+        *self.registration_deadline.lock() = None;
+        self.delete_record(address).await
+    }
+
+    async fn delete_record(&self, address: &NodeAddress) -> Result<()> {
         let path = self.get_record_path(address.instance_id);
         self.store.delete(&[path]).await
     }
@@ -89,8 +96,16 @@ impl Peers {
         if record.has_loopback_url && peer.probe_vacancy().await {
             return Ok(Duration::ZERO);
         }
-        let now = self.store.get_store_time(&path).await?;
-        let object = self.store.get_object_info(&path).await?;
+        // Timestamps have no checksum, so two readings must show the expiry.
+        match self.measure_validity(&path, &record).await? {
+            Duration::ZERO => self.measure_validity(&path, &record).await,
+            duration => Ok(duration),
+        }
+    }
+
+    async fn measure_validity(&self, path: &str, record: &NodeRecord) -> Result<Duration> {
+        let now = self.store.get_store_time(path).await?;
+        let object = self.store.get_object_info(path).await?;
         Ok(object.map_or(Duration::ZERO, |object| {
             let write_time = object.modified_time + STORE_CLOCK_RESOLUTION;
             write_time

@@ -133,8 +133,20 @@ impl<B: Backend> Node<B> {
         };
         let choose_owner = || {
             let assignment = self.get_assignment();
-            let owners = assignment.find_owners(shard).filter(|_| !was_forced)?;
-            choose(&|candidate| owners.contains(&candidate.peer.key).then_some(Route::Owner))
+            let owners = assignment.find_owners(shard);
+            // A node without the store may still serve a version whose layout the others have dropped.
+            let is_stale = || {
+                self.catalog
+                    .find_table(&shard.table)
+                    .is_some_and(|it| it.is_stale())
+            };
+            let is_owner = |key| match owners {
+                Some(owners) => owners.contains(&key),
+                None => key != self.own_peer.key && is_stale(),
+            };
+            choose(&|candidate| {
+                (!was_forced && is_owner(candidate.peer.key)).then_some(Route::Owner)
+            })
         };
         let choose_local = || {
             let (peer, route) = (self.own_peer.clone(), Route::Local);

@@ -125,6 +125,7 @@ impl<B: Backend> Node<B> {
             loaded_bytes: self.loader.count_loaded_bytes(),
             utilization: self.admission.measure_utilization(),
             is_stale: table.is_stale(),
+            disk_stall_duration: self.backend.measure_disk_stall(),
             stall_duration: self.loader.measure_stall_duration(),
             is_merging: table.is_merging_under_queries(),
         }))

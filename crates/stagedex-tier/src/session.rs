@@ -14,6 +14,7 @@ use crate::backend::Backend;
 use crate::catalog::{Table, View};
 use crate::failover::run_with_fallback;
 use crate::node::Node;
+use crate::ownership::iterate_shards;
 use crate::peer::{Health, Peer};
 use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
 use crate::routing::{Attempt, Route};
@@ -22,6 +23,8 @@ use crate::routing::{Attempt, Route};
 const FAILOVER_TIMEOUT_DIVISOR: u32 = 4;
 /// The result of a task with more memory than this could delay others on a shared connection.
 const MAX_SMALL_TASK_BYTES: u64 = 8 << 20;
+/// Smaller results are not reserved, so that cheap queries never wait behind large ones.
+const MIN_RESERVED_RESULT_BYTES: u64 = 1 << 20;
 
 /// One query's use of the tier, on one version.
 pub struct Session<B: Backend> {
@@ -68,6 +71,22 @@ impl<B: Backend> Session<B> {
         let (admission, table) = (&self.node.admission, &self.table.name);
         let job = admission.run_job(table, cost, self.deadline, || true, run);
         job.await
+    }
+
+    /// Waits for room for `result_bytes`, if other nodes may send them. Those answer at once, while
+    /// the query's jobs on this node are still queued. Hold the result until the query ends.
+    pub async fn reserve_result_memory(&self, result_bytes: u64) -> Result<Option<Permit>> {
+        let is_local = || {
+            let status = self.node.get_status();
+            iterate_shards(&self.table.name, self.view.shard_count)
+                .all(|shard| status.served_shards.get(&shard) == Some(&ShardState::Loaded))
+        };
+        if result_bytes < MIN_RESERVED_RESULT_BYTES || is_local() {
+            return Ok(None);
+        }
+        let (admission, table) = (&self.node.admission, &self.table.name);
+        let permit = admission.reserve_result_memory(table, result_bytes, self.deadline);
+        permit.await.map(Some)
     }
 
     /// Returns results that together cover each of `shard_indexes` once. `cost` is that of one shard.

@@ -148,7 +148,7 @@ impl<B: Backend> Tier<B> {
             tracing::warn!("leaving before other nodes have loaded this node's shards");
         }
         // If this fails, the other nodes delete the record once it has expired.
-        let deletion = node.peers.delete_record(&node.own_peer.address);
+        let deletion = node.peers.delete_own_record(&node.own_peer.address);
         environment.timeout(DEREGISTRATION_TIMEOUT, deletion).await;
     }
 }
@@ -197,6 +197,7 @@ fn create_node<B: Backend>(
         assignment: RwLock::default(),
         view: RwLock::default(),
         reconciled: Notify::new(),
+        store_recovery_time: Mutex::default(),
     };
     node.update_status(|status| status.capacity = capacity);
     node

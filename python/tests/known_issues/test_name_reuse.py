@@ -1,7 +1,10 @@
 """A table is dropped, and another is created with its name."""
 
+import itertools
 import signal
 import time
+
+import pytest
 
 from .harness import TABLE, poll_until, wait_for
 
@@ -68,16 +71,20 @@ def test_cleanup_does_not_restart_the_wait_for_a_dropped_name(testbed):
     assert response.status == 201, response
 
 
+def cut_off_node(node):
+    node.store_proxy.refuse_requests()
+    node.peer_proxy.block_all_processes()
+    # The proxy closes its open connections at its next poll.
+    time.sleep(0.5)
+
+
 def start_cut_off_node(testbed):
     """Return a node that serves one row for 15 s more, and that only clients reach."""
     coordinator = testbed.start_coordinator("--lease-timeout=2s", "--pin-ttl=30s")
     coordinator.create_table([{"id": 1}])
     node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True)
     coordinator.send_query(consistency="strong").require_success()
-    node.store_proxy.refuse_requests()
-    node.peer_proxy.block_all_processes()
-    # The proxy closes its open connections at its next poll.
-    time.sleep(0.5)
+    cut_off_node(node)
     return node
 
 
@@ -113,4 +120,45 @@ def test_creation_that_arrives_before_the_drop_waits_for_a_cut_off_node(testbed)
         wait_for("a read of the head", has_arrived.is_set)
         drop_table(leader, "drop-1")
     creation.result().require_success()
+    assert_dropped_rows_are_not_served(node)
+
+
+def test_dropped_table_is_not_served_by_a_node_that_is_cut_off_while_it_leaves(testbed):
+    coordinator = testbed.start_coordinator("--pin-ttl=20s")
+    coordinator.create_table([{"id": 1}])
+    node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True)
+    coordinator.send_query(consistency="strong").require_success()
+    # The handover lasts 20 s, because the other node cannot load the table.
+    proxy = testbed.create_proxy(testbed.store)
+    proxy.delay_requests(60, "GET", "/files/")
+    testbed.start_query_node(store_proxy=proxy, must_be_ready=False)
+
+    def count_nodes():
+        return len(coordinator.get_body("/v1/cluster")["query_nodes"])
+
+    wait_for("two nodes", lambda: count_nodes() == 2)
+    node.child.send_signal(signal.SIGTERM)
+    wait_for("one node that stays", lambda: count_nodes() == 1)
+    cut_off_node(node)
+    drop_table(coordinator, "drop-1")
+    create_empty_table(coordinator).require_success()
+    response = node.send_query(timeout_ms=3000)
+    assert response.status != 200, response
+
+
+@pytest.mark.parametrize("key", [f"/heads/{TABLE}", "/nodes/"])
+def test_one_damaged_timestamp_does_not_end_the_wait_for_a_cut_off_node(testbed, key):
+    node = start_cut_off_node(testbed)
+    standby = testbed.start_coordinator("--lease-timeout=60s", store_proxy=True)
+    drop_table(standby, "drop-1")
+    indexes = itertools.count()
+
+    def backdate_object(request):
+        reply = request.forward()
+        if next(indexes) == 0:
+            reply.headers["last-modified"] = "Mon, 01 Jan 2001 00:00:00 GMT"
+        return reply
+
+    standby.store_proxy.intercept_requests("HEAD", key, backdate_object)
+    create_empty_table(standby).require_success()
     assert_dropped_rows_are_not_served(node)

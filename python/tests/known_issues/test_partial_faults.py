@@ -61,7 +61,6 @@ def test_standby_replaces_a_leader_that_lost_one_store_endpoint(testbed):
         assert node.send_post("append", [{"id": key}]).status == 200
 
 
-@mark_known_issue("H22: each commit waits three lease timeouts for an assignment")
 def test_append_waits_at_most_a_lease_timeout_while_two_query_nodes_are_partitioned(testbed):
     testbed.start_coordinator(LEASE_FLAG)
     testbed.start_worker()
@@ -73,7 +72,6 @@ def test_append_waits_at_most_a_lease_timeout_while_two_query_nodes_are_partitio
     assert max(run_concurrently(measure_append_seconds, nodes)) < 2 * LEASE_TIMEOUT
 
 
-@mark_known_issue("H23: each commit starts its own interval for the detection of a stalled owner")
 def test_appends_skip_an_owner_whose_cache_disk_has_hung_for_a_lease_timeout(testbed):
     library_path, flag_path = testbed.directory / "hanging_disk.so", testbed.directory / "hang"
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]

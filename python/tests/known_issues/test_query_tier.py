@@ -97,7 +97,14 @@ def test_appends_during_a_rebuild_leave_room_for_two_thirds_of_the_query_rate(te
     assert measure_cpu_seconds() <= 1.5 * idle_seconds
 
 
-@mark_known_issue("H5: a pushed manifest unloads the version that a node still serves")
+def wait_until_loaded(node):
+    def is_loaded():
+        loaded, loading = (node.sum_metric("share_bytes", it) for it in ('"loaded"', '"loading"'))
+        return loaded > 0 and loading == 0
+
+    wait_for("the node's share to load", is_loaded)
+
+
 def test_node_without_the_store_serves_its_version_during_a_rebuild(testbed):
     testbed.start_coordinator()
     testbed.start_worker()
@@ -106,6 +113,7 @@ def test_node_without_the_store_serves_its_version_during_a_rebuild(testbed):
     table.delete("id >= 80000")
     node.send_query(consistency="strong").require_success()
     time.sleep(3)
+    wait_until_loaded(node)
     node.store_proxy.refuse_requests()
     table.rebuild_indexes()
     for vector in create_vectors(60, 32).to_pylist():
@@ -114,12 +122,33 @@ def test_node_without_the_store_serves_its_version_during_a_rebuild(testbed):
         time.sleep(0.5)
 
 
-@mark_known_issue("H5: queries that wait for the store fill the budget of request bodies")
+def test_node_without_the_store_serves_its_version_after_a_change_of_the_shard_count(testbed):
+    node = testbed.start_cluster()
+    cut_off_node = testbed.start_query_node(
+        f"--cache-dir={testbed.directory}/cache", store_proxy=True
+    )
+    table = node.create_table()
+    for first_key in range(0, 100_000, 50_000):
+        table.add(create_products(first_key, 50_000))
+    table.create_index(INDEXES[1]).wait()
+    cut_off_node.send_query(consistency="strong").require_success()
+    time.sleep(3)
+    wait_until_loaded(cut_off_node)
+    cut_off_node.store_proxy.refuse_requests()
+    table.rebuild_indexes(shard_count=2).wait()
+    # The old shard is unloaded 10 s after the commit.
+    time.sleep(15)
+    response = cut_off_node.send_query(phrase="word5 item5", columns=["title"])
+    assert response.status == 200, response
+    assert [row["title"] for row in response.body["rows"]] == ["word5 item5"]
+
+
 def test_waiting_strong_queries_leave_room_for_bounded_ones(testbed):
     node = testbed.start_cluster(store_proxy=True)
     vector = create_vectors(1, 768)[0].as_py()
     node.create_table(create_products(0, 500, 768), INDEXES[0]).search(vector).execute()
     time.sleep(1)
+    wait_until_loaded(node)
     node.store_proxy.refuse_requests()
     with contextlib.ExitStack() as stack:
         for _ in range(2000):
@@ -135,13 +164,14 @@ def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):
         node.create_table(create_products(0, 2), INDEXES[1], name=name).search("word1").execute()
     resource.prlimit(node.child.pid, resource.RLIMIT_NOFILE, (1024, 1024))
     time.sleep(2)
+    wait_until_loaded(node)
     testbed.store.pause()
     for _ in range(48):
-        assert node.send_post("query", {"text": "word1"}, timeout=2).status == 200
+        assert psutil.Process(node.child.pid).num_fds() < 900
+        assert node.send_query(text="word1").status == 200
         time.sleep(0.25)
 
 
-@mark_known_issue("H6: readiness requires the unindexed version of a table in its first build")
 def test_restarted_node_becomes_ready_during_the_first_build_of_a_table(testbed):
     coordinator = testbed.start_coordinator()
     worker = testbed.start_worker(thread_count=1, store_proxy=True)
@@ -157,18 +187,17 @@ def test_restarted_node_becomes_ready_during_the_first_build_of_a_table(testbed)
     assert is_ready
 
 
-@mark_known_issue("H6: a load that gets 500 is retried without limit, and counts as running")
-def test_node_becomes_ready_although_one_object_is_unreadable(testbed):
+@pytest.mark.parametrize("kind", ["manifest", "index"])
+def test_node_becomes_ready_although_one_object_is_unreadable(testbed, kind):
     coordinator = testbed.start_coordinator()
     testbed.start_worker()
     table = coordinator.create_table(create_products(0, 10), INDEXES[1])
-    proxy, path = testbed.create_proxy(testbed.store), list_paths(table, "manifest")[0]
+    proxy, path = testbed.create_proxy(testbed.store), list_paths(table, kind)[0]
     proxy.intercept_requests("GET", path, lambda _: create_store_error(500, "InternalError"))
     node = testbed.start_query_node(store_proxy=proxy, must_be_ready=False)
-    assert poll_until(node.is_ready, HANG_TIMEOUT)
+    assert poll_until(node.is_ready, 2 * HANG_TIMEOUT)
 
 
-@mark_known_issue("H11: a coordinator fails over only after a retryable error")
 def test_coordinator_fails_over_from_a_node_that_the_store_denies(testbed):
     nodes = [testbed.start_cluster(store_proxy=True), testbed.start_query_node()]
     testbed.coordinator.create_table([{"id": 1}])
@@ -183,7 +212,6 @@ def test_coordinator_fails_over_from_a_node_that_the_store_denies(testbed):
         time.sleep(0.1)
 
 
-@mark_known_issue("H11: the loss of most nodes counts as a partition for two lease timeouts")
 def test_append_waits_at_most_a_lease_timeout_after_the_loss_of_most_nodes(testbed, node):
     lost_nodes = [testbed.start_query_node() for _ in range(2)]
     table = testbed.coordinator.create_table()
@@ -207,10 +235,10 @@ def test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach(testbe
     node.peer_proxy.block_process(partitioned)
     time.sleep(6)
     coordinator = testbed.start_coordinator("--lease-timeout=2s")
-    assert coordinator.send_query(timeout_ms=3000).status == 200
+    # A coordinator that finds no node fails at once.
+    assert coordinator.send_query().status == 200
 
 
-@mark_known_issue("H11: a load that cannot write to --cache-dir never falls back to memory")
 def test_node_without_its_cache_directory_serves_from_memory(testbed):
     testbed.start_coordinator()
     testbed.start_worker()
@@ -230,12 +258,11 @@ def test_node_without_its_cache_directory_serves_from_memory(testbed):
 def test_query_with_min_version_ends_at_its_timeout(testbed):
     node = testbed.start_cluster(store_proxy=True)
     node.create_table([{"id": 1}]).search().execute()
-    node.store_proxy.delay_requests(2.5)
-    query = {"consistency": "strong", "min_version": 99, "timeout_ms": 3000}
-    assert node.send_post("query", query, timeout=4.5).status == 503
+    node.store_proxy.delay_requests(8)
+    query = {"consistency": "strong", "min_version": 99, "timeout_ms": 10_000}
+    assert node.send_post("query", query, timeout=15).status == 503
 
 
-@mark_known_issue("H19: LIKE checks for cancellation only between values")
 def test_like_on_a_long_value_stops_at_the_timeout(node):
     node.create_table(pa.table({"id": [1], "body": ["abc" * (5 << 20)]}))
     node.send_query(filter="body ILIKE '" + "%a__" * 250 + "_#_'", timeout_ms=2000)

@@ -180,6 +180,7 @@ pub fn create_options(cache_bytes: u64) -> QueryEngineOptions {
         file_store: None,
         query_memory_bytes: 1 << 30,
         load_memory_bytes: 1 << 30,
+        max_result_memory_bytes: u64::MAX,
         tier_directory: format!("tier-{}", rand::random::<u64>()),
         has_loopback_url: true,
         advertised_url: "node".into(),

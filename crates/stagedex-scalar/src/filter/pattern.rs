@@ -15,6 +15,10 @@ const MAX_PATTERN_BYTES: usize = 1024;
 const BYTES_PER_CHECK: usize = 64 << 10;
 /// Starting a match costs about as much as matching this many bytes.
 const MATCH_OVERHEAD_BYTES: usize = 32;
+/// A match can take a step for each byte and token. Above this many steps, it runs in windows.
+const MAX_UNCHECKED_STEP_COUNT: usize = 32 << 20;
+const WINDOW_BYTES: usize = MAX_UNCHECKED_STEP_COUNT / MAX_PATTERN_BYTES;
+const MAX_CHARACTER_BYTES: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Pattern {
@@ -91,7 +95,13 @@ impl Pattern {
         let (mut matches, mut unchecked_bytes) = (BooleanBufferBuilder::new(count), 0);
         for index in 0..count {
             let text = get_text(index)?;
-            matches.append(text.is_some_and(|text| regex.is_match(text) != self.is_negated));
+            let is_match = match text {
+                Some(text) if text.len() * self.tokens.len() > MAX_UNCHECKED_STEP_COUNT => {
+                    Some(self.match_long_text(text, check_cancellation)?)
+                }
+                text => text.map(|text| regex.is_match(text)),
+            };
+            matches.append(is_match == Some(!self.is_negated));
             unchecked_bytes += text.map_or(0, |text| text.len() + MATCH_OVERHEAD_BYTES);
             if unchecked_bytes >= BYTES_PER_CHECK {
                 unchecked_bytes = 0;
@@ -99,6 +109,42 @@ impl Pattern {
             }
         }
         Ok(matches.finish())
+    }
+
+    /// The parts between `%` have fixed lengths in characters, so the earliest match of each one leaves
+    /// the most room for the later ones.
+    fn match_long_text(
+        &self,
+        mut text: &[u8],
+        check_cancellation: CheckCancellation<'_>,
+    ) -> Result<bool> {
+        let parts = Vec::from_iter(self.tokens.split(|token| *token == Token::AnyText));
+        let [first, inner_parts @ .., last] = &parts[..] else {
+            return Ok(self.compile_regex()?.is_match(text));
+        };
+        let Some(prefix) = self.compile_tokens(first, ["^", ""])?.find(text) else {
+            return Ok(false);
+        };
+        text = &text[prefix.end()..];
+        for part in inner_parts {
+            let regex = self.compile_tokens(part, ["", ""])?;
+            loop {
+                check_cancellation()?;
+                let end = text
+                    .len()
+                    .min(WINDOW_BYTES + MAX_CHARACTER_BYTES * part.len());
+                if let Some(found) = regex.find(&text[..end]) {
+                    text = &text[found.end()..];
+                    break;
+                }
+                if end == text.len() {
+                    return Ok(false);
+                }
+                text = &text[WINDOW_BYTES..];
+            }
+        }
+        let suffix = &text[text.len().saturating_sub(MAX_CHARACTER_BYTES * last.len())..];
+        Ok(self.compile_tokens(last, ["", "$"])?.is_match(suffix))
     }
 
     fn compile_regex(&self) -> Result<Regex> {
@@ -110,6 +156,10 @@ impl Pattern {
         while let [rest @ .., Token::AnyText] = tokens {
             (tokens, anchors[1]) = (rest, "");
         }
+        self.compile_tokens(tokens, anchors)
+    }
+
+    fn compile_tokens(&self, tokens: &[Token], anchors: [&str; 2]) -> Result<Regex> {
         let pieces = tokens.iter().map(|token| match token {
             Token::AnyText => ".*".into(),
             Token::AnyCharacter => ".".into(),
@@ -121,5 +171,47 @@ impl Pattern {
             .dfa_size_limit(Self::CACHE_BYTES)
             .build()
             .map_err(|error| Error::invalid_input(format!("invalid LIKE pattern: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_match_the_same_texts_as_one_expression() {
+        let patterns = [
+            "",
+            "%",
+            "x%",
+            "é%",
+            "%b",
+            "%x",
+            "%a_b%",
+            "%é𝄞B%",
+            "%A%a%",
+            "%b%a%",
+            "%a%%b",
+            "_%é_b",
+            "%éb%",
+            "%𝄞%𝄞b",
+            "é%é%é_b%x",
+        ];
+        let mut match_count = 0;
+        for offset in [0].into_iter().chain(WINDOW_BYTES - 9..WINDOW_BYTES + 3) {
+            for suffix in ["", "x", &"é".repeat(WINDOW_BYTES)] {
+                let text = format!("é{}aé𝄞b{suffix}", "x".repeat(offset));
+                for (source, ignores_case) in
+                    patterns.iter().flat_map(|it| [(it, false), (it, true)])
+                {
+                    let pattern = Pattern::new((*source).into(), ignores_case, false).unwrap();
+                    let expected = pattern.compile_regex().unwrap().is_match(text.as_bytes());
+                    let actual = pattern.match_long_text(text.as_bytes(), &|| Ok(()));
+                    assert_eq!(actual, Ok(expected), "{source} at offset {offset}");
+                    match_count += usize::from(expected);
+                }
+            }
+        }
+        assert!(match_count > 0);
     }
 }

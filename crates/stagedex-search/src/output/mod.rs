@@ -32,12 +32,23 @@ impl OutputFormat {
         columns: &[String],
         arrays: Vec<ArrayRef>,
     ) -> Result<EncodedRows> {
+        let measure_array = |array: &ArrayRef| {
+            array
+                .to_data()
+                .get_slice_memory_size()
+                .unwrap_or(usize::MAX)
+        };
+        let decoded_bytes = arrays
+            .iter()
+            .map(measure_array)
+            .fold(0, usize::saturating_add);
         let (content, offsets) = match self {
             Self::Json => json::encode_fields(columns, &arrays, addresses.len())?,
             Self::Arrow => (arrow::encode_columns(columns, arrays)?, Vec::new()),
         };
         Ok(EncodedRows {
             addresses: addresses.to_vec(),
+            column_bytes: decoded_bytes.min(content.len()) as u64,
             content,
             offsets,
         })

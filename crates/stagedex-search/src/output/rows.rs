@@ -48,6 +48,8 @@ pub(crate) struct EncodedRows {
     pub content: Bytes,
     /// For JSON, the start of each row in `content`, and the end of the last.
     pub offsets: Vec<usize>,
+    /// The size of the decoded values, or of `content` if that is smaller.
+    pub column_bytes: u64,
 }
 
 #[derive(Default)]

@@ -1,10 +1,14 @@
 //! Reads and encodes the requested columns of hits.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use stagedex_core::{Result, RowAddress, split_by_bytes};
 use stagedex_index::{SearchContext, scan_in_parallel};
 
 use super::task_context::{StepCounts, TaskContext};
 use crate::output::{EncodedRows, OutputFormat};
+use crate::result_limit::{ResultLimit, check_column_bytes};
 use crate::snapshot::sum_column_bytes;
 
 /// About this much is read and encoded at once.
@@ -19,6 +23,7 @@ pub(super) fn read_columns(
     columns: &[String],
     addresses: &[RowAddress],
     format: OutputFormat,
+    limit: &ResultLimit,
 ) -> Result<Vec<EncodedRows>> {
     let (step, snapshot) = (context.start_step(), context.snapshot);
     let (mut rows, mut fragments) = (Vec::new(), Vec::new());
@@ -42,6 +47,9 @@ pub(super) fn read_columns(
     } else {
         &context.point_rows
     };
+    // Estimates by the mean row miss long rows and null vectors, so this counts what it has read.
+    let (column_bytes, encoded_bytes) = (AtomicU64::new(0), AtomicU64::new(0));
+    let add_bytes = |total: &AtomicU64, bytes| total.fetch_add(bytes, Relaxed) + bytes;
     let encode_chunk = |chunk: &&[(RowAddress, u64)]| {
         context.cache.check_cancellation()?;
         let addresses: Vec<_> = chunk.iter().map(|&(address, _)| address).collect();
@@ -50,7 +58,10 @@ pub(super) fn read_columns(
             &addresses,
             &Vec::from_iter(columns.iter().map(String::as_str)),
         )?;
-        format.encode_rows(&addresses, columns, arrays)
+        let part = format.encode_rows(&addresses, columns, arrays)?;
+        check_column_bytes(add_bytes(&column_bytes, part.column_bytes), rows.len())?;
+        limit.check_memory(format, add_bytes(&encoded_bytes, part.content.len() as u64))?;
+        Ok(part)
     };
     let estimate = |_: &_| CHUNK_BYTES as f64 * NANOSECONDS_PER_BYTE;
     let encode_chunks = |chunks: &[_]| chunks.iter().map(encode_chunk).collect::<Result<Vec<_>>>();

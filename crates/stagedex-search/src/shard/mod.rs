@@ -20,6 +20,7 @@ use crate::cost::Cost;
 use crate::output::OutputFormat;
 use crate::plan::Plan;
 use crate::ranking::{Candidates, Ranking, RepeatedRequest, list_sorted_addresses};
+use crate::result_limit::ResultLimit;
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -29,18 +30,19 @@ pub(crate) fn run_task(
     shard_indexes: &[u32],
     job: &Job<'_>,
     state: &JobState<'_>,
+    limit: &ResultLimit,
 ) -> Result<ShardResult> {
     let context = TaskContext::new(snapshot, shard_indexes, job, state, task.is_profiled)?;
     let output = match &task.operation {
         Operation::Search(plan) if context.has_all_shards() => {
-            complete_query(&context, plan, task.format)?
+            complete_query(&context, plan, task.format, limit)?
         }
         Operation::Search(plan) => ShardOutput::Candidates(find_candidates(&context, plan, None)?),
         Operation::Repeat(plan, request) => {
             ShardOutput::Candidates(find_candidates(&context, plan, Some(request))?)
         }
         Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
-            columns::read_columns(&context, columns, addresses, task.format)?,
+            columns::read_columns(&context, columns, addresses, task.format, limit)?,
         ),
     };
     let steps = context.into_steps();
@@ -52,6 +54,7 @@ fn complete_query(
     context: &TaskContext<'_>,
     plan: &Plan,
     format: OutputFormat,
+    limit: &ResultLimit,
 ) -> Result<ShardOutput> {
     let mut ranking = Ranking::default();
     let hits = loop {
@@ -65,7 +68,7 @@ fn complete_query(
     }
     let addresses = list_sorted_addresses(&hits);
     Cost::for_columns(context.snapshot, &plan.columns, &addresses)?;
-    let parts = columns::read_columns(context, &plan.columns, &addresses, format)?;
+    let parts = columns::read_columns(context, &plan.columns, &addresses, format, limit)?;
     Ok(ShardOutput::Complete(hits, parts))
 }
 

@@ -15,6 +15,7 @@ use super::transfers::{Transfer, TransferBudget};
 
 const MAX_UPLOAD_COUNT: u64 = 64;
 const MAX_REQUEST_COUNT: u64 = 8192;
+const MAX_UNRESERVED_REQUEST_COUNT: u64 = MAX_REQUEST_COUNT / 8 * 7;
 const DEFAULT_REQUEST_BYTES: u64 = 512 << 20;
 const DEFAULT_RESPONSE_BYTES: u64 = 1 << 30;
 
@@ -27,6 +28,11 @@ pub(super) struct RequestLimits {
     body_unit_bytes: u64,
     responses: TransferBudget,
 }
+
+/// Marks a request that was admitted to the last eighth of the budget. That is kept for queries that
+/// need no store, since all others hold their room throughout an outage.
+#[derive(Clone)]
+pub(crate) struct ReservedRoom;
 
 /// The right to run one request.
 pub(super) struct RequestPermit<'a> {
@@ -75,7 +81,11 @@ impl RequestLimits {
             request.extensions_mut().insert(upload.clone());
             upload
         } else {
-            self.receive_body(request.body_mut()).await?
+            let transfer = self.receive_body(request.body_mut()).await?;
+            if self.requests.get_used_size() > MAX_UNRESERVED_REQUEST_COUNT {
+                request.extensions_mut().insert(ReservedRoom);
+            }
+            transfer
         };
         Ok(Some(RequestPermit {
             responses: &self.responses,

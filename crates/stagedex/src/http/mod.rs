@@ -12,6 +12,7 @@ mod server;
 mod tls;
 mod transfers;
 
+pub(crate) use admission::ReservedRoom;
 pub(crate) use auth::Keys;
 pub(crate) use body::LimitedBody;
 pub(crate) use error::{ApiError, ApiResult};

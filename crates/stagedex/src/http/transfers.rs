@@ -96,6 +96,10 @@ impl TransferBudget {
         }
     }
 
+    pub fn get_used_size(&self) -> u64 {
+        self.used.load(Relaxed)
+    }
+
     /// Returns `None` if there is no room; see [`Self::grow_transfer`].
     pub fn start_transfer(&self, size: u64) -> Option<Arc<Transfer>> {
         let transfer = Arc::new(Transfer {

@@ -65,6 +65,11 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
             file_store: Some(file_store.clone()),
             query_memory_bytes: budgets.query_bytes,
             load_memory_bytes: budgets.load_bytes,
+            max_result_memory_bytes: budgets.query_bytes
+                + budgets.write_bytes
+                + budgets.response_bytes
+                + budgets.request_bytes
+                + budgets.load_bytes,
             tier_directory: DEFAULT_TIER_DIRECTORY.into(),
             advertised_url,
             transport: transport.clone(),

@@ -2,17 +2,18 @@
 
 use std::convert::Infallible;
 
-use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use stagedex_search::OutputFormat;
+use axum::{Extension, Json};
+use stagedex_core::{Error, ErrorKind};
+use stagedex_search::{Consistency, OutputFormat};
 use utoipa_axum::routes;
 
 use super::{NodeRouter, NodeState, QueryService};
 use crate::api::{QueryRequest, QueryResponse, VerifyRequest, VerifyResponse};
-use crate::http::{ApiResult, JsonBody, Path};
+use crate::http::{ApiResult, JsonBody, Path, ReservedRoom};
 use crate::transport::EncodedOutput;
 
 const ARROW_MEDIA_TYPE: &str = "application/vnd.apache.arrow.stream";
@@ -44,8 +45,15 @@ async fn query_table(
     node: NodeState,
     Path(table): Path<String>,
     AcceptsArrow(accepts_arrow): AcceptsArrow,
+    reserved_room: Option<Extension<ReservedRoom>>,
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<Response> {
+    let may_wait_for_store = request.consistency == Some(Consistency::Strong)
+        || request.version.or(request.min_version).is_some();
+    if may_wait_for_store && reserved_room.is_some() {
+        let message = "the node has reached its limit of concurrent queries with strong consistency, version or min_version";
+        return Err(Error::new(ErrorKind::Overloaded, message).into());
+    }
     let (format, media_type) = if accepts_arrow {
         (OutputFormat::Arrow, ARROW_MEDIA_TYPE)
     } else {
