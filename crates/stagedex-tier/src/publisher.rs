@@ -280,15 +280,22 @@ impl Announcement {
         let (state, now) = (self.state.lock(), self.peers.environment().now());
         let interval = self.peers.get_settings().lease_timeout;
         let min_bytes = (interval.as_secs_f64() * MIN_LOAD_BYTES_PER_SECOND) as u64;
+        let dead_keys = self.peers.list_dead_keys();
         let create_report = |peer: Arc<Peer>| {
             let id = peer.address.instance_id;
-            let progress = state.progress.get(&id).cloned().unwrap_or_default();
+            let mut progress = state.progress.get(&id).cloned().unwrap_or_default();
             let mut has_base_damage = false;
             if let PreparationState::Damaged(error) = &progress.state {
                 if self.is_damage_of_change(state.revision.as_ref(), error)? {
                     return Err(error.clone());
                 }
                 has_base_damage = true;
+            }
+            // The assignment's writer may still reach these owners, and then never replaces them.
+            if let PreparationState::Assigned { shards, .. } = &mut progress.state {
+                for shard in shards {
+                    shard.owners.retain(|key| !dead_keys.contains(key));
+                }
             }
             let mark = marks.entry(id).or_insert((now, 0));
             if progress.loaded_bytes >= mark.1 + min_bytes {
@@ -299,7 +306,10 @@ impl Announcement {
             Ok(Report {
                 key: peer.key,
                 is_down: peer.get_health() == Health::Down,
-                is_stalled: now >= mark.0 + interval || is_store_unreachable || has_base_damage,
+                is_stalled: now >= mark.0 + interval
+                    || is_store_unreachable
+                    || progress.disk_stall_duration >= interval
+                    || has_base_damage,
                 progress,
             })
         };

@@ -45,7 +45,6 @@ def small_node(testbed):
     return testbed.start_cluster(memory_limit_mib=MIN_NODE_MEMORY_MIB)
 
 
-@mark_known_issue("M7: each withdrawn load leaves a thread that waits for the store")
 def test_node_without_the_store_stays_within_its_limit_under_appends(testbed):
     node = testbed.start_cluster(memory_limit_mib=MIN_NODE_MEMORY_MIB, store_proxy=True)
     healthy_node = testbed.start_query_node()
@@ -60,7 +59,6 @@ def test_node_without_the_store_stays_within_its_limit_under_appends(testbed):
     assert_within_memory_limit(node, 40)
 
 
-@mark_known_issue("M7: many small files start over a thousand load threads")
 def test_queries_of_many_small_data_files_stay_within_the_limit(testbed):
     coordinator, part_count = testbed.start_coordinator(), 8000
     coordinator.create_table()
@@ -166,7 +164,6 @@ def test_concurrent_deletes_by_an_unindexed_column_stay_within_the_limit(testbed
     assert set(statuses) <= {200, 429}
 
 
-@mark_known_issue("M10: the results of peers are outside every budget")
 def test_concurrent_queries_of_several_shards_stay_within_the_limit(testbed):
     testbed.start_coordinator()
     testbed.start_worker()
@@ -204,12 +201,23 @@ def test_concurrent_queries_of_several_shards_stay_within_the_limit(testbed):
     assert_within_memory_limit(node, 15)
 
 
-@mark_known_issue("M10: an oversized query runs alone, whatever its size")
-def test_query_of_400_mib_stays_within_the_limit(testbed, small_node):
+def create_long_rows(testbed, row_count):
     table = testbed.coordinator.create_table()
-    for first_key in range(0, 100_000, 10_000):
+    for first_key in range(0, row_count, 10_000):
         keys = range(first_key, first_key + 10_000)
         table.add(pa.table({"id": keys, "body": create_strings(10_000, 4200, first_key)}))
+
+
+@mark_known_issue("M10: an oversized response is checked as if the node were idle")
+def test_concurrent_oversized_responses_stay_within_the_limit(testbed, small_node):
+    create_long_rows(testbed, 40_000)
+    query = {"limit": 34_000, "columns": ["body"], "consistency": "strong"}
+    run_concurrently(lambda _: small_node.send_post("query", query, headers=ACCEPT_ARROW), range(6))
+    assert_within_memory_limit(small_node)
+
+
+def test_query_of_400_mib_stays_within_the_limit(testbed, small_node):
+    create_long_rows(testbed, 100_000)
     query = {"limit": 100_000, "columns": ["body"], "consistency": "strong"}
     response = small_node.send_post("query", query, headers=ACCEPT_ARROW)
     assert_within_memory_limit(small_node)
@@ -254,15 +262,28 @@ def test_appends_to_tables_with_large_models_stay_within_the_limit(testbed):
     assert statuses == {200}
 
 
-@mark_known_issue("M10: null vectors count as 0 bytes of a response", strict=True)
-def test_response_of_null_vectors_over_512_mib_is_refused(node):
-    node.create_table(pa.table({"id": range(100_000)})).add_column("embedding", "vector[1536]")
+@pytest.fixture
+def large_node(testbed):
+    """A node with memory for a response of over 512 MiB."""
+    return testbed.start_cluster(memory_limit_mib=2048)
+
+
+def assert_exceeds_response_limit(node, query):
+    response = node.send_post("query", query, headers=ACCEPT_ARROW)
+    assert response.status == 413
+    assert f"the limit is {512 << 20}" in response.body["error"]["message"]
+
+
+def test_response_of_null_vectors_over_512_mib_is_refused(large_node):
+    table = large_node.create_table(pa.table({"id": range(100_000)}))
+    table.add_column("embedding", "vector[1536]")
     query = {"limit": 100_000, "columns": ["embedding"], "consistency": "strong"}
-    assert node.send_post("query", query, headers=ACCEPT_ARROW).status == 413
+    assert_exceeds_response_limit(large_node, query)
+    # In JSON, a null vector is short.
+    assert len(large_node.send_query(**query).require_success()["rows"]) == 100_000
 
 
-@mark_known_issue("M10: a response is estimated by the mean row of each data file", strict=True)
-def test_response_of_long_rows_over_512_mib_is_refused(testbed, node):
+def test_response_of_long_rows_over_512_mib_is_refused(testbed, large_node):
     table = testbed.coordinator.create_table()
     for first_key in range(0, 18_000, 1000):
         keys = range(first_key, first_key + 1000)
@@ -270,7 +291,7 @@ def test_response_of_long_rows_over_512_mib_is_refused(testbed, node):
         bodies = [str(key).ljust(1 << 20 if key % 1000 < 30 else 1) for key in keys]
         table.add(pa.table({"id": keys, "is_long": is_long, "body": bodies}))
     query = {"filter": "is_long", "limit": 1000, "columns": ["body"], "consistency": "strong"}
-    assert node.send_post("query", query, headers=ACCEPT_ARROW).status == 413
+    assert_exceeds_response_limit(large_node, query)
 
 
 def assert_job_ends_within_memory_limit(job, worker, *, may_fail=False):

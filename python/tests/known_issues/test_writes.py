@@ -156,7 +156,6 @@ def test_append_whose_client_disconnects_leaves_no_open_transaction(testbed):
     assert not report["aborted_transactions"]
 
 
-@mark_known_issue("H19: an unknown transaction id with a low number is retried for 60 s")
 def test_commit_of_an_unknown_transaction_is_refused_at_once(node):
     node.create_table([{"id": 1}])
     response = node.send_post(

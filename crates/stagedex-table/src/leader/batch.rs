@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 
 use super::LeaderContext;
 use crate::format::{Archive, NewObjects, StoredHead, StoredManifest};
@@ -130,7 +130,12 @@ impl<'a> Batch<'a> {
                 Ok(self.create_status(state))
             }
             TableCommand::KeepAlive(id) => {
-                let state = self.head.get_transaction(self.archived, *id)?;
+                let state = self.head.get_transaction(self.archived, *id);
+                // A record that is gone never returns, so the caller must not repeat the request.
+                let state = state.map_err(|error| match error.kind {
+                    ErrorKind::Unavailable => Error::new(ErrorKind::Expired, error),
+                    _ => error,
+                })?;
                 if let TransactionState::Closed(outcome) = &state
                     && outcome.result.is_ok()
                     && !outcome.transaction.operation.is_scheduled()

@@ -249,8 +249,13 @@ impl Planner<'_> {
             return Ok(None);
         }
         let path = metadata.layout.get_head_path();
-        let object = metadata.store.get_object_info(&path).await?;
-        Ok(object.map(|object| (head.next_serial, object.modified_time)))
+        // A timestamp has no checksum, and one that is too early would shorten the wait of a reuse.
+        let mut drop_time = None;
+        for _ in 0..2 {
+            let object = metadata.store.get_object_info(&path).await?;
+            drop_time = drop_time.max(object.map(|object| object.modified_time));
+        }
+        Ok(drop_time.map(|time| (head.next_serial, time)))
     }
 
     /// Writes a keep-alive for each writer that has sent none, so that opening costs no write.

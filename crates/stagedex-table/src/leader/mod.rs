@@ -247,7 +247,12 @@ impl Leader {
     ) -> Result<TransactionState> {
         let handle = self.find_table(table).await?;
         let command = Command::Request(TableCommand::KeepAlive(id));
-        let Reply { response, snapshot } = handle.execute(command).await?;
+        let reply = handle.execute(command).await;
+        // To the leader's own callers, an outcome that is no longer recorded is unknown.
+        let Reply { response, snapshot } = reply.map_err(|error| match error.kind {
+            ErrorKind::Expired => Error::unavailable(error),
+            _ => error,
+        })?;
         match response {
             Some(TableResponse::Status(TransactionStatus::Open(open))) => {
                 Ok(TransactionState::Open(open.transaction))

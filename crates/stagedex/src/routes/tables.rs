@@ -72,7 +72,8 @@ async fn create_table(
     if let Some(idempotency_key) = &idempotency_key {
         claim_key(&node.store, idempotency_key, &name).await?;
     }
-    // The first wait holds no transaction open. The second covers a drop that commits meanwhile.
+    // The first wait holds no transaction open. The second covers a drop that commits meanwhile,
+    // and a timestamp of the first that was damaged in transit.
     wait_for_reusable_name(&node, &name).await?;
     let create = node.transactions.create_table_after_drop(
         &name,
