@@ -189,6 +189,7 @@ impl Head {
             let message = "a commit with an idempotency key needs a fingerprint";
             return Some(Err(Error::invalid_input(message)));
         }
+        let key = transaction.operation.qualify_key(key);
         Some(match self.find_by_key(context.archived, key)? {
             TransactionState::Open(owner) => Err(create_key_error(&owner)),
             TransactionState::Closed(first) => first

@@ -206,7 +206,8 @@ impl Head {
         }
         let key = request.idempotency_key.as_ref();
         let key_hash = key.map(|key| Fingerprint::compute(key.as_bytes()));
-        if let Some(first) = key_hash.and_then(|key| self.find_by_key(archived, key)) {
+        let qualified_key = key_hash.map(|key| request.operation.qualify_key(key));
+        if let Some(first) = qualified_key.and_then(|key| self.find_by_key(archived, key)) {
             if let TransactionState::Closed(outcome) = &first {
                 self.check_replay(outcome, "the Idempotency-Key")?;
             }

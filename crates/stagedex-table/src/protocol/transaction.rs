@@ -48,6 +48,14 @@ impl Operation {
         }
     }
 
+    /// Returns the key by which a repeat is found. Creations have their own set of keys.
+    pub(super) fn qualify_key(self, key_hash: Fingerprint) -> Fingerprint {
+        match self {
+            Self::Create => Fingerprint::compute(&[b"\0create", &key_hash.0[..]].concat()),
+            _ => key_hash,
+        }
+    }
+
     /// Whether the coordinator runs the operation, which therefore has no writer to time out.
     pub fn is_scheduled(self) -> bool {
         self.is_listed_build() || self == Self::AutoIndex
@@ -104,7 +112,8 @@ pub struct Transaction {
 
 impl Transaction {
     pub fn get_bound_key(&self) -> Option<Fingerprint> {
-        self.fingerprint.and(self.key_hash)
+        let key_hash = self.fingerprint.and(self.key_hash)?;
+        Some(self.operation.qualify_key(key_hash))
     }
 
     /// Fails if a request that repeats this transaction's key differs from the first request.

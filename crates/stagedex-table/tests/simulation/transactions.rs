@@ -337,3 +337,24 @@ fn aborted_append_in_parts_releases_its_key() {
         assert_eq!(cluster.client.open(TABLE, request).await, Ok(expected));
     });
 }
+
+#[test]
+fn creation_and_a_write_of_its_table_may_share_a_key() {
+    run_scenario(async |cluster| {
+        let (client, key) = (&cluster.client, Some("job"));
+        let created = client.create_table("other", "id", true, key).await.unwrap();
+        let restored = client.restore_table("other", 1, key).await.unwrap();
+        assert_eq!(restored.version.number, 2);
+        // The second repeats find their outcomes in the archive.
+        for _ in 0..2 {
+            assert_eq!(
+                client.create_table("other", "id", true, key).await,
+                Ok(created)
+            );
+            assert_eq!(client.restore_table("other", 1, key).await, Ok(restored));
+            for _ in 0..40 {
+                client.restore_table("other", 1, None).await.unwrap();
+            }
+        }
+    });
+}
