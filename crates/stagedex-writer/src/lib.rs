@@ -16,6 +16,7 @@ mod limits;
 mod model_cache;
 mod multipart;
 mod omitted_values;
+mod part_seals;
 mod row_merge;
 mod row_search;
 mod row_segments;

@@ -2,11 +2,9 @@
 //!
 //! No node keeps state between the requests. The transaction's schema and each part's fragments
 //! are create-if-absent records, so of several attempts at a part exactly one counts.
-//!
-//! A commit writes a seal and then lists the parts. A part writes its record and then lists the
-//! seals. So if a commit excludes a part, at least one of the two sees the other and is refused.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,10 +15,11 @@ use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
     Change, CommitRequest, Fingerprint, NewFragment, NewRows, OpenRequest, Operation, Outcome,
-    Rejection, RowSegments, TransactionId, TransactionStatus,
+    Rejection, RowSegments, TableLayout, TransactionId, TransactionStatus,
 };
 
 use crate::fragment_upload::UploadedRows;
+use crate::part_seals::{PART_DIRECTORY_NAME, create_part_count_error};
 use crate::row_segments::limit_segments;
 use crate::transaction::WriteTransaction;
 use crate::{RowBody, WriteResult, Writer};
@@ -28,10 +27,9 @@ use crate::{RowBody, WriteResult, Writer};
 const MAX_PART_COUNT: u32 = 100_000;
 const CONCURRENT_RECORD_COUNT: usize = 64;
 const SCHEMA_RECORD_NAME: &str = "schema";
-/// The records of the parts share a prefix, so that a commit can list those that it would drop.
-const PART_DIRECTORY_NAME: &str = "parts";
-/// A seal is named `PART_COUNT-NONCE`, after the attempt to commit that wrote it.
-const SEAL_DIRECTORY_NAME: &str = "seals";
+/// The time for which a stored part waits for the result of a commit that excludes it.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
+const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Distinguishes these transactions from all others.
 const MULTIPART_FINGERPRINT: Fingerprint = Fingerprint(*b"multipart append");
 
@@ -109,17 +107,10 @@ impl Writer {
             Ok(transaction) => {
                 let write = transaction.keep_alive_during(async {
                     let (input, _memory) = receive.await?;
-                    transaction.check_seals(part_index).await?;
                     let summary = transaction.store_part(part_index, &input).await?;
-                    transaction.check_seals(part_index).await?;
-                    Ok::<_, Error>((input, summary))
+                    Ok::<_, Error>((input, transaction.confirm_part(part_index, summary).await?))
                 });
-                let (input, summary) = transaction.explain_damage(write.await).await?;
-                // The seals and the records of a closed transaction may have been swept.
-                match self.resume_append(table, id).await? {
-                    Ok(_) => (input, summary),
-                    Err(outcome) => (input, find_committed_part(&outcome, part_index)?),
-                }
+                transaction.explain_damage(write.await).await?
             }
             Err(outcome) => {
                 outcome.to_result()?;
@@ -246,12 +237,6 @@ fn find_committed_part(outcome: &Outcome, part_index: u32) -> Result<PartSummary
     })
 }
 
-fn create_part_count_error(part_count: u32, part_index: u32, state: &str) -> Error {
-    Error::invalid_input(format!(
-        "part_count is {part_count}, but part {part_index} {state}"
-    ))
-}
-
 impl WriteTransaction<'_> {
     fn get_part_path(&self, part_index: u32) -> String {
         format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
@@ -280,11 +265,44 @@ impl WriteTransaction<'_> {
         self.upload_input(input, part_index, &schema, None).await
     }
 
+    /// Returns `summary`, that of a stored part, once no commit can exclude the part. A commit whose seal
+    /// the part finds may have found the part too, so only its result tells whether the part counts.
+    async fn confirm_part(&self, part_index: u32, summary: PartSummary) -> Result<PartSummary> {
+        let environment = self.writer.store.environment();
+        let deadline = environment.now() + SEAL_TIMEOUT;
+        loop {
+            let sealed_count = self.find_excluding_seal(part_index, 2).await?;
+            // The seals and the records of a closed transaction may have been swept.
+            if let Err(outcome) = self.writer.resume_append(self.table, self.id()).await? {
+                return find_committed_part(&outcome, part_index);
+            }
+            let Some(part_count) = sealed_count else {
+                return Ok(summary);
+            };
+            if environment.now() >= deadline {
+                return Err(Error::unavailable(format!(
+                    "whether part {part_index} counts is unknown, since a commit of transaction {} \
+                     with part_count {part_count} has not ended",
+                    self.id()
+                )));
+            }
+            environment.sleep(SEAL_POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns the summary of whichever attempt at this part was recorded first.
     async fn store_part(&self, part_index: u32, input: &Input) -> Result<PartSummary> {
         let path = self.get_part_path(part_index);
+        let sealed_count = self.find_excluding_seal(part_index, 1).await?;
         if let Some(PartRecord { summary, .. }) = self.read_record(&path).await? {
             return Ok(summary);
+        }
+        if let Some(part_count) = sealed_count {
+            return Err(Error::conflict(format!(
+                "transaction {} has received a commit with part_count {part_count}, which excludes \
+                 part {part_index}",
+                self.id()
+            )));
         }
         let schema_path = self.get_file_path(SCHEMA_RECORD_NAME);
         let recorded_schema: Option<Arc<Schema>> = self.read_record(&schema_path).await?;
@@ -329,58 +347,51 @@ impl WriteTransaction<'_> {
         Ok(self.propose_record(&path, record).await?.summary)
     }
 
-    /// Returns the number with which the name of each object in `directory_name` starts.
-    async fn list_numbers(&self, directory_name: &str) -> Result<Vec<u32>> {
-        let directory = self.get_file_path(directory_name);
-        let objects = self.writer.store.list(&directory).await?;
-        let parse_number = |path: &str| path.rsplit('/').next()?.split('-').next()?.parse().ok();
-        let numbers = objects.iter().map(|object| parse_number(&object.path));
-        Ok(numbers.flatten().collect())
+    /// Aborts the transaction unless the object at `path`, which a stored part needs, exists. A backup
+    /// can have the record of a part without the objects that were written before it.
+    async fn require_part_object(&self, path: &str) -> Result<()> {
+        if self.writer.store.get_object_info(path).await?.is_some() {
+            return Ok(());
+        }
+        let rejection =
+            Rejection::Aborted(format!("the store lacks {path}; upload all parts again"));
+        let abort = self
+            .writer
+            .client
+            .abort(self.table, self.id(), rejection, Bytes::new());
+        abort.await?;
+        Err(Error::damaged_file(path, "it does not exist"))
     }
 
-    /// Fails if a commit that excludes the part may take effect.
-    async fn check_seals(&self, part_index: u32) -> Result<()> {
-        let part_counts = self.list_numbers(SEAL_DIRECTORY_NAME).await?;
-        match part_counts.into_iter().find(|&count| count <= part_index) {
-            Some(part_count) => Err(Error::conflict(format!(
-                "transaction {} has received a commit with part_count {part_count}, which excludes \
-                 part {part_index}",
-                self.id()
-            ))),
-            None => Ok(()),
+    async fn require_part_files(&self, records: &[PartRecord]) -> Result<()> {
+        let mut paths = Vec::new();
+        for record in records {
+            for fragment in &record.fragments {
+                let derived_files = fragment.derived_files.iter().map(|derived| &derived.file);
+                paths.extend(
+                    derived_files
+                        .chain([&fragment.file])
+                        .map(|file| file.path.to_string()),
+                );
+            }
+            let segments = record.segments.iter().flat_map(|entry| &entry.segments);
+            let files = segments.flat_map(|segment| &segment.files);
+            paths.extend(files.map(|file| file.path.to_string()));
         }
-    }
-
-    /// Fails if a part from `part_count` on has a record.
-    async fn check_excluded_parts(&self, part_count: u32) -> Result<()> {
-        let indexes = self.list_numbers(PART_DIRECTORY_NAME).await?.into_iter();
-        match indexes.max().filter(|&index| index >= part_count) {
-            Some(index) => Err(create_part_count_error(
-                part_count,
-                index,
-                "has been uploaded too",
-            )),
-            None => Ok(()),
-        }
-    }
-
-    /// Ensures that no part from `part_count` on has been acknowledged, or ever is.
-    async fn seal_parts(&self, part_count: u32) -> Result<()> {
-        let store = &self.writer.store;
-        let nonce = store.environment().generate_random();
-        let directory = self.get_file_path(SEAL_DIRECTORY_NAME);
-        let path = format!("{directory}/{part_count}-{nonce:016x}");
-        store.put_record(&path, &()).await?;
-        let result = self.check_excluded_parts(part_count).await;
-        if result.is_err() {
-            store.delete(&[path]).await?;
-        }
-        result
+        // A segment also names the model of its index, which a rebuild may have replaced.
+        let layout = TableLayout::new(self.table);
+        paths.retain(|path| layout.is_file_of(path, self.id()));
+        let checks =
+            stream::iter(paths).map(|path| async move { self.require_part_object(&path).await });
+        checks
+            .buffer_unordered(CONCURRENT_RECORD_COUNT)
+            .try_collect()
+            .await
     }
 
     async fn collect_parts(&self, part_count: u32) -> Result<CommitRequest> {
         // A commit that is refused here writes no seal, and so refuses no part.
-        self.check_excluded_parts(part_count).await?;
+        self.check_excluded_parts(part_count, 1).await?;
         let reads = stream::iter(0..part_count).map(|part_index| async move {
             let record = self
                 .read_record::<PartRecord>(&self.get_part_path(part_index))
@@ -393,10 +404,12 @@ impl WriteTransaction<'_> {
             .buffered(CONCURRENT_RECORD_COUNT)
             .try_collect()
             .await?;
-        let schema = match self
-            .read_record(&self.get_file_path(SCHEMA_RECORD_NAME))
-            .await?
-        {
+        self.require_part_files(&records).await?;
+        let schema_path = self.get_file_path(SCHEMA_RECORD_NAME);
+        if records.iter().any(|record| !record.fragments.is_empty()) {
+            self.require_part_object(&schema_path).await?;
+        }
+        let schema = match self.read_record(&schema_path).await? {
             Some(schema) => schema,
             None => Schema::clone(self.get_schema()?),
         };

@@ -1,0 +1,97 @@
+//! Keeps a commit of an append in parts from excluding a part that is acknowledged.
+//!
+//! A commit writes a seal and then lists the parts. A part writes its record and then lists the
+//! seals. So if a commit excludes a part, at least one of the two sees the other.
+//!
+//! A listing has no checksum, so each of those two is read twice, and what either shows counts.
+
+use futures::future::try_join_all;
+use stagedex_core::{Error, Result};
+
+use crate::transaction::WriteTransaction;
+
+/// The records of the parts share a prefix, so that a commit can list those that it would drop.
+pub(crate) const PART_DIRECTORY_NAME: &str = "parts";
+/// A seal is named `PART_COUNT-NONCE`, after the attempt to commit that wrote it.
+const SEAL_DIRECTORY_NAME: &str = "seals";
+
+pub(crate) fn create_part_count_error(part_count: u32, part_index: u32, state: &str) -> Error {
+    Error::invalid_input(format!(
+        "part_count is {part_count}, but part {part_index} {state}"
+    ))
+}
+
+impl WriteTransaction<'_> {
+    /// Returns each object that one of `listing_count` listings of `directory_name` shows: the number
+    /// with which its name starts, and its path.
+    async fn list_numbers(
+        &self,
+        directory_name: &str,
+        listing_count: usize,
+    ) -> Result<Vec<(u32, String)>> {
+        let directory = self.get_file_path(directory_name);
+        let listings = try_join_all((0..listing_count).map(|_| self.writer.store.list(&directory)));
+        let parse_number = |path: &str| path.rsplit('/').next()?.split('-').next()?.parse().ok();
+        let objects = listings.await?.into_iter().flatten();
+        Ok(objects
+            .filter_map(|object| Some((parse_number(&object.path)?, object.path)))
+            .collect())
+    }
+
+    /// Returns the `part_count` of a commit that excludes the part, and that may take effect.
+    pub async fn find_excluding_seal(
+        &self,
+        part_index: u32,
+        listing_count: usize,
+    ) -> Result<Option<u32>> {
+        let seals = self
+            .list_numbers(SEAL_DIRECTORY_NAME, listing_count)
+            .await?;
+        if let Some(&(part_count, _)) = seals.iter().find(|(count, _)| *count <= part_index) {
+            return Ok(Some(part_count));
+        }
+        // A seal that does not exist was refused meanwhile, or its name was damaged in transit.
+        for (_, path) in seals {
+            if self.writer.store.get_object_info(&path).await?.is_none() {
+                let message =
+                    format!("the store listed {path}, which does not exist; repeat the part");
+                return Err(Error::unavailable(message));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if a part from `part_count` on has a record.
+    pub async fn check_excluded_parts(&self, part_count: u32, listing_count: usize) -> Result<()> {
+        let indexes = self
+            .list_numbers(PART_DIRECTORY_NAME, listing_count)
+            .await?;
+        match indexes
+            .into_iter()
+            .map(|(index, _)| index)
+            .max()
+            .filter(|&index| index >= part_count)
+        {
+            Some(index) => Err(create_part_count_error(
+                part_count,
+                index,
+                "has been uploaded too",
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Ensures that no part from `part_count` on has been acknowledged, or ever is.
+    pub async fn seal_parts(&self, part_count: u32) -> Result<()> {
+        let store = &self.writer.store;
+        let nonce = store.environment().generate_random();
+        let directory = self.get_file_path(SEAL_DIRECTORY_NAME);
+        let path = format!("{directory}/{part_count}-{nonce:016x}");
+        store.put_record(&path, &()).await?;
+        let result = self.check_excluded_parts(part_count, 2).await;
+        if result.is_err() {
+            store.delete(&[path]).await?;
+        }
+        result
+    }
+}
