@@ -211,8 +211,10 @@ def create_long_rows(testbed, row_count):
 @mark_known_issue("M10: an oversized response is checked as if the node were idle")
 def test_concurrent_oversized_responses_stay_within_the_limit(testbed, small_node):
     create_long_rows(testbed, 40_000)
-    query = {"limit": 34_000, "columns": ["body"], "consistency": "strong"}
-    run_concurrently(lambda _: small_node.send_post("query", query, headers=ACCEPT_ARROW), range(6))
+    query = {"limit": 32_000, "columns": ["body"], "consistency": "strong"}
+    run_concurrently(
+        lambda _: small_node.send_post("query", query, headers=ACCEPT_ARROW), range(12)
+    )
     assert_within_memory_limit(small_node)
 
 
