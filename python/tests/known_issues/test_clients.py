@@ -11,7 +11,6 @@ import stagedex
 from cluster import EXECUTABLE, start_process
 from stagedex import TextIndex
 
-from . import mark_known_issue
 from .harness import (
     TABLE,
     encode_parquet,

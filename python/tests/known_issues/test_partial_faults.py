@@ -8,7 +8,6 @@ from http.client import HTTPConnection
 from cluster import is_listening
 from stagedex import ScalarIndex
 
-from . import mark_known_issue
 from .harness import create_products, require_condition, run_concurrently, wait_for
 
 LEASE_TIMEOUT = 4
