@@ -157,14 +157,17 @@ class Query:
             latest_time = start_time - (staleness_ms + 1) / 1000
             return version < min_version or not self._tracker.is_after_reset(latest_time)
 
-        result = None
         try:
             result = self._send_request()
+            needs_repeat = is_outdated(result.version, result.staleness_ms)
         except InvalidInputError as error:
             # An outdated version may lack a column or an index.
-            if error._checked_version is None or not is_outdated(*error._checked_version):
+            needs_repeat = error._checked_version is not None and is_outdated(
+                *error._checked_version
+            )
+            if not needs_repeat:
                 raise
-        if result is None or is_outdated(result.version, result.staleness_ms):
+        if needs_repeat:
             # Sending `min_version` instead would block if the table had been created again.
             result = self.consistency("strong")._send_request()
             if result.version < min_version:
