@@ -60,7 +60,19 @@ def assert_queries_need_no_store(nodes):
 @mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
 def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
     table, nodes = full_tier
-    table.rebuild_indexes(shard_count=4).wait()
+    job = table.rebuild_indexes(shard_count=4)
+
+    def forward_loads_until_commit(request):
+        time.sleep(1)
+        is_load = request.matches("GET", "/files/")
+        return None if is_load and job.status()["state"] == "committed" else request.forward()
+
+    # The nodes keep what they had loaded at the commit, until all of them serve its version.
+    for node in nodes:
+        node.store_proxy.handle_http = forward_loads_until_commit
+    version = job.wait()["committed_version"]
+    for node in nodes:
+        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
     nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
     nodes.pop().stop()
     assert_queries_need_no_store(nodes)
@@ -89,11 +101,11 @@ def test_appends_during_a_rebuild_leave_room_for_two_thirds_of_the_query_rate(te
 
     idle_seconds = min(measure_cpu_seconds() for _ in range(2))
     # As on a saturated tier, merges commit later than appends arrive.
-    worker.store_proxy.delay_requests(5, "PUT")
+    worker.store_proxy.delay_requests(60, "PUT")
     table.rebuild_indexes()
     rows = create_products(20_000, 3000)
-    appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(40)])
-    poll_until(appends.done, 10)
+    appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(15)])
+    poll_until(appends.done, 30)
     assert measure_cpu_seconds() <= 1.5 * idle_seconds
 
 
