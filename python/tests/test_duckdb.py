@@ -92,4 +92,5 @@ def test_duckdb_reads_a_type_that_it_lacks(read_version, table, data_type, expec
     table.add(
         pa.table({"id": [1], "one": weights, "many": pa.ListArray.from_arrays([0, 1], weights)})
     )
-    assert read_version(table).select("one", "many").fetchall() == [(expected, [expected])]
+    rows = read_version(table).select("one", "many").to_arrow_table().to_pylist()
+    assert rows == [{"one": expected, "many": [expected]}]
