@@ -13,7 +13,7 @@ nulls from JSON. So the partitions that end the argument fill existing columns i
 An unnamed pandas index that the table lacks stays ignored, because every filtered frame has one.
 
 **Test.** `test_partitions_are_below_the_source`,
-`root_of_the_input_supplies_the_partitions_at_its_end`. `partition_fills_its_column_or_is_refused`
+`root_of_the_input_supplies_its_partitions`. `partition_fills_its_column_or_is_refused`
 replaces a test that expected the value to be dropped.
 
 **Follow-up.** At first those partitions created no column, and a further independent test by a model showed that
@@ -23,6 +23,8 @@ all share counts as below them. The tests are `test_first_append_of_a_partition_
 
 Another such test showed that `append sales/*/data` still lost `day`, because the search for the root stopped at
 `data`. The root is now above every unshared partition: `test_partition_above_an_ordinary_directory_is_stored`.
+
+The other partitions of an argument [count again too](l39-partition-above-an-ordinary-directory.md).
 
 **Cost.** A later append of `run=5/` alone still ignores that name if it is no column. That is the remedy for the
 refusal.

@@ -142,9 +142,9 @@ def test_partitions_are_below_the_source(cluster, table, source_root, write_file
     def append_path(path):
         cluster.run_command("append", table.name, f"{source_root}/run=5/{path}")
 
-    write_file("run=5/first/day=1/a.parquet", pa.table({"id": [1]}))
+    write_file("first/day=1/a.parquet", pa.table({"id": [1]}))
     write_file("run=5/later/day=2/region=eu/a.parquet", pa.table({"id": [2]}))
-    append_path("first")
+    cluster.run_command("append", table.name, f"{source_root}/first")
     assert [column["name"] for column in table.describe()["schema"]] == ["id", "day"]
     with pytest.raises(subprocess.CalledProcessError):
         append_path("later")
@@ -158,8 +158,9 @@ def test_partitions_are_below_the_source(cluster, table, source_root, write_file
 def test_first_append_of_a_partition_creates_its_column(cluster, table, source_root, write_file):
     write_file("run=5/sales/day=1/a.parquet", pa.table({"id": [1]}))
     cluster.run_command("append", table.name, f"{source_root}/run=5/sales/day=1/")
-    assert [column["name"] for column in table.describe()["schema"]] == ["id", "day"]
-    assert table.search().select("day").consistency("strong").to_list() == [{"id": 1, "day": "1"}]
+    assert [column["name"] for column in table.describe()["schema"]] == ["id", "day", "run"]
+    rows = table.search().select("day", "run").consistency("strong").to_list()
+    assert rows == [{"id": 1, "day": "1", "run": "5"}]
 
 
 def test_source_that_is_an_object_and_a_prefix_is_refused(table, write_object):

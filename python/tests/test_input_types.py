@@ -16,6 +16,7 @@ import pytest
 import stagedex
 import urllib3
 from cluster import API_KEY
+from stagedex._results import convert_to_list, convert_to_pandas, convert_to_polars
 
 
 def post_body(cluster, table, media_type, body, operation="append"):
@@ -704,3 +705,117 @@ def test_partition_that_is_not_utf8_is_refused(cluster, table, tmp_path):
     with pytest.raises(subprocess.CalledProcessError):
         cluster.run_command("append", table.name, tmp_path)
     assert table.count_rows() == 0
+
+
+def write_day_files(root, days):
+    for day in days:
+        path = root / f"day={day}" / "data" / "rows.jsonl"
+        path.parent.mkdir(parents=True)
+        path.write_bytes(encode_json([{"id": day}]))
+
+
+def test_partition_is_stored_although_a_pattern_matches_only_one(cluster, table, tmp_path):
+    for day in (5, 6):
+        write_day_files(tmp_path, [day])
+        cluster.run_command("append", table.name, tmp_path / f"day={day}" / "data")
+    assert read_column(table, "day") == ["5", "6"]
+
+
+@pytest.mark.parametrize(
+    "names", [["day=5/data/.", "day=6/data/."], ["day=5/data", "day=5/../day=6/data"]]
+)
+def test_dot_segment_hides_no_partition(cluster, table, tmp_path, capfd, names):
+    table.add([{"id": 0}])
+    write_day_files(tmp_path, [5, 6])
+    arguments = [f"{tmp_path}/{name}" for name in names]
+    for some_argument in arguments:
+        with pytest.raises(subprocess.CalledProcessError):
+            cluster.run_command("append", table.name, some_argument, *arguments)
+        assert "directory day=" in capfd.readouterr().err
+    table.add_column("day", "Int64")
+    cluster.run_command("append", table.name, *arguments)
+    assert read_column(table, "day") == [None, 5, 6]
+
+
+@pytest.mark.parametrize("pattern", ["*", "**/*.jsonl"])
+def test_uncommitted_spark_files_of_a_pattern_are_refused(cluster, table, tmp_path, capfd, pattern):
+    write_day_files(tmp_path, [5])
+    write_day_files(tmp_path / "_temporary" / "0", [6])
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("append", table.name, *sorted(tmp_path.glob(pattern)))
+    assert "uncommitted" in capfd.readouterr().err
+    cluster.run_command("append", table.name, tmp_path)
+    assert read_column(table, "day") == ["5"]
+
+
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_update_keeps_the_stored_pandas_index(cluster, table, is_parquet):
+    labels = [500, 200, 300, 900]
+    table.add(pd.DataFrame({"id": range(4), "price": [50, 60, 1, 70]}, index=labels))
+    frame = table.search().select("price").to_pandas()
+    frame = frame[frame.price > 10].assign(price=10)
+    if is_parquet:
+        post_body(cluster, table, "application/vnd.apache.parquet", frame.to_parquet(), "update")
+    else:
+        table.update(frame)
+    assert read_column(table, "price") == [10, 10, 1, 10]
+    assert read_column(table, "__index_level_0__") == labels
+    table.update(pd.DataFrame({"id": [0], "__index_level_0__": [7]}))
+    assert read_column(table, "__index_level_0__") == [7, *labels[1:]]
+
+
+def test_named_range_level_of_a_multi_index_is_refused(table, append_parquet):
+    levels = [{"kind": "range", "name": "year", "start": 2021, "stop": 2023, "step": 1}, "city"]
+    rows = pa.table({"id": [1, 2], "city": ["Ulm", "Hof"]})
+    rows = rows.replace_schema_metadata({"pandas": json.dumps({"index_columns": levels})})
+    sink = pa.BufferOutputStream()
+    pq.write_table(rows, sink)
+    with pytest.raises(stagedex.StagedexError, match='"year" is a pandas RangeIndex'):
+        append_parquet(sink.getvalue().to_pybytes())
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        pd.Timestamp(np.datetime64("-0043-03-15", "s")),
+        pd.Timestamp(np.datetime64("12024-01-01", "s")),
+        pd.Timedelta(np.timedelta64(10**15, "s")),
+    ],
+    ids=["early", "late", "long"],
+)
+def test_pandas_time_beyond_the_standard_library_is_refused(table, value):
+    with pytest.raises(stagedex.InvalidInputError, match="cannot be stored exactly"):
+        table.add([{"id": 1, "time": value}])
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("seconds", [86_400, -1])
+def test_time_outside_a_day_is_neither_stored_nor_converted(table, seconds, is_nested):
+    times = pa.array([0, seconds * 10**6]).view(pa.time64("us"))
+    times = pa.ListArray.from_arrays([0, 1, 2], times) if is_nested else times
+    rows = pa.table({"id": [1, 2], "at": times})
+    with pytest.raises(stagedex.InvalidInputError, match='row 1, column "at"'):
+        table.add(rows)
+    # Earlier releases stored such rows.
+    for convert in (convert_to_list, convert_to_pandas, convert_to_polars):
+        with pytest.raises(ValueError, match="to_arrow"):
+            convert(rows)
+
+
+@pytest.mark.parametrize(
+    "invalid_days", [list("abcdefgh"), ["2024-02-30", "2024-02-31", "2024-1-2"]]
+)
+def test_restored_index_with_other_text_filters_widened_dates(table, invalid_days):
+    days = [f"2024-0{month}-0{day}" for month in (1, 2, 3) for day in (1, 2)]
+    rows = [{"id": key, "day": day} for key, day in enumerate(days)]
+    intact_version = table.add(rows)["version"]
+    table.add([{"id": 100, "day": day} for day in invalid_days])
+    table.create_index(stagedex.ScalarIndex("day")).wait()
+    indexed_version = table.describe()["version"]
+    table.restore(intact_version)
+    table.restore(indexed_version, indexes_only=True)
+    table.add([{"id": 6, "day": "2024-04-01T12:00:00"}])
+    for key, day in enumerate(days):
+        for operator, keys in [("=", [key]), ("<", range(key)), (">", range(key + 1, 7))]:
+            rows = table.search().where(f"day {operator} '{day}'").to_list()
+            assert [row["id"] for row in rows] == list(keys), (operator, day)

@@ -8,8 +8,12 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::temporal_conversions::MICROSECONDS_IN_DAY;
 use arrow_array::types::Date32Type;
-use stagedex_core::{Column, ColumnType, Error, Fragment, FragmentSlice, Result, Schema};
+use stagedex_core::{
+    Column, ColumnType, Error, FileSource, Fragment, FragmentSlice, Result, Schema,
+};
 use stagedex_index::RowSource;
+
+use crate::{FragmentCache, RowReader};
 
 pub(crate) fn exceeds_microsecond_range(days: i32) -> bool {
     MICROSECONDS_IN_DAY.checked_mul(days.into()).is_none()
@@ -27,14 +31,16 @@ pub fn list_unchecked_date_columns<'a>(table_schema: &'a Schema, widened: &Schem
     columns.map(|column| column.name.as_str()).collect()
 }
 
-/// Fails if a live row of `fragments` has a date that its column in `widened` does not hold. `rows`
-/// reads in `table_schema`.
+/// Fails if `fragments` have a date that its column in `widened` does not hold. Deleted rows count,
+/// because filters decode them too.
 pub fn check_stored_dates(
-    table_schema: &Schema,
+    table_schema: &Arc<Schema>,
     widened: &Schema,
     fragments: &[Arc<Fragment>],
-    rows: &dyn RowSource,
+    files: &dyn FileSource,
 ) -> Result<()> {
+    let rows =
+        RowReader::new(table_schema.clone(), files, FragmentCache::new(0)).with_deleted_rows();
     let slices = Vec::from_iter(fragments.iter().cloned().map(FragmentSlice::from));
     for name in list_unchecked_date_columns(table_schema, widened) {
         rows.scan_rows(&slices, &[name], &mut |batch| {
@@ -42,7 +48,8 @@ pub fn check_stored_dates(
             if dates.iter().flatten().any(exceeds_microsecond_range) {
                 return Err(Error::invalid_input(format!(
                     "column {name:?} has type Date32 and holds a date, such as infinity, that no \
-                     timestamp holds; send dates, or first overwrite that date with an update"
+                     timestamp holds; send dates, or first overwrite that date with an update and \
+                     then rebuild the indexes with purge"
                 )));
             }
             Ok(())

@@ -107,7 +107,7 @@ impl WriteTransaction<'_> {
                 let Manifest {
                     schema, fragments, ..
                 } = search.manifest;
-                check_stored_dates(schema, &widened, fragments, &search.rows)
+                check_stored_dates(schema, &widened, fragments, search.files)
             });
             check.await?;
         }

@@ -23,7 +23,7 @@ pub(crate) struct RowSearch<'a> {
     pub manifest: &'a Manifest,
     pub rows: RowReader<&'a dyn FileSource>,
     fragments: &'a [Arc<Fragment>],
-    files: &'a dyn FileSource,
+    pub files: &'a dyn FileSource,
     thread_count: usize,
 }
 

@@ -4,6 +4,7 @@ import gc
 import os
 import re
 import threading
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -72,20 +73,38 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
 
 def _extract_nanosecond_times(table: pa.Table) -> tuple[pa.Table, dict[str, list[Any]]]:
     """Convert the columns with a time of day that pyarrow would truncate, and make them null."""
+    _check_times(table)
     time_columns = {}
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
-        if any(map(_has_nanosecond_time, column.chunks)):
+        if any(map(_has_nanoseconds, _iterate_time_arrays(column))):
             time_columns[name] = list(map(_convert_scalar, column))
             table = table.set_column(index, name, pa.nulls(len(column)))
     return table, time_columns
 
 
-def _has_nanosecond_time(array: pa.Array) -> bool:
-    if pa.types.is_struct(array.type):
-        return any(map(_has_nanosecond_time, array.flatten()))
-    if pa.types.is_list(array.type) or pa.types.is_map(array.type):
-        return _has_nanosecond_time(array.values)
-    return array.type == pa.time64("ns") and bool(pc.max(pc.nanosecond(array)).as_py())
+def _iterate_time_arrays(column: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array]:
+    """Yield the arrays of times of day in `column`, at any depth."""
+    if pa.types.is_nested(column.type) or pa.types.is_time(column.type):
+        for array in getattr(column, "chunks", [column]):
+            if pa.types.is_time(array.type):
+                yield array
+            else:
+                for child in array.flatten() if pa.types.is_struct(array.type) else [array.values]:
+                    yield from _iterate_time_arrays(child)
+
+
+def _check_times(table: pa.Table) -> None:
+    """Refuse a time such as 24:00, which an earlier release could store, and pyarrow would wrap."""
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        for times in _iterate_time_arrays(column):
+            try:
+                times.validate(full=True)
+            except pa.ArrowInvalid as error:
+                raise ValueError(f"column {name!r}: {error}; use to_arrow") from error
+
+
+def _has_nanoseconds(times: pa.Array) -> bool:
+    return times.type.unit == "ns" and bool(pc.max(pc.nanosecond(times)).as_py())
 
 
 def _convert_scalar(scalar: pa.Scalar) -> Any:
@@ -128,6 +147,7 @@ def _has_null_float_item(array: pa.Array) -> bool:
 def convert_to_polars(table: pa.Table) -> "polars.DataFrame":
     import polars
 
+    _check_times(table)
     for index, field in enumerate(table.schema):
         if (polars_field := _choose_polars_field(field)) != field:
             table = table.set_column(index, polars_field, table[index].cast(polars_field.type))

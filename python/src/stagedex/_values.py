@@ -214,6 +214,15 @@ def _check_times(values: list[Any], data_type: pa.DataType) -> None:
         nanoseconds = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
         has_zone = getattr(value, "tzinfo", None) is not None
         if value is not None and (
-            has_zone != keeps_zone or (nanoseconds and data_type.unit != "ns")
+            has_zone != keeps_zone
+            or (nanoseconds and data_type.unit != "ns")
+            or _exceeds_base_type(value)
         ):
             raise _create_change_error(value, f"as {data_type}, the type inferred for its column")
+
+
+def _exceeds_base_type(value: Any) -> bool:
+    """Whether pandas holds `value` outside the fields of its base class, which pyarrow reads."""
+    if isinstance(value, datetime.datetime):
+        return not datetime.MINYEAR <= value.year <= datetime.MAXYEAR
+    return isinstance(value, datetime.timedelta) and abs(value.days) > datetime.timedelta.max.days

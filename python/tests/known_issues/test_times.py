@@ -34,8 +34,16 @@ def test_infinite_date_of_format_2_stays_readable_after_an_append_of_a_timestamp
     response = node.send_query(columns=["day"], consistency="strong")
     assert response.status == 200, response
 
+    # This moves both rows to one data file, which then outlives the row with the date.
+    table.update(rows.select(["id"]))
     table.update([{"id": rows["id"][1].as_py(), "day": datetime.date.max}])
+    # Filters decode deleted rows too.
+    with pytest.raises(stagedex.InvalidInputError, match="purge"):
+        table.add([{"id": 2, "day": noon}])
+    table.create_index(stagedex.ScalarIndex("id")).wait()
+    table.rebuild_indexes(purge=True).wait()
     table.import_parquet(IMPORT_PREFIX).wait()
+    assert len(table.search().where("day > '2024-02-01'").to_list()) == 2
     days = table.search().select("day").consistency("strong").to_arrow()["day"].to_pylist()
     assert days[1:] == [datetime.datetime(9999, 12, 31), noon]
 

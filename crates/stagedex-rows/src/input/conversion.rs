@@ -3,18 +3,20 @@
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
+use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
 use arrow_array::types::{
     Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, Float64Type,
+    Int64Type,
 };
 use arrow_array::{Array, ArrayRef, MapArray, StringViewArray, UInt32Array, new_null_array};
 use arrow_cast::display::array_value_to_string;
 use arrow_cast::{CastOptions, cast, cast_with_options};
-use arrow_schema::{ArrowError, DataType};
+use arrow_schema::{ArrowError, DataType, TimeUnit};
 use bigdecimal::BigDecimal;
 use serde_json::Value;
 
 use super::ValueError;
-use super::json_values::is_valid_text;
+use super::json_values::{count_nanosecond_digits, is_valid_text};
 use super::vectors::convert_vectors;
 use crate::column_type::is_instant_type;
 use crate::convert_to_json;
@@ -100,7 +102,7 @@ fn format_value(array: &dyn Array, row: usize) -> Option<String> {
 }
 
 /// No reader checks that a decimal has at most the digits of its type, and a fragment stores only
-/// as many bytes as those need.
+/// as many bytes as those need. Nor does one check that a time is within a day, as Arrow requires.
 fn check_precision(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
     fn check_leaf<T: DecimalType>(values: &dyn Array, precision: u8) -> Result<(), ArrowError> {
         values
@@ -115,11 +117,22 @@ fn check_precision(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
                 DataType::Decimal64(digits, _) => check_leaf::<Decimal64Type>(values, digits),
                 DataType::Decimal128(digits, _) => check_leaf::<Decimal128Type>(values, digits),
                 DataType::Decimal256(digits, _) => check_leaf::<Decimal256Type>(values, digits),
+                DataType::Time32(unit) | DataType::Time64(unit) => check_times(values, unit),
                 _ => Ok(()),
             };
         }
     });
     result.map(|()| array)
+}
+
+fn check_times(times: &dyn Array, unit: TimeUnit) -> Result<(), ArrowError> {
+    let day = 0..NANOSECONDS_IN_DAY / 10i64.pow(count_nanosecond_digits(unit));
+    let times = cast(times, &DataType::Int64)?;
+    let mut times = times.as_primitive::<Int64Type>().iter().flatten();
+    if times.all(|time| day.contains(&time)) {
+        return Ok(());
+    }
+    Err(ArrowError::CastError("a time is outside the day".into()))
 }
 
 pub(crate) fn convert_exactly(

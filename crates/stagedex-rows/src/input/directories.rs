@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
@@ -59,6 +59,9 @@ pub fn list_transaction_log_names() -> impl Iterator<Item = &'static str> {
 
 /// Returns the path of a file below `root`, the directory that the user named, as the name of an input.
 pub fn join_input_path(root: &Path, relative_path: &Path) -> PathBuf {
+    // A segment `.` would be taken for the marker.
+    let segments = relative_path.components();
+    let relative_path: PathBuf = segments.filter(|it| *it != Component::CurDir).collect();
     let root_text = root.to_string_lossy();
     if root_text
         .split('/')
@@ -73,7 +76,7 @@ pub fn join_input_path(root: &Path, relative_path: &Path) -> PathBuf {
 struct Partition<'a> {
     name: Cow<'a, str>,
     text: &'a str,
-    /// Whether it ends the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
+    /// Whether it is in the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
     /// a table that has a schema need not have its column.
     is_root: bool,
 }
@@ -94,15 +97,13 @@ fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
         ""
     };
     let (root, path) = path.rsplit_once(ROOT_MARKER).unwrap_or(("", path));
-    list_directories(root, path)
-        .take_while(|&(directory, is_root)| !is_root || parse_partition(directory).is_some())
-        .filter_map(|(directory, is_root)| {
-            parse_partition(directory).map(|(name, text)| Partition {
-                name,
-                text,
-                is_root,
-            })
+    list_directories(root, path).filter_map(|(directory, is_root)| {
+        parse_partition(directory).map(|(name, text)| Partition {
+            name,
+            text,
+            is_root,
         })
+    })
 }
 
 /// Returns the directories above the file `path` below `root`, innermost first, without those that `..`

@@ -52,6 +52,7 @@ use inferred_columns::align_inferred_columns;
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
 pub use process_memory::{DecoderDemand, limit_decoder_memory};
+use schema_inference::{PANDAS_INDEX_NAME, is_pandas_index};
 use source::Source;
 pub use source::{InputReader, InputSpool};
 use survey::widen_columns;
@@ -166,6 +167,7 @@ pub struct Input {
     /// A path, whose directories of the form `NAME=VALUE` supply columns; see [`join_input_path`].
     name: String,
     has_partitions: bool,
+    keeps_pandas_index: bool,
     format: InputFormat,
     source: Source,
     fingerprint: u128,
@@ -179,6 +181,7 @@ impl Input {
         Self {
             name: name.into(),
             has_partitions: true,
+            keeps_pandas_index: true,
             format,
             fingerprint: twox_hash::XxHash3_128::oneshot(&content),
             source: Source::Memory(content),
@@ -192,6 +195,7 @@ impl Input {
         Self {
             name: name.into(),
             has_partitions: true,
+            keeps_pandas_index: true,
             format: InputFormat::Parquet,
             fingerprint: 0,
             source: Source::Remote(reader, size_bytes),
@@ -204,6 +208,16 @@ impl Input {
     pub fn without_partitions(&self) -> Self {
         Self {
             has_partitions: false,
+            ..self.clone()
+        }
+    }
+
+    /// Returns this input without the unnamed integer index of its pandas frame, which may be the row
+    /// numbers of a filtered result. A column of the frame with that index's name stays.
+    #[must_use]
+    pub fn without_pandas_index(&self) -> Self {
+        Self {
+            keeps_pandas_index: false,
             ..self.clone()
         }
     }
@@ -326,13 +340,16 @@ impl Input {
     ) -> Result<impl Iterator<Item = Result<PartialRows>>> {
         let mut normalizer = Some(self.guard_decoder(|| {
             self.check_compressed_size()?;
-            let batches = match self.format {
+            let mut batches = match self.format {
                 InputFormat::JsonLines => json_lines::read_batches(&self.source, schema)?,
                 InputFormat::ArrowStream => {
                     align_inferred_columns(ipc::read_batches(&self.source), schema)
                 }
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
             };
+            if !self.keeps_pandas_index && schema.find_column(PANDAS_INDEX_NAME).is_ok() {
+                batches = self.remove_pandas_index(batches)?;
+            }
             Normalizer::new(
                 directories::fill_partition_columns(batches, self, schema, missing_columns)?,
                 schema,
@@ -347,6 +364,28 @@ impl Input {
             normalizer.take_if(|_| batch.is_err());
             batch.transpose()
         }))
+    }
+
+    fn remove_pandas_index(&self, batches: RawBatches) -> Result<RawBatches> {
+        let schema = match self.format {
+            InputFormat::JsonLines => None,
+            InputFormat::Parquet => Some(parquet_file::read_arrow_schema(&self.source)?),
+            InputFormat::ArrowStream => {
+                let batch = ipc::read_batches(&self.source).next().transpose()?;
+                batch.map(|batch| batch.rows.schema())
+            }
+        };
+        if !schema.is_some_and(|it| pandas_metadata::is_index_level(&it, PANDAS_INDEX_NAME)) {
+            return Ok(batches);
+        }
+        Ok(Box::new(batches.map(|batch| {
+            let mut batch = batch?;
+            let mut fields = batch.rows.schema_ref().fields().iter();
+            if let Some(index) = fields.position(|field| is_pandas_index(field)) {
+                batch.rows.remove_column(index);
+            }
+            Ok(batch)
+        })))
     }
 
     /// Compression is recognized by the first bytes, so only the name shows that all are missing.

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::Range;
 
-use arrow_schema::{DataType, FieldRef, Fields, TimeUnit};
+use arrow_schema::{DataType, FieldRef, Fields, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups,
 };
@@ -38,6 +38,10 @@ fn read_metadata(source: &Source) -> Result<(ArrowReaderMetadata, u64)> {
     let options = ArrowReaderOptions::new().with_parquet_schema(schema);
     let metadata = ArrowReaderMetadata::load(source, options).map_err(report_invalid)?;
     Ok((metadata, footer_bytes))
+}
+
+pub(super) fn read_arrow_schema(source: &Source) -> Result<SchemaRef> {
+    Ok(read_metadata(source)?.0.schema().clone())
 }
 
 pub(super) fn split_parts(source: &Source, part_bytes: u64) -> Result<Vec<InputPart>> {

@@ -23,7 +23,7 @@ use crate::{convert_to_json, format_column_type};
 
 /// Query results add these names to a row's columns.
 const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
-const PANDAS_INDEX_NAME: &str = "__index_level_0__";
+pub(super) const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 /// Every manifest holds the names, and a leader caches many manifests.
 const MAX_NAME_BYTES: usize = 4096;
 /// Each leaf is a Parquet column, for which the encoder of every fragment holds buffers.

@@ -76,6 +76,7 @@ impl InputSpool {
         Input {
             name: name.into(),
             has_partitions: true,
+            keeps_pandas_index: true,
             format,
             fingerprint: self.hasher.finish_128(),
             exact_vector_names: Vec::new(),

@@ -57,7 +57,7 @@ fn partition_fills_its_column_or_is_refused() {
 }
 
 #[test]
-fn root_of_the_input_supplies_the_partitions_at_its_end() {
+fn root_of_the_input_supplies_its_partitions() {
     let schema = infer_schema(r#"{"id": 0, "year": 1999}"#);
     for input in create_files("year=2024/run=5/./export") {
         assert_eq!(
@@ -72,7 +72,7 @@ fn root_of_the_input_supplies_the_partitions_at_its_end() {
     let [.., input] = create_files("year=2024/jobs/.");
     assert_eq!(
         load_rows(&input, &schema),
-        Ok(json!([{"id": 1, "year": null}]))
+        Ok(json!([{"id": 1, "year": 2024}]))
     );
 }
 

@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
-use arrow_array::types::Date32Type;
-use arrow_cast::parse::Parser;
 use arrow_schema::DataType;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use stagedex_core::{Error, FileRef, FileSource, FragmentId, Result, RowAddress};
+use stagedex_index::time_text::{DATE_LENGTH, parse_standard_instant};
 
 use super::MAX_PART_ROW_COUNT;
 use super::time_groups::{TextDictionary, find_partition_point};
@@ -372,18 +371,35 @@ impl Part {
                 let (part_unit, column_unit) = part_unit.zip(column_unit).unwrap_or((1, 1));
                 time.saturating_mul(part_unit) < bound.saturating_mul(column_unit)
             }
-            (Value::Text(date), &Value::Number(bound)) => column_unit.is_some_and(|unit| {
-                let day = str::from_utf8(date).ok().and_then(Date32Type::parse);
-                day.is_none_or(|day| {
-                    i128::from(day) * i128::from(NANOSECONDS_IN_DAY) < bound.saturating_mul(unit)
-                })
-            }),
+            (Value::Text(_), Value::Number(_)) => false,
             _ => value < *bound,
         };
         let is_text = flags & Header::TEXT_FLAG != 0;
+        if let (true, Some(unit), &Value::Number(bound)) = (is_text, column_unit, bound) {
+            return self.count_dates_below(bound.saturating_mul(unit));
+        }
         find_partition_point(0..self.header.value_count, |group| {
             Ok(is_below(decode_value(self.get_value(group)?, is_text)))
         })
+    }
+
+    /// Returns an index that divides the dates in a part of text at `nanoseconds`. Other text is
+    /// skipped: it is empty, or is in a restored index whose rows with that text are gone.
+    fn count_dates_below(&self, nanoseconds: i128) -> Result<u32> {
+        let mut groups = 0..self.header.value_count;
+        while !groups.is_empty() {
+            let middle = groups.start.midpoint(groups.end);
+            let mut dates = (middle..groups.end).map(|group| -> Result<_> {
+                let text = str::from_utf8(self.get_value(group)?).ok();
+                let date = text.filter(|text| text.len() == DATE_LENGTH);
+                Ok(date.and_then(parse_standard_instant).map(|it| (group, it)))
+            });
+            match dates.find_map(Result::transpose).transpose()? {
+                Some((group, instant)) if instant < nanoseconds => groups.start = group + 1,
+                _ => groups.end = middle,
+            }
+        }
+        Ok(groups.start)
     }
 
     /// Returns a row number above all of the part's.

@@ -178,8 +178,7 @@ impl ImportAttempt<'_> {
                 .await
         })?;
         let (manifest, files) = (version.manifest(), FragmentFiles(&self.files));
-        let rows = files.create_reader(manifest.schema.clone());
-        check_stored_dates(&manifest.schema, widened, &manifest.fragments, &rows)
+        check_stored_dates(&manifest.schema, widened, &manifest.fragments, &files)
     }
 
     /// Returns the fragments that hold the rows of `parts`, in order.

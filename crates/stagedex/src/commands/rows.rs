@@ -1,7 +1,7 @@
 //! `stagedex append`, `upsert`, `update` and `delete`.
 
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +17,8 @@ use crate::client::{FilePart, Rows};
 /// A file above the default limit on a request body is sent in parts of about `PART_BYTES`.
 const MAX_WHOLE_FILE_BYTES: u64 = 4 << 30;
 const PART_BYTES: u64 = 256 << 20;
+/// Spark and Hadoop write the files of running and failed tasks below this directory.
+const UNCOMMITTED_DIRECTORY_NAME: &str = "_temporary";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct AppendArgs {
@@ -165,6 +167,15 @@ pub(crate) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> 
     let mut files = Vec::new();
     for path in paths {
         check_parent_directories(path)?;
+        // The search skips this name, but a shell's `*` matches it.
+        ensure!(
+            !resolve_segments(path)
+                .iter()
+                .any(|name| name == UNCOMMITTED_DIRECTORY_NAME),
+            "{} holds uncommitted files of Spark or Hadoop; pass the directory above \
+             {UNCOMMITTED_DIRECTORY_NAME}, which skips them",
+            path.display()
+        );
         let previous_count = files.len();
         let entries = WalkDir::new(path).follow_links(true).sort_by_file_name();
         let mut entries = entries.into_iter();
@@ -211,7 +222,7 @@ fn mark_root(path: &Path, depth: usize, arguments: &[PathBuf]) -> PathBuf {
         name.as_encoded_bytes().contains(&b'=')
             && !arguments
                 .iter()
-                .all(|argument| argument.starts_with(directory))
+                .all(|argument| resolve_segments(argument).starts_with(resolve_segments(directory)))
     };
     let root = path
         .ancestors()
@@ -219,6 +230,19 @@ fn mark_root(path: &Path, depth: usize, arguments: &[PathBuf]) -> PathBuf {
         .find(|directory| !directory.ancestors().any(is_unshared_partition))
         .unwrap_or(Path::new(""));
     join_input_path(root, path.strip_prefix(root).unwrap_or(path))
+}
+
+/// Resolves `.` and `..` by name, as a node does for the partitions of an input.
+fn resolve_segments(path: &Path) -> PathBuf {
+    let mut resolved = PathBuf::new();
+    for segment in path.components() {
+        match segment {
+            Component::CurDir => {}
+            Component::ParentDir if resolved.file_name().is_some() => _ = resolved.pop(),
+            _ => resolved.push(segment),
+        }
+    }
+    resolved
 }
 
 fn split_large_file(rows: Rows) -> Result<Vec<Rows>> {
