@@ -20,10 +20,15 @@ A further independent test by a model found that the phrase `table 2` matched `t
 
 Tests: `phrase_does_not_match_a_symbol_or_an_inner_part_as_a_word`, `test_phrase_does_not_match_the_symbol_of_another_word`.
 
+## Lao digraphs
+
+That test also found that `ນົມ` missed `ຂ້າວຫນົມ`, because normalization joins `ຫນ` to `ໜ`, the spelling of the Lao dictionary. A phrase that may start or end inside a digraph now also searches for its completions, so no index changes. That costs up to six phrases instead of one. Indexing both letters at the digraph's position was rejected: `ວນ` would match `ວຫນ`.
+
+Tests: `phrase_matches_exactly_the_rows_with_its_characters`, `test_lao_phrase_that_starts_inside_a_digraph_is_found`.
+
 ## What remains
 
-That test also found these misses, which version 2 has too. The first two have expected-failure tests.
+That test also found these misses, which version 2 has too. The first has an expected-failure test.
 
-- With n-grams, `footnote here` misses `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions.
-- `ນົມ` misses `ຂ້າວຫນົມ`, because normalization joins `ຫນ` to `ໜ`, the spelling of the Lao dictionary.
+- With n-grams, `footnote here` misses `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions. Three designs were worked through and not built. A second copy of the n-grams, aligned with the word's end, still misses `see footnote here`. Giving the symbol no position makes `footnote1 here` miss instead. An optional gap in the phrase matches `footnotes here`.
 - `5 kg` misses `5㎏`. That is intended: NFKC makes it equal to `5kg`, which `5 kg` misses too.

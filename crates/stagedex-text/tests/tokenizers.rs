@@ -365,6 +365,9 @@ fn phrase_matches_exactly_the_rows_with_its_characters() {
         "ភាសាខ្មែរ",
         "배송ㅋㅋㅠㅠ가ㄳ",
         "큐갃",
+        "ຂ້າວຫນົມຫວານ",
+        "ຫມາກຫມີ້",
+        "ມີນົມ",
     ];
     for characters in texts.map(|text| Vec::from_iter(text.chars())) {
         for window in (1..=characters.len()).flat_map(|length| characters.windows(length)) {

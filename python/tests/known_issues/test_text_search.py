@@ -177,7 +177,6 @@ def test_ngram_phrase_matches_across_an_attached_symbol(table):
     assert list_keys(table.search().phrase("footnote here")) == [0]
 
 
-@mark_known_issue("A13: normalization joins two Lao letters into one", strict=True)
 def test_lao_phrase_that_starts_inside_a_digraph_is_found(table):
     index_titles(table, ["ຂ້າວຫນົມ"])
     assert list_keys(table.search().phrase("ນົມ")) == [0]

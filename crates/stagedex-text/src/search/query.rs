@@ -29,7 +29,7 @@ pub struct TextQuery {
     pub(crate) indexed_column_count: usize,
     /// Distinct and sorted.
     pub(crate) terms: Vec<String>,
-    /// Empty if any term matches. Otherwise the phrase, and its alternative stems if it has any.
+    /// Empty if any term matches. Otherwise the phrase, and its alternative stems and spellings.
     pub(crate) phrases: Vec<Vec<PhraseToken>>,
 }
 
@@ -81,7 +81,13 @@ impl TextQuery {
             MatchMode::Words => ("text", TextRole::Words),
             MatchMode::Phrase => ("phrase", TextRole::Phrase),
         };
-        let variants = tokenize_variants(definition.tokenizer, text, role);
+        let mut tokenizer = definition.tokenizer;
+        let mut variants = tokenize_variants(&mut tokenizer, text, role);
+        if mode == MatchMode::Phrase {
+            for spelling in tokenizer.list_other_spellings(text) {
+                variants.extend(tokenize_variants(&mut tokenizer, &spelling, role));
+            }
+        }
         let mut terms: Vec<_> = variants
             .iter()
             .flatten()
@@ -129,7 +135,7 @@ impl TextQuery {
 
 /// Returns the terms and positions of `text`, and a second list if it has alternative stems.
 fn tokenize_variants(
-    mut tokenizer: Tokenizer,
+    tokenizer: &mut Tokenizer,
     text: &str,
     role: TextRole,
 ) -> Vec<Vec<(String, u32)>> {

@@ -18,7 +18,9 @@ use tantivy::tokenizer::Language;
 
 use self::ascii::{Span, visit_spans};
 use self::names::{BaseTokenizer, parse_name};
-use self::normalization::{PART_SEPARATORS, normalize_text, remove_accents, strip_symbols};
+use self::normalization::{
+    PART_SEPARATORS, complete_digraphs, normalize_text, remove_accents, strip_symbols,
+};
 use self::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
 pub use self::short_term::ShortTerm;
 use self::token::TokenSink;
@@ -89,6 +91,15 @@ impl Tokenizer {
             });
         }
         sink.position
+    }
+
+    /// Returns the other phrases whose tokens a document has if it contains `phrase`.
+    pub fn list_other_spellings(&self, phrase: &str) -> Vec<String> {
+        if self.rules.has_version_3_rules && !matches!(self.base, BaseTokenizer::Whitespace) {
+            complete_digraphs(phrase)
+        } else {
+            Vec::new()
+        }
     }
 
     fn is_turkic(&self) -> bool {

@@ -21,9 +21,26 @@ const RECOMPOSITIONS: [(char, char, char); 5] = [
     ('i', '\u{307}', 'i'),
     ('\u{E4D}', '\u{E32}', '\u{E33}'),
     ('\u{ECD}', '\u{EB2}', '\u{EB3}'),
-    ('\u{EAB}', '\u{E99}', '\u{EDC}'),
-    ('\u{EAB}', '\u{EA1}', '\u{EDD}'),
+    (LAO_HO_SUNG, LAO_DIGRAPH_ENDS[0], '\u{EDC}'),
+    (LAO_HO_SUNG, LAO_DIGRAPH_ENDS[1], '\u{EDD}'),
 ];
+const LAO_HO_SUNG: char = '\u{EAB}';
+const LAO_DIGRAPH_ENDS: [char; 2] = ['\u{E99}', '\u{EA1}'];
+
+/// Returns `phrase` with each combination of the letters that complete a Lao digraph at its ends.
+/// Normalization joins those with their neighbors in a document.
+pub fn complete_digraphs(phrase: &str) -> Vec<String> {
+    let phrase = phrase.trim_matches(|it: char| !it.is_alphanumeric() && !is_mark(it));
+    let mut spellings = vec![phrase.to_owned()];
+    if phrase.ends_with(LAO_HO_SUNG) {
+        spellings.extend(LAO_DIGRAPH_ENDS.map(|end| format!("{phrase}{end}")));
+    }
+    if phrase.starts_with(LAO_DIGRAPH_ENDS) {
+        let prefixed = spellings.iter().map(|it| format!("{LAO_HO_SUNG}{it}"));
+        spellings.extend(Vec::from_iter(prefixed));
+    }
+    spellings.split_off(1)
+}
 
 /// Applies NFKC and case folding, and removes the characters that do not distinguish words.
 /// `is_turkic` pairs `I` with `ı` instead of `i`. `separates_parts` inserts [`PART_SEPARATORS`] around
