@@ -32,6 +32,8 @@ pub struct WriterOptions {
     pub spool_directory: PathBuf,
     /// The upper limit on the memory for the keys of one upsert or update. An integer key takes 40 bytes.
     pub max_upsert_key_bytes: u64,
+    /// The memory for the models of vector indexes. A larger model is cached alone.
+    pub model_cache_bytes: u64,
 }
 
 impl Default for WriterOptions {
@@ -43,6 +45,8 @@ impl Default for WriterOptions {
             small_write_bytes: 1 << 30,
             spool_directory: std::env::temp_dir(),
             max_upsert_key_bytes: 1 << 30,
+            // Two models of 65,536 centroids with 768 dimensions.
+            model_cache_bytes: 512 << 20,
         }
     }
 }
@@ -60,6 +64,7 @@ impl WriterOptions {
             fragment_bytes,
             parallelism,
             max_upsert_key_bytes: defaults.max_upsert_key_bytes.min(memory_bytes),
+            model_cache_bytes: defaults.model_cache_bytes.min(memory_bytes / 4),
             ..defaults
         }
     }

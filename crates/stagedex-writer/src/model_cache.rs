@@ -8,23 +8,27 @@ use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result};
 
-/// Holds two models of 65,536 centroids with 768 dimensions.
-const CAPACITY_BYTES: u64 = 512 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_hours(1);
 
 #[derive(Clone)]
 pub(crate) struct ModelCache(Cache<FileRef, Bytes>);
 
-impl Default for ModelCache {
-    fn default() -> Self {
+impl ModelCache {
+    pub fn new(capacity_bytes: u64) -> Self {
         let builder = Cache::builder()
             .eviction_policy(EvictionPolicy::lru())
             .time_to_idle(IDLE_TIMEOUT);
-        let get_weight = |file: &FileRef, _: &Bytes| file.size_bytes.try_into().unwrap_or(u32::MAX);
+        // Every append would read a model again if it were too heavy to be cached.
+        let get_weight = move |file: &FileRef, _: &Bytes| {
+            file.size_bytes
+                .min(capacity_bytes)
+                .try_into()
+                .unwrap_or(u32::MAX)
+        };
         Self(
             builder
                 .weigher(get_weight)
-                .max_capacity(CAPACITY_BYTES)
+                .max_capacity(capacity_bytes)
                 .build(),
         )
     }
@@ -46,6 +50,8 @@ impl FileSource for ModelSource<'_> {
                     .cache
                     .0
                     .try_get_with_by_ref(*file, || self.store.read_file(file));
+                // The cache would otherwise evict only after several more insertions.
+                self.cache.0.run_pending_tasks();
                 let content = content.map_err(Arc::unwrap_or_clone)?;
                 Ok(vec![
                     content.slice(range.start as usize..range.end as usize),

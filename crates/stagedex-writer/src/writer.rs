@@ -76,7 +76,7 @@ impl Writer {
             publisher: Arc::new(NoPublisher),
             loader: ManifestLoader::new(store.clone()),
             cache: FragmentCache::new(FOOTER_CACHE_BYTES),
-            models: ModelCache::default(),
+            models: ModelCache::new(options.model_cache_bytes),
             limits: Arc::new(WriteLimits::new(options)),
             spare_limits: None,
             delete_queues: EditQueues::default(),

@@ -249,7 +249,6 @@ def test_append_of_a_huge_page_stays_within_the_limit(small_node, page_mib, expe
     assert response.status == expected_status, response
 
 
-@mark_known_issue("M10: writes cache 512 MiB of models at any limit")
 def test_appends_to_tables_with_large_models_stay_within_the_limit(testbed):
     coordinator = testbed.start_coordinator()
     testbed.start_worker(thread_count=4, memory_limit_mib=2048)
