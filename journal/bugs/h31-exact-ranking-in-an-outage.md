@@ -1,11 +1,17 @@
-# H31: Exact ranking makes a loaded node fail queries during a store outage
+# H31: Exact ranking made a loaded node fail queries during a store outage
 
-Found by a further independent test by a model, as a regression of [the fix for near-duplicates](a4-near-duplicates.md). Open.
+Found by a further independent test by a model, as a regression of [the fix for near-duplicates](a4-near-duplicates.md). Partly fixed.
 
-**Symptom.** With the store paused, 83 of 100 `bounded` queries of a table with duplicates timed out. Release 0.3.0 answered all.
+**Symptom.** With the store paused, 83 of 100 `bounded` queries of a table with duplicates timed out. Release 0.3.0 answered all. Both releases failed nearly all queries of an index whose calibration ranks every hit exactly, such as one of 0/1 vectors.
 
-**Cause.** The ranking reads the original vectors of rows that the codes do not order, and a node does not load those.
+**Cause.** The ranking reads the original vectors of rows that the codes do not order, and no node loaded those.
 
-**Tried and undone.** The node ranked by the codes once a read of one byte took over 1 s (8abf013). That [gave wrong answers](a25-fallback-on-a-slow-store.md), which is worse than a timeout. A safe fallback must be limited to `bounded` queries whose estimates have a small error.
+**Fix.** A build applies the ranking's tests to its held-out rows, and marks its segments if over 1% of those need the original vectors. For a marked segment, one that always ranks exactly, and an index too small to measure, a node loads the vector column like any returned column: after what searches need, and only with room. No answer changes.
 
-**Test.** `test_near_duplicates_are_found_during_a_store_outage`, expected to fail.
+**Tried and undone.** The node ranked by the codes once a read of one byte took over 1 s (8abf013). That [gave wrong answers](a25-fallback-on-a-slow-store.md). No fallback can be right: a copy and a near-duplicate have the same code, and different distances.
+
+**Left.** The store is still needed for duplicates that are rare, or were appended since the last build, or are in an index of an earlier release, and on a node without room. Loading every vector column would take four times the room of the codes on all tables.
+
+**Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_loads_no_vectors_that_the_codes_rank`, `test_near_duplicates_are_found_during_a_store_outage`. `test_appended_copies_are_found_during_a_store_outage` is expected to fail.
+
+**Cost.** For a marked table, 4 bytes a dimension and row of spare cache, which a restart and a commit also wait for. WordNet and eight mixtures had at most 2 such rows of 512, and are not marked. The segment's metadata has a new optional field.

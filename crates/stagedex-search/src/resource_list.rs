@@ -229,10 +229,11 @@ impl ResourceList<'_> {
         let columns = schema.columns.iter().zip(&fragment.column_bytes);
         for (index, (column, &column_bytes)) in columns.enumerate() {
             let kind = match column.column_type {
-                ColumnType::Vector { .. } if is_partial || !self.is_scanned(position, column) => {
-                    continue;
-                }
-                ColumnType::Vector { .. } => ResourceKind::Rows,
+                ColumnType::Vector { .. } if is_partial => continue,
+                ColumnType::Vector { .. } => match self.find_vector_kind(position, column) {
+                    Some(kind) => kind,
+                    None => continue,
+                },
                 _ if self.is_indexed(column) => ResourceKind::Rows,
                 _ => ResourceKind::Column,
             };
@@ -259,18 +260,29 @@ impl ResourceList<'_> {
         indexes.any(|index| get_indexed_columns(&index.spec.kind).contains(&column.name))
     }
 
-    /// Whether `vector_column` has an index that does not cover the fragment at `position`.
-    fn is_scanned(&self, position: usize, vector_column: &Column) -> bool {
-        let mut indexes = self
+    /// Returns `None` if ordinary queries do not read `vector_column` of the fragment at `position`.
+    /// They scan it if an index does not cover it, and otherwise may rank a few hits by it.
+    fn find_vector_kind(&self, position: usize, vector_column: &Column) -> Option<ResourceKind> {
+        let mut kind = None;
+        for (index, view) in self
             .snapshot
             .manifest()
             .indexes
             .iter()
-            .zip(&self.view.indexes);
-        indexes.any(|(index, view)| {
-            matches!(&index.spec.kind, IndexKind::Vector { column, .. } if *column == vector_column.name)
-                && view.coverage.find_segment_index(position).is_none()
-        })
+            .zip(&self.view.indexes)
+        {
+            if matches!(&index.spec.kind, IndexKind::Vector { column, .. } if *column == vector_column.name)
+            {
+                let Some(segment_index) = view.coverage.find_segment_index(position) else {
+                    return Some(ResourceKind::Rows);
+                };
+                let metadata = view.segments[segment_index].get_vector_metadata();
+                if metadata.is_ok_and(|it| it.needs_original_vectors()) {
+                    kind = Some(ResourceKind::Column);
+                }
+            }
+        }
+        kind
     }
 
     fn add_object(&mut self, id: u128, kind: ResourceKind, memory_bytes: u64, content: Content) {

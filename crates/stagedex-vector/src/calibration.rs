@@ -5,14 +5,20 @@ use stagedex_core::Metric;
 
 /// The limit at which recall is measured.
 pub const CALIBRATED_LIMIT: usize = 10;
+/// Smaller segments are searched exhaustively, which costs less than routing does.
+pub const MIN_CALIBRATED_ROW_COUNT: u64 = 4096;
 pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 /// The 8-bit codes lose up to about 0.03 of recall below this.
 pub const DEFAULT_MAX_CROWDING: f32 = 1.2;
+/// A projected search uses at least this [`Thresholds::extension_deviations`].
+pub(crate) const MIN_EXTENSION_DEVIATIONS: f32 = 3.5;
 
 /// A query whose distances are between these multiples of [`Calibration::centroid_distance`] is like
 /// the held-out rows.
 const MIN_USUAL_DISTANCE_RATIO: f32 = 0.25;
 const MAX_USUAL_DISTANCE_RATIO: f32 = 1.5;
+/// Two unrelated rows of one partition are this many times as far from each other as from its centroid.
+const MAX_USUAL_HIT_RATIO: f32 = 2.0;
 /// The partitions of a dense region still follow its rows, so its drift is limited.
 const MAX_DENSE_RATIO: f32 = 3.0;
 
@@ -114,6 +120,21 @@ impl Calibration {
             .max(dense_ratio.min(MAX_DENSE_RATIO))
             .max(1.0)
             .ln()
+    }
+
+    /// Returns whether a query is outside the regions of the held-out rows, whose last hits were
+    /// at `usual_hit_distance`. The other distances are those of [`Self::measure_drift`].
+    pub(crate) fn is_remote(
+        &self,
+        centroid_distance: f32,
+        hit_distance: f32,
+        usual_hit_distance: f32,
+    ) -> bool {
+        let max_hit_distance = (MAX_USUAL_DISTANCE_RATIO * usual_hit_distance)
+            .max(MAX_USUAL_HIT_RATIO * self.centroid_distance);
+        self.centroid_distance > 0.0
+            && (centroid_distance > MAX_USUAL_DISTANCE_RATIO * self.centroid_distance
+                || hit_distance > max_hit_distance)
     }
 
     pub(crate) fn create_exhaustive(target_recall: f32) -> Self {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, FileRef, FileSource, Metric, Result, Segment, codec};
 
-use crate::calibration::{Calibration, Format1Calibration};
+use crate::calibration::{Calibration, Format1Calibration, MIN_CALIBRATED_ROW_COUNT};
 use crate::kernels::BLOCK_ROW_COUNT;
 use crate::layout::Layout;
 
@@ -222,18 +222,54 @@ pub struct SegmentMetadata {
     /// If the model has a projection, the id of the column whose refine files a search reads.
     pub refine_column_id: Option<u32>,
     pub calibration: Calibration,
+    /// Build logs hold the other fields in a positional encoding, so this is encoded apart from them.
+    #[serde(skip)]
+    pub query_statistics: QueryStatistics,
+}
+
+/// What the searches for the held-out rows showed. Releases before 0.4.0 did not store it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct QueryStatistics {
+    /// The median squared distance of the last hit, or zero if it is unknown.
+    pub hit_distance: f32,
+    /// Whether the codes did not decide the hits of several searches.
+    pub has_undecided_queries: bool,
+}
+
+#[derive(Serialize)]
+struct StoredMetadata<'a> {
+    #[serde(flatten)]
+    metadata: &'a SegmentMetadata,
+    #[serde(flatten)]
+    query_statistics: QueryStatistics,
 }
 
 impl SegmentMetadata {
+    /// Returns whether ordinary queries may be ranked by the table's own vectors.
+    pub fn needs_original_vectors(&self) -> bool {
+        self.query_statistics.has_undecided_queries
+            || self.calibration.parameters.max_crowding == 0.0
+            // Nothing was measured, and the vectors take little room.
+            || self.model_row_count < MIN_CALIBRATED_ROW_COUNT
+    }
+
     pub fn encode(&self) -> Bytes {
-        [&METADATA_PREFIX, &codec::encode_stored(self)[..]]
+        let stored = StoredMetadata {
+            metadata: self,
+            query_statistics: self.query_statistics,
+        };
+        [&METADATA_PREFIX, &codec::encode_stored(&stored)[..]]
             .concat()
             .into()
     }
 
     pub fn decode(segment: &Segment) -> Result<Self> {
         if let Some(content) = segment.metadata.strip_prefix(&METADATA_PREFIX) {
-            return codec::decode_stored(content);
+            return Ok(Self {
+                query_statistics: codec::decode_stored(content)?,
+                ..codec::decode_stored(content)?
+            });
         }
         let (dimension, metric, partition_count, model_row_count, calibration) =
             codec::decode(&segment.metadata)?;
@@ -245,6 +281,7 @@ impl SegmentMetadata {
             row_count: None,
             refine_column_id: None,
             calibration: Format1Calibration::convert_calibration(calibration, metric),
+            query_statistics: QueryStatistics::default(),
         })
     }
 }

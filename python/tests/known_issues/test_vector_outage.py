@@ -11,7 +11,6 @@ from .harness import run_concurrently
 DIMENSION, GROUP_COUNT, GROUP_LENGTH = 64, 1500, 10
 
 
-@mark_known_issue("H31: the ranking of near-duplicates needs the store")
 @pytest.mark.parametrize("shard_count", [1, 2])
 def test_near_duplicates_are_found_during_a_store_outage(testbed, node, shard_count):
     random = np.random.default_rng(0)
@@ -23,7 +22,7 @@ def test_near_duplicates_are_found_during_a_store_outage(testbed, node, shard_co
         embeddings = pa.FixedSizeListArray.from_arrays(vectors[keys].ravel(), DIMENSION)
         table.add(pa.table({"id": keys, "embedding": embeddings}))
     table.create_index(VectorIndex("embedding"), shard_count=shard_count).wait()
-    # A restarted node is ready once it has loaded the index, and has cached no original vector.
+    # A restarted node is ready once it has loaded its share, and no query has cached a vector.
     node.restart()
     node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
     query_keys = range(len(vectors) - 1, len(vectors) - GROUP_COUNT, -50)
@@ -39,6 +38,26 @@ def test_near_duplicates_are_found_during_a_store_outage(testbed, node, shard_co
             assert sorted(hits) == list(range(key % GROUP_COUNT, len(vectors), GROUP_COUNT))
     finally:
         testbed.store.resume()
+
+
+@mark_known_issue("H31: a node loads no vectors for copies that the build did not measure")
+def test_appended_copies_are_found_during_a_store_outage(testbed, node):
+    vectors = np.random.default_rng(0).standard_normal((15_000, DIMENSION), "f4")
+
+    def create_rows(first_key, vectors):
+        embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), DIMENSION)
+        return pa.table({"id": first_key + np.arange(len(vectors)), "embedding": embeddings})
+
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding"))
+    table.add(create_rows(len(vectors), vectors[:10]))
+    node.restart()
+    node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
+    testbed.store.pause()
+    try:
+        response = node.send_query(vector=vectors[0].tolist(), limit=2, timeout_ms=3_000)
+    finally:
+        testbed.store.resume()
+    assert response.status == 200, response
 
 
 def test_slow_store_does_not_lower_the_recall_near_distant_rows(testbed):

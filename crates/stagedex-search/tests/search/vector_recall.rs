@@ -6,7 +6,7 @@ use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, Record
 use arrow_schema::{DataType, Field};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_core::{ColumnType, Metric, Schema};
+use stagedex_core::{ColumnType, ErrorKind, Metric, Schema};
 use stagedex_rows::create_arrow_schema;
 
 use crate::common::*;
@@ -438,4 +438,151 @@ fn tight_cluster_is_assigned_to_its_own_centroids() {
         let recall = measure_recall(&create_node(&table), &queries, json!({}));
         assert!(recall >= MIN_RECALL, "recall is {recall} for seed {seed}");
     }
+}
+
+/// Indexes `rows` except the last `QUERY_COUNT`, and returns the recall of those.
+fn measure_held_out_recall(rows: &[Vector], metric: Metric) -> f64 {
+    let (rows, queries) = rows.split_at(rows.len() - QUERY_COUNT);
+    let mut table = create_table(rows[0].len());
+    append_vectors(&mut table, rows);
+    build_index(&mut table, metric, 1);
+    measure_recall(&create_node(&table), queries, json!({}))
+}
+
+/// What a projection drops of two rows is aligned if they share a rare word or category.
+#[test]
+fn sparse_rows_keep_recall() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let draw_document = |_| {
+        let mut row = vec![0.0; 768];
+        for _ in 0..20 {
+            // The frequency of a word is inversely proportional to its rank.
+            let rank = 768f32.powf(random.random());
+            row[rank as usize] += (1.0 + rank.ln()) * random.random_range(0.9..1.1);
+        }
+        row
+    };
+    let documents: Vec<_> = (0..10_000).map(draw_document).collect();
+    let draw_product = |_| {
+        let features = (1..=128).map(|axis| draw_normal(random) / (axis as f32).sqrt());
+        let mut row: Vector = features.collect();
+        row.resize(1024, 0.0);
+        row[random.random_range(128..1024)] = 1.5;
+        row
+    };
+    let products: Vec<_> = (0..10_000).map(draw_product).collect();
+    let recalls =
+        [&documents, &products].map(|rows| METRICS.map(|it| measure_held_out_recall(rows, it)));
+    let is_reached = recalls.as_flattened().iter().all(|&it| it >= MIN_RECALL);
+    assert!(is_reached, "{recalls:?}");
+}
+
+/// The appended rows fill the first hits of a query, but the nearest rows are at the edges of many clusters.
+#[test]
+fn queries_near_small_remote_topics_keep_recall() {
+    let mut failures = Vec::new();
+    for (dimension, topic_count, scale) in [(384, 30, 1.0), (384, 30, 0.85), (768, 100, 1.0)] {
+        let random = &mut StdRng::seed_from_u64(1);
+        let (base, mut table) = (
+            Distribution::new(random, dimension),
+            create_table(dimension),
+        );
+        append_vectors(&mut table, &base.draw_rows(random, 20_000));
+        build_index(&mut table, Metric::L2, 1);
+        let topics = draw_vectors(random, topic_count, dimension);
+        let noise = draw_vectors(random, 300 + QUERY_COUNT, dimension);
+        let mut rows: Vec<_> = (noise.iter().zip(topics.iter().cycle()))
+            .map(|(noise, topic)| scale_vector(&add_scaled(noise, 0.4, topic), 0.8 * scale))
+            .collect();
+        let queries = rows.split_off(300);
+        append_vectors(&mut table, &rows);
+        table.index_last_fragment(0);
+        for stage in ["append", "rebuild"] {
+            if stage == "rebuild" {
+                build_index(&mut table, Metric::L2, 1);
+            }
+            let recall = measure_recall(&create_node(&table), &queries, json!({}));
+            if recall < MIN_RECALL {
+                failures.push((recall, dimension, scale, stage));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// Returns an index of rows whose elements are mostly zero, multiplied by `scale`, and some queries.
+fn create_sparse_dot_index(scale: f32) -> (TestNode, Vec<Vector>) {
+    let mut rows = draw_vectors(&mut StdRng::seed_from_u64(1), 1050, 32);
+    for value in rows.iter_mut().flatten() {
+        *value *= scale * f32::from(*value > 1.0);
+    }
+    let (queries, mut table) = (rows.split_off(1000), create_table(32));
+    append_vectors(&mut table, &rows);
+    build_index(&mut table, Metric::Dot, 1);
+    (create_node(&table), queries)
+}
+
+#[test]
+fn small_inner_product_has_its_distance_beside_large_ones() {
+    let (node, queries) = create_sparse_dot_index(1e3);
+    for query in queries {
+        let mut request = json!({"vector": query, "filter": "id < 20", "limit": 20});
+        let hits = find_hits(&node, &request);
+        request["exhaustive"] = true.into();
+        for (id, expected) in find_hits(&node, &request) {
+            let actual = hits.iter().find(|hit| hit.0 == id).unwrap().1;
+            let is_near = (actual - expected).abs() <= 0.1 * expected.abs();
+            assert!(is_near, "the distance is {actual}, expected {expected}");
+        }
+    }
+}
+
+#[test]
+fn tiny_inner_products_that_tie_are_in_key_order() {
+    let (node, queries) = create_sparse_dot_index(1e-28);
+    for query in queries {
+        let mut request = json!({"vector": query, "filter": "id < 8"});
+        let hits = find_hits(&node, &request);
+        request["exhaustive"] = true.into();
+        assert_eq!(hits, find_hits(&node, &request));
+    }
+}
+
+#[test]
+fn loaded_node_ranks_duplicates_without_the_store() {
+    for (dimension, group_size, spread) in [(64, 2, 0.0), (64, 100, 0.0), (384, 10, 1e-4)] {
+        let random = &mut StdRng::seed_from_u64(1);
+        let (base, mut table) = (
+            Distribution::new(random, dimension),
+            create_table(dimension),
+        );
+        let rows =
+            Append::Duplicated { group_size, spread }.draw_rows(random, &base, BASE_ROW_COUNT);
+        rows.chunks(rows.len() / 2)
+            .for_each(|rows| append_vectors(&mut table, rows));
+        for (metric, shard_count) in METRICS.into_iter().zip([1, 2, 1]) {
+            build_index(&mut table, metric, shard_count);
+            let node = TestNode::create_warm(&table);
+            for row in &rows[..50] {
+                assert_eq!(find_hits(&node, &json!({"vector": row})).len(), 10);
+            }
+        }
+    }
+}
+
+#[test]
+fn node_loads_no_vectors_that_the_codes_rank() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut table = create_table(64);
+    append_vectors(
+        &mut table,
+        &Distribution::new(random, 64).draw_rows(random, BASE_ROW_COUNT),
+    );
+    build_index(&mut table, Metric::L2, 1);
+    let node = TestNode::create_warm(&table);
+    let request = json!({"vector": vec![1.0; 64], "exhaustive": true});
+    assert_eq!(
+        node.try_query(&request).unwrap_err().kind,
+        ErrorKind::NotCached
+    );
 }

@@ -138,3 +138,11 @@ fn projection_and_partition_count_do_not_depend_on_the_fleet() {
         }
     }
 }
+
+#[test]
+fn plan_of_an_earlier_release_is_decoded() {
+    let parameters = plan_graph(FRAGMENT_ROW_COUNT, 1, Metric::L2, None).parameters;
+    let statistics_bytes = codec::encode(&crate::directory::QueryStatistics::default()).len();
+    let plan: Plan = codec::decode(&parameters[..parameters.len() - statistics_bytes]).unwrap();
+    assert_eq!(codec::encode(&plan), parameters);
+}

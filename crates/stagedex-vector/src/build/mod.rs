@@ -15,6 +15,7 @@ mod plan;
 mod plan_sizes;
 mod principal_axes;
 mod query_report;
+mod query_statistics;
 mod record;
 mod refine_scan;
 mod report;
@@ -29,6 +30,7 @@ mod simulated_search;
 mod single_task;
 mod step;
 mod sublists;
+mod tail_alignment;
 #[cfg(test)]
 mod tests;
 mod threshold_search;

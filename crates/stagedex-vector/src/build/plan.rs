@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use stagedex_core::{
     ColumnType, Error, FileRef, Fragment, IndexKind, Metric, PlanRequest, Result, RowSpace, Schema,
 };
@@ -10,8 +10,8 @@ use stagedex_core::{
 use super::partition::MAX_FILE_BYTES;
 use super::principal_axes::AXIS_SAMPLE_COUNT;
 use super::record::{LABEL_BYTES, get_record_bytes};
-use crate::calibration::DEFAULT_TARGET_RECALL;
-use crate::directory::{MAX_PARTITION_COUNT, MODEL_FILE_INDEX, SegmentMetadata};
+use crate::calibration::{DEFAULT_TARGET_RECALL, MIN_CALIBRATED_ROW_COUNT};
+use crate::directory::{MAX_PARTITION_COUNT, MODEL_FILE_INDEX, QueryStatistics, SegmentMetadata};
 use crate::projection::get_code_shape;
 use crate::quantizer::CodeShape;
 use crate::refine_file::has_refine_files;
@@ -26,8 +26,6 @@ const MIN_SAMPLE_ROW_COUNT: u64 = 2048;
 pub const MIN_PROJECTED_ROW_COUNT: u64 = 4096;
 /// A model serves segments of up to this many times the rows that it was trained for.
 const MAX_MODEL_GROWTH: u64 = 4;
-/// Smaller segments are searched exhaustively, which costs less than routing does.
-const MIN_CALIBRATED_ROW_COUNT: u64 = 4096;
 /// A segment with shorter lists inherits the calibration of its model, because calibrating it would
 /// cost far more than building it: each query is compared with each list of each shard.
 const MIN_CALIBRATED_LIST_LENGTH: u64 = 32;
@@ -87,6 +85,16 @@ pub struct Plan {
     pub window_bytes: u64,
     /// The most sampled vectors that a task holds.
     pub training_bytes: u64,
+    /// Those of `base`. A plan in the build log of an earlier release ends before them.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub base_statistics: QueryStatistics,
+}
+
+#[allow(clippy::unnecessary_wraps)]
+fn deserialize_or_default<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> std::result::Result<QueryStatistics, D::Error> {
+    Ok(QueryStatistics::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Plan {
@@ -214,6 +222,10 @@ impl Plan {
             target_recall: target_recall.map_or(DEFAULT_TARGET_RECALL, |it| f64::from(it) as f32),
             row_count,
             refined_row_count: refined.map(|it| u64::from(it.row_count)).sum(),
+            base_statistics: base
+                .as_ref()
+                .map(|it| it.metadata.query_statistics)
+                .unwrap_or_default(),
             base,
             partition_count: partition_count as usize,
             min_partition_sample_count: if requested_count.is_some() { 1 } else { 16 },

@@ -6,6 +6,7 @@ use rand::Rng;
 use stagedex_core::{Error, Result};
 
 use super::step::{Step, convert_to_bytes};
+use super::tail_alignment::{compute_max_loss, measure_loss};
 use crate::kernels::{CentroidMatrix, DistanceScratch, QuantizedRows};
 use crate::matrix::Matrix;
 use crate::projection::{Projection, ProjectionParameters, get_code_shape};
@@ -83,9 +84,16 @@ pub fn train_projection(
     }
     let mean_square =
         (products.pow2().sum() - diagonal.pow2().sum()).max(0.0) / (count * (count - 1.0));
+    let tail_deviation = mean_square.sqrt() / tail_fraction;
+    let stride = (rows.row_count() / AXIS_SAMPLE_COUNT).max(1);
+    let sample = view_matrix(rows)?.slice_move(s![..;stride, ..]);
+    let loss = measure_loss(step, &axes, tail_deviation, sample, view_matrix(queries)?)?;
+    if loss > compute_max_loss(&products, step.plan.target_recall) {
+        return Ok(None);
+    }
     let parameters = ProjectionParameters {
         axes: convert_to_bytes(axes.into_iter().collect()),
-        tail_deviation: mean_square.sqrt() / tail_fraction,
+        tail_deviation,
         tail_ratio: std::f32::consts::FRAC_2_PI * (tail_fraction / (1.0 - tail_fraction)).sqrt(),
     };
     Ok(Projection::new(parameters, dimension))

@@ -7,11 +7,12 @@ use stagedex_core::{Metric, Result, TaskOutput};
 
 use super::calibrate::calibrate_segment;
 use super::plan::Plan;
+use super::query_statistics::measure_queries;
 use super::report::{Report, ReportedFile};
 use super::rescore::apply_rescored_distances;
 use super::step::{DIRECTORY_FILE_NAME, Step};
 use crate::calibration::Calibration;
-use crate::directory::{List, SegmentMetadata, encode_directory};
+use crate::directory::{List, QueryStatistics, SegmentMetadata, encode_directory};
 use crate::model::VectorModel;
 
 /// Returns the metadata of a segment that has no rows, and whose model is not calibrated.
@@ -26,6 +27,7 @@ pub fn create_metadata(plan: &Plan, model: Option<&VectorModel>) -> SegmentMetad
             .and_then(VectorModel::projection)
             .map(|_| plan.column_id),
         calibration: Calibration::create_exhaustive(plan.target_recall),
+        query_statistics: QueryStatistics::default(),
     }
 }
 
@@ -60,6 +62,7 @@ fn create_shared_metadata(step: Step<'_>, report: &Report) -> Result<SegmentMeta
     let inherited = step.plan.base.as_ref().map(|base| {
         let mut metadata = base.metadata;
         metadata.calibration.recall = None;
+        metadata.query_statistics = step.plan.base_statistics;
         if metadata.metric == Metric::Dot {
             metadata.calibration = Calibration::create_exhaustive(step.plan.target_recall);
         }
@@ -73,7 +76,12 @@ fn create_shared_metadata(step: Step<'_>, report: &Report) -> Result<SegmentMeta
         model_row_count: count_rows(&report.lists),
         ..create_metadata(step.plan, Some(&model))
     });
-    metadata.calibration = calibrate_segment(step, &model, report)?.unwrap_or(metadata.calibration);
+    let statistics = measure_queries(&report.queries, metadata.metric == Metric::Dot);
+    metadata.query_statistics.has_undecided_queries |= statistics.has_undecided_queries;
+    if let Some(calibration) = calibrate_segment(step, &model, report)? {
+        metadata.calibration = calibration;
+        metadata.query_statistics.hit_distance = statistics.hit_distance;
+    }
     Ok(metadata)
 }
 

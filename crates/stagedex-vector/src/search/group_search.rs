@@ -23,7 +23,9 @@ use super::router::{RoutedList, Router};
 use super::row_positions::RowPositions;
 use super::scanner::{RANDOM_ACCESS_BYTES, Scanner, get_sparse_row_bytes};
 use super::sublist_queue::SublistQueue;
-use crate::calibration::{CALIBRATED_LIMIT, SearchParameters, Thresholds};
+use crate::calibration::{
+    CALIBRATED_LIMIT, MIN_EXTENSION_DEVIATIONS, SearchParameters, Thresholds,
+};
 use crate::directory::List;
 
 /// The first round probes this many partitions whatever the bound is.
@@ -69,9 +71,12 @@ const DENSE_BOUND_DEVIATION_COUNT: f32 = 3.0;
 /// What the projection drops of a query and a row of one cluster is aligned, which makes the row's
 /// estimate too far. Calibration misses that if all neighbors of its queries have the same bias.
 const MIN_PROJECTED_SCAN_DEVIATIONS: f32 = 2.3;
-const MIN_EXTENSION_DEVIATIONS: f32 = 3.5;
 /// The centroids say less about the neighbors of a drifted query, so its probing widens.
 const SCORE_PER_DRIFT: f32 = 2.0;
+/// The neighbors of a remote query are at the edges of many clusters. A few outliers in its first
+/// partitions would hide that, so it probes this many before the ranks of its hits count.
+const MIN_REMOTE_PARTITION_COUNT: f32 = 128.0;
+const MIN_REMOTE_SUBLIST_COUNT: f32 = 512.0;
 
 struct GroupSearch<'a, 'b> {
     request: &'a VectorQuery,
@@ -128,7 +133,11 @@ pub fn search_group(
     let mut rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
     if has_dense_hits || rows.is_bound_uncertain(ranking.limit) {
         ranking.statistics += search.scanner.statistics;
-        search = create_search(ranking, true);
+        // `ranking` already has the listed rows of a segment that had no positions in the first pass.
+        search = GroupSearch {
+            positions: search.positions,
+            ..create_search(ranking, true)
+        };
         search.scanner.pool.bound_deviation_count = DENSE_BOUND_DEVIATION_COUNT;
         search.scan_rows(is_listed, ranking)?;
         rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
@@ -353,6 +362,7 @@ impl GroupSearch<'_, '_> {
             && self.choose_thresholds().1.sublist_score < Thresholds::EXHAUSTIVE.sublist_score;
         let mut partition_count = nprobes.unwrap_or(FIRST_ROUND_PARTITION_COUNT);
         let (mut lists, mut probed_sublist_count) = (Vec::new(), 0);
+        let mut is_remote = false;
         loop {
             let has_partitions = router.route_round(&rules[0], partition_count, &mut lists);
             self.open_lists(&lists, uses_sublists.then_some(&mut sublists))?;
@@ -366,7 +376,11 @@ impl GroupSearch<'_, '_> {
                 .max(FIRST_ROUND_SUBLIST_COUNT);
             let sublist_count = sublists.queue_round(&mut self.scanner, &rules[1], max_count);
             if !has_partitions && sublist_count == 0 {
-                break;
+                // An earlier bound would make ordinary queries look remote.
+                if is_remote || nprobes.is_some() || !self.is_remote(&router) {
+                    break;
+                }
+                is_remote = true;
             }
             let earlier_counts = self.scanner.bounded_counts;
             self.scanner.scan_queued_rows()?;
@@ -380,13 +394,7 @@ impl GroupSearch<'_, '_> {
             if self.is_listing_cheaper(f64::from(factor) * self.estimate_elapsed_nanoseconds()) {
                 return Ok(false);
             }
-            let calibration = &self.segments[0].metadata.calibration;
-            rules = self.create_rules(
-                &sublists,
-                router.get_nearest_distance().map_or(0.0, |it| {
-                    calibration.measure_drift(it, self.scanner.pool.bound)
-                }),
-            );
+            rules = self.create_rules(&sublists, router.get_nearest_distance(), is_remote);
             // Sub-centroids do not resolve rows that the scan does not, so such rows may be in any sublist.
             if self.is_dense
                 && (sublist_count == 0
@@ -399,6 +407,15 @@ impl GroupSearch<'_, '_> {
         }
         self.scanner.statistics.scanned_bytes += router.count_compared_bytes() as u64;
         Ok(true)
+    }
+
+    fn is_remote(&mut self, router: &Router<'_>) -> bool {
+        let hit_count = self.choose_thresholds().0;
+        let (_, bound) = self.scanner.pool.select_first_hits(hit_count);
+        let metadata = &self.segments[0].metadata;
+        let usual_distance = metadata.query_statistics.hit_distance;
+        let nearest_distance = router.get_nearest_distance();
+        nearest_distance.is_some_and(|it| metadata.calibration.is_remote(it, bound, usual_distance))
     }
 
     fn estimate_elapsed_nanoseconds(&self) -> f64 {
@@ -461,9 +478,18 @@ impl GroupSearch<'_, '_> {
         (NARROWING_PER_DECADE * decade_count).clamp(0.0, MAX_NARROWING)
     }
 
-    /// Returns the rules for partitions and for sublists.
-    fn create_rules(&mut self, sublists: &SublistQueue, drift: f32) -> [ProbeRule; 2] {
+    /// Returns the rules for partitions and for sublists. `nearest_distance` is that of a centroid.
+    fn create_rules(
+        &mut self,
+        sublists: &SublistQueue,
+        nearest_distance: Option<f32>,
+        is_remote: bool,
+    ) -> [ProbeRule; 2] {
         let (hit_count, mut thresholds) = self.choose_thresholds();
+        let calibration = &self.segments[0].metadata.calibration;
+        let drift = nearest_distance.map_or(0.0, |it| {
+            calibration.measure_drift(it, self.scanner.pool.bound)
+        });
         let narrowing = self.compute_filter_narrowing() - SCORE_PER_DRIFT * drift;
         thresholds.partition_score -= narrowing;
         thresholds.sublist_score -= narrowing;
@@ -473,6 +499,7 @@ impl GroupSearch<'_, '_> {
         self.set_thresholds(thresholds);
         let Scanner { pool, lists, .. } = &mut self.scanner;
         let (is_dot, (hits, bound)) = (self.query.is_dot, pool.select_first_hits(hit_count));
+        let remote_factor = f32::from(is_remote);
         let hits = hits.iter();
         let get_list = |hit: &Neighbor| &lists[hit.candidate.list as usize];
         let partitions = hits
@@ -490,6 +517,7 @@ impl GroupSearch<'_, '_> {
                 bound,
                 partitions,
             )
+            .raise_min_rank(remote_factor * MIN_REMOTE_PARTITION_COUNT)
             .narrow_from(self.parameters.table.partition_score),
             ProbeRule::new(
                 is_dot,
@@ -498,6 +526,7 @@ impl GroupSearch<'_, '_> {
                 bound,
                 sublists,
             )
+            .raise_min_rank(remote_factor * MIN_REMOTE_SUBLIST_COUNT)
             .narrow_from(self.parameters.table.sublist_score),
         ]
     }

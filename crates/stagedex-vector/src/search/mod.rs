@@ -46,6 +46,7 @@ pub(crate) use open_segment::OpenFile;
 pub(crate) use prepared_query::{Estimate, PreparedQuery};
 pub(crate) use probe_rule::{Cluster, MARGIN_WEIGHT, ProbeRule, compute_excess, compute_score};
 pub(crate) use survey::{ListSize, Survey, SurveyedRow, Surveyor};
+pub(crate) use uncertainty::{ValueEstimate, is_order_uncertain};
 
 /// Returns the nearest selected rows of all segments of `scope`.
 pub fn search_segments(

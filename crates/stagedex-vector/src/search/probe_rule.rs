@@ -98,6 +98,14 @@ impl ProbeRule {
         }
     }
 
+    /// Makes the rule probe at least `rank` clusters, unless their margins are decisive.
+    pub fn raise_min_rank(self, rank: f32) -> Self {
+        Self {
+            min_rank: self.min_rank.max(rank),
+            ..self
+        }
+    }
+
     /// Lowers the Euclidean minimum rank as the threshold falls below that of a search of all rows. A
     /// shard's hits are spread over more clusters than the few of them that are among the table's.
     pub fn narrow_from(self, table_threshold: f32) -> Self {

@@ -14,15 +14,17 @@ use super::prepared_query::{MAX_PRECISE_DISTANCE, PreparedQuery};
 use super::refine::RefinedRows;
 use super::request::{SearchResult, SearchScope, SearchStatistics, VectorQuery};
 use super::scanner::Scanner;
-use super::uncertainty::{ShardEstimates, ValueEstimate, compute_hit_bound, is_order_uncertain};
+use super::uncertainty::{
+    MAX_RELATIVE_DEVIATION, ShardEstimates, ValueEstimate, compute_hit_bound, is_order_uncertain,
+};
 use crate::calibration::CALIBRATED_LIMIT;
 use crate::directory::{List, MODEL_FILE_INDEX};
 use crate::transform::MAX_NORM;
 
-/// The standard deviation of a distance, relative to it, up to which it counts as precise.
-const MAX_RELATIVE_DEVIATION: f64 = 0.01;
-/// An inner product beyond this many times the middle hit's does not excuse the errors of others.
-const MAX_MAGNITUDE_RATIO: f64 = 10.0;
+/// The error of an inner product is relative to the largest hit's, up to this many times its own.
+const MAX_MAGNITUDE_RATIO: f64 = 3.0;
+/// `1 - dot` may round estimates with a smaller deviation to one distance, which then looks like a tie.
+const MIN_DOT_DEVIATION: f64 = 1e-12;
 /// Bounds the reads that check a uniform list whose first rows are equal.
 const MAX_CHECKED_COPY_COUNT: u32 = 4096;
 /// Bounds the keys that one scan adds: this many for each hit, and `MAX_EXTRA_KEY_COUNT` more.
@@ -345,26 +347,25 @@ impl<'a> Ranking<'a> {
             Some(bound) => bound.min(hit_bound),
             None => f64::NEG_INFINITY,
         };
-        // An inner product can be arbitrarily near zero, so its error is relative to the largest.
+        // Either the product or `1 - dot` can be arbitrarily near zero.
         let get_magnitude = |value: f64| value.abs().max((1.0 + value).abs());
         let hits = &estimates[..self.limit.min(estimates.len())];
         let max_magnitude = hits
             .iter()
             .map(|it| get_magnitude(it.value))
             .fold(0.0, f64::max);
-        let middle_magnitude = hits
-            .get(hits.len() / 2)
-            .map_or(0.0, |it| get_magnitude(it.value));
-        let typical_magnitude = max_magnitude.min(MAX_MAGNITUDE_RATIO * middle_magnitude);
         let needs_exact_value = |row: &mut RankedRow| {
-            let (value, deviation) = (row.hit.value, row.deviation);
+            let (value, deviation, estimate) = (row.hit.value, row.deviation, row.get_estimate());
             let is_imprecise = match self.metric {
                 Metric::Dot => {
-                    deviation > MAX_RELATIVE_DEVIATION * get_magnitude(value).max(typical_magnitude)
+                    let magnitude = get_magnitude(value);
+                    estimate.is_imprecise(
+                        max_magnitude
+                            .min(MAX_MAGNITUDE_RATIO * magnitude)
+                            .max(magnitude),
+                    ) || deviation < MIN_DOT_DEVIATION
                 }
-                _ => {
-                    deviation > MAX_RELATIVE_DEVIATION * value && !row.get_estimate().may_be_copy()
-                }
+                _ => estimate.is_imprecise(value) && !estimate.may_be_copy(),
             };
             let min_value = value - f64::from(CROWDING_DEVIATION_COUNT) * deviation;
             row.partition.is_some()

@@ -6,6 +6,8 @@ use stagedex_index::Hit;
 use super::pool::CROWDING_DEVIATION_COUNT;
 use crate::calibration::CALIBRATED_LIMIT;
 
+/// The standard deviation of a value, relative to its magnitude, up to which it counts as precise.
+pub const MAX_RELATIVE_DEVIATION: f64 = 0.01;
 /// The codes may be expected to misrank this many rows, as they do if five rows tie,
 const MAX_MISRANKED_COUNT: f64 = 1.25;
 /// or this many if at least `MIN_DENSE_ROW_COUNT` rows crowd the last hit, so that it is not chance,
@@ -29,6 +31,10 @@ impl ValueEstimate {
     /// Returns whether the row has the query's code, as a copy and a near-duplicate both do.
     pub fn may_be_copy(self) -> bool {
         self.value == 0.0 && self.deviation > 0.0
+    }
+
+    pub fn is_imprecise(self, magnitude: f64) -> bool {
+        self.deviation > MAX_RELATIVE_DEVIATION * magnitude
     }
 
     fn overlaps(self, other: Self) -> bool {

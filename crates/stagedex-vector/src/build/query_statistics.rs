@@ -1,0 +1,35 @@
+//! Summarizes the hits of the held-out rows.
+
+use super::query_report::QueryReport;
+use crate::calibration::CALIBRATED_LIMIT;
+use crate::directory::QueryStatistics;
+use crate::search::{SurveyedRow, ValueEstimate, is_order_uncertain};
+
+/// If fewer queries need the original vectors, those are not worth their room in a node's cache.
+const MIN_UNDECIDED_FRACTION: f32 = 0.01;
+
+pub fn measure_queries(queries: &[QueryReport], is_dot: bool) -> QueryStatistics {
+    let (mut hit_distances, mut undecided_count) = (Vec::new(), 0);
+    for query in queries {
+        let get_estimate = |row: &SurveyedRow| ValueEstimate {
+            value: row.distance.value.into(),
+            deviation: row.distance.deviation.into(),
+        };
+        let mut rows: Vec<_> = query.merge_shards().rows.iter().map(get_estimate).collect();
+        rows.sort_by(|a, b| a.value.total_cmp(&b.value));
+        hit_distances.extend(rows.get(CALIBRATED_LIMIT - 1).map(|row| row.value as f32));
+        let mut hits = rows.iter().take(CALIBRATED_LIMIT);
+        let has_imprecise_hit = !is_dot && hits.any(|row| row.is_imprecise(row.value));
+        undecided_count +=
+            u32::from(has_imprecise_hit || is_order_uncertain(&rows, CALIBRATED_LIMIT));
+    }
+    hit_distances.sort_by(f32::total_cmp);
+    QueryStatistics {
+        hit_distance: hit_distances
+            .get(hit_distances.len() / 2)
+            .copied()
+            .unwrap_or(0.0),
+        has_undecided_queries: undecided_count as f32
+            > MIN_UNDECIDED_FRACTION * queries.len() as f32,
+    }
+}
