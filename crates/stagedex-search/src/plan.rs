@@ -132,7 +132,8 @@ impl Planner<'_> {
                 vector: vector.to_vec(),
                 limit: self.candidate_count,
                 nprobes: request.nprobes,
-                is_repeatable: request.candidate_count.is_some(),
+                // With a filter, it costs a scan of each unindexed column.
+                is_repeatable: request.filter.is_none() || request.candidate_count.is_some(),
             };
             let column = column.clone();
             Ok(VectorPlan {

@@ -4,9 +4,10 @@ import time
 
 import numpy as np
 import pyarrow as pa
-from stagedex import VectorIndex
+from stagedex import ScalarIndex, VectorIndex
 
 from . import mark_known_issue
+from .harness import run_concurrently
 
 
 def create_correlated_vectors(row_count, seed):
@@ -39,17 +40,30 @@ def test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key(no
         assert {key - row_count for key in keys if 0 <= key - row_count < 5000} <= keys
 
 
-@mark_known_issue("A8: without candidate_count, a search's batches depend on what is loaded")
-def test_loaded_and_cold_nodes_return_the_same_hits(testbed, node):
+def assert_same_hits_on_a_cold_node(testbed, node, **options):
+    def list_all_hits(node):
+        for vector in create_correlated_vectors(300, 2):
+            response = node.send_query(vector=vector.tolist(), limit=100, **options)
+            yield [row["id"] for row in response.require_success()["rows"]]
+
     rows = create_rows(0, create_correlated_vectors(100_000, 1))
-    table = node.create_table(rows, VectorIndex("embedding"))
-    vectors = create_correlated_vectors(300, 2)
+    rows = rows.append_column("category", pa.array(np.arange(len(rows)) % 7))
+    node.create_table(rows, VectorIndex("embedding"))
     time.sleep(2)
-    loaded_hits = [list_hits(table, vector, 100) for vector in vectors]
+    loaded_hits = list(list_all_hits(node))
     node.stop()
-    cold_table = testbed.start_query_node(cache_size="1MiB").connect().open_table(table.name)
-    for vector, hits in zip(vectors, loaded_hits, strict=True):
-        assert list_hits(cold_table, vector, 100) == hits
+    cold_node = testbed.start_query_node(cache_size="1MiB")
+    for cold_hits, hits in zip(list_all_hits(cold_node), loaded_hits, strict=True):
+        assert cold_hits == hits
+
+
+def test_loaded_and_cold_nodes_return_the_same_hits(testbed, node):
+    assert_same_hits_on_a_cold_node(testbed, node)
+
+
+@mark_known_issue("A8: without candidate_count, a filtered search depends on what is loaded")
+def test_loaded_and_cold_nodes_return_the_same_filtered_hits(testbed, node):
+    assert_same_hits_on_a_cold_node(testbed, node, filter="category < 3")
 
 
 def measure_recall(table, vectors, queries):
@@ -62,7 +76,6 @@ def measure_recall(table, vectors, queries):
     return hit_count / (10 * len(queries))
 
 
-@mark_known_issue("A23: a projection takes the aligned tails of sparse rows for independent noise")
 def test_tfidf_vectors_reach_the_target_recall(node):
     random, dimension, word_count = np.random.default_rng(0), 768, 20
     probabilities = 1 / np.arange(1, dimension + 1)
@@ -76,7 +89,6 @@ def test_tfidf_vectors_reach_the_target_recall(node):
     assert measure_recall(table, vectors, queries) >= 0.95
 
 
-@mark_known_issue("A24: probing misses the partitions of a few rows outside the model's subspace")
 def test_small_appended_topics_reach_the_target_recall(node):
     random, dimension, rank = np.random.default_rng(2), 384, 24
     basis = random.normal(size=(rank, dimension)) / rank**0.5
@@ -88,3 +100,32 @@ def test_small_appended_topics_reach_the_target_recall(node):
     table = node.create_table(create_rows(0, indexed), VectorIndex("embedding", metric="l2"))
     table.add(create_rows(len(indexed), appended))
     assert measure_recall(table, np.vstack([indexed, appended]), queries) >= 0.95
+
+
+def test_row_is_returned_once_if_another_query_caches_the_positions_of_its_segment(testbed):
+    node, row_count, case_count = testbed.start_cluster(store_proxy=True), 12_000, 8
+    vectors = create_correlated_vectors(row_count, 1)
+    centers = create_correlated_vectors(case_count, 2)
+    # Each shop has 12 rows that are close enough together for a second pass of the search.
+    for shop, center in enumerate(centers):
+        vectors[shop:1200:100] = center + 0.08 * create_correlated_vectors(12, 10 + shop)
+    rows = create_rows(0, vectors).append_column("shop", pa.array(np.arange(row_count) % 100))
+    table, queries = node.create_table(rows, VectorIndex("embedding"), ScalarIndex("shop")), []
+    # A node has not loaded the appended segment of an old version.
+    for shop, center in enumerate(centers):
+        rows = create_rows(row_count, center + 0.07 * create_correlated_vectors(2, 30 + shop))
+        version = table.add(rows.append_column("shop", pa.array([shop, shop])))["version"]
+        queries.append({"version": version, "filter": f"shop = {shop}", "vector": center.tolist()})
+        table.delete(f"id >= {row_count}")
+    node.restart()
+    node.store_proxy.delay_requests(0.6, "GET", ".parquet")
+
+    def list_keys(options):
+        if "candidate_count" in options:
+            time.sleep(0.3)
+        response = node.send_query(timeout_ms=60_000, **options)
+        return [row["id"] for row in response.require_success()["rows"]]
+
+    for query in queries:
+        for keys in run_concurrently(list_keys, [query, query | {"candidate_count": 10}], 2):
+            assert len(set(keys)) == 10, keys
