@@ -19,3 +19,13 @@ The first fix built a segment for each deletion file. A further independent test
 A row that is deleted after it was indexed counts until its segment is rebuilt, merged or has no live row. When that happens depends on `shard_count`. Keeping emptied segments in the statistics would not remove the dependence, because merges remain.
 
 The one rule without it is that only the version's live rows count. It needs, for each part and state of its deletion files, a cached bitmap of its deleted documents and their exact lengths, which the one-byte norms do not give. Each query then subtracts each term's postings in that bitmap, also for parts that are not loaded. The checker's interval would become its `live` statistics alone. This was done only for unindexed fragments, whose parts are always loaded.
+
+Three fixes for indexed rows were worked through against the code, and none was built.
+
+| Rule | Obstacle |
+| --- | --- |
+| Only live rows count | No stored part has exact lengths. They follow only from all of its postings, so a node that reads a part by ranges would read all of it after the first delete, as in [H17](h17-unloaded-parts-of-format-1.md). It needs a new section in the format, and a rebuild. |
+| The same, with the lengths from the norms | The norms round lengths above 40 down. The remainder stays in the token count until a merge, so the dependence remains, and dominates once most rows are deleted. |
+| Emptied segments stay until the next build | A merge replaces segments by their live fragments, so none would remove these. A table that deletes its oldest rows would keep their text and postings until a full rebuild. |
+
+Every score is within the documented rule, which lets an indexed row count until the next build at the latest.

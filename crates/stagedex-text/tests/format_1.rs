@@ -3,11 +3,15 @@
 mod common;
 
 use std::fs;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use common::*;
-use stagedex_core::IndexKind;
-use stagedex_index::IndexType;
-use stagedex_text::{MatchMode, TextIndex, TextQuery};
+use stagedex_core::{FileSource, IndexKind, RangeRequest, Result};
+use stagedex_index::{AllRows, CreateObject, IndexType, SearchContext, SharedObject};
+use stagedex_text::{
+    MatchMode, TextIndex, TextQuery, TextRequest, TextScope, TextSegment, search_text,
+};
 
 /// This also fails if tokenizer version 1 no longer gives the tokens of that release.
 #[test]
@@ -64,4 +68,74 @@ fn converted_parts_give_the_results_of_a_new_build() {
         }
         assert!(hit_count > row_count);
     }
+}
+
+/// Caches nothing, and counts the bytes that it reads.
+struct CountingContext<'a> {
+    segments: &'a Segments,
+    read_bytes: AtomicU64,
+}
+
+impl FileSource for CountingContext<'_> {
+    fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
+        let lengths = requests.iter().map(|(_, range)| range.end - range.start);
+        self.read_bytes.fetch_add(lengths.sum(), Ordering::Relaxed);
+        self.segments.files.read_ranges(requests)
+    }
+}
+
+impl SearchContext for CountingContext<'_> {
+    fn files(&self) -> &dyn FileSource {
+        self
+    }
+
+    fn find_object(&self, _: u128) -> Option<SharedObject> {
+        None
+    }
+
+    fn get_object(&self, _: u128, create: &mut CreateObject<'_>) -> Result<SharedObject> {
+        Ok(create(self)?.0)
+    }
+
+    fn check_cancellation(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn search_of_an_unloaded_part_reads_only_its_ranges() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
+    let mut content = fs::read(format!("{directory}/default.text")).unwrap();
+    // Unused bytes before the footer stand for the lists of other terms.
+    let (offset_start, unused_bytes) = (content.len() - 12, 240_000);
+    let footer_offset = u64::from_le_bytes(*content[offset_start..].first_chunk().unwrap());
+    content[offset_start..][..8].copy_from_slice(&(footer_offset + unused_bytes).to_le_bytes());
+    let (sections, tail) = content.split_at(footer_offset as usize);
+    let content = [sections, &vec![0; unused_bytes as usize], tail].concat();
+    let segments = &Segments::from_contents(&[("0.text", &content)]);
+    let context = &CountingContext {
+        segments,
+        read_bytes: AtomicU64::new(0),
+    };
+    let kind = IndexKind::Text {
+        columns: COLUMNS.map(String::from).into(),
+        tokenizer: None,
+        positions: true,
+        tokenizer_version: 1,
+    };
+    let lines = fs::read_to_string(format!("{directory}/rows.tsv")).unwrap();
+    let word = lines.split_whitespace().next().unwrap();
+    let query = TextQuery::new(&kind, MatchMode::Words, word, None).unwrap();
+    let segment = TextSegment {
+        segment: &segments.segments[0],
+        filter: &AllRows,
+        context,
+        is_counted: true,
+        deleted_rows: None,
+    };
+    let request = TextRequest::new(query, 10);
+    let mut result = search_text(&request, &[segment], TextScope::WholeVersion, context).unwrap();
+    assert!(result.iterate_hits_mut().count() > 0);
+    let read_bytes = context.read_bytes.load(Ordering::Relaxed);
+    assert!(read_bytes < 200_000, "the search read {read_bytes} bytes");
 }

@@ -9,7 +9,6 @@ import time
 import psutil
 import pyarrow as pa
 import pytest
-from cluster import REPOSITORY
 from stagedex import TextIndex, VectorIndex
 
 from . import mark_known_issue
@@ -280,26 +279,6 @@ def test_like_on_a_long_value_stops_at_the_timeout(node):
     node.send_query(filter="body ILIKE '" + "%a__" * 250 + "_#_'", timeout_ms=2000)
     process = psutil.Process(node.child.pid)
     assert poll_until(lambda: process.cpu_percent(1) < 5, 5)
-
-
-@mark_known_issue("H17: each query reads and converts every unloaded text part of format 1")
-def test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1(testbed):
-    testbed.store.stop()
-    shutil.rmtree(testbed.directory / "store")
-    fixture = REPOSITORY / "crates/stagedex/tests/fixtures/format-1/store"
-    shutil.copytree(fixture, testbed.directory / "store")
-    testbed.store.start()
-    # The index has one part of 247 kB. The cache holds ranges of it, but not its converted form.
-    node = testbed.start_cluster(cache_size="400KiB", store_proxy=True)
-    read_sizes = node.store_proxy.record_read_sizes("/files/")
-
-    def count_bytes_of_query():
-        read_sizes.clear()
-        node.send_query(text="shoes", consistency="strong").require_success()
-        return sum(read_sizes)
-
-    count_bytes_of_query()
-    assert poll_until(lambda: count_bytes_of_query() < 200_000, 10), sum(read_sizes)
 
 
 @mark_known_issue("K13: nothing moves a shard off a node that is slow but answers")

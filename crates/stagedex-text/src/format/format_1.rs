@@ -3,7 +3,8 @@
 use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 use serde::Deserialize;
-use stagedex_core::{Result, copy_aligned};
+use stagedex_core::{FileRef, Result, copy_aligned};
+use stagedex_index::KeyColumn;
 
 use super::addresses::{AddressMap, MAX_DOCUMENT_COUNT};
 use super::bit_packing::{LANE_COUNT, compute_packed_bytes, unpack_value};
@@ -23,33 +24,39 @@ const SKIP_ENTRY_BYTES: usize = 8 + BOUND_BYTES;
 const MAX_ZERO_WIDTH_POSITION_COUNT: u32 = 4 * BLOCK_LENGTH as u32;
 
 #[derive(Deserialize)]
-struct Footer {
-    _hash_seed: u64,
-    has_positions: bool,
-    addresses: AddressMap,
-    keys: Section,
-    columns: Vec<ColumnFooter>,
+pub(super) struct Footer {
+    pub hash_seed: u64,
+    pub has_positions: bool,
+    pub addresses: AddressMap,
+    pub keys: Section,
+    pub columns: Vec<ColumnFooter>,
+}
+
+impl Footer {
+    pub fn list_token_counts(&self) -> Vec<u64> {
+        self.columns.iter().map(|it| it.token_count).collect()
+    }
 }
 
 #[derive(Deserialize)]
-struct ColumnFooter {
+pub(super) struct ColumnFooter {
     _name: String,
     token_count: u64,
-    dictionary: Section,
-    lists: Section,
+    pub dictionary: Section,
+    pub lists: Section,
 }
 
-struct StoredList<'a> {
-    term: &'a [u8],
-    column_index: usize,
-    has_positions: bool,
-    /// The bytes from the end of the term to the end of the section.
-    content: &'a [u8],
+pub(super) struct StoredList<'a> {
+    pub term: &'a [u8],
+    pub column_index: usize,
+    pub has_positions: bool,
+    /// The bytes from the end of the term to at least the end of the list's padding.
+    pub content: &'a [u8],
 }
 
-struct Posting<'a> {
-    row: u32,
-    norm: u8,
+pub(super) struct Posting<'a> {
+    pub row: u32,
+    pub norm: u8,
     frequency: u32,
     /// The packed positions of the posting's block, their width, and the index of its first.
     positions: (&'a [u8], u8, u32),
@@ -61,28 +68,51 @@ pub fn convert_part(container: &Container<'_>) -> Result<Bytes> {
     let keys = footer.addresses.open_keys(container, &footer.keys)?;
     let create_error = || create_postings_error(container.file);
     let lists = sort_lists(&footer, &container.content).ok_or_else(create_error)?;
-    let token_counts: Vec<_> = footer
-        .columns
-        .iter()
-        .map(|column| column.token_count)
-        .collect();
+    let token_counts = footer.list_token_counts();
     let row_norms =
         collect_norms(&lists, keys.row_count(), &token_counts).ok_or_else(create_error)?;
+    let chunks = encode_part(
+        container.file,
+        &lists,
+        (footer.addresses, keys, row_norms),
+        token_counts,
+        container.content.len(),
+        |row| row as usize,
+    )?;
+    Ok(copy_aligned(&chunks))
+}
+
+/// Returns the content of a part with `lists`, which take about `list_bytes` of `file`.
+/// `find_row_index` returns the index of a posting's row among `addresses`, `keys` and `row_norms`.
+pub(super) fn encode_part(
+    file: &FileRef,
+    lists: &[StoredList<'_>],
+    (addresses, keys, row_norms): (AddressMap, KeyColumn, Vec<u8>),
+    token_counts: Vec<u64>,
+    list_bytes: usize,
+    find_row_index: impl Fn(u32) -> usize,
+) -> Result<Vec<Bytes>> {
     let rows = order_rows(&row_norms, &token_counts);
-    let mut writer = PartWriter::new(
-        rows.len() as u32,
-        container.content.len() / 2,
-        container.content.len() / 3,
-    );
-    write_lists(&lists, &rows, &mut writer).ok_or_else(create_error)?;
+    let mut row_documents = vec![0; rows.len()];
+    for (document, &row) in rows.iter().enumerate() {
+        row_documents[row as usize] = document as u32;
+    }
+    let mut writer = PartWriter::new(rows.len() as u32, list_bytes / 2, list_bytes / 3);
+    let get_document = |row| row_documents[find_row_index(row)];
+    write_lists(lists, get_document, &mut writer).ok_or_else(|| create_postings_error(file))?;
     let rows = PartRows {
-        addresses: footer.addresses,
+        addresses,
         keys,
         row_norms,
         rows,
         token_counts,
     };
-    Ok(copy_aligned(&writer.finish_part(rows, usize::MAX)?.part))
+    Ok(writer.finish_part(rows, usize::MAX)?.part)
+}
+
+/// Returns the bits of a dictionary's slot that hold an offset in the section `lists`, plus 1.
+pub(super) fn compute_offset_mask(lists: &Section) -> u32 {
+    u32::MAX >> ((lists.end - lists.start) as u32 | 1).leading_zeros()
 }
 
 /// Returns the lists of all columns in order of term, then column.
@@ -91,7 +121,7 @@ fn sort_lists<'a>(footer: &Footer, content: &'a [u8]) -> Option<Vec<StoredList<'
     let mut lists = Vec::new();
     for (column_index, column) in footer.columns.iter().enumerate() {
         let section = get_section(&column.lists)?;
-        let offset_mask = u32::MAX >> (section.len() as u32 | 1).leading_zeros();
+        let offset_mask = compute_offset_mask(&column.lists);
         for &slot in get_section(&column.dictionary)?
             .as_chunks()
             .0
@@ -136,20 +166,17 @@ fn collect_norms(
     (!norms.is_empty() && remaining_counts.iter().all(|&count| count == 0)).then_some(norms)
 }
 
-/// `rows` is the row of each document.
-fn write_lists(lists: &[StoredList<'_>], rows: &[u32], writer: &mut PartWriter) -> Option<()> {
-    let mut row_documents = vec![0; rows.len()];
-    for (document, &row) in rows.iter().enumerate() {
-        row_documents[row as usize] = document as u32;
-    }
+fn write_lists(
+    lists: &[StoredList<'_>],
+    get_document: impl Fn(u32) -> u32,
+    writer: &mut PartWriter,
+) -> Option<()> {
     let (mut postings, mut order) = (Vec::new(), Vec::new());
     let (mut documents, mut starts, mut positions) = (Vec::new(), vec![0u32], Vec::new());
     for term_lists in lists.chunk_by(|left, right| left.term == right.term) {
         for list in term_lists {
             visit_postings(list, |posting| {
-                order.push(
-                    u64::from(row_documents[posting.row as usize]) << 32 | postings.len() as u64,
-                );
+                order.push(u64::from(get_document(posting.row)) << 32 | postings.len() as u64);
                 postings.push(posting);
                 Some(())
             })?;
@@ -186,11 +213,11 @@ fn write_lists(lists: &[StoredList<'_>], rows: &[u32], writer: &mut PartWriter) 
     Some(())
 }
 
-/// Returns `None` if `list` is invalid.
-fn visit_postings<'a>(
+/// Returns the length of the content after the list, or `None` if `list` is invalid.
+pub(super) fn visit_postings<'a>(
     list: &StoredList<'a>,
     mut visit: impl FnMut(Posting<'a>) -> Option<()>,
-) -> Option<()> {
+) -> Option<usize> {
     let mut input = list.content;
     let list_min_norm = input.split_off(..BOUND_BYTES)?[0];
     let (length, skip_count) = match *input.split_off_first()? {
@@ -232,7 +259,7 @@ fn visit_postings<'a>(
             first_position += extra_frequency + 1;
         }
     }
-    (length > 0).then_some(())
+    (length > 0).then_some(input.len())
 }
 
 /// Returns the packed bytes and the width of an array of `length` values, and advances `input`.

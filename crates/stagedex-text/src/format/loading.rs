@@ -1,5 +1,6 @@
 //! Reads and opens the files that query nodes keep in memory.
 
+use bytes::Bytes;
 use stagedex_core::{FileRef, FileSource, Result};
 
 use super::container::Container;
@@ -15,11 +16,16 @@ pub fn load_part(file: &FileRef, files: &dyn FileSource) -> Result<TextPart> {
     if FileKind::from_file(file) == FileKind::Format1Part {
         container.content = convert_part(&container)?;
     }
+    open_content(file, container.content)
+}
+
+/// Opens `content`, which is that of `file` or was converted from it.
+pub(super) fn open_content(file: &FileRef, content: Bytes) -> Result<TextPart> {
     let file = &FileRef {
-        content_length: container.content.len() as u64,
+        content_length: content.len() as u64,
         ..file.clone()
     };
-    TextPart::open(&Container { file, ..container })
+    TextPart::open(&Container { file, content })
 }
 
 pub fn load_frequency_table(file: &FileRef, files: &dyn FileSource) -> Result<FrequencyTable> {

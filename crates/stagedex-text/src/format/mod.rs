@@ -8,6 +8,7 @@ pub mod container;
 pub mod dictionary;
 pub mod document_list;
 pub mod format_1;
+pub mod format_1_excerpt;
 pub mod frequency_table;
 pub mod list_layout;
 pub mod list_matching;

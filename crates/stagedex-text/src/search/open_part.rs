@@ -68,6 +68,8 @@ pub struct OpenPart<'a> {
     pub location: PartLocation<'a>,
     pub header: &'a PartHeader,
     pub loaded: Option<&'a TextPart>,
+    /// Whether the documents are only some of the file's, so that no prefilter applies to them.
+    pub is_excerpt: bool,
     /// For each term of the query.
     pub payloads: &'a [Option<Payload<'a>>],
     /// For each term of a phrase, if the part is not loaded.

@@ -117,13 +117,18 @@ impl<'a> PartSearch<'a> {
         clauses: &PartClauses<'_>,
     ) -> Result<()> {
         let OpenPart {
-            header, location, ..
+            header,
+            location,
+            is_excerpt,
+            ..
         } = parts[part_index];
         let filter = location.segment.filter;
         if filter.count_candidates() == Some(0) {
             return Ok(());
         }
-        let prefilter = filter.open_prefilter(location.file_index);
+        let prefilter = (!is_excerpt)
+            .then(|| filter.open_prefilter(location.file_index))
+            .flatten();
         let max_selectivity = prefilter
             .as_ref()
             .map_or(1.0, |it| it.compute_max_selectivity());

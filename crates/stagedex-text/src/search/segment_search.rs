@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use stagedex_core::{FileRef, Result, split_by_bytes};
-use stagedex_index::{SearchContext, get_file_key};
+use stagedex_index::SearchContext;
 
 use super::bm25::Weights;
 use super::merge::choose_hit_count;
@@ -15,8 +15,8 @@ use super::request::{Estimate, TextRequest, TextResult, TextScope, TextSegment};
 use super::statistics::TextStatistics;
 use super::stored_part::StoredPart;
 use crate::format::dictionary::find_payloads;
+use crate::format::format_1_excerpt::Excerpt;
 use crate::format::frequency_table::FrequencyTable;
-use crate::format::loading::load_part;
 use crate::format::part::{FileKind, PartHeader, TextPart};
 use crate::format::postings::PayloadReader;
 use crate::format::term_group::Payload;
@@ -122,6 +122,7 @@ fn open_loaded_parts<'a>(
         location: *location,
         header: &part.header,
         loaded: Some(part),
+        is_excerpt: false,
         payloads,
         term_positions: &[],
     });
@@ -196,35 +197,38 @@ impl<'a> PartSet<'a> {
                 &part.list_headers(query),
             )?;
         }
-        let mut add_parts = |parts: &[OpenPart<'_>]| {
-            parts
-                .iter()
-                .try_for_each(|part| add_part(part.location, part.header, part.payloads))
-        };
-        add_parts(loaded_parts)?;
-        self.visit_converted_parts(add_parts)?;
+        for part in loaded_parts {
+            add_part(part.location, part.header, part.payloads)?;
+        }
+        for &location in &self.unconverted {
+            let sum = &mut sums[usize::from(!location.segment.is_counted)];
+            sum.add_excerpt(query, &self.read_excerpt(location)?)
+                .ok_or_else(|| location.create_error())?;
+        }
         Ok(sums)
     }
 
-    /// Holds one part at a time, so that a table larger than memory can be searched.
+    fn read_excerpt(&self, location: PartLocation<'a>) -> Result<Excerpt<'a>> {
+        location.segment.context.check_cancellation()?;
+        let (terms, columns) = (&self.query.terms, &self.query.columns);
+        Excerpt::read(location.file(), location.files(), terms, columns)
+    }
+
+    /// Holds one part's lists at a time, so that a table larger than memory can be searched.
     fn visit_converted_parts(
         &self,
         mut visit: impl FnMut(&[OpenPart<'_>]) -> Result<()>,
     ) -> Result<()> {
         for &location in &self.unconverted {
-            let (context, file) = (location.segment.context, location.file());
-            context.check_cancellation()?;
-            let part = context.get_typed_object(get_file_key(file), |files| {
-                let part = load_part(file, files)?;
-                let size_bytes = part.size_bytes;
-                Ok((part, size_bytes))
-            })?;
-            let parts = [(location, part)];
-            visit(&open_loaded_parts(
-                &parts,
-                &find_loaded_payloads(&parts, self.query),
-                self.query,
-            ))?;
+            let Some(part) = self.read_excerpt(location)?.convert_lists()? else {
+                continue;
+            };
+            let parts = [(location, Arc::new(part))];
+            let payloads = find_loaded_payloads(&parts, self.query);
+            visit(&[OpenPart {
+                is_excerpt: true,
+                ..open_loaded_parts(&parts, &payloads, self.query)[0]
+            }])?;
         }
         Ok(())
     }
@@ -252,6 +256,7 @@ impl<'a> PartSet<'a> {
                 location: part.location,
                 header: &part.footer.header,
                 loaded: None,
+                is_excerpt: false,
                 payloads,
                 term_positions: &excerpt.positions,
             });

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::query::TextQuery;
 use crate::format::dictionary::find_payloads;
+use crate::format::format_1_excerpt::Excerpt;
 use crate::format::frequency_table::{FrequencyTable, TermCount, add_counts};
 use crate::format::postings::PayloadReader;
 use crate::format::term_group::Payload;
@@ -61,6 +62,17 @@ impl TextStatistics {
                         u64::from(header.document_frequency);
                 }
             }
+        }
+        Some(())
+    }
+
+    /// Adds the whole part of `excerpt`. Returns `None` if it is invalid.
+    pub fn add_excerpt(&mut self, query: &TextQuery, excerpt: &Excerpt<'_>) -> Option<()> {
+        let (row_count, token_counts) = excerpt.get_totals();
+        self.add_rows(query, row_count.into(), &token_counts)?;
+        for (lookup, frequency) in excerpt.list_document_frequencies()? {
+            let column = query.find_column(lookup.column_index as u32)?;
+            self.document_frequencies[column * query.terms.len() + lookup.term_index] += frequency;
         }
         Some(())
     }
