@@ -26,6 +26,8 @@ from .harness import (
 WORKER_MEMORY_MIB = 256
 # A task that fits no worker waits three lease timeouts for a larger one.
 JOB_TIMEOUT = 1200
+# A delete may wait for 60 s before it starts or gets 429.
+DELETE_TIMEOUT = 180
 ACCEPT_ARROW = {"Accept": ARROW_MEDIA_TYPE}
 
 
@@ -150,7 +152,9 @@ def test_string_views_that_share_400_gb_are_refused_at_once(node, nesting, compr
 def test_concurrent_deletes_with_long_filters_stay_within_the_limit(small_node):
     small_node.create_table([{"id": 1, "stock": 1}])
     body = {"filter": f"stock IN ({','.join(str(100 + index % 900) for index in range(130_000))})"}
-    statuses = run_concurrently(lambda _: small_node.send_post("delete", body).status, range(32))
+    statuses = run_concurrently(
+        lambda _: small_node.send_post("delete", body, timeout=DELETE_TIMEOUT).status, range(32)
+    )
     assert_within_memory_limit(small_node)
     assert set(statuses) <= {200, 429}
 
@@ -159,7 +163,9 @@ def test_concurrent_deletes_by_an_unindexed_column_stay_within_the_limit(testbed
     owners = create_strings(500_000, 64)
     testbed.coordinator.create_table(pa.table({"id": range(len(owners)), "owner": owners}))
     bodies = [{"filter": f"owner = '{owner}'"} for owner in owners[:128]]
-    statuses = run_concurrently(lambda body: small_node.send_post("delete", body).status, bodies)
+    statuses = run_concurrently(
+        lambda body: small_node.send_post("delete", body, timeout=DELETE_TIMEOUT).status, bodies
+    )
     assert_within_memory_limit(small_node)
     assert set(statuses) <= {200, 429}
 
