@@ -171,8 +171,8 @@ impl Head {
         let incarnation = self
             .latest
             .map_or(self.next_serial, |latest| latest.id.incarnation);
+        let retention_serial = retention_serial.max(incarnation);
         let mut limit = retention_serial
-            .max(incarnation)
             .max(self.expiry_serial)
             .min(observation.current_serial);
         let mut held_serials: Vec<u64> = self.pins.keys().copied().collect();
@@ -186,13 +186,15 @@ impl Head {
             }
         }
         held_serials.retain(|&serial| serial < limit && self.is_retained(serial));
-        self.held_serials.retain(|&serial| serial >= limit);
+        // After the retention was raised, it can cover versions that remain below `expiry_serial`.
+        let release_limit = limit.min(retention_serial);
+        self.held_serials.retain(|&serial| serial >= release_limit);
         self.held_serials.extend(held_serials);
         let ranges = &mut self.long_lease_serials;
         if first_serial == 0 {
             ranges
                 .iter_mut()
-                .for_each(|range| range.start = range.start.max(limit));
+                .for_each(|range| range.start = range.start.max(release_limit));
         }
         let kept = self.expiry_serial..first_serial.min(limit);
         match ranges.last_mut() {

@@ -652,3 +652,53 @@ fn versions_under_each_higher_pin_ttl_keep_their_files_while_later_ones_expire()
         assert_eq!(paths, cluster.check_retained_versions().await);
     });
 }
+
+#[test]
+fn raised_retention_keeps_the_versions_that_a_lowered_pin_ttl_left() {
+    run_scenario(async |cluster| {
+        let start_leader = |pin_ttl, version_retention| {
+            cluster.start_leader(Settings {
+                pin_ttl,
+                version_retention,
+                ..create_settings()
+            })
+        };
+        start_leader(HOUR, Duration::ZERO);
+        let earlier = cluster.append_rows(1).await;
+        start_leader(MINUTE, Duration::ZERO);
+        cluster.run_cleanup().await;
+        let later = cluster.replace_rows().await;
+        cluster.replace_rows().await;
+        cluster.run_cleanup_for(MINUTE * 15).await;
+        start_leader(MINUTE, HOUR * 4);
+        cluster.run_cleanup_for(HOUR * 3).await;
+        let retention = [earlier, later].map(|id| cluster.is_retained(id));
+        assert_eq!(retention, [true, false]);
+        cluster.run_cleanup_for(HOUR * 2).await;
+        assert!(!cluster.is_retained(earlier));
+    });
+}
+
+#[test]
+fn raised_retention_keeps_a_version_that_a_pin_left() {
+    run_scenario(async |cluster| {
+        let pinned = cluster.append_rows(1).await;
+        let later = cluster.replace_rows().await;
+        cluster.replace_rows().await;
+        cluster.run_cleanup_for(MINUTE * 10).await;
+        let (node, reader) = cluster.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Exact(pinned.number), MINUTE);
+        lease.await.unwrap();
+        node.kill();
+        cluster.run_cleanup_for(MINUTE * 10).await;
+        cluster.start_leader(Settings {
+            version_retention: HOUR * 4,
+            ..create_settings()
+        });
+        cluster.run_cleanup_for(HOUR * 3).await;
+        let retention = [pinned, later].map(|id| cluster.is_retained(id));
+        assert_eq!(retention, [true, false]);
+        cluster.run_cleanup_for(HOUR * 2).await;
+        assert!(!cluster.is_retained(pinned));
+    });
+}
