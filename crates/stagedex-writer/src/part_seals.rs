@@ -5,6 +5,8 @@
 //!
 //! A listing has no checksum, so each of those two is read twice, and what either shows counts.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use stagedex_core::{Error, Result};
 
@@ -14,6 +16,8 @@ use crate::transaction::WriteTransaction;
 pub(crate) const PART_DIRECTORY_NAME: &str = "parts";
 /// A seal is named `PART_COUNT-NONCE`, after the attempt to commit that wrote it.
 const SEAL_DIRECTORY_NAME: &str = "seals";
+/// An object with a seal's name and this suffix cancels it, also if a delayed write restores the seal.
+const CANCELLATION_SUFFIX: &str = "-cancelled";
 
 pub(crate) fn create_part_count_error(part_count: u32, part_index: u32, state: &str) -> Error {
     Error::invalid_input(format!(
@@ -44,15 +48,21 @@ impl WriteTransaction<'_> {
         part_index: u32,
         listing_count: usize,
     ) -> Result<Option<u32>> {
-        let seals = self
+        let objects = self
             .list_numbers(SEAL_DIRECTORY_NAME, listing_count)
             .await?;
-        if let Some(&(part_count, _)) = seals.iter().find(|(count, _)| *count <= part_index) {
+        let paths = objects.iter().map(|(_, path)| path);
+        let cancelled_paths =
+            BTreeSet::from_iter(paths.filter_map(|path| path.strip_suffix(CANCELLATION_SUFFIX)));
+        let seals = Vec::from_iter(objects.iter().filter(|(_, path)| {
+            !path.ends_with(CANCELLATION_SUFFIX) && !cancelled_paths.contains(path.as_str())
+        }));
+        if let Some(&&(part_count, _)) = seals.iter().find(|(count, _)| *count <= part_index) {
             return Ok(Some(part_count));
         }
         // A seal that does not exist was refused meanwhile, or its name was damaged in transit.
         for (_, path) in seals {
-            if self.writer.store.get_object_info(&path).await?.is_none() {
+            if self.writer.store.get_object_info(path).await?.is_none() {
                 let message =
                     format!("the store listed {path}, which does not exist; repeat the part");
                 return Err(Error::unavailable(message));
@@ -90,6 +100,8 @@ impl WriteTransaction<'_> {
         store.put_record(&path, &()).await?;
         let result = self.check_excluded_parts(part_count, 2).await;
         if result.is_err() {
+            let cancellation_path = format!("{path}{CANCELLATION_SUFFIX}");
+            store.put_record(&cancellation_path, &()).await?;
             store.delete(&[path]).await?;
         }
         result

@@ -4,6 +4,7 @@ import itertools
 import threading
 
 import pytest
+import urllib3
 
 from .harness import TABLE, wait_for
 from .test_recovery import query_keys
@@ -78,6 +79,27 @@ def test_part_that_stays_stored_after_a_race_with_a_commit_is_not_refused(testbe
     uploader.send_post(f"{path}/parts/1", [{"id": 1}]).require_success()
     committer.send_post(f"{path}/commit", {"part_count": 2}).require_success()
     assert query_keys(committer) == [0, 1]
+
+
+def test_late_seal_of_a_refused_commit_refuses_no_part(testbed, race):
+    uploader, committer, path = race
+    seals = []
+
+    def store_part_before_seal(request):
+        committer.store_proxy.clear_fault()
+        seals.append((request.path, request.body, dict(request.headers)))
+        uploader.send_post(f"{path}/parts/1", [{"id": 1}]).require_success()
+        return request.forward()
+
+    committer.store_proxy.intercept_requests("PUT", "/seals/", store_part_before_seal)
+    assert committer.send_post(f"{path}/commit", {"part_count": 1}).status == 400
+    # A delayed duplicate of the seal's PUT arrives.
+    [(seal_path, body, headers)] = seals
+    url = committer.store_proxy.url + seal_path
+    assert urllib3.request("PUT", url, body=body, headers=headers, timeout=60).status == 200
+    assert uploader.send_post(f"{path}/parts/2", [{"id": 2}]).status == 200
+    committer.send_post(f"{path}/commit", {"part_count": 3}).require_success()
+    assert query_keys(committer) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("suffix", [".parquet", "/schema"])
