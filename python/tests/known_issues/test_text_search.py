@@ -151,6 +151,22 @@ def test_folded_phrase_matches_a_row_whose_unaccented_word_is_a_stop_word(table)
     assert list_keys(table.search().phrase("té verde")) == [0, 1]
 
 
+@pytest.mark.parametrize(
+    "pair_count",
+    [
+        1,
+        3,
+        pytest.param(
+            4, marks=mark_known_issue("A31: only six words choose their stems freely", strict=True)
+        ),
+    ],
+)
+def test_folded_phrase_matches_a_row_that_mixes_both_kinds_of_stem(table, pair_count):
+    titles = ["premiere détaillé ", "première détaillée ", "premiere édition "]
+    index_titles(table, [title * pair_count for title in titles], "french+ascii_folding")
+    assert list_keys(table.search().phrase("première détaillée " * pair_count)) == [0, 1]
+
+
 def test_whitespace_tokenizer_splits_at_a_vertical_tab(table):
     index_titles(table, ["red\x0bshoes"], "whitespace")
     assert list_keys(table.search("shoes")) == [0]

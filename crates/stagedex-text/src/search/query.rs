@@ -7,6 +7,9 @@ use crate::definition::{TextDefinition, check_column_list};
 use crate::tokenizer::{ELEMENT_GAP, TextRole, Tokenizer};
 
 const MAX_QUERY_TOKEN_COUNT: usize = 1024;
+/// Each combination of alternative stems is a phrase of its own. These bound their number and tokens.
+const MAX_COMBINATION_COUNT: usize = 64;
+const MAX_COMBINED_TOKEN_COUNT: usize = 2 * MAX_QUERY_TOKEN_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MatchMode {
@@ -133,7 +136,7 @@ impl TextQuery {
     }
 }
 
-/// Returns the terms and positions of `text`, and a second list if it has alternative stems.
+/// Returns the terms and positions of `text`, and further lists if it has alternative stems.
 fn tokenize_variants(
     tokenizer: &mut Tokenizer,
     text: &str,
@@ -149,5 +152,32 @@ fn tokenize_variants(
         variants[1].push((token.term.to_owned(), token.position));
     });
     variants.dedup();
+    if let [stems, alternatives] = &variants[..]
+        && role == TextRole::Phrase
+        && stems.len() == alternatives.len()
+    {
+        return combine_stems(stems, alternatives);
+    }
     variants
+}
+
+/// Returns each choice between `stems` and `alternatives`, starting with `stems`. The tokens beyond the
+/// limits on combinations share one choice.
+fn combine_stems(
+    stems: &[(String, u32)],
+    alternatives: &[(String, u32)],
+) -> Vec<Vec<(String, u32)>> {
+    let indexes = Vec::from_iter((0..stems.len()).filter(|&at| stems[at] != alternatives[at]));
+    let max_count = (MAX_COMBINED_TOKEN_COUNT / stems.len()).clamp(2, MAX_COMBINATION_COUNT);
+    let choice_count = indexes.len().min(max_count.ilog2() as usize);
+    let create_combination = |choices: usize| {
+        let mut tokens = stems.to_vec();
+        for (rank, &index) in indexes.iter().enumerate() {
+            if choices & (1 << rank.min(choice_count - 1)) != 0 {
+                tokens[index].clone_from(&alternatives[index]);
+            }
+        }
+        tokens
+    };
+    (0..1 << choice_count).map(create_combination).collect()
 }
