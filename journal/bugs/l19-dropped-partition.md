@@ -10,7 +10,7 @@ above the data, and ignored unknown ones.
 **Fix.** The name of an input marks the end of the argument with `/./`. A partition below it must be a column.
 Taking nothing at all from the argument was rejected: a nightly `append sales/day=5/` would fail, or store
 nulls from JSON. So the partitions that end the argument fill existing columns in an append.
-An unnamed pandas index that the table lacks stays ignored, because every filtered frame has one.
+The pandas index has [its own entry](l19-unnamed-index-of-ids.md).
 
 **Test.** `test_partitions_are_below_the_source`,
 `root_of_the_input_supplies_its_partitions`. `partition_fills_its_column_or_is_refused`

@@ -819,3 +819,43 @@ def test_restored_index_with_other_text_filters_widened_dates(table, invalid_day
         for operator, keys in [("=", [key]), ("<", range(key)), (">", range(key + 1, 7))]:
             rows = table.search().where(f"day {operator} '{day}'").to_list()
             assert [row["id"] for row in rows] == list(keys), (operator, day)
+
+
+def test_results_keep_the_time_of_a_date64(table):
+    days = pa.array([86_400_001, -1, 86_400_000, None]).view(pa.date64())
+    lists = pa.ListArray.from_arrays(range(5), days)
+    table.add(pa.table({"id": range(4), "day": days, "days": lists}))
+    expected = [
+        datetime.datetime(1970, 1, 2, 0, 0, 0, 1000),
+        datetime.datetime(1969, 12, 31, 23, 59, 59, 999_000),
+        datetime.date(1970, 1, 2),
+        None,
+    ]
+    assert read_column(table, "day") == expected
+    assert read_column(table, "days") == [[day] for day in expected]
+    assert table.search().select("day").to_pandas()["day"].tolist() == expected
+
+
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_update_takes_a_sorted_result_with_the_stored_pandas_index(cluster, table, is_parquet):
+    table.add(pd.DataFrame({"id": range(4), "price": [3, 1, 4, 2]}, index=[50, 20, 90, 70]))
+    frame = table.search().select("price", "__index_level_0__").to_pandas().sort_values("price")
+    frame["price"] *= 10
+    if is_parquet:
+        post_body(cluster, table, "application/vnd.apache.parquet", frame.to_parquet(), "update")
+    else:
+        table.update(frame)
+    query = table.search().select("price", "__index_level_0__").consistency("strong")
+    rows = sorted((row["id"], row["price"], row["__index_level_0__"]) for row in query.to_list())
+    assert rows == [(0, 30, 50), (1, 10, 20), (2, 40, 90), (3, 20, 70)]
+
+
+@pytest.mark.parametrize("label", [-7, None, 1_700_000_000_000])
+def test_later_pandas_index_that_cannot_be_row_numbers_is_refused(table, append_parquet, label):
+    table.add(pd.DataFrame({"id": [1]}))
+    frame = pd.DataFrame({"id": [2, 3]}, index=pd.Index([5, label], dtype="Int64"))
+    with pytest.raises(stagedex.StagedexError, match="not row numbers"):
+        append_parquet(frame.to_parquet())
+    with pytest.raises(stagedex.InvalidInputError, match="not row numbers"):
+        table.add(frame)
+    assert read_column(table, "id") == [1]

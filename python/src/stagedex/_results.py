@@ -1,5 +1,6 @@
 """Conversion of a query's rows to dicts and data frames, without changing any value."""
 
+import datetime
 import gc
 import os
 import re
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 # polars knows only the offsets that have a zone `Etc/GMT+N`.
 _POLARS_ZONE_PATTERN = re.compile(r"[^+-].*|(\+(0\d|1[0-4])|-(0\d|1[0-2])):00")
 _POLARS_DECIMAL_PRECISION = 38
+_MILLISECONDS_PER_DAY = 86_400_000
 
 # The threads that have disabled the garbage collector, and will enable it again.
 _disabling_threads: set[int] = set()
@@ -76,17 +78,18 @@ def _extract_nanosecond_times(table: pa.Table) -> tuple[pa.Table, dict[str, list
     _check_times(table)
     time_columns = {}
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
-        if any(map(_has_nanoseconds, _iterate_time_arrays(column))):
+        if any(map(_has_truncated_time, _iterate_time_arrays(column))):
             time_columns[name] = list(map(_convert_scalar, column))
             table = table.set_column(index, name, pa.nulls(len(column)))
     return table, time_columns
 
 
 def _iterate_time_arrays(column: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array]:
-    """Yield the arrays of times of day in `column`, at any depth."""
-    if pa.types.is_nested(column.type) or pa.types.is_time(column.type):
+    """Yield the arrays of times of day and of `Date64` in `column`, at any depth."""
+    is_leaf = pa.types.is_time(column.type) or pa.types.is_date64(column.type)
+    if is_leaf or pa.types.is_nested(column.type):
         for array in getattr(column, "chunks", [column]):
-            if pa.types.is_time(array.type):
+            if is_leaf:
                 yield array
             else:
                 for child in array.flatten() if pa.types.is_struct(array.type) else [array.values]:
@@ -98,17 +101,20 @@ def _check_times(table: pa.Table) -> None:
     for name, column in zip(table.column_names, table.columns, strict=True):
         for times in _iterate_time_arrays(column):
             try:
-                times.validate(full=True)
+                times.validate(full=pa.types.is_time(times.type))
             except pa.ArrowInvalid as error:
                 raise ValueError(f"column {name!r}: {error}; use to_arrow") from error
 
 
-def _has_nanoseconds(times: pa.Array) -> bool:
+def _has_truncated_time(times: pa.Array) -> bool:
+    if pa.types.is_date64(times.type):
+        instants = times.view(pa.timestamp("ms"))
+        return bool(pc.any(pc.not_equal(instants, pc.floor_temporal(instants, unit="day"))).as_py())
     return times.type.unit == "ns" and bool(pc.max(pc.nanosecond(times)).as_py())
 
 
 def _convert_scalar(scalar: pa.Scalar) -> Any:
-    """Like `scalar.as_py()`, but keep the nanoseconds of times of day."""
+    """Like `scalar.as_py()`, but keep the nanoseconds of a time, and the time of a `Date64`."""
     if not scalar.is_valid:
         return None
     if pa.types.is_struct(scalar.type):
@@ -119,6 +125,8 @@ def _convert_scalar(scalar: pa.Scalar) -> Any:
         return list(map(_convert_scalar, scalar.values))
     if scalar.type == pa.time64("ns") and scalar.value % 1000:
         return NanosecondTime.from_nanoseconds(scalar.value)
+    if pa.types.is_date64(scalar.type) and scalar.value % _MILLISECONDS_PER_DAY:
+        return datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=scalar.value)
     return scalar.as_py()
 
 

@@ -182,7 +182,15 @@ pub(super) fn fill_partition_columns(
                 )))
             }
             Ok((_, column)) => parse_value(text, &column.column_type),
-            Err(_) if is_root => continue,
+            Err(_) if is_root => match find_column_ignoring_case(schema, &name) {
+                Some(column) if !has_partition(input, column) && !has_values(input, column)? => {
+                    Err(Error::invalid_input(format!(
+                        "the name differs in case from column {column:?}, for which the file has no \
+                         values; rename the directory"
+                    )))
+                }
+                _ => continue,
+            },
             Err(error) => Err(Error::invalid_input(format!(
                 "{error}; add the column to the table, or load this directory by itself to ignore its name"
             ))),
@@ -200,6 +208,12 @@ pub(super) fn fill_partition_columns(
         }
         Ok(batch)
     })))
+}
+
+fn find_column_ignoring_case<'a>(schema: &'a Schema, name: &str) -> Option<&'a str> {
+    let name = name.to_lowercase();
+    let mut names = schema.columns.iter().map(|column| column.name.as_str());
+    names.find(|other| other.to_lowercase() == name)
 }
 
 /// Returns an array of one row.

@@ -9,6 +9,7 @@ use arrow_schema::{DataType, Field, Fields};
 use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::schema_inference::check_unique_names;
 use super::{FieldPath, Omissions, RawBatch, RawBatches};
 use crate::column_type::is_instant_type;
 
@@ -82,7 +83,8 @@ fn align_array(
         (DataType::Struct(source), DataType::Struct(fields))
             if source
                 .iter()
-                .all(|field| fields.find(field.name()).is_some()) =>
+                .all(|field| fields.find(field.name()).is_some())
+                && check_unique_names(fields).is_ok() =>
         {
             Arc::new(align_struct(array.as_struct(), fields, path, omissions))
         }

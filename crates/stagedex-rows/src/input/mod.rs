@@ -52,7 +52,7 @@ use inferred_columns::align_inferred_columns;
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
 pub use process_memory::{DecoderDemand, limit_decoder_memory};
-use schema_inference::{PANDAS_INDEX_NAME, is_pandas_index};
+use schema_inference::PANDAS_INDEX_NAME;
 use source::Source;
 pub use source::{InputReader, InputSpool};
 use survey::widen_columns;
@@ -375,13 +375,14 @@ impl Input {
                 batch.map(|batch| batch.rows.schema())
             }
         };
-        if !schema.is_some_and(|it| pandas_metadata::is_index_level(&it, PANDAS_INDEX_NAME)) {
+        let Some(name) = schema.and_then(|it| pandas_metadata::find_unnamed_index(&it)) else {
             return Ok(batches);
-        }
-        Ok(Box::new(batches.map(|batch| {
+        };
+        Ok(Box::new(batches.map(move |batch| {
             let mut batch = batch?;
-            let mut fields = batch.rows.schema_ref().fields().iter();
-            if let Some(index) = fields.position(|field| is_pandas_index(field)) {
+            if let Some((index, field)) = batch.rows.schema_ref().fields().find(&name)
+                && field.data_type().is_integer()
+            {
                 batch.rows.remove_column(index);
             }
             Ok(batch)

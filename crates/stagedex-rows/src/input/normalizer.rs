@@ -7,11 +7,12 @@ use stagedex_core::{Error, ErrorKind, Result, Schema};
 
 use super::conversion::{ConversionRules, convert_column, is_convertible};
 use super::expansion::TOTAL_LIMIT;
-use super::schema_inference::{check_unique_names, is_pandas_index};
+use super::pandas_metadata::check_row_numbers;
+use super::schema_inference::{check_unique_field_names, check_unique_names, is_pandas_index};
 use super::source::Source;
 use super::{
-    Input, InputPart, Omissions, PartialRows, RawBatch, RawBatches, ValueError, find_field_values,
-    format_location,
+    Input, InputFormat, InputPart, Omissions, PartialRows, RawBatch, RawBatches, ValueError,
+    find_field_values, format_location,
 };
 use crate::array_size::{measure_array, measure_null};
 use crate::column_type::canonicalize_type;
@@ -47,6 +48,7 @@ pub(super) struct Normalizer {
     schema: Schema,
     arrow_schema: SchemaRef,
     missing_columns: MissingColumns,
+    format: InputFormat,
     /// For each column of `schema`.
     rules: Vec<ConversionRules>,
     /// Empty until the first row, since an input without rows may have any columns.
@@ -81,6 +83,7 @@ impl Normalizer {
             schema: schema.clone(),
             arrow_schema,
             missing_columns,
+            format: input.format,
             rules: rules.collect(),
             sources: Vec::new(),
             current: None,
@@ -106,7 +109,15 @@ impl Normalizer {
                 raw.rows.schema_ref().fields(),
                 &self.schema,
                 self.missing_columns,
+                self.format,
             )?;
+        }
+        let mut fields = raw.rows.schema_ref().fields().iter();
+        if start == 0
+            && let Some(index) = fields.position(|field| is_pandas_index(field))
+            && self.sources.iter().all(|it| it.index != Some(index))
+        {
+            check_row_numbers(raw.rows.column(index))?;
         }
         let locate = |row: usize, column: Option<&str>| {
             let line_number = raw.line_numbers.get(start + row).copied();
@@ -240,6 +251,7 @@ fn match_columns(
     fields: &Fields,
     schema: &Schema,
     missing_columns: MissingColumns,
+    format: InputFormat,
 ) -> Result<Vec<SourceColumn>> {
     check_unique_names(fields)?;
     for field in fields.iter().filter(|field| !is_pandas_index(field)) {
@@ -271,13 +283,21 @@ fn match_columns(
             )));
         }
         let canonical_type = canonicalize_type(field.data_type(), &DataType::Null)?;
-        if !is_convertible(&canonical_type, &column_type) {
+        let type_error = if !is_convertible(&canonical_type, &column_type) {
             let (actual, expected) = (field.data_type(), format_column_type(&column.column_type));
             let message = format!("the type is {actual}, expected {expected}");
+            Some(Error::invalid_input(message))
+        } else if matches!(format, InputFormat::JsonLines) {
+            // An earlier release could create such a column, whose fields JSON cannot tell apart.
+            check_unique_field_names(&column_type).err()
+        } else {
+            None
+        };
+        if type_error.is_some() {
             return Ok(SourceColumn {
                 index: Some(index),
                 canonical_type: DataType::Null,
-                type_error: Some(Error::invalid_input(message)),
+                type_error,
             });
         }
         Ok(SourceColumn {

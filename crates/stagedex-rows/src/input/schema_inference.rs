@@ -47,6 +47,24 @@ pub(super) fn check_unique_names(fields: &Fields) -> Result<()> {
     }
 }
 
+/// Fails if a struct in `data_type` has two fields of one name.
+pub(super) fn check_unique_field_names(data_type: &DataType) -> Result<()> {
+    let mut names = BTreeSet::new();
+    match data_type {
+        DataType::Struct(fields) => fields.iter().try_for_each(|field| {
+            if !names.insert(field.name()) {
+                return Err(Error::invalid_input(format!(
+                    "field {:?} occurs twice in a struct, which JSON cannot represent",
+                    field.name()
+                )));
+            }
+            check_unique_field_names(field.data_type())
+        }),
+        DataType::Map(entries, _) => check_unique_field_names(entries.data_type()),
+        _ => get_item_type(data_type).map_or(Ok(()), check_unique_field_names),
+    }
+}
+
 /// A column of an Arrow or Parquet input.
 pub(super) struct InputColumn {
     pub field: FieldRef,
@@ -223,6 +241,7 @@ pub(super) fn create_column_type(name: &str, data_type: &DataType) -> Result<Col
     if canonical == DataType::Utf8View {
         return Ok(ColumnType::Text);
     }
+    check_unique_field_names(&canonical).map_err(add_name)?;
     // A manifest stores the type as text, a fragment its values as Parquet, and a query as JSON.
     let arrow_schema = arrow_schema::Schema::new(vec![Field::new(name, canonical.clone(), true)]);
     let notation = canonical.to_string();

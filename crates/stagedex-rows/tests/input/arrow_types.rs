@@ -381,3 +381,37 @@ fn maps_convert_their_values_and_may_be_sorted() {
     assert_eq!(load_wide(1), Ok(expected));
     assert_refused(load_wide(300), "cannot be stored exactly");
 }
+
+#[test]
+fn struct_with_duplicate_field_names_is_neither_created_nor_written_by_name() {
+    use arrow_schema::{DataType, Field};
+
+    let create_rows = |field_count| {
+        let field = Arc::new(Field::new("a", create_ids(1).data_type().clone(), true));
+        let values = arrow_array::StructArray::from(vec![(field, create_ids(1)); field_count]);
+        create_batch([("id", create_ids(1)), ("pair", Arc::new(values))])
+    };
+    let rows = create_rows(2);
+    let [stream, _] = create_inputs(&rows);
+    assert_refused(load_first(&stream), "field \"a\" occurs twice");
+
+    // An earlier release accepted that input.
+    let (mut schema, _) = load_first(&create_inputs(&create_rows(1))[0]).unwrap();
+    let pair_type: &DataType = rows.column(1).data_type();
+    schema.columns[1].column_type = stagedex_core::ColumnType::Arrow(pair_type.to_string());
+    load_rows(&stream, &schema).unwrap();
+    let load_line = |line| load_rows(&create_input(InputFormat::JsonLines, line), &schema);
+    load_line(r#"{"id": 1}"#).unwrap();
+    assert_refused(load_line(r#"{"id": 1, "pair": {"a": 5}}"#), "occurs twice");
+    assert_refused(load_line(r#"{"id": 1, "pair": {}}"#), "occurs twice");
+
+    let (arrow_schema, columns, _) = create_rows(1).into_parts();
+    let fields = arrow_schema.fields().iter().map(|field| {
+        let metadata = [("stagedex:inferred".to_owned(), "true".to_owned())];
+        Field::clone(field).with_metadata(std::collections::HashMap::from(metadata))
+    });
+    let arrow_schema = arrow_schema::Schema::new(Vec::from_iter(fields));
+    let dicts = arrow_array::RecordBatch::try_new(arrow_schema.into(), columns).unwrap();
+    let dicts = create_input(InputFormat::ArrowStream, encode_stream(&dicts));
+    assert_refused(load_rows(&dicts, &schema), "the type is");
+}

@@ -171,3 +171,15 @@ fn markers_are_skipped_and_transaction_logs_refused() {
         assert!(is_input_path(path).is_err(), "{path}");
     }
 }
+
+#[test]
+fn root_partition_in_another_case_is_refused_unless_its_column_has_values() {
+    let schema = infer_schema(r#"{"id": 0, "day": 1}"#);
+    for input in create_files("Day=5/.") {
+        let error = load_rows(&input, &schema).unwrap_err();
+        assert!(error.message.contains("differs in case"), "{error}");
+    }
+    for input in create_files("Day=5/ID=7/./day=6") {
+        assert_eq!(load_rows(&input, &schema), Ok(json!([{"id": 1, "day": 6}])));
+    }
+}
