@@ -8,8 +8,10 @@ Found by an independent test by a model.
 
 **Fix.** One check, `AttemptMemory`'s `check_total_bytes`, compares what a task cannot do without with what the worker has. A task that fails it goes to a larger worker, or fails the build with the memory that it needs.
 
-Refusing by the existing estimates would break builds that work: that of text is a worst case of 16 times the row. So a row that fails the worst case is tokenized once more, to count its tokens and distinct terms (`large_rows.rs`). An import counts its footer from the number of column chunks, before decoding it. A compaction counts seven copies of an oversized batch; with five, the worker still reached 262 MiB.
+Refusing by the existing estimates would break builds that work: that of text is a worst case of 16 times the row. So a row that fails the worst case is tokenized once more, to count its tokens and distinct terms (`large_rows.rs`). The costs of both are fitted to the peaks for 30 MiB of random words: 190, 322 and 308 MiB for words of 3, 5 and 8 letters, 403 with `ngram3`, and 571 with `ngram5`. A first estimate of 6.4 bytes a token let `ngram3` exceed the limit. An import counts its footer from the number of column chunks, before decoding it. A compaction counts seven copies of an oversized batch; with five, the worker still reached 262 MiB.
 
 **Test.** `test_text_index_of_a_row_of_30_mib_stays_within_the_limit`, `test_long_row_with_few_terms_is_indexed_on_a_small_worker`, `test_import_of_many_row_groups_stays_within_the_limit`, `test_purge_of_rows_of_30_mib_stays_within_the_limit`.
 
 **Cost.** Builds that exceeded the limit now fail, after three lease timeouts. These are estimates, so a task within about a tenth of the limit may be judged either way.
+
+**Left.** With a limit of 600 MiB, that `ngram5` row is accepted and reaches 634 to 644 MiB, although it takes 570 with a limit of 640. The cause was not found. A higher cost for each term would refuse it, but by the estimate also rows that fit with a fifth to spare. `test_text_row_that_almost_fits_its_worker_stays_within_the_limit` is expected to fail.

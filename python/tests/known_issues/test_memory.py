@@ -316,11 +316,24 @@ def small_worker(testbed):
     return testbed.start_worker(memory_limit_mib=WORKER_MEMORY_MIB)
 
 
-def test_text_index_of_a_row_of_30_mib_stays_within_the_limit(testbed, small_worker):
+def create_table_with_long_row(testbed):
     letters = np.random.default_rng(0).integers(97, 123, 30 << 20, np.uint8)
     letters[::9] = ord(" ")
-    table = testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
-    job = table.create_index(TextIndex("body", tokenizer="ngram5"))
+    return testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
+
+
+@mark_known_issue("M11: the memory of a very long text row is only estimated")
+def test_text_row_that_almost_fits_its_worker_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    worker = testbed.start_worker(memory_limit_mib=600)
+    job = create_table_with_long_row(testbed).create_index(TextIndex("body", tokenizer="ngram5"))
+    assert_job_ends_within_memory_limit(job, worker, may_fail=True)
+
+
+@pytest.mark.parametrize("tokenizer", ["ngram3", "ngram5"])
+def test_text_index_of_a_row_of_30_mib_stays_within_the_limit(testbed, small_worker, tokenizer):
+    table = create_table_with_long_row(testbed)
+    job = table.create_index(TextIndex("body", tokenizer=tokenizer))
     assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
 
 

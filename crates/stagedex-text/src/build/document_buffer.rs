@@ -15,7 +15,7 @@ use crate::format::part_writer::PartContent;
 use crate::tokenizer::Tokenizer;
 
 /// A term's sort key, cursor, end and record, without its text.
-pub const INVERTED_TERM_BYTES: usize = 40;
+const INVERTED_TERM_BYTES: usize = 40;
 
 /// A row's key and address range, each with the spare capacity of its vector.
 const ROW_BYTES: usize = 48;
