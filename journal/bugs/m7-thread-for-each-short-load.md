@@ -10,6 +10,6 @@ Found by an independent test by a model.
 
 **Test.** `test_queries_of_many_small_data_files_stay_within_the_limit`.
 
-The same threads probably caused the growth under small commits: at a limit of 640 MiB, a node that had exceeded it within two minutes peaked at 528 MiB in 21,537 versions (one run). That case has no test of its own.
+The growth under small commits had [a further cause](m7-huge-pages-of-thread-heaps.md).
 
 **Cost.** Not measured.

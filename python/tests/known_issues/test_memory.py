@@ -81,7 +81,6 @@ def test_queries_of_many_small_data_files_stay_within_the_limit(testbed):
     assert statuses == {200}
 
 
-@mark_known_issue("M7: the loads of small commits start threads, whose heaps stay resident")
 def test_small_commits_to_many_tables_stay_within_the_limit(testbed, small_node):
     coordinator, rows = testbed.coordinator, create_products(0, 2000, 256)
     names, indexes = list(map(str, range(64))), (VectorIndex("embedding"), TextIndex("title"))

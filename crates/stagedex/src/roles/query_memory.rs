@@ -65,6 +65,16 @@ impl MemoryPlan {
         }
     }
 
+    /// Disables huge pages if `working_bytes` is below [`USUAL_WORKING_BYTES`]. With them, the heap of
+    /// each thread has 2 MiB more resident, which the 88 load threads alone raise above [`PROCESS_BYTES`].
+    pub fn select_page_size(&self) {
+        if self.working_bytes < USUAL_WORKING_BYTES {
+            crate::system::disable_huge_pages();
+            // Otherwise the allocator returns only whole huge pages to the kernel.
+            mimalloc::option_set_enabled(mimalloc::sys::mi_option_allow_thp, false);
+        }
+    }
+
     /// Refuses inputs whose pages exceed the limit, and starts a thread that keeps freed memory from
     /// filling it. The thread ends with the process.
     pub fn watch_resident_size(&self) {

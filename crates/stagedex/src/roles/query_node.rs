@@ -48,6 +48,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     args.api.keys.check_listener(args.listen)?;
     let trust = args.api.load_trust()?;
     let memory = args.memory.plan_memory(system::get_memory_bytes());
+    memory.select_page_size();
     memory.watch_resident_size();
     let budgets = memory.divide_working_memory();
     let start = async {
