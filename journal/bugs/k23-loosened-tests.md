@@ -22,5 +22,5 @@ Found by reviews of the history and of this release's changes, by models. A mode
 | The input's `inference` | Four cases were removed or changed | As strict. Each asserted a change of data of L18, and each input is now asserted to stay a list or to be refused. That a `""` of an earlier append becomes null on widening is [unchanged from 0.3.0](l18-empty-string-inferred-as-null.md). |
 | The system simulation's model | It accepted the abort of any merge of the orphan timeout's age | Replaced. To forbid every abort asserted [P1](p1-auto-index-without-workers.md). The model now requires that much time since the log's last record but one, as the last may be unacknowledged. None of 768 seeds reached such an abort, so `merge_that_finishes_tasks_outlasts_the_orphan_timeout` checks a slow merge directly; it fails if the leader measures the age. |
 | `test_versions_expire_after_the_last_worker_leaves_during_a_merge` | 90 s instead of 20 | Restored. The expiry takes 7.5 s. |
-| `test_purge_commits_after_an_earlier_build_of_a_new_index` | It expected a conflict and a retry | Restored, as an expected failure: [the purge](p5-purge-after-a-racing-index.md) still does not commit. The test of the retry stays, and now checks the indexes and the erasure. |
+| `test_purge_commits_after_an_earlier_build_of_a_new_index` | It expected a conflict and a retry | Restored. [The purge](p5-purge-after-a-racing-index.md) now commits, and the test also checks the indexes and the erasure. |
 | The table's model check | Two drops share a key | Not loosened: 0.3.0 had no model of two drops. `drops_without_a_key_are_safe` adds that one. |

@@ -20,6 +20,11 @@ pub(crate) trait BuildKind: Send + Sync {
     /// Returns the indexes whose build or drop, like a restore, ends this one in a conflict.
     fn list_index_names(&self) -> Vec<&str>;
 
+    /// Returns the indexes that `logged` builds besides those of [`Self::list_index_names`].
+    fn list_adopted_index_names(&self, _logged: &LoggedBuild) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Returns the row ranges that the request's `task_row_count` makes of the base version. Fails
     /// if the leader cannot hold that many tasks.
     fn count_row_ranges(&self, _options: &CoordinatorOptions) -> Result<u32> {

@@ -242,7 +242,9 @@ impl PendingCommit<'_> {
         let Driver { term, build, .. } = self.driver;
         let BuildScope { table, transaction } = &build.scope;
         loop {
+            let logged = self.driver.create_view().logged;
             let request = CommitRequest {
+                adopted_index_names: self.driver.kind.list_adopted_index_names(logged),
                 summary: encode_commit_summary(&self.driver),
                 requires_segments: self.stale_segments_count < MAX_INDEX_ROUND_COUNT,
                 ..CommitRequest::new(*transaction, change)

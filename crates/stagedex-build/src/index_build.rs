@@ -1,5 +1,6 @@
 //! A build that a client requested: it creates or replaces whole indexes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
@@ -43,6 +44,18 @@ impl IndexBuild {
             specs,
             base_row_count: count_stored_rows(base),
         })
+    }
+
+    /// Returns the indexes to plan on `manifest`. A purge whose request names no index also adopts
+    /// those that were added after its base version, because it must replace every index.
+    fn list_specs<'a>(&'a self, manifest: &'a Manifest) -> Vec<&'a Arc<IndexSpec>> {
+        let mut specs = Vec::from_iter(&self.specs);
+        if self.request.purge && self.request.indexes.is_empty() {
+            let names = self.list_index_names();
+            let current = manifest.indexes.iter().map(|index| &index.spec);
+            specs.extend(current.filter(|spec| !names.contains(&spec.name.as_str())));
+        }
+        specs
     }
 
     /// Plans any compaction, and then each index over the fragments of `manifest`, because the
@@ -110,7 +123,7 @@ impl IndexBuild {
     ) -> Result<Vec<JobPlan>> {
         let all_shards = shard_map.group_fragments(&manifest.fragments);
         let (planner, mut plans) = (self.create_planner(options, fleet, manifest), Vec::new());
-        for spec in &self.specs {
+        for spec in self.list_specs(manifest) {
             let jobs = logged
                 .list_jobs()
                 .filter(|job| job.plan.spec.name == spec.name);
@@ -165,11 +178,11 @@ impl IndexBuild {
     }
 
     fn replaces_all_indexes(&self, manifest: &Manifest) -> bool {
-        let names = self.list_index_names();
+        let specs = self.list_specs(manifest);
         manifest
             .indexes
             .iter()
-            .all(|index| names.contains(&index.spec.name.as_str()))
+            .all(|index| specs.iter().any(|spec| spec.name == index.spec.name))
     }
 
     fn check_purge(&self, manifest: &Manifest) -> Result<()> {
@@ -205,7 +218,7 @@ impl IndexBuild {
 
     fn choose_shard_count(&self, options: &CoordinatorOptions, manifest: &Manifest) -> u32 {
         let (mut resident_bytes, mut range_bytes) = (0, 0);
-        for spec in &self.specs {
+        for spec in self.list_specs(manifest) {
             let (resident, ranges) = options.planner.estimate_query_bytes(spec, manifest);
             resident_bytes += resident;
             range_bytes += ranges;
@@ -237,6 +250,13 @@ impl BuildKind for IndexBuild {
         self.specs.iter().map(|spec| spec.name.as_str()).collect()
     }
 
+    fn list_adopted_index_names(&self, logged: &LoggedBuild) -> Vec<String> {
+        let own_names = self.list_index_names();
+        let names = logged.list_index_jobs().map(|job| &job.plan.spec.name);
+        let names = names.filter(|name| !own_names.contains(&name.as_str()));
+        BTreeSet::from_iter(names).into_iter().cloned().collect()
+    }
+
     fn count_row_ranges(&self, options: &CoordinatorOptions) -> Result<u32> {
         let task_row_count = self.request.task_row_count;
         count_row_ranges(
@@ -252,8 +272,15 @@ impl BuildKind for IndexBuild {
     }
 
     fn plan_compaction(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
-        // The submission passed this check, so another build has added an index since.
+        // The submission passed these checks, so another build has added an index since.
         self.check_purge(&view.latest).map_err(Error::conflict)?;
+        count_row_ranges(
+            view.options,
+            self.request.task_row_count,
+            self.base_row_count,
+            self.list_specs(&view.latest).len(),
+        )
+        .map_err(Error::conflict)?;
         let Some(compaction) = self.plan_compaction_job(view.options, &view.latest)? else {
             return Ok(Vec::new());
         };
@@ -282,11 +309,14 @@ impl BuildKind for IndexBuild {
 
     /// The definitions are those of the log, which a leader of another release may have resolved.
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
-        let indexes = self.specs.iter().filter_map(|spec| {
+        let adopted_names = self.list_adopted_index_names(view.logged);
+        let mut names = self.list_index_names();
+        names.extend(adopted_names.iter().map(String::as_str));
+        let indexes = names.into_iter().filter_map(|name| {
             let job = view
                 .logged
                 .list_jobs()
-                .find(|job| job.plan.spec.name == spec.name)?;
+                .find(|job| job.plan.spec.name == name)?;
             Some(view.logged.collect_index(&job.plan.spec, None))
         });
         let mut indexes = Vec::from_iter(indexes);

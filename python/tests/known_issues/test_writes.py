@@ -306,34 +306,32 @@ def test_import_commits_although_a_column_was_added_and_indexed_meanwhile(testbe
     assert status["state"] == "committed", status["error"]
 
 
-def start_purge_after_build_of_new_index(testbed, node):
+def start_purge_after_build_of_new_index(testbed, node, **fields):
     table = node.create_table(create_products(0, 1000), TextIndex("title"))
     table.delete("id = 7")
     testbed.worker.pause()
     table.create_index(ScalarIndex("title"))
-    purge = table.rebuild_indexes(purge=True)
+    status = node.send_post("builds", {"purge": True, **fields}).require_success()
     testbed.worker.resume()
-    return table, purge
+    return table, table.get_build(status["build_id"])
 
 
-@mark_known_issue("P5: a purge resolves its indexes before it waits for a build", strict=True)
 def test_purge_commits_after_an_earlier_build_of_a_new_index(testbed, node):
-    _, purge = start_purge_after_build_of_new_index(testbed, node)
-    status = node.wait_for_build(purge)
-    assert status["state"] == "committed", status["error"]
-
-
-def test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves(
-    testbed, node
-):
     table, purge = start_purge_after_build_of_new_index(testbed, node)
-    assert node.wait_for_build(purge)["state"] == "conflict"
-    status = node.wait_for_build(purge.retry())
+    status = node.wait_for_build(purge)
     assert status["state"] == "committed", status["error"]
     assert len(table.describe()["indexes"]) == 2
     (path,) = list_paths(table, "data")
     stored_keys = pyarrow.parquet.read_table(pa.BufferReader(testbed.read_object(path)))["id"]
     assert sorted(stored_keys.to_pylist()) == [key for key in range(1000) if key != 7]
+    assert node.send_post("verify", {}).require_success()["ok"]
+
+
+def test_purge_of_named_indexes_after_an_earlier_build_of_a_new_index_is_a_conflict(testbed, node):
+    indexes = [TextIndex("title").to_dict()]
+    table, purge = start_purge_after_build_of_new_index(testbed, node, indexes=indexes)
+    assert node.wait_for_build(purge)["state"] == "conflict"
+    assert len(table.describe()["indexes"]) == 2
 
 
 def test_head_of_a_dropped_table_has_no_value_of_a_failed_import(testbed, node):

@@ -149,6 +149,29 @@ fn only_a_build_of_all_indexes_compacts_or_purges() {
 }
 
 #[test]
+fn purge_adopts_the_index_of_an_earlier_build_across_a_leader_change() {
+    run_scenario(SMALL, async |cluster| {
+        cluster.time_build().await;
+        delete_rows(cluster, 0, 0..400).await;
+        let first = cluster.submit_build(TABLE, &["other"]).await.unwrap();
+        let request = BuildRequest {
+            purge: true,
+            ..BuildRequest::default()
+        };
+        let purge = cluster.submit_request(TABLE, &request).await.unwrap();
+        cluster.expect_commit(&first.build_id).await;
+        cluster.wait_for_leader().await.node.kill();
+        cluster.expect_commit(&purge.build_id).await;
+        let manifest = cluster.verify_latest().await;
+        assert_eq!(count_stored_rows(&manifest), 400);
+        assert_eq!(manifest.indexes.len(), INDEXES.len() + 1);
+        for index in &manifest.indexes {
+            assert!(manifest.list_uncovered_fragments(index).is_empty());
+        }
+    });
+}
+
+#[test]
 fn rebuild_and_build_of_another_index_both_commit_in_either_order() {
     let (rebuild, other): (&[&str], &[&str]) = (&INDEXES, &["other"]);
     for (order, expected_row_count) in [([rebuild, other], 400), ([other, rebuild], 800)] {

@@ -221,6 +221,9 @@ pub struct CommitRequest {
     /// Whether a change that [lacks segments](Change::lacks_segments) gets the response
     /// [`CommitResponse::StaleSegments`]. Otherwise its rows are committed uncovered.
     pub requires_segments: bool,
+    /// The indexes that a purge added to its build after its base version. Each may replace an
+    /// index of any age that has the same definition.
+    pub adopted_index_names: Vec<String>,
 }
 
 impl CommitRequest {
@@ -231,6 +234,7 @@ impl CommitRequest {
             fingerprint: None,
             summary: Bytes::new(),
             requires_segments: false,
+            adopted_index_names: Vec::new(),
         }
     }
 }

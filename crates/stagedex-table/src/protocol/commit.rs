@@ -100,7 +100,7 @@ impl Head {
         } else if let Some(latest) = self.detect_stale_update(&request.change, context) {
             return Ok((CommitResponse::Stale { latest }, None));
         } else {
-            let result = self.apply_change(&transaction, &request.change, context);
+            let result = self.apply_change(&transaction, request, context);
             result.map(|(committed, new_manifest)| {
                 transaction.fingerprint = transaction.fingerprint.or(request.fingerprint);
                 manifest = new_manifest;
@@ -221,9 +221,10 @@ impl Head {
     fn apply_change(
         &mut self,
         transaction: &Transaction,
-        change: &Change,
+        request: &CommitRequest,
         context: &CommitContext<'_>,
     ) -> Result<(Committed, Option<Manifest>)> {
+        let change = &request.change;
         let start_rebase = || match (transaction.base, context.latest) {
             (Some(base), Some(latest)) => Ok(Rebase::new(
                 &self.name,
@@ -263,7 +264,13 @@ impl Head {
             (Operation::Build, Change::Build(indexes)) => {
                 build_id = Some(transaction.id);
                 let rebase = start_rebase()?;
-                let names = Vec::from_iter(indexes.iter().map(|index| index.spec.name.as_str()));
+                let is_adopted = |spec: &IndexSpec| {
+                    let current = rebase.latest.find_index(&spec.name);
+                    request.adopted_index_names.contains(&spec.name)
+                        && current.is_some_and(|index| *index.spec == *spec)
+                };
+                let checked = indexes.iter().filter(|index| !is_adopted(&index.spec));
+                let names = Vec::from_iter(checked.map(|index| index.spec.name.as_str()));
                 self.check_build_conflict(rebase.latest, rebase.base_version, &names)?;
                 self.check_compaction_conflict(transaction, whole_change)?;
                 let mut manifest = match compaction {

@@ -28,6 +28,34 @@ fn one_of_eight_rebuilds_commits_and_the_others_name_it() {
 }
 
 #[test]
+fn adopted_index_replaces_only_an_existing_one_of_the_same_definition() {
+    for (column, is_dropped, expected) in [
+        ("body", false, None),
+        ("id", false, Some(ErrorKind::Conflict)),
+        ("body", true, Some(ErrorKind::Conflict)),
+    ] {
+        run_scenario(async |cluster| {
+            cluster.append_rows(10).await;
+            let mut purge = cluster.prepare_build("index", &[0]).await;
+            purge.adopted_index_names = vec!["index".into()];
+            if let Change::Build(indexes) = &mut purge.change {
+                let column = column.into();
+                indexes[0].spec.kind = IndexKind::Scalar { column };
+            }
+            cluster.build_index("index", &[0]).await;
+            if is_dropped {
+                let id = cluster.open_transaction(Operation::DropIndex).await.id;
+                let name = "index".into();
+                let request = CommitRequest::new(id, Change::DropIndex { name });
+                cluster.commit_transaction(request).await.unwrap();
+            }
+            let result = cluster.commit_transaction(purge).await;
+            assert_eq!(result.err().map(|error| error.kind), expected);
+        });
+    }
+}
+
+#[test]
 fn build_rebases_over_rows_auto_index_and_other_indexes() {
     run_scenario(async |cluster| {
         cluster.append_rows(10).await;
