@@ -8,9 +8,11 @@ Found by an independent test by a model.
 
 **Fix.** Once a rebuild of the same shard count is complete, the second half of a shard's live owners give it the room of the served version, if it fits only so and the first half serves the shard. They decline tasks that would read the store. An owner that the commit leaves partly loaded no longer counts as a ready replica, so the commit waits for those that switch. The choice holds through catch-up rounds, and ends with the announcement or with the other owners.
 
-**Tests.** `rebuild_without_room_is_loaded_by_one_owner_at_a_time` and `owner_loads_the_served_version_again_after_a_withdrawn_rebuild` in the tier's simulation. The finder's script went from 40 to 1 failed query of 100.
+**Tests.** `rebuild_without_room_is_loaded_by_one_owner_at_a_time` and `owner_loads_the_served_version_again_after_a_withdrawn_rebuild` in the tier's simulation. `test_full_tier_has_loaded_a_rebuild_of_the_same_shard_count_at_its_commit` runs real nodes. The finder's script went from 40 failed queries of 100 to 1.
 
 **Cost.** Half of the owners carry a shard's queries while the others switch. `Progress` has a new field. A tier with room is not affected.
+
+**Left.** For one read of the head after the commit, queries still use the old version, which no owner holds any more, so they read the store. Keeping it until that read was tried. It removed the last failure of the script, but in 3 runs of 5 the owners that had switched lost a file of the rebuild at the commit. The cause was not found, and the change was undone.
 
 ## What no fix can give
 

@@ -105,13 +105,15 @@ async fn commit_build(
     }
 }
 
-/// Returns the timeout of an inactive transaction, once the build has logged nothing for that long.
+/// Returns the timeout of an inactive transaction, once the build has made no progress for that long.
 async fn wait_for_idle_timeout(term: &Term, key: BuildKey) -> Duration {
     let settings = &term.options.settings;
     let timeout = settings.orphan_timeout.max(settings.lease_timeout);
     loop {
         let now = term.environment.now();
-        let progressed_at = term.dispatcher.inspect(|it| it.get_progress_time(key));
+        let progressed_at = term
+            .dispatcher
+            .inspect(|it| it.get_activity_time(key, timeout));
         let idle_time = now.saturating_sub(progressed_at.unwrap_or(now));
         if idle_time >= timeout {
             return timeout;

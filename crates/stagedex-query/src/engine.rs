@@ -94,7 +94,13 @@ impl QueryEngine {
         let environment = self.0.store.environment();
         let (arrival_time, timeout) = (environment.now(), request.get_timeout());
         let (deadline, is_exact) = (arrival_time + timeout, request.version.is_some());
-        let lease = self.select_version(table, &request, deadline).await?;
+        let lease = match self.select_version(table, &request, deadline).await {
+            Err(error) if error.is_retryable() && environment.now() >= deadline => {
+                let context = format!("the query exceeded timeout_ms = {}", timeout.as_millis());
+                return Err(error.with_context(context).into());
+            }
+            result => result?,
+        };
         let session = self.0.tier.start_session(table, &lease, deadline);
         session.record_query();
         let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());

@@ -56,20 +56,24 @@ def assert_queries_need_no_store(nodes):
     assert run_concurrently(send_query, range(24), 6) == [200] * 24
 
 
-@mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
-def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
-    table, nodes = full_tier
-    job = table.rebuild_indexes(shard_count=4)
+def rebuild_without_later_loads(table, nodes, shard_count):
+    """The nodes keep what they had loaded at the commit, whose version is returned."""
+    job = table.rebuild_indexes(shard_count=shard_count)
 
     def forward_loads_until_commit(request):
         time.sleep(1)
         is_load = request.matches("GET", "/files/")
         return None if is_load and job.status()["state"] == "committed" else request.forward()
 
-    # The nodes keep what they had loaded at the commit, until all of them serve its version.
     for node in nodes:
         node.store_proxy.handle_http = forward_loads_until_commit
-    version = job.wait()["committed_version"]
+    return job.wait()["committed_version"]
+
+
+@mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
+def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
+    table, nodes = full_tier
+    version = rebuild_without_later_loads(table, nodes, 4)
     for node in nodes:
         node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
     nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
@@ -77,11 +81,11 @@ def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
     assert_queries_need_no_store(nodes)
 
 
-@mark_known_issue("H3: an owner without room for a rebuild reports that it is ready")
 def test_full_tier_has_loaded_a_rebuild_of_the_same_shard_count_at_its_commit(full_tier):
     table, nodes = full_tier
-    table.rebuild_indexes(shard_count=2).wait()
-    assert_queries_need_no_store(nodes)
+    version = rebuild_without_later_loads(table, nodes, 2)
+    for node, vector in zip(nodes * 6, create_vectors(24, 64).to_pylist(), strict=True):
+        assert node.send_query(vector=vector, nprobes=4, min_version=version).status == 200
 
 
 @mark_known_issue("H4: appends add segments without limit while merges are slow")

@@ -46,7 +46,6 @@ def test_conflict_of_a_plain_put_is_retried(testbed):
     assert node.send_post("append", [{"id": 1}]).status == 200
 
 
-@mark_known_issue("P8: the marker of a directory without data is read as an object", strict=True)
 def test_import_skips_a_directory_marker(testbed, node):
     testbed.write_object("incoming/day-1.parquet", PARQUET_CONTENT)
     testbed.open_bucket().create_dir("incoming/day-2.parquet")

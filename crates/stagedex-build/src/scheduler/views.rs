@@ -146,6 +146,17 @@ impl Scheduler {
         self.builds.get(&key).map(|build| build.progressed_at)
     }
 
+    /// Like [`Self::get_progress_time`], but includes the progress of each attempt that started within
+    /// `timeout` of that time. Later attempts may be endless repeats.
+    pub fn get_activity_time(&self, key: BuildKey, timeout: Duration) -> Option<Duration> {
+        let build = self.builds.get(&key)?;
+        let leases = build.started_tasks.values().flat_map(|task| &task.leases);
+        let attempts = leases.map(|lease| &self.attempts[lease]).filter(|attempt| {
+            attempt.progress.counter > 0 && attempt.started_at < build.progressed_at + timeout
+        });
+        Some(attempts.fold(build.progressed_at, |time, it| time.max(it.progressed_at)))
+    }
+
     pub fn summarize_fleet(&self) -> FleetSummary {
         let workers = self.fleet.list_workers().map(|(_, worker)| worker);
         let smallest_bytes = workers

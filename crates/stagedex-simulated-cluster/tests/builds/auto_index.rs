@@ -88,6 +88,25 @@ fn auto_index_survives_failover_restore_drop_and_rebuild() {
 }
 
 #[test]
+fn merge_whose_task_progresses_outlasts_the_orphan_timeout() {
+    run_scenario(AUTO_INDEXED, async |cluster| {
+        cluster.time_build().await;
+        let timeout = Settings::default().orphan_timeout;
+        cluster
+            .script
+            .add_callback(move |_, behavior| behavior.compute_time = timeout * 3 / 2);
+        cluster.append_fragment(50).await;
+        let list_open_ids =
+            || Vec::from_iter(cluster.get_head(TABLE).unwrap().transactions.into_keys());
+        cluster.sleep(PAUSE).await;
+        let merge_ids = list_open_ids();
+        assert!(!merge_ids.is_empty());
+        cluster.sleep(timeout * 5 / 4).await;
+        assert_eq!(list_open_ids(), merge_ids);
+    });
+}
+
+#[test]
 fn merge_that_finishes_tasks_outlasts_the_orphan_timeout() {
     run_scenario(AUTO_INDEXED, async |cluster| {
         cluster.time_build().await;

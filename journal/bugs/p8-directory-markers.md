@@ -1,0 +1,11 @@
+# P8: an import failed on some directory markers
+
+Found by an independent test by a model.
+
+**Cause.** `object_store` lists the marker `key/` as `key`. A marker was recognized only if it was empty and had a selected object below it.
+
+**Fix.** An empty object, or one whose key is also a directory, is skipped if no object has exactly that key.
+
+**Test.** `test_import_skips_a_directory_marker`.
+
+**Cost.** One HEAD for each such key.
