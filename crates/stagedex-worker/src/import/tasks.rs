@@ -105,19 +105,6 @@ impl ImportAttempt<'_> {
             }
         }
         objects.retain(|object| !markers.contains(&object.key));
-        // A marker may also have content, or only skipped objects below it.
-        let mut markers = BTreeSet::new();
-        for SourceObject {
-            key, size_bytes, ..
-        } in &objects
-        {
-            if (*size_bytes == 0 || directories.contains(key))
-                && !self.files.block_on(self.bucket.has_object(key))?
-            {
-                markers.insert(key.clone());
-            }
-        }
-        objects.retain(|object| !markers.contains(&object.key));
         if objects.is_empty() {
             return Err(Error::invalid_input(format!("{url} has no data files")));
         }
