@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID. The exceptions are K21 and K23 to K25, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -23,14 +23,14 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L15 | The Python client changes values | Fixed | [1](l15-python-inference.md) |
 | L16 | `to_pandas` rounds integers beside a null | Fixed | [1](l16-to-pandas-integers.md) |
 | L17 | Invalid values are stored as other values | Fixed | [1](l17-decimal-precision.md), [2](l17-float-to-decimal.md), [3](l17-lenient-parsers.md), [4](l17-pandas-period.md) |
-| L18 | Inference rounds doubles, or makes `""` null | Partly fixed | [1](l18-doubles-rounded-by-inference.md), [2](l18-empty-string-inferred-as-null.md), [3](l18-last-part-decides-schema.md) |
-| L19 | A partition value or a pandas index is dropped | Fixed | [1](l19-dropped-partition.md), [2](l19-named-range-index.md) |
+| L18 | Inference rounds doubles, or makes `""` null | Fixed | [1](l18-doubles-rounded-by-inference.md), [2](l18-empty-string-inferred-as-null.md), [3](l18-last-part-decides-schema.md), [4](l18-later-parts-rounded.md) |
+| L19 | A partition value or a pandas index is dropped | Partly fixed | [1](l19-dropped-partition.md), [2](l19-named-range-index.md), [3](l19-partition-in-another-case.md), [4](l19-unnamed-index-of-ids.md) |
 | L20 | A directory's name overwrites values | Fixed | [1](l20-directory-overwrites-update.md), [2](l20-partition-replaces-nulls.md) |
 | L21 | The wrong input is loaded | Fixed | [1](l21-empty-compressed-file.md), [2](l21-object-and-prefix.md), [3](l21-part-of-delta-table.md) |
 | L22 | A reader's batch of another schema is reinterpreted | Fixed | [1](l22-reader-batches-reinterpreted.md) |
 | L23 | A float for a decimal column gains digits | Fixed | [1](l17-float-to-decimal.md) |
 | L24 | `NaT` as a `?` value deletes every row | Fixed | [1](l12-bound-values.md) |
-| L25 | Widening makes an infinite date unreadable | Partly fixed | [1](l25-infinite-date-widened.md) |
+| L25 | Widening makes an infinite date unreadable | Fixed | [1](l25-infinite-date-widened.md) |
 | L26 | Widening makes null lists unreadable | Fixed | [1](l26-null-lists-widened.md) |
 | L27 | A compaction commits a lost deletion file | Fixed | [1](l27-unchecked-carried-deletions.md) |
 | L28 | Digits for a time column become another time | Fixed | [1](l28-digits-as-time-units.md) |
@@ -42,8 +42,24 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L34 | An import commits a value that was damaged in transit | Fixed | [1](l34-import-damaged-in-transit.md) |
 | L35 | One damaged timestamp expires retained versions | Fixed | [1](l35-damaged-timestamp.md) |
 | L36 | A restore loses its source to cleanup | Fixed | [1](l36-restore-loses-its-source.md) |
-| L37 | An old head that is put back makes cleanup delete later commits | Open | [1](l37-older-head-put-back.md) |
-| L38 | Python results truncate or fail on nanosecond times | Partly fixed | [1](l38-nanoseconds-in-python-results.md) |
+| L37 | An old head that is put back makes cleanup delete later commits | Fixed | [1](l37-older-head-put-back.md) |
+| L38 | Python results truncate or fail on nanosecond times | Fixed | [1](l38-nanoseconds-in-python-results.md) |
+| L39 | A partition of an argument is dropped after `.`, or if a pattern matches one | Fixed | [1](l39-dot-segments-in-arguments.md), [2](l39-partition-above-an-ordinary-directory.md) |
+| L40 | A pattern loads Spark's uncommitted files | Fixed | [1](l40-uncommitted-spark-files.md) |
+| L41 | An update overwrites the stored pandas index | Fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md) |
+| L42 | A named range level of a `MultiIndex` is dropped | Fixed | [1](l42-range-level-of-a-multi-index.md) |
+| L43 | A pandas time beyond the year 9999 is changed | Fixed | [1](l43-pandas-time-beyond-datetime.md) |
+| L44 | A time outside a day is read as midnight | Fixed | [1](l44-time-outside-a-day.md) |
+| L45 | A damaged listing drops an acknowledged part | Fixed | [1](l45-damaged-listing-of-seals.md) |
+| L46 | A part that got 409 stays stored | Fixed | [1](l46-refused-part-stays-stored.md) |
+| L47 | After a backup during an upload, a commit names a missing file | Fixed | [1](l47-backup-during-a-part.md) |
+| L48 | An import that 0.2.0 retried is appended again | Fixed | [1](l48-retry-of-a-format-1-import.md) |
+| L49 | A message that is damaged between nodes is taken as sent | Fixed | [1](l49-damaged-message-between-nodes.md) |
+| L50 | A polars column as a `?` value loses its nanoseconds | Fixed | [1](l50-polars-parameter-nanoseconds.md) |
+| L51 | Three upgrade steps can lose writes | Fixed | [1](l51-conflict-of-an-open-append.md), [2](l51-keys-after-a-restore.md), [3](l51-writes-to-a-copy-without-a-file.md) |
+| L52 | A raised retention does not keep held versions | Fixed | [1](l52-raised-retention.md) |
+| L53 | Python results drop the time of a `Date64` | Fixed | [1](l53-time-of-a-date64.md) |
+| L54 | A JSON upsert erases one of two struct fields of one name | Fixed | [1](l54-duplicate-struct-fields.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](l2-address-is-not-a-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -53,7 +69,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A7 | `exhaustive` scans another column | Fixed | [1](a7-exhaustive-changes-the-column.md) |
 | A8 | Pages repeat and skip rows | Partly fixed | [1](a8-order-of-equal-keys.md), [2](a8-pages-depend-on-the-cache.md) |
 | A9 | BM25 counts the wrong rows | Partly fixed | [1](a9-deleted-rows-without-an-index.md), [2](a9-revived-rows-counted-twice.md) |
-| A10 | A dropped table is served after its name is reused | Partly fixed | [1](a10-dropped-table-served-after-reuse.md) |
+| A10 | A dropped table is served after its name is reused | Fixed | [1](a10-dropped-table-served-after-reuse.md) |
 | A11 | Answers are staler than promised | Partly fixed | [1](a11-staleness-beyond-its-limit.md) |
 | A12 | A Python connection misses its own writes | Fixed | [1](a12-own-schema-change.md) |
 | A13 | Text search matches or misses wrongly | Partly fixed | [1](a13-text-matches.md) |
@@ -66,80 +82,90 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A20 | A connection reads a version before one that it named | Fixed | [1](a20-explicit-version-not-recorded.md) |
 | A21 | A restore attaches refine files of another dimension | Fixed | [1](a21-refine-files-of-another-dimension.md) |
 | A22 | `verify` omits a partition file behind a damaged directory | Fixed | [1](a15-verify-omits-damaged-files.md) |
-| A23 | Low recall for TF-IDF vectors | Open | [1](a23-sparse-vectors.md) |
-| A24 | Low recall near a small appended topic | Open | [1](a24-small-appended-topics.md) |
+| A23 | Low recall for TF-IDF vectors | Fixed | [1](a23-sparse-vectors.md) |
+| A24 | Low recall near a small appended topic | Fixed | [1](a24-small-appended-topics.md) |
 | A25 | A slow store lowers the recall | Fixed | [1](a25-fallback-on-a-slow-store.md) |
+| A26 | Small inner products have a wrong distance or order | Fixed | [1](a26-small-inner-products.md) |
+| A27 | A restored scalar index misfilters a widened column | Fixed | [1](a27-restored-index-with-other-text.md) |
+| A28 | An append across the repair of column ids is misindexed | Fixed | [1](a28-append-across-column-id-repair.md) |
+| A29 | A filtered vector query returns a row twice | Fixed | [1](a29-row-returned-twice.md) |
+| A30 | A frame as a query vector searches for its labels | Fixed | [1](a30-frame-as-query-vector.md) |
+| A31 | A folded phrase misses a row of mixed stems | Partly fixed | [1](a31-phrase-of-mixed-stems.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
-| M2 | The messages of refused writes are stored whole | Partly fixed | [1](m2-messages-of-refused-writes.md) |
+| M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
 | M4 | A declared type overflows the stack | Fixed | [1](m4-quoted-type-name.md), [2](m4-subquery-in-filter.md) |
-| M5 | Clients without a key exhaust memory | Partly fixed | [1](m5-clients-without-a-key.md) |
+| M5 | Clients without a key exhaust memory | Fixed | [1](m5-clients-without-a-key.md) |
 | M6 | Stalled or chunked bodies block other requests | Fixed | [1](m6-bodies-charged-in-advance.md) |
-| M7 | Loading exceeds `--memory-limit` | Open |  |
-| M8 | Small inputs decode to gigabytes | Open |  |
-| M9 | Deletes have no admission | Open |  |
-| M10 | Results, keys, pages and models are outside the budgets | Open | [1](m10-keys-of-a-dense-append.md) |
-| M11 | Workers exceed `--memory-limit` | Open |  |
+| M7 | Loading exceeds `--memory-limit` | Fixed | [1](m7-cancelled-loads-kept-their-threads.md), [2](m7-huge-pages-of-thread-heaps.md), [3](m7-thread-for-each-short-load.md) |
+| M8 | Small inputs decode to gigabytes | Fixed | [1](m8-shared-string-views.md), [2](m8-sparse-json-objects.md), [3](m8-wide-structs.md) |
+| M9 | Deletes have no admission | Fixed | [1](m9-deletes-without-admission.md) |
+| M10 | Results, keys, pages and models are outside the budgets | Partly fixed | [1](m10-keys-of-a-dense-append.md), [2](m10-huge-parquet-pages.md), [3](m10-keys-of-an-upsert.md), [4](m10-models-of-many-tables.md), [5](m10-results-of-peers.md), [6](m10-size-of-a-response.md) |
+| M11 | Workers exceed `--memory-limit` | Partly fixed | [1](m11-calibration-of-many-shards.md), [2](m11-rows-too-large-for-a-worker.md), [3](m11-tasks-planned-for-a-larger-worker.md) |
 | M12 | A zoned timestamp panics JSON output | Fixed | [1](m12-local-time-beyond-calendar.md) |
 | M13 | Errors print control characters | Fixed | [1](m13-control-characters.md) |
 | M14 | A numpy integer after a time crashes Python | Fixed | [1](l30-nested-nan-and-time-multiples.md) |
 | M15 | A subquery in a filter aborts the node | Fixed | [1](m4-subquery-in-filter.md) |
-| M16 | Column names have no length limit | Partly fixed | [1](m16-long-column-names.md) |
+| M16 | Column names have no length limit | Fixed | [1](m16-long-column-names.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
-| H3 | A rebuild on a nearly full tier commits unloaded shards | Open |  |
-| H4 | A rebuild with appends overloads a busy tier | Open |  |
-| H5 | A store outage stops `bounded` queries | Open |  |
-| H6 | A node never becomes ready | Open |  |
+| H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md) |
+| H4 | A rebuild with appends overloads a busy tier | Partly fixed | [1](h4-no-backpressure.md) |
+| H5 | A store outage stops `bounded` queries | Fixed | [1](h5-polls-of-many-tables.md), [2](h5-served-version-was-unloaded.md), [3](h5-waiting-queries-filled-the-budget.md) |
+| H6 | A node never becomes ready | Fixed | [1](h6-first-build.md), [2](h6-unreadable-object.md) |
 | H7 | Pins starve under commits | Fixed | [1](h7-pins-starve-under-commits.md) |
-| H8 | A burst of deletes stalls a table | Open |  |
-| H9 | Writes starve | Open |  |
-| H10 | Writes find no working leader | Partly fixed | [1](h10-former-leader-answers-401.md) |
-| H11 | Gaps in the failover of queries | Open |  |
-| H12 | One damaged head, manifest or trailer disables intact data | Open |  |
+| H8 | A burst of deletes stalls a table | Fixed | [1](h8-burst-of-deletes.md) |
+| H9 | Writes starve | Partly fixed | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md) |
+| H10 | Writes find no working leader | Fixed | [1](h10-former-leader-answers-401.md), [2](h10-leader-with-one-worker.md), [3](h10-stalled-connection-to-the-leader.md) |
+| H11 | Gaps in the failover of queries | Fixed | [1](h11-loss-of-most-nodes.md), [2](h11-node-that-the-store-denies.md), [3](h11-record-deleted-by-partitioned-process.md), [4](h11-unwritable-cache-directory.md) |
+| H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md) |
 | H13 | A truncated file is never reported | Fixed | [1](h13-truncated-file-store-object.md) |
-| H14 | Disconnects leak transactions; a full file store cannot be emptied | Open |  |
+| H14 | Disconnects leak transactions; a full file store cannot be emptied | Fixed | [1](h14-disconnect-during-open.md) |
 | H15 | Clients hang, overrun their timeouts, or give up early | Fixed | [1](h15-requests-without-timeout.md), [2](h15-response-cut-in-headers.md), [3](h15-waiting-for-a-build.md) |
-| H16 | `stagedex up` exits after 60 s | Open |  |
-| H17 | Text queries time out after an upgrade from 0.2.0 | Open |  |
-| H18 | A swept file is reported as damaged | Open |  |
-| H19 | A query outlasts its `timeout_ms` | Open |  |
+| H16 | `stagedex up` exits after 60 s | Fixed | [1](h16-up-exits-after-60-s.md) |
+| H17 | Text queries time out after an upgrade from 0.2.0 | Fixed | [1](h17-unloaded-parts-of-format-1.md) |
+| H18 | A swept file is reported as damaged | Fixed | [1](h18-files-of-a-stale-version.md), [2](h18-files-of-an-aborted-write.md) |
+| H19 | A query outlasts its `timeout_ms` | Fixed | [1](h19-like-on-a-long-value.md), [2](h19-timeout-of-each-resolution.md), [3](h19-unknown-transaction.md) |
 | H20 | One damaged response is reported as a damaged file | Fixed | [1](h20-damage-in-transit.md) |
-| H21 | A leader without one store endpoint never resigns | Open | [1](h21-leader-without-one-endpoint.md) |
-| H22 | A cut between query nodes delays every write | Open | [1](h22-cut-between-query-nodes.md) |
-| H23 | A hung cache disk delays every write | Open | [1](h23-hung-cache-disk.md) |
-| H24 | An index restore starves under appends | Open | [1](h24-index-restore-under-appends.md) |
+| H21 | A leader without one store endpoint never resigns | Fixed | [1](h21-leader-without-one-endpoint.md) |
+| H22 | A cut between query nodes delays every write | Fixed | [1](h22-cut-between-query-nodes.md) |
+| H23 | A hung cache disk delays every write | Fixed | [1](h23-hung-cache-disk.md) |
+| H24 | An index restore starves under appends | Fixed | [1](h24-index-restore-under-appends.md) |
 | H25 | One unreadable table stops the cleanup and takeover of all | Fixed | [1](h25-one-table-stops-all.md) |
-| H26 | A file store without inodes never recovers | Open | [1](h26-file-store-without-inodes.md) |
+| H26 | A file store without inodes never recovers | Fixed | [1](h26-file-store-without-inodes.md) |
 | H27 | `verify` waits for workers without the store | Fixed | [1](h27-verify-on-worker-without-store.md) |
 | H28 | A node with a slow store finds no leader | Fixed | [1](h28-slow-read-of-the-lease.md) |
-| H30 | An invalid Python query waits for an unreachable store | Open | [1](h30-invalid-query-waits-for-the-store.md) |
-| H31 | Queries of near-duplicates fail during a store outage | Open | [1](h31-exact-ranking-in-an-outage.md) |
-| P1 | Versions never expire | Partly fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md) |
+| H30 | An invalid Python query waits for an unreachable store | Fixed | [1](h30-invalid-query-waits-for-the-store.md) |
+| H31 | Queries of near-duplicates fail during a store outage | Partly fixed | [1](h31-exact-ranking-in-an-outage.md) |
+| H32 | A merge with a long task never commits | Fixed | [1](h32-merge-with-a-long-task.md) |
+| P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
-| P4 | A live append is aborted | Partly fixed | [1](p4-live-append-was-aborted.md) |
-| P5 | An added column or index fails a write or a purge | Partly fixed | [1](p5-column-added-before-the-commit.md), [2](p5-column-added-between-parts.md), [3](p5-purge-after-a-racing-index.md) |
+| P4 | A live append is aborted | Fixed | [1](p4-live-append-was-aborted.md), [2](p4-throttled-keep-alive.md) |
+| P5 | An added column or index fails a write or a purge | Fixed | [1](p5-column-added-before-the-commit.md), [2](p5-column-added-between-parts.md), [3](p5-purge-after-a-racing-index.md) |
 | P6 | No rebuild repairs a key lookup | Fixed | [1](p6-damaged-key-lookup.md) |
-| P7 | Valid requests are refused | Open |  |
-| P8 | Providers' answers are misread | Open |  |
-| P9 | Start-up accepts a store that cannot work | Open |  |
+| P7 | Valid requests are refused | Fixed | [1](p7-decimal256-comparisons.md), [2](p7-filters-within-the-limits.md), [3](p7-imported-column-of-nulls.md), [4](p7-omitted-columns-count-as-input.md), [5](p7-own-origin-with-tls.md), [6](p7-repeated-key-with-part-of-a-struct.md), [7](p7-typed-nulls.md) |
+| P8 | Providers' answers are misread | Partly fixed | [1](p8-conflict-of-plain-put.md), [2](p8-directory-markers.md), [3](p8-expired-sas-token.md), [4](p8-key-with-empty-segment.md), [5](p8-non-ascii-header.md), [6](p8-rewritten-head-on-gcs.md), [7](p8-wrong-token-at-start.md) |
+| P9 | Start-up accepts a store that cannot work | Fixed | [1](p9-probe-ignores-results.md), [2](p9-worker-without-write-permission.md) |
 | P10 | An exit status, ignored fields, a label, and garbage collection after a fork | Fixed | [1](p10-conflict-hides-invalid-part.md), [2](p10-fork-without-collector.md), [3](p10-label-escaped-twice.md), [4](p10-unknown-column-fields.md) |
 | P11 | The first concurrent Python calls raise `AttributeError` | Fixed | [1](p11-partly-imported-pandas.md) |
 | P12 | An upsert of a null struct is refused | Fixed | [1](l15-python-inference.md) |
 | P13 | `to_polars` fails on some offsets and decimals | Fixed | [1](p13-types-that-polars-lacks.md) |
 | P14 | A lost old manifest stops expiry | Fixed | [1](p14-lost-manifest-stops-expiry.md) |
-| P15 | One table's slow cleanup delays the others' | Partly fixed | [1](h25-one-table-stops-all.md) |
-| P16 | No rebuild repairs a refine file of a dropped index | Open | [1](p16-refine-file-of-dropped-index.md) |
+| P15 | One table's slow cleanup delays the others' | Fixed | [1](h25-one-table-stops-all.md), [2](p15-many-slow-tables.md) |
+| P16 | No rebuild repairs a refine file of a dropped index | Fixed | [1](p16-refine-file-of-dropped-index.md) |
 | P17 | `stagedex up` passes a worker's memory variable to the query node | Fixed | [1](p17-memory-variable-of-up.md) |
 | P18 | `stagedex-bench operations` fails | Fixed | [1](p18-operations-benchmark.md) |
 | P19 | Python refuses a masked scalar | Fixed | [1](p19-masked-scalar.md) |
-| K6 | The loss of a log's last record is not detected | Open |  |
+| P20 | The key of a creation refuses the table's first write | Fixed | [1](p20-key-of-a-creation.md) |
+| P21 | The DuckDB example fails on `Float16` and `Decimal256` | Fixed | [1](p21-duckdb-example-types.md) |
+| P22 | A late seal refuses later parts | Fixed | [1](p22-late-seal.md) |
+| K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
-| K19 | The leader holds a table's whole archive | Open |  |
-| K20 | Leader changes and clock steps delay cleanup and alerts | Open |  |
-| K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open |  |
+| K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
+| K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md) |
+| K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open | [1](k21-scale-not-reached.md) |
 | K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md) |
-| K23 | Five tests were loosened after a failure | Open |  |
-| K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Open |  |
-| K25 | The suite has not run with the clock far ahead | Open |  |
+| K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md) |
+| K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Open | [1](k24-long-runs-of-format-1.md) |
+| K25 | The suite has not run with the clock far ahead | Fixed | [1](k25-clock-far-ahead.md) |

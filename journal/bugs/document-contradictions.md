@@ -8,6 +8,7 @@ Found by an independent review by a model. Each was tried on real processes of 0
 | --: | --- | --- | --- |
 | 1 | Vectors have at most 4,096 dimensions, or 65,536 | A column takes 65,536 and is searched by a scan. An index takes 4,096 and refuses 4,097. | The README names the index. |
 | 2 | The table of 250 million rows was verified, or was not | No record shows a run of `verify`. | The README already says so. |
+| 3 | A write waits up to 3 s for the query nodes, or up to 10 minutes | With the only query node paused, an append of 2 MiB took 11.2 s, against 0.3 s. The 3 s were the limit of 0.2.0. The changelog of 0.3.0 replaced it, so that queries stay off the store (guarantee 5); both cannot hold for a slow node. | api.md links to the rule of 0.3.0. |
 | 4 | Writers are not slowed, or a busy tier commits later | By the code, a busy tier loads more slowly, and a saturated one [delays writes for a merge](h4-no-backpressure.md). | The README has the remaining limit, H4. |
 | 6 | An append may omit an added column, or only pandas' index | Parquet without an added column is stored. Without an original column it gets 400. | input.md has both exceptions. |
 | 7 | A rebuild keeps shards that fit, or chooses them anew | By the code, "fit" is even sizes and a count near the one that the tier asks for. After `shard_count` 4 on a tiny table, a further index kept 4 shards, and a rebuild chose 1. | api.md defines "fit". Both pages say that `shard_count` holds for one build. |
@@ -22,7 +23,6 @@ These statements stay in the documents as promises, and are open bugs.
 
 | No. | Promise | What the product does | Why it is open |
 | --: | --- | --- | --- |
-| 3 | A write of 1 to 256 MiB waits up to 3 s for the query nodes (api.md) | With the only query node paused, an append of 2 MiB took 11.2 s, against 0.3 s. With `--max-publish-wait 1s` it took 1.4 s. | The limit is that of 0.2.0. Since 0.3.0 a commit waits until its rows are loaded, which keeps queries off the store (guarantee 5). Both cannot hold for a slow node. |
 | 5 | With `auto_index`, a build commits with every row indexed (the changelog of 0.3.0) | By `catch_up_schedule.rs`, it delays writers for 8 s and for 16 s, and then leaves the remainder to `auto_index`. Queries scan those rows. | If the last round is always slower, either the writers or the build would starve; see `neither_writers_nor_the_build_starve_if_the_last_round_is_always_slow`. nightly-rebuild.md has the limit. |
 | 8 | `--memory-limit` bounds the whole query node (configuration.md) | Concurrent oversized responses exceed it: `test_concurrent_oversized_responses_stay_within_the_limit` is expected to fail. | [M10](m10-size-of-a-response.md) |
 | 9 | A node without a shard is only slower (query-tier.md) | A filtered vector query without `candidate_count` can have other hits: `test_loaded_and_cold_nodes_return_the_same_filtered_hits` is expected to fail. | [A8](a8-pages-depend-on-the-cache.md) |
