@@ -6,7 +6,7 @@ Found by an independent test by a model.
 
 **Cause.** A damaged trailer makes the key unknown, and without a head a table would seem not to exist.
 
-**Fix.** The key is the trailer's first field. If it still decodes to that of a table's immutable object, the store logs the file and starts without it, and readers report the object as damaged. Otherwise it refuses as before, since the alternative is a wrong answer.
+**Fix.** The store corrects one flipped bit by the trailer's hash. With more damage it refuses as before, since the alternative is a wrong answer. A first fix skipped the file, which caused [L56](l56-import-omits-damaged-trailer.md).
 
 **Test.** `test_file_store_starts_with_a_damaged_trailer`.
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 
-use crate::object::{Object, ObjectMetadata, Trailer, find_table_directory};
+use crate::object::{Object, ObjectMetadata, Trailer};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 const NUMBER_LENGTH: usize = 16;
@@ -191,12 +191,13 @@ fn scan_objects(path: &Path) -> io::Result<(Vec<Object>, u64)> {
                 next_number = next_number.max(sequence + 1);
                 match ObjectMetadata::read_trailer(&File::open(&path)?)? {
                     Trailer::Valid(metadata) => objects.push(Object { sequence, metadata }),
-                    // A reader that misses such an object reports it as damaged.
-                    Trailer::Damaged(Some(key)) if find_table_directory(&key).is_some() => {
-                        tracing::error!(?path, ?key, "skipping a file whose trailer is damaged");
+                    Trailer::Corrected(metadata) => {
+                        tracing::warn!(?path, key = ?metadata.key, "a trailer has a flipped bit");
+                        objects.push(Object { sequence, metadata });
                     }
-                    // Skipping it could present a head as missing, or an older one as current.
-                    Trailer::Damaged(_) => {
+                    // Skipping it could present a head as missing, an older one as current, or
+                    // the source of an import as complete.
+                    Trailer::Damaged => {
                         let message = format!(
                             "{} is damaged; restore it from a backup. Its key is unknown, and \
                              without it a table may be lost",

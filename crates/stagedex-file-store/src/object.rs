@@ -16,6 +16,8 @@ const MAGIC: &[u8; 4] = b"SDO1";
 const SUFFIX_LENGTH: u64 = 16;
 /// Above what a request's headers can carry.
 const MAX_METADATA_LENGTH: u64 = 1 << 20;
+/// Bounds the search for a flipped bit. A trailer with the longest key is shorter.
+const MAX_CORRECTED_LENGTH: u64 = 2 << 10;
 
 /// The headers that a client stores with an object.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,8 +73,10 @@ pub(crate) fn find_table_directory(key: &str) -> Option<&str> {
 /// What the end of an object's file holds.
 pub(crate) enum Trailer {
     Valid(ObjectMetadata),
-    /// With the key, if one can be decoded. It may be damaged too.
-    Damaged(Option<String>),
+    /// One bit was flipped, and the hash confirms its correction.
+    Corrected(ObjectMetadata),
+    /// No field can be trusted, not even the key.
+    Damaged,
 }
 
 impl ObjectMetadata {
@@ -90,27 +94,42 @@ impl ObjectMetadata {
     }
 
     pub fn read_trailer(file: &File) -> io::Result<Trailer> {
-        let Some(suffix_offset) = file.metadata()?.len().checked_sub(SUFFIX_LENGTH) else {
-            return Ok(Trailer::Damaged(None));
+        let file_length = file.metadata()?.len();
+        let read_tail = |max_length: u64| {
+            let length = max_length.min(file_length);
+            let mut tail = vec![0; length as usize];
+            file.read_exact_at(&mut tail, file_length - length)
+                .map(|()| tail)
         };
-        let mut suffix = [0; SUFFIX_LENGTH as usize];
-        file.read_exact_at(&mut suffix, suffix_offset)?;
+        if let Ok(length) = (&read_tail(SUFFIX_LENGTH)?[..]).try_get_u32_le() {
+            let tail = read_tail(MAX_METADATA_LENGTH.min(length.into()) + SUFFIX_LENGTH)?;
+            if let Some(metadata) = Self::decode_trailer(&tail, file_length) {
+                return Ok(Trailer::Valid(metadata));
+            }
+        }
+        let mut tail = read_tail(MAX_CORRECTED_LENGTH)?;
+        for bit_index in (0..tail.len() * 8).rev() {
+            let (index, mask) = (bit_index / 8, 1 << (bit_index % 8));
+            tail[index] ^= mask;
+            if let Some(metadata) = Self::decode_trailer(&tail, file_length) {
+                return Ok(Trailer::Corrected(metadata));
+            }
+            tail[index] ^= mask;
+        }
+        Ok(Trailer::Damaged)
+    }
+
+    /// Returns `None` unless `tail`, the end of a file of `file_length` bytes, ends in a valid trailer.
+    fn decode_trailer(tail: &[u8], file_length: u64) -> Option<Self> {
+        let (rest, suffix) = tail.split_last_chunk::<{ SUFFIX_LENGTH as usize }>()?;
         let mut suffix = &suffix[..];
-        let (length, hash) = (u64::from(suffix.get_u32_le()), suffix.get_u64_le());
-        if length > suffix_offset.min(MAX_METADATA_LENGTH) {
-            return Ok(Trailer::Damaged(None));
+        let (length, hash) = (suffix.get_u32_le(), suffix.get_u64_le());
+        let encoded = &rest[rest.len().checked_sub(length as usize)?..];
+        if suffix != MAGIC || XxHash3_64::oneshot(encoded) != hash {
+            return None;
         }
-        let body_length = suffix_offset - length;
-        let mut encoded = vec![0; length as usize];
-        file.read_exact_at(&mut encoded, body_length)?;
-        if suffix == MAGIC
-            && XxHash3_64::oneshot(&encoded) == hash
-            && let Ok(metadata) = postcard::from_bytes::<Self>(&encoded)
-            && metadata.size_bytes == body_length
-        {
-            return Ok(Trailer::Valid(metadata));
-        }
-        let key = postcard::take_from_bytes::<String>(&encoded).ok();
-        Ok(Trailer::Damaged(key.map(|(key, _)| key)))
+        let body_length = file_length - SUFFIX_LENGTH - u64::from(length);
+        let metadata = postcard::from_bytes::<Self>(encoded).ok();
+        metadata.filter(|metadata| metadata.size_bytes == body_length)
     }
 }

@@ -122,6 +122,40 @@ async fn a_locked_or_damaged_directory_is_refused() {
 }
 
 #[tokio::test]
+async fn damaged_trailer_never_removes_an_object_from_a_listing() {
+    let directory = tempfile::tempdir().unwrap();
+    let key = Path::from("incoming/tables/orders/files/part-1.parquet");
+    let server = Server::start(create_options(directory.path())).await;
+    let client = server.create_client();
+    client.put(&key, "body".into()).await.unwrap();
+    let expected = list_objects(&client).await;
+    server.stop().await;
+    let name = &list_file_names(directory.path())[0];
+    let path = directory.path().join("objects").join(name);
+    let original = std::fs::read(&path).unwrap();
+    let flip_bits = |index: usize, mask: u8| {
+        let mut content = original.clone();
+        content[index] ^= mask;
+        std::fs::write(&path, content).unwrap();
+    };
+    // The key's length, the key, the other fields, their length, the hash and the magic.
+    let suffix_indexes = [20, 16, 13, 6, 1].map(|distance| original.len() - distance);
+    for index in [4, 5, 40].into_iter().chain(suffix_indexes) {
+        flip_bits(index, 1 << (index % 8));
+        let server = Server::start(create_options(directory.path())).await;
+        let client = server.create_client();
+        assert_eq!(list_objects(&client).await, expected, "byte {index}");
+        assert_eq!(read_object(&client, &key).await, "body");
+        server.stop().await;
+
+        flip_bits(index, 0b11);
+        let error = FileStore::open(create_options(directory.path())).err();
+        let message = error.unwrap().to_string();
+        assert!(message.contains(&format!("{name} is damaged")), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn keys_are_independent_of_file_system_rules() {
     let directory = tempfile::tempdir().unwrap();
     let server = Server::start(create_options(directory.path())).await;
