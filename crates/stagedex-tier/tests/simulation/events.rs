@@ -265,6 +265,31 @@ fn damaged_file_is_reported_to_its_writer_and_is_not_committed() {
 }
 
 #[test]
+fn node_starts_beside_a_record_that_has_only_an_address() {
+    #[derive(serde::Serialize)]
+    struct AddressRecord {
+        url: &'static str,
+        instance_id: u64,
+        release: &'static str,
+    }
+    const PATH: &str = "query-tier/v2/nodes/0000000000000001";
+    run_scenario(async |cluster, _| {
+        let record = AddressRecord {
+            url: "exited",
+            instance_id: 1,
+            release: "0.4.0",
+        };
+        let store = cluster.simulation.store();
+        store.put_record(PATH, &record).await.unwrap();
+        let start = store
+            .environment()
+            .timeout(10 * SECOND, cluster.start_node(6));
+        assert!(start.await.is_some(), "the node did not join the tier");
+        assert_eq!(store.get_object_info(PATH).await.unwrap().map(drop), None);
+    });
+}
+
+#[test]
 fn commit_proceeds_after_the_longest_wait_and_without_nodes() {
     run_scenario(async |cluster, writer| {
         let rebuild = || cluster.measure_duration(writer.rebuild_index(TABLE, 3, SHARD_BYTES));
