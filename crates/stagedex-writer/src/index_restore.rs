@@ -1,6 +1,6 @@
 //! Restores the indexes of an earlier version, after indexing the current rows that they lack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,9 @@ impl WriteTransaction<'_> {
         let mut is_new_plan = true;
         for _ in 0..MAX_ROUND_COUNT {
             let preview = restore.preview_manifest(self.id(), source, &latest)?;
+            if is_new_plan {
+                self.verify_derived_files(&latest, &preview).await?;
+            }
             if is_new_plan || !self.rebase_timer.lock().is_starving {
                 self.cover_fragments(&mut restore, &preview).await?;
             }
@@ -131,6 +134,19 @@ impl WriteTransaction<'_> {
         Ok(IndexRestore::new(source, latest, &revived_ids))
     }
 
+    /// Reads the derived files of each vector column that `preview` indexes and `latest` does not. Query
+    /// nodes do not load them before the commit, and damage would fail the queries that now scan.
+    async fn verify_derived_files(&self, latest: &Manifest, preview: &Manifest) -> Result<()> {
+        let column_ids = &collect_vector_column_ids(preview) - &collect_vector_column_ids(latest);
+        let fragments = preview.fragments.iter();
+        let checks: Vec<_> = (fragments.flat_map(|fragment| &fragment.derived_files))
+            .filter(|derived| column_ids.contains(&derived.column_id))
+            .map(|derived| self.writer.store.verify_file(&derived.file, || ()).boxed())
+            .collect();
+        let checks = stream::iter(checks).buffered(self.limits.options.parallelism);
+        checks.try_collect().await
+    }
+
     /// Adds segments to `restore` for all fragments that are uncovered in its `preview`.
     async fn cover_fragments(&self, restore: &mut IndexRestore, preview: &Manifest) -> Result<()> {
         let mut builds = Vec::new();
@@ -187,6 +203,15 @@ impl WriteTransaction<'_> {
         }
         groups
     }
+}
+
+/// Returns the id of each column that has a vector index.
+fn collect_vector_column_ids(manifest: &Manifest) -> BTreeSet<u32> {
+    let kinds = manifest.indexes.iter().map(|index| &index.spec.kind);
+    let vector_kinds = kinds.filter(|kind| matches!(kind, IndexKind::Vector { .. }));
+    (vector_kinds.flat_map(IndexKind::columns))
+        .filter_map(|name| Some(manifest.schema.find_column(name).ok()?.1.id))
+        .collect()
 }
 
 /// Returns a build that needs the same files as `preview`. Unlike the restore itself, query nodes

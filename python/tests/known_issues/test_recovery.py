@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from cluster import is_listening
 from stagedex import TextIndex, VectorIndex
 
@@ -103,7 +104,9 @@ def test_index_restore_commits_under_small_appends(testbed):
     assert response.status == 200, response
 
 
-def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(testbed, node):
+@pytest.fixture
+def damaged_refine_table(testbed, node):
+    """A table whose index "vectors" has a damaged refine file."""
     # Only vectors of a low intrinsic dimension get refine files.
     generator = np.random.default_rng(0)
     vectors = generator.normal(size=(5000, 24)) @ generator.normal(size=(24, 384))
@@ -113,6 +116,19 @@ def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(testbed, node)
     refine_paths = [path for path in list_paths(table, "index") if "refine" in path]
     testbed.damage_object(refine_paths[0])
     require_condition(not table.verify()["ok"], "verify to report the refine file")
+    return table
+
+
+def test_index_restore_refuses_a_damaged_refine_file(node, damaged_refine_table):
+    version = damaged_refine_table.describe()["version"]
+    damaged_refine_table.drop_index("vectors")
+    response = node.send_post("restore", {"version": version, "indexes_only": True})
+    assert response.get_error_code() == "damaged_file"
+    assert node.send_query(vector=[1.0] * 384, consistency="strong").status == 200
+
+
+def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(damaged_refine_table):
+    table = damaged_refine_table
     table.drop_index("vectors")
     table.rebuild_indexes().wait()
     assert table.verify()["errors"] == []
