@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, FileRef, Result, Schema};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    MAX_RESERVATION_DURATION, Manifest, OpenRequest, OpenTransaction, Rejection, TableLayout,
-    TransactionClient, TransactionId, TransactionStatus,
+    MAX_RESERVATION_DURATION, Manifest, ManifestLoader, OpenRequest, OpenTransaction, Rejection,
+    TableLayout, TransactionClient, TransactionId, TransactionStatus,
 };
 
 use crate::Writer;
@@ -60,14 +60,35 @@ impl<'a> WriteTransaction<'a> {
 
     /// Returns the table's schema when the leader last answered; it may have no columns yet.
     pub fn get_schema(&self) -> Result<&Arc<Schema>> {
-        let missing = || Error::not_found(format!("table {:?} does not exist", self.table));
-        self.open.schema.as_ref().ok_or_else(missing)
+        self.open.schema.as_ref().ok_or_else(|| {
+            let table = self.table;
+            if self.open.transaction.base.is_none() {
+                return Error::not_found(format!("table {table:?} does not exist"));
+            }
+            // A drop would have aborted the transaction, so the leader failed to load the schema.
+            let cause = "the latest manifest is unreadable; the list of tables names its object";
+            let directory = format!("{}/metadata/", TableLayout::new(table).get_prefix());
+            Error::damaged_file(&directory, cause)
+        })
     }
 
     pub async fn load_base_manifest(&self) -> Result<Arc<Manifest>> {
+        self.load_base_with(&self.writer.loader).await
+    }
+
+    /// Reads the manifest of the base from the store, whatever this process has cached.
+    pub async fn is_base_manifest_damaged(&self) -> Result<bool> {
+        let loader = ManifestLoader::new(self.writer.store.clone());
+        match self.load_base_with(&loader).await {
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Ok(true),
+            result => result.map(|_| false),
+        }
+    }
+
+    async fn load_base_with(&self, loader: &ManifestLoader) -> Result<Arc<Manifest>> {
         let base = self.open.transaction.base;
         let base = base.ok_or_else(|| Error::internal("the transaction has no base"))?;
-        self.writer.loader.load_manifest(self.table, &base).await
+        loader.load_manifest(self.table, &base).await
     }
 
     pub fn get_file_path(&self, name: &str) -> String {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Column, ColumnType, Result, codec};
+use stagedex_core::{Column, ColumnType, ErrorKind, Result, codec};
 use stagedex_rows::{FragmentCache, Input, declare_schema};
 use stagedex_storage::Store;
 use stagedex_table::{
@@ -341,15 +341,9 @@ impl WriteTransaction<'_> {
     }
 
     async fn commit_metadata(&self, change: &Change, fingerprint: Fingerprint) -> Result<Outcome> {
-        // The leader gives no schema if the latest manifest is damaged.
-        if let (Change::Restore { version }, None) = (change, &self.open.schema) {
-            let source = self.pin_restore_source(*version).await?;
-            let request = CommitRequest {
-                fingerprint: Some(fingerprint),
-                ..CommitRequest::new(self.id(), change.clone())
-            };
-            // Query nodes cannot preview a change of that version, so it is not announced.
-            let commit = self.writer.client.commit_and_close(self.table, request);
+        if let Change::Restore { version } = *change {
+            let source = self.pin_restore_source(version).await?;
+            let commit = self.commit_restore(change, fingerprint);
             return source.protect(commit).await;
         }
         let schema = self.get_schema()?;
@@ -369,13 +363,29 @@ impl WriteTransaction<'_> {
                     .collect(),
             )?;
         }
-        let commit = self.commit_with_fingerprint(change.clone(), fingerprint);
-        match change {
-            Change::Restore { version } => {
-                let source = self.pin_restore_source(*version).await?;
-                source.protect(commit).await
+        self.commit_with_fingerprint(change.clone(), fingerprint)
+            .await
+    }
+
+    /// Query nodes cannot preview a change of a version whose manifest is damaged, so the restore
+    /// that repairs it is not announced.
+    async fn commit_restore(&self, change: &Change, fingerprint: Fingerprint) -> Result<Outcome> {
+        let request = CommitRequest {
+            fingerprint: Some(fingerprint),
+            ..CommitRequest::new(self.id(), change.clone())
+        };
+        // The leader gives no schema if it has found the damage. It may have the manifest cached.
+        if self.open.schema.is_some() {
+            match self.commit_change(request.clone()).await {
+                Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
+                    if !self.is_base_manifest_damaged().await? {
+                        return Err(error);
+                    }
+                }
+                result => return result,
             }
-            _ => commit.await,
         }
+        let client = &self.writer.client;
+        client.commit_and_close(self.table, request).await
     }
 }

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import time
 
 import pyarrow as pa
@@ -139,6 +140,51 @@ def test_damaged_table_can_be_dropped(damaged_node):
 @pytest.mark.parametrize("route", ["query", "restore"])
 def test_version_before_a_damaged_manifest_is_usable(damaged_node, route):
     assert damaged_node.send_post(route, {"version": 2}).status == 200
+
+
+@pytest.mark.parametrize("role", ["query node", "coordinator"])
+def test_restore_repairs_a_damaged_manifest_that_the_leader_has_cached(testbed, node, role):
+    table = node.create_table([{"id": 1}])
+    table.add([{"id": 2}])
+    testbed.damage_object(list_paths(table, "manifest")[0])
+    node.stop()
+    node.start().wait_until_ready()
+    writer = node if role == "query node" else testbed.coordinator
+    response = writer.send_post("restore", {"version": 2})
+    assert response.status == 200, response
+    assert node.send_query(consistency="strong").require_success()["rows"] == [{"id": 1}]
+
+
+def test_part_of_a_table_with_a_damaged_manifest_reports_the_damage(testbed):
+    coordinator = testbed.start_coordinator()
+    table = coordinator.create_table([{"id": 1}])
+    path = coordinator.open_append([{"id": 2}])
+    manifest_path = list_paths(table, "manifest")[0]
+    coordinator.stop()
+    testbed.damage_object(manifest_path)
+    coordinator.start().wait_until_ready()
+    assert coordinator.send_post(f"{path}/parts/1", [{"id": 3}]).get_error_code() == "damaged_file"
+
+
+@pytest.mark.parametrize("route", ["/v1/cleanup", "verify"])
+def test_damaged_listing_is_no_evidence_of_an_older_head(testbed, route):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    node = testbed.start_query_node(store_proxy=True)
+    node.create_table([{"id": 1}])
+    replacement_counts = []
+
+    def damage_transaction_number(request):
+        reply = request.forward()
+        reply.body, count = re.subn(rb"(/files/../)\d-", rb"\g<1>9-", reply.body, count=1)
+        replacement_counts.append(count)
+        return reply
+
+    for process in (coordinator, node):
+        process.store_proxy.intercept_requests("GET", "list-type", damage_transaction_number)
+    response = node.send_post(route, {"dry_run": False} if route == "/v1/cleanup" else {})
+    require_condition(any(replacement_counts), "a damaged listing")
+    assert "older copy" not in str(response.body)
+    assert node.send_post("append", [{"id": 2}]).status == 200
 
 
 @with_damaged_manifest

@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::ObjectInfo;
 
-use super::{Archive, MetadataStore, StoredHead};
+use super::{Archive, MetadataStore, StoredHead, map_concurrently};
 use crate::{Head, TableObject};
 
 impl MetadataStore {
     /// Returns the paths of those `objects` that neither `head` nor its predecessors can have caused.
-    /// `head` must have been read after the listing.
+    /// `head` must have been read after the listing. A listing has no checksum, so a path is evidence
+    /// only if [`Self::has_object`] confirms it.
     pub fn find_foreign_objects<'a>(
         &self,
         head: &Head,
@@ -41,6 +42,10 @@ impl MetadataStore {
         paths.filter(is_foreign).collect()
     }
 
+    pub async fn has_object(&self, path: &str) -> Result<bool> {
+        Ok(self.store.get_object_info(path).await?.is_some())
+    }
+
     /// `evidence` says what is newer than the head.
     pub fn create_older_head_error(&self, evidence: &str) -> Error {
         let cause = format!(
@@ -51,7 +56,7 @@ impl MetadataStore {
         Error::damaged_file(&self.layout.get_head_path(), cause)
     }
 
-    /// Returns an error for each result of [`Self::find_foreign_objects`].
+    /// Returns an error for each result of [`Self::find_foreign_objects`] that exists.
     pub async fn verify_lineage(&self) -> Result<Vec<Error>> {
         let objects = &self.store.list(&self.layout.get_prefix()).await?;
         let read = |stored: StoredHead| async move {
@@ -68,6 +73,9 @@ impl MetadataStore {
             let cause = format!("it is an older copy, since {key} is of a write that it lacks");
             Error::damaged_file(&self.layout.get_head_path(), cause)
         };
-        Ok(paths.into_iter().map(create_error).collect())
+        let checks = (paths.into_iter())
+            .map(|path| async move { Ok(self.has_object(path).await?.then_some(path)) });
+        let paths = map_concurrently(checks).await?.into_iter().flatten();
+        Ok(paths.map(create_error).collect())
     }
 }

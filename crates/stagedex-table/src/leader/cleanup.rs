@@ -101,7 +101,7 @@ pub(super) async fn run_pass(
         .ages
         .record_listing(expiring_objects, listing_interval);
     let before = table.read_snapshot().await?;
-    check_lineage(table, &before, &objects)?;
+    check_lineage(table, &before, &objects).await?;
     state.observe_head(&before.stored.head, store.environment().now());
 
     let planner = Planner {
@@ -168,19 +168,34 @@ pub(super) async fn run_pass(
 }
 
 /// Fails, and makes new transactions fail, if `objects` show that the head is an older copy. The files
-/// of the commits that it lacks would count as garbage.
-fn check_lineage(table: &TableHandle, snapshot: &Snapshot, objects: &[ObjectInfo]) -> Result<()> {
+/// of the commits that it lacks would count as garbage. A damaged listing fails only this pass.
+async fn check_lineage(
+    table: &TableHandle,
+    snapshot: &Snapshot,
+    objects: &[ObjectInfo],
+) -> Result<()> {
     let metadata = &table.metadata;
     let paths = metadata.find_foreign_objects(&snapshot.stored.head, &snapshot.archive, objects);
-    let error = paths.first().map(|path| {
-        metadata.create_older_head_error(&format!(
-            "{} objects are of writes that it lacks, such as {}",
-            paths.len(),
+    for path in &paths {
+        if metadata.has_object(path).await? {
+            let error = metadata.create_older_head_error(&format!(
+                "{} objects are of writes that it lacks, such as {}",
+                paths.len(),
+                metadata.store.get_bucket_key(path)
+            ));
+            *table.lineage_error.lock() = Some(error.clone());
+            return Err(error);
+        }
+    }
+    // The object whose key was damaged may be the only evidence, so nothing is swept.
+    if let Some(path) = paths.first() {
+        return Err(Error::unavailable(format!(
+            "the store listed {}, which does not exist",
             metadata.store.get_bucket_key(path)
-        ))
-    });
-    table.lineage_error.lock().clone_from(&error);
-    error.map_or(Ok(()), Err)
+        )));
+    }
+    *table.lineage_error.lock() = None;
+    Ok(())
 }
 
 /// Makes the decisions that depend on the ages of objects.
