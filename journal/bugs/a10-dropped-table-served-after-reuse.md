@@ -33,7 +33,7 @@ Three cases remained for a node that reaches clients, but neither the store nor 
 
 This assumes that an `--advertise` URL names one process at a time.
 
-**Cost.** One PUT for each node every minute, and a second round of confirmations for a reused name. For up to 6.5 minutes after a node is killed, unless it restarts at its URL or that is on loopback, a reuse waits until half of `--pin-ttl` after the drop. A process that starts in that time counts the node as live for one lease timeout. The record has two more fields; one of an earlier build of 0.4.0 is deleted as damaged.
+**Cost.** One PUT for each node every minute, and a second round of confirmations for a reused name. For up to 6.5 minutes after a node is killed, unless it restarts at its URL or that is on loopback, a reuse waits until half of `--pin-ttl` after the drop. A process that starts in that time counts the node as live for one lease timeout. The record has two more fields, which needed a new protocol version (M17).
 
 A further independent test by a model found two more cases, which have tests in the same file:
 

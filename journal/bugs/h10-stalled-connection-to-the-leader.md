@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Test.** `test_build_request_is_answered_after_its_connection_to_the_leader_stalls`.
 
-**Cost.** A request to a leader that is paused for over 12 s is sent again. It is part of protocol `v2`.
+**Cost.** A request to a leader that is paused for over 12 s is sent again. It is part of protocol `v3`.

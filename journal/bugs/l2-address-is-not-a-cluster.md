@@ -14,10 +14,10 @@ Rejected on paper:
 - Waiting for a renewal of the lease delays every start by a quarter of the lease timeout, and does nothing for query nodes. A copy that is still running also looks like a renewal.
 - A challenge that the recipient writes and the sender reads would pass on a store that is continuously replicated from the original's.
 
-The tier's records moved to `query-tier/v2/`. Nodes of two protocols cannot reach each other, so in one directory they would delete each other's records and compete for the assignment.
+The tier's records moved to `query-tier/v3/`. Nodes of two protocols cannot reach each other, so in one directory they would delete each other's records and compete for the assignment.
 
 **Tests.** In `tests/api/other_clusters.rs`: `copy_of_a_running_cluster_is_independent_of_it`, `backup_is_restored_beside_the_running_original`, `drop_does_not_reach_another_cluster_at_the_former_leader_address`, `query_is_not_forwarded_to_another_cluster_at_the_address_of_a_dead_node`. All failed without the fix.
 
 The documented upgrade was run from the 0.3.0 binary, with two query nodes, under queries and appends. None of 864 `strong` queries failed or missed a row, and one append failed while the coordinator was replaced.
 
-**Cost.** The protocol is now `v2`, so 0.3.0 and 0.4.0 cannot be mixed in a rolling restart. The first request from one process to another takes two more round trips, a PUT and a GET, and a DELETE follows. A change of leader costs that for every worker; it was not measured on a fleet. A node that cannot reach the store cannot start to use a process that is new to it. Later requests carry one more header. A cluster on a copy of a held lease waits one lease timeout for its first leader.
+**Cost.** The protocol is now `v3`, so 0.3.0 and 0.4.0 cannot be mixed in a rolling restart. The first request from one process to another takes two more round trips, a PUT and a GET, and a DELETE follows. A change of leader costs that for every worker; it was not measured on a fleet. A node that cannot reach the store cannot start to use a process that is new to it. Later requests carry one more header. A cluster on a copy of a held lease waits one lease timeout for its first leader.

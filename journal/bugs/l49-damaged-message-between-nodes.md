@@ -10,6 +10,6 @@ Found by an independent test by a model.
 
 **Tests.** `python/tests/known_issues/test_damaged_messages.py`: a commit, a task and the answer to a forwarded query.
 
-**Cost.** 8 bytes and two hashes for each message, and at most one more copy of it. It is part of protocol `v2`.
+**Cost.** 8 bytes and two hashes for each message, and at most one more copy of it. It is part of protocol `v3`.
 
 **Limit.** A client's request and its response are protected only by TLS.

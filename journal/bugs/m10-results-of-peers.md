@@ -6,7 +6,7 @@ Found by an independent test by a model.
 
 **Cause.** A query asks its peers at once, and holds their results while its own task waits in a queue.
 
-**Fix.** A query that may get over 1 MiB from other nodes first reserves that from an eighth of the queries' budget, and holds it until its response is encoded. The reservation queues and refuses as expensive jobs do.
+**Fix.** An expensive query that may get over 1 MiB from other nodes first reserves that from an eighth of the queries' budget, and holds it until its response is encoded. The reservation queues and refuses as expensive jobs do. Cheap queries reserve nothing (H33).
 
 **Test.** `test_concurrent_queries_of_several_shards_stay_within_the_limit`.
 

@@ -297,15 +297,16 @@ impl QueryEngine {
                     shard_indexes,
                     cost,
                 } => {
-                    if result_permit.is_none() {
-                        result_permit = session.reserve_result_memory(cost.result_bytes).await?;
-                    }
                     task_cost = Cost {
                         cpu_time: cost.cpu_time,
                         memory_bytes: cost.memory_bytes,
                         store_memory_bytes: cost.store_memory_bytes,
                         holds_input: false,
                     };
+                    if result_permit.is_none() {
+                        let permit = session.reserve_result_memory(task_cost, cost.result_bytes);
+                        result_permit = permit.await?;
+                    }
                     let results = session.run_task(task, &shard_indexes, task_cost).await?;
                     state.lock().1 = results;
                 }

@@ -344,6 +344,11 @@ impl Admission {
         state.utilization
     }
 
+    /// Whether a job of `cost` starts in the cheap class.
+    pub(crate) fn is_cheap(&self, cost: Cost) -> bool {
+        cost.cpu_time <= MAX_CHEAP_CPU_TIME && cost.memory_bytes <= self.cheap.memory_bytes / 8
+    }
+
     pub(crate) async fn reserve_result_memory(
         &self,
         table: &Arc<str>,
@@ -379,7 +384,7 @@ impl Admission {
             arrival_time: self.cheap.environment.now(),
         };
         let mut queue = &self.expensive;
-        if cost.cpu_time <= MAX_CHEAP_CPU_TIME && cost.memory_bytes <= self.cheap.memory_bytes / 8 {
+        if self.is_cheap(cost) {
             let permit = self.cheap.acquire_permit(job.clone(), deadline).await?;
             match run(permit).await {
                 Err(error) if error.kind == ErrorKind::NotCached => queue = &self.cold,

@@ -57,6 +57,8 @@ impl<B: Backend> View<B> {
 /// One table at one moment.
 pub(crate) struct TableViews<B: Backend> {
     pub is_resolved: bool,
+    /// Whether the node's view of the head is older than [`MAX_HEALTHY_STALENESS`].
+    pub is_stale: bool,
     /// For how long the node has followed the table.
     pub follow_duration: Duration,
     /// `None` if the table does not exist, or is not resolved.
@@ -287,6 +289,7 @@ impl<B: Backend> Table<B> {
         let mut views = TableViews {
             attached_revisions: attached.map(|it| it.revision).collect(),
             is_resolved: state.activity.is_resolved,
+            is_stale: state.activity.is_stale,
             follow_duration: self.environment.now() - self.follow_time,
             committed: state.latest.as_ref().map(|(.., view)| view.clone()),
             announced: BTreeMap::new(),

@@ -130,6 +130,7 @@ pub(crate) struct Ownership {
 impl Ownership {
     /// A shard becomes evictable when its rebuild is complete. It stays so during catch-up rounds, which
     /// make the announcement partial, and while the other owners briefly lag behind a commit.
+    /// A node that cannot read the head probably cannot load the rebuild, so it starts no eviction.
     pub fn update_evictable_shards<B: Backend>(&mut self, tier: &TierView<B>) {
         let previous_shards = std::mem::take(&mut self.evictable_shards);
         for (table, views) in &tier.tables {
@@ -141,7 +142,7 @@ impl Ownership {
                         Some(&state) => state != ShardState::PartlyLoaded,
                         None => was_evictable && it.is_ready,
                     };
-                    (was_evictable || !view.is_partial)
+                    (was_evictable || !(view.is_partial || views.is_stale))
                         && (tier.list_preceding_owners(shard))
                             .is_some_and(|owners| owners.iter().all(is_serving))
                 };

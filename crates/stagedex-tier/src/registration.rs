@@ -72,24 +72,17 @@ impl Peers {
         self.store.delete(&[path]).await
     }
 
-    /// Deletes a damaged record. If its node is alive, it writes the record again. Also deletes one of an
-    /// earlier build of 0.4.0, which has only the address, and whose node cannot answer this build.
+    /// Deletes a damaged or undecodable record. If its node is alive, it writes the record again.
     pub(crate) async fn read_record(&self, path: &str) -> Result<Option<NodeRecord>> {
-        let error = match self.store.read_record(path).await {
-            Ok(record) => return Ok(record.map(|record| record.value)),
-            Err(error) => error,
+        let result = match self.store.read_payload(path).await {
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Err(error),
+            result => result?.map(|record| record.value.decode()).transpose(),
         };
-        match error.kind {
-            ErrorKind::DamagedFile { .. } => {}
-            ErrorKind::Internal => match self.store.read_record::<NodeAddress>(path).await {
-                Ok(Some(_)) => {}
-                Ok(None) => return Ok(None),
-                Err(_) => return Err(error),
-            },
-            _ => return Err(error),
+        if let Err(error) = &result {
+            tracing::warn!(%error, path, "deleting the unreadable record of a query node");
+            return self.store.delete(&[path]).await.map(|()| None);
         }
-        tracing::warn!(%error, "deleting the unreadable record of a query node");
-        self.store.delete(&[path]).await.map(|()| None)
+        result
     }
 
     /// Returns for how much longer `peer` may serve stale versions, unless it renews its record. That

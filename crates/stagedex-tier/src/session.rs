@@ -23,7 +23,7 @@ use crate::routing::{Attempt, Route};
 const FAILOVER_TIMEOUT_DIVISOR: u32 = 4;
 /// The result of a task with more memory than this could delay others on a shared connection.
 const MAX_SMALL_TASK_BYTES: u64 = 8 << 20;
-/// Smaller results are not reserved, so that cheap queries never wait behind large ones.
+/// Smaller results are not reserved.
 const MIN_RESERVED_RESULT_BYTES: u64 = 1 << 20;
 
 /// One query's use of the tier, on one version.
@@ -75,16 +75,22 @@ impl<B: Backend> Session<B> {
 
     /// Waits for room for `result_bytes`, if other nodes may send them. Those answer at once, while
     /// the query's jobs on this node are still queued. Hold the result until the query ends.
-    pub async fn reserve_result_memory(&self, result_bytes: u64) -> Result<Option<Permit>> {
+    ///
+    /// A cheap `task_cost` reserves nothing, since the holders may be waiting for the store.
+    pub async fn reserve_result_memory(
+        &self,
+        task_cost: Cost,
+        result_bytes: u64,
+    ) -> Result<Option<Permit>> {
+        let (admission, table) = (&self.node.admission, &self.table.name);
         let is_local = || {
             let status = self.node.get_status();
             iterate_shards(&self.table.name, self.view.shard_count)
                 .all(|shard| status.served_shards.get(&shard) == Some(&ShardState::Loaded))
         };
-        if result_bytes < MIN_RESERVED_RESULT_BYTES || is_local() {
+        if result_bytes < MIN_RESERVED_RESULT_BYTES || admission.is_cheap(task_cost) || is_local() {
             return Ok(None);
         }
-        let (admission, table) = (&self.node.admission, &self.table.name);
         let permit = admission.reserve_result_memory(table, result_bytes, self.deadline);
         permit.await.map(Some)
     }

@@ -1,9 +1,11 @@
 """The availability of queries during rebuilds, outages and the loss of nodes."""
 
 import contextlib
+import random
 import resource
 import shutil
 import signal
+import threading
 import time
 
 import psutil
@@ -172,6 +174,42 @@ def test_waiting_strong_queries_leave_room_for_bounded_ones(testbed):
             )
         time.sleep(1)
         assert node.send_query(vector=vector).status == 200
+
+
+def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    nodes = [testbed.start_query_node(store_proxy=True) for _ in range(4)]
+    table = coordinator.create_table()
+    for first_key in range(0, 8000, 1000):
+        table.add(create_products(first_key, 1000))
+    table.create_index(INDEXES[1], shard_count=8).wait()
+    is_read_stalled = threading.Event()
+
+    def stall_archive_files(request):
+        if request.matches("GET", "/archive/") and request.matches("GET", "/files/"):
+            is_read_stalled.set()
+            time.sleep(1)
+            return None
+        return request.forward()
+
+    for node in nodes:
+        node.store_proxy.handle_http = stall_archive_files
+    # These 48 MB exceed a node's budget for the results of other nodes.
+    bodies = [random.Random(key).randbytes(8000).hex() for key in range(3000)]
+    coordinator.create_table(pa.table({"id": range(3000), "body": bodies}), name="archive")
+    # This node lacks a shard, so it needs results of other nodes.
+    node = min(nodes, key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
+    query = {"columns": ["id"], "limit": 1000, "timeout_ms": 8000}
+    node.send_query(**query, consistency="strong").require_success()
+    export = {"columns": ["body"], "limit": 3000, "timeout_ms": 60_000}
+    for _ in range(8):
+        testbed.start_thread(node.send_request, "POST", "/v1/tables/archive/query", export)
+    wait_for("a stalled read", is_read_stalled.is_set)
+    time.sleep(1)
+    response = node.send_query(**query)
+    assert response.status == 200, response
+    assert [row["id"] for row in response.body["rows"]] == list(range(1000))
 
 
 def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):

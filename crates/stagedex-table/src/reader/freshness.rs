@@ -94,8 +94,10 @@ pub(super) struct PollHistory {
     resumption: Option<Timestamp>,
     /// The start of the first poll of an idle table since the last read of the head or pause.
     idle_poll_time: Option<Duration>,
-    /// For how long that poll had been unanswered at `resumption`.
+    /// For how long such a poll had been unanswered when the table was last idle.
     idle_wait_duration: Duration,
+    /// The running time before `resumption` in which no poll after `last_success` read the head.
+    active_wait_duration: Duration,
 }
 
 impl PollHistory {
@@ -168,7 +170,15 @@ impl PollHistory {
             self.idle_poll_time = None;
         }
         if is_resumed {
-            self.idle_wait_duration = now - self.idle_poll_time.unwrap_or(now);
+            if let Some(idle_poll_time) = self.idle_poll_time {
+                self.idle_wait_duration = now - idle_poll_time;
+            }
+            if let Some((head_start, _)) = self.last_head_read
+                && let Some(poll) = &self.last_success
+                && head_start.poll_number <= poll.start.poll_number
+            {
+                self.active_wait_duration += self.measure_next_head_read(poll.start);
+            }
         }
         if interval == IDLE_POLL_INTERVAL {
             self.idle_poll_time.get_or_insert(now);
@@ -191,6 +201,7 @@ impl PollHistory {
     /// The poll may still have to read the manifest.
     pub fn record_head_read(&mut self, start: Timestamp, now: Duration) {
         (self.idle_poll_time, self.idle_wait_duration) = (None, Duration::ZERO);
+        self.active_wait_duration = Duration::ZERO;
         // This read also ends the wait for earlier ones, which may have been slower.
         let wait_time = self
             .last_head_read
@@ -294,7 +305,8 @@ impl PollHistory {
         } else if self.is_unreachable {
             Duration::MAX
         } else {
-            MAX_STALENESS + 2 * (min_latency + self.idle_wait_duration)
+            // Earlier waits count only here, once a poll after `resumption` is slow too.
+            MAX_STALENESS + 2 * (min_latency + self.idle_wait_duration + self.active_wait_duration)
         }
     }
 

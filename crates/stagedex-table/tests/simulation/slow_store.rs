@@ -55,3 +55,43 @@ fn first_query_of_a_followed_table_waits_at_most_16_s_for_a_silent_store() {
         });
     }
 }
+
+#[test]
+fn short_pauses_during_a_silent_outage_delay_a_query_by_at_most_one_second() {
+    for interval_seconds in [5, 20, 45] {
+        run_scenario(async move |cluster| {
+            let (node, reader) = cluster.start_reader();
+            resolve_number(&reader, ReadTarget::Bounded).await;
+            let (objects, id) = (cluster.simulation.object_store(), node.id());
+            objects.add_persistent_rule(Fault::Delay(HOUR), move |request| request.node == id);
+            for _ in 0..4 {
+                cluster.simulation.sleep(SECOND * interval_seconds).await;
+                node.pause();
+                cluster.simulation.sleep(SECOND).await;
+                node.resume();
+                let lease = reader.resolve_version(TABLE, ReadTarget::Bounded, SECOND);
+                assert_eq!(lease.await.unwrap().record().id.number, 1);
+            }
+        });
+    }
+}
+
+#[test]
+fn silent_outage_that_ends_during_a_pause_is_not_assumed_to_continue() {
+    run_scenario(async |cluster| {
+        let (node, reader) = cluster.start_reader();
+        resolve_number(&reader, ReadTarget::Bounded).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let end_time = cluster.simulation.now() + SECOND * 45;
+        let simulation = cluster.simulation.clone();
+        objects.add_persistent_rule(Fault::Delay(HOUR), move |request| {
+            request.node == id && simulation.now() <= end_time
+        });
+        cluster.simulation.sleep(SECOND * 45).await;
+        node.pause();
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(SECOND).await;
+        node.resume();
+        assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
+    });
+}

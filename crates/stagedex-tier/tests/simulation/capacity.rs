@@ -69,6 +69,31 @@ fn owner_loads_the_served_version_again_after_a_withdrawn_rebuild() {
     });
 }
 
+#[test]
+fn owner_without_the_store_keeps_the_served_version_during_a_rebuild() {
+    run_scenario(async |cluster, writer| {
+        writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+        warm_up(cluster).await;
+        let nodes = cluster.list_nodes();
+        for node in &nodes {
+            node.node.set_store_reachable(false);
+        }
+        cluster.simulation.sleep(5 * SECOND).await;
+        writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+        cluster.simulation.sleep(15 * SECOND).await;
+        // Each shard has two owners, so queries survive the loss of any one node.
+        for lost in &nodes {
+            lost.node.set_nodes_reachable(false);
+            for node in nodes.iter().filter(|it| it.node.id() != lost.node.id()) {
+                let result = node.run_query(TABLE, MILLISECOND, MILLISECOND).await;
+                assert_eq!(result, Some(Ok(())));
+            }
+            lost.node.set_nodes_reachable(true);
+            cluster.simulation.sleep(5 * SECOND).await;
+        }
+    });
+}
+
 /// Runs `event` while 4 clients of each node send queries of 10 ms back to back.
 async fn saturate_nodes(cluster: &Cluster, event: impl Future<Output = ()>) {
     let nodes = cluster.list_nodes();

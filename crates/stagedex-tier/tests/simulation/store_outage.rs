@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use stagedex_simulation::StoreFaults;
 use stagedex_table::{Publisher, Settings};
+use stagedex_tier::DEFAULT_TIER_DIRECTORY;
 
 use crate::cluster::{MILLISECOND, SECOND};
 use crate::events::{WARM_LATENCY, count_read_bytes, warm_up};
@@ -142,7 +143,7 @@ fn record_of_a_cut_off_node_is_deleted_only_after_the_node_counts_it_as_expired(
         let count_records = || {
             simulation
                 .object_store()
-                .list_paths("query-tier/v2/nodes")
+                .list_paths("query-tier/v3/nodes")
                 .len()
         };
         let record_count = count_records();
@@ -158,5 +159,21 @@ fn record_of_a_cut_off_node_is_deleted_only_after_the_node_counts_it_as_expired(
         assert!(simulation.now() > lease_deadline);
         simulation.sleep(40 * SECOND).await;
         assert_eq!(count_records(), record_count - 1);
+    });
+}
+
+#[test]
+fn undecodable_node_record_stops_no_node_from_joining() {
+    run_scenario(async |cluster, writer| {
+        let path = format!("{DEFAULT_TIER_DIRECTORY}/nodes/0123456789abcdef");
+        let store = cluster.simulation.store();
+        store.put_record(&path, "another type").await.unwrap();
+        let environment = cluster.simulation.environment();
+        let join = environment.timeout(60 * SECOND, cluster.start_nodes(6..7));
+        join.await.expect("the node joins the tier");
+        writer.append_fragments(TABLE, 1).await;
+        let query = cluster.get_node(6);
+        let result = query.run_query(TABLE, MILLISECOND, MILLISECOND).await;
+        assert_eq!(result, Some(Ok(())));
     });
 }
