@@ -29,13 +29,13 @@ Three cases remained for a node that reaches clients, but neither the store nor 
 
 - **Its record had been deleted**, by any process that it did not answer for a lease timeout, so a new process never knew it. The record is now a lease (`registration.rs`). The node renews it every minute, for half of `--pin-ttl` plus 90 s, and serves no stale version without it. Others delete it only once it has expired by the store's clock, or the node has exited. The tier's simulation checks that order.
 - **A firewall refused connections**, which counted as an exit. The creator cannot tell that from a killed node, and the node cannot tell it from a crash of the store and of its peers, in which it must keep serving. So a prompt reuse after a crash and the promise about answers cannot both hold. A refusal now counts only at the node's own loopback socket. Otherwise a node has exited if it deleted its record, or another node of the cluster answers at its URL.
-- **The creation arrived before the drop**, and found nothing to wait for. The wait is now repeated inside the creation's transaction, which any later drop aborts.
+- **The creation arrived before the drop**, and found nothing to wait for. The creation now checks for a new drop inside its transaction, which any later drop aborts.
 
 This assumes that an `--advertise` URL names one process at a time.
 
-**Cost.** One PUT for each node every minute, and a second round of confirmations for a reused name. For up to 6.5 minutes after a node is killed, unless it restarts at its URL or that is on loopback, a reuse waits until half of `--pin-ttl` after the drop. A process that starts in that time counts the node as live for one lease timeout. The record has two more fields, which needed a new protocol version (M17).
+**Cost.** One PUT for each node every minute. For up to 6.5 minutes after a node is killed, unless it restarts at its URL or that is on loopback, a reuse waits until half of `--pin-ttl` after the drop. A process that starts in that time counts the node as live for one lease timeout. The record has two more fields, which needed a new protocol version (M17).
 
 A further independent test by a model found two more cases, which have tests in the same file:
 
 - **A node that was cut off while it was leaving** counted as exited, but served for up to 20 s. Only the deletion of its record counts now, and from then on it serves no stale version.
-- **One damaged timestamp of the head** made the drop look old. The two waits of a creation each read it, and a record's expiry and the stored `drop_time` now take two readings too.
+- **One damaged timestamp of the head** made the drop look old. A creation, a record's expiry and the stored `drop_time` now take two readings.

@@ -58,8 +58,9 @@ def test_reuse_waits_for_a_lease_from_before_pin_ttl_was_lowered(testbed):
     assert node.peer_proxy.url in response.body["error"]["message"]
 
 
-def test_cleanup_does_not_restart_the_wait_for_a_dropped_name(testbed):
-    coordinator = testbed.start_coordinator("--pin-ttl=50s", "--cleanup-interval=1s")
+def assert_name_is_reusable_after_the_lease(testbed, cleanup_interval):
+    flags = ["--pin-ttl=50s", f"--cleanup-interval={cleanup_interval}"]
+    coordinator = testbed.start_coordinator(*flags)
     create_empty_table(coordinator).require_success()
     node = testbed.start_query_node()
     wait_for("a forwarded query", lambda: coordinator.send_query().status == 200)
@@ -69,6 +70,14 @@ def test_cleanup_does_not_restart_the_wait_for_a_dropped_name(testbed):
     time.sleep(26)
     response = create_empty_table(coordinator)
     assert response.status == 201, response
+
+
+def test_cleanup_does_not_restart_the_wait_for_a_dropped_name(testbed):
+    assert_name_is_reusable_after_the_lease(testbed, "1s")
+
+
+def test_creation_does_not_restart_its_own_wait_for_a_dropped_name(testbed):
+    assert_name_is_reusable_after_the_lease(testbed, "1h")
 
 
 def cut_off_node(node):

@@ -129,24 +129,28 @@ impl TableReader {
         }
     }
 
-    /// Returns for how much longer a node without the store may serve `table` if that was dropped,
-    /// and otherwise zero. It is an upper bound, from the store's clock.
-    pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Duration> {
+    /// If `table` was dropped, returns a serial number that identifies the drop, and for how much longer
+    /// a node without the store may serve the table. That is an upper bound, from the store's clock.
+    pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Option<(u64, Duration)>> {
         let metadata = MetadataStore::new(self.store.clone(), table);
         let stored = metadata.read_head(None).await?;
         if stored.version.is_none() || stored.head.latest.is_some() {
-            return Ok(Duration::ZERO);
+            return Ok(None);
         }
-        let path = metadata.layout.get_head_path();
-        let now = self.store.get_store_time(&path).await?;
-        let object = self.store.get_object_info(&path).await?;
-        let swap_time = object.map_or(now, |object| object.modified_time);
-        let drop_time = stored
-            .head
-            .get_drop_time()
-            .map_or(swap_time, |time| time.min(swap_time));
-        let lease_duration = stored.head.get_max_lease_duration();
-        Ok((drop_time + STORE_CLOCK_RESOLUTION + lease_duration).saturating_sub(now))
+        let (head, path) = (&stored.head, metadata.layout.get_head_path());
+        let mut remaining_duration = Duration::ZERO;
+        // Timestamps have no checksum, so the longer of two readings counts.
+        for _ in 0..2 {
+            let now = self.store.get_store_time(&path).await?;
+            let object = self.store.get_object_info(&path).await?;
+            let swap_time = object.map_or(now, |object| object.modified_time);
+            let drop_time = head
+                .get_drop_time()
+                .map_or(swap_time, |it| it.min(swap_time));
+            let end_time = drop_time + STORE_CLOCK_RESOLUTION + head.get_max_lease_duration();
+            remaining_duration = remaining_duration.max(end_time.saturating_sub(now));
+        }
+        Ok(Some((head.next_serial, remaining_duration)))
     }
 
     /// Starts a read of the head of `table` now, if it is in use or followed. No reader waits for it.

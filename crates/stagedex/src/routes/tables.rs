@@ -72,15 +72,19 @@ async fn create_table(
     if let Some(idempotency_key) = &idempotency_key {
         claim_key(&node.store, idempotency_key, &name).await?;
     }
-    // The first wait holds no transaction open. The second covers a drop that commits meanwhile,
-    // and a timestamp of the first that was damaged in transit.
-    wait_for_reusable_name(&node, &name).await?;
+    // The first wait holds no transaction open. The second covers a drop that commits meanwhile.
+    // It must skip the first one's drop, whose timestamp the opening of the transaction replaces.
+    let awaited_serial = wait_for_reusable_name(&node, &name, None).await?;
     let create = node.transactions.create_table_after_drop(
         &name,
         schema,
         auto_index,
         idempotency_key.as_deref(),
-        wait_for_reusable_name(&node, &name),
+        async {
+            wait_for_reusable_name(&node, &name, awaited_serial)
+                .await
+                .map(drop)
+        },
     );
     let version = create.await?.version;
     node.tables.invalidate_table(&name);
@@ -99,15 +103,23 @@ async fn create_table(
 
 /// If a table `name` was dropped, waits until no query node can serve it: each has confirmed the
 /// drop or has exited, or the leases on the table's last version have ended.
-async fn wait_for_reusable_name(node: &ApiNode, name: &str) -> Result<()> {
-    let lease_duration = limit_duration(node.tables.measure_lease_after_drop(name)).await?;
-    if lease_duration.is_zero() {
-        return Ok(());
+/// Returns the serial number of the drop, and does not wait if that is `awaited_serial`.
+async fn wait_for_reusable_name(
+    node: &ApiNode,
+    name: &str,
+    awaited_serial: Option<u64>,
+) -> Result<Option<u64>> {
+    let lease = limit_duration(node.tables.measure_lease_after_drop(name)).await?;
+    let Some((serial, lease_duration)) = lease else {
+        return Ok(None);
+    };
+    if lease_duration.is_zero() || awaited_serial == Some(serial) {
+        return Ok(Some(serial));
     }
     let timeout = lease_duration.min(DROP_CONFIRMATION_TIMEOUT);
     let urls = node.queries.peers().confirm_drop(name, timeout).await?;
     if urls.is_empty() || timeout == lease_duration {
-        return Ok(());
+        return Ok(Some(serial));
     }
     let seconds = (lease_duration - timeout).as_secs() + 1;
     Err(Error::unavailable(format!(
