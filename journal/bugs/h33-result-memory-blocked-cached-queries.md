@@ -6,8 +6,14 @@ Found by an independent test by a model. It was a regression of the fix of M10.
 
 **Cause.** Both reserved memory for the results of peers in one queue, and a query holds its reservation while it waits for the store.
 
-**Fix.** That part of M10's fix is undone: a step whose tasks are in the cheap class reserves nothing. A second queue was rejected, because cheap queries that miss the cache would fill it too.
+**Fix.** Results of up to 1/32 of the queries' budget, 10.5 MiB by default, have a queue of their own, and those of cheap queries need no reservation.
 
-**Test.** `test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one`.
+Exempting all cheap queries failed: 400 clients that asked 8 nodes for 10,000 keys took a node past its memory limit.
 
-**Cost.** The results of a cheap query are bounded only by its class: 1.75 MiB of columns by default, or about 40,000 hits of each shard. An expensive query can still wait behind one that waits for the store, as it does in its own class.
+**Tests.** `test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one`. `test_concurrent_cheap_queries_of_many_nodes_stay_within_the_limit` fails with the exemption of all cheap queries.
+
+**Cost.** Each queue has half of the earlier budget. Not measured.
+
+**Left.** A query that needs a reservation still waits if queries of its size wait for the store and fill the queue. Those hold real results, so releasing their reservations would bring M10 back. The first test's case with 6,000 keys on 8 shards is expected to fail.
+
+An expensive query, such as one for 1,000 rows with a column besides the key, can also wait behind a large uncached one in its own class. It did so before the fix of M10 too.

@@ -296,8 +296,10 @@ pub struct Admission {
     cheap: Arc<Queue>,
     cold: Arc<Queue>,
     expensive: Arc<Queue>,
-    /// Its permits are for the results that a query collects from other nodes.
-    results: Arc<Queue>,
+    /// Their permits are for the results that a query collects from other nodes. A holder may be
+    /// waiting for the store, so one large result must not block the small ones.
+    small_results: Arc<Queue>,
+    large_results: Arc<Queue>,
 }
 
 impl Admission {
@@ -328,7 +330,8 @@ impl Admission {
                 slot_count.max(4),
                 memory_bytes / 16 * 5,
             ),
-            results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 8),
+            small_results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 16),
+            large_results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 16),
         }
     }
 
@@ -345,16 +348,25 @@ impl Admission {
     }
 
     /// Whether a job of `cost` starts in the cheap class.
-    pub(crate) fn is_cheap(&self, cost: Cost) -> bool {
+    fn is_cheap(&self, cost: Cost) -> bool {
         cost.cpu_time <= MAX_CHEAP_CPU_TIME && cost.memory_bytes <= self.cheap.memory_bytes / 8
     }
 
+    /// A small result of a cheap `task_cost` needs no permit, so it never waits for the store.
     pub(crate) async fn reserve_result_memory(
         &self,
         table: &Arc<str>,
+        task_cost: Cost,
         memory_bytes: u64,
         deadline: Duration,
-    ) -> Result<Permit> {
+    ) -> Result<Option<Permit>> {
+        let queue = if memory_bytes > self.small_results.memory_bytes / 2 {
+            &self.large_results
+        } else if self.is_cheap(task_cost) {
+            return Ok(None);
+        } else {
+            &self.small_results
+        };
         let job = Job {
             table: table.clone(),
             cost: Cost {
@@ -362,9 +374,9 @@ impl Admission {
                 ..Cost::default()
             },
             may_read_store: false,
-            arrival_time: self.results.environment.now(),
+            arrival_time: queue.environment.now(),
         };
-        self.results.acquire_permit(job, deadline).await
+        queue.acquire_permit(job, deadline).await.map(Some)
     }
 
     /// Runs a job in the class that fits `cost`, and again in another if that was too optimistic.

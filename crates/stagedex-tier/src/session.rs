@@ -75,8 +75,6 @@ impl<B: Backend> Session<B> {
 
     /// Waits for room for `result_bytes`, if other nodes may send them. Those answer at once, while
     /// the query's jobs on this node are still queued. Hold the result until the query ends.
-    ///
-    /// A cheap `task_cost` reserves nothing, since the holders may be waiting for the store.
     pub async fn reserve_result_memory(
         &self,
         task_cost: Cost,
@@ -88,11 +86,11 @@ impl<B: Backend> Session<B> {
             iterate_shards(&self.table.name, self.view.shard_count)
                 .all(|shard| status.served_shards.get(&shard) == Some(&ShardState::Loaded))
         };
-        if result_bytes < MIN_RESERVED_RESULT_BYTES || admission.is_cheap(task_cost) || is_local() {
+        if result_bytes < MIN_RESERVED_RESULT_BYTES || is_local() {
             return Ok(None);
         }
-        let permit = admission.reserve_result_memory(table, result_bytes, self.deadline);
-        permit.await.map(Some)
+        let permit = admission.reserve_result_memory(table, task_cost, result_bytes, self.deadline);
+        permit.await
     }
 
     /// Returns results that together cover each of `shard_indexes` once. `cost` is that of one shard.

@@ -189,13 +189,31 @@ def test_concurrent_queries_of_several_shards_stay_within_the_limit(testbed):
             )
         )
     table.create_index(TextIndex("title"), shard_count=4).wait()
+    assert_concurrent_queries_stay_within_the_limit(
+        testbed, node, {"limit": 8000, "columns": ["body"]}
+    )
+
+
+def test_concurrent_cheap_queries_of_many_nodes_stay_within_the_limit(testbed):
+    table = testbed.start_coordinator().create_table()
+    testbed.start_worker()
+    node, *_ = [
+        testbed.start_query_node(cache_size="128MiB", memory_limit_mib=640) for _ in range(8)
+    ]
+    for index in range(8):
+        table.add(pa.table({"id": np.arange(10_000) * 8 + index, "title": ["item"] * 10_000}))
+    table.create_index(TextIndex("title"), shard_count=8).wait()
+    assert_concurrent_queries_stay_within_the_limit(testbed, node, {"limit": 10_000, "columns": []})
+
+
+def assert_concurrent_queries_stay_within_the_limit(testbed, node, query):
     node.send_query(consistency="strong").require_success()
     time.sleep(3)
     deadline = time.monotonic() + 15
 
     def repeat_query(_):
         while time.monotonic() < deadline and node.is_running():
-            with node.start_post("query", {"limit": 8000, "columns": ["body"]}) as connection:
+            with node.start_post("query", query) as connection:
                 response = connection.getresponse()
                 while response.read(1 << 20):
                     pass

@@ -176,13 +176,22 @@ def test_waiting_strong_queries_leave_room_for_bounded_ones(testbed):
         assert node.send_query(vector=vector).status == 200
 
 
-def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(testbed):
+@pytest.mark.parametrize(
+    "limit",
+    [
+        1000,
+        pytest.param(
+            6000, marks=mark_known_issue("H33: a large result waits behind an uncached one")
+        ),
+    ],
+)
+def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(testbed, limit):
     coordinator = testbed.start_coordinator()
     testbed.start_worker()
     nodes = [testbed.start_query_node(store_proxy=True) for _ in range(4)]
     table = coordinator.create_table()
-    for first_key in range(0, 8000, 1000):
-        table.add(create_products(first_key, 1000))
+    for first_key in range(0, 8 * limit, limit):
+        table.add(create_products(first_key, limit))
     table.create_index(INDEXES[1], shard_count=8).wait()
     is_read_stalled = threading.Event()
 
@@ -200,7 +209,7 @@ def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(test
     coordinator.create_table(pa.table({"id": range(3000), "body": bodies}), name="archive")
     # This node lacks a shard, so it needs results of other nodes.
     node = min(nodes, key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
-    query = {"columns": ["id"], "limit": 1000, "timeout_ms": 8000}
+    query = {"columns": ["id"], "limit": limit, "timeout_ms": 8000}
     node.send_query(**query, consistency="strong").require_success()
     export = {"columns": ["body"], "limit": 3000, "timeout_ms": 60_000}
     for _ in range(8):
@@ -209,7 +218,7 @@ def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(test
     time.sleep(1)
     response = node.send_query(**query)
     assert response.status == 200, response
-    assert [row["id"] for row in response.body["rows"]] == list(range(1000))
+    assert [row["id"] for row in response.body["rows"]] == list(range(limit))
 
 
 def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):
