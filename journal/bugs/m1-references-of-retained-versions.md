@@ -10,7 +10,7 @@ Found by an independent test by a model.
 
 The cache now depends on history, which has two hazards. A dry run works on a clone, since it expires versions that may still be pinned. The cache is reset if an older copy of the head has given its last serial to another version.
 
-**Tests.** table: `retained_delete_costs_a_leader_under_3_kib` (before: 99,747 bytes held and 121,942 at the peak; after: 1,177 and 1,760), `sweep_is_exact_around_restores_pins_and_dry_runs`, `sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head`.
+**Tests.** table: `retained_delete_costs_a_leader_under_3_kib` (before: 99,747 bytes held and 121,942 at the peak; after: 1,177 and 1,760), `sweep_is_exact_around_restores_pins_and_dry_runs`, `sweep_keeps_the_commits_that_an_older_copy_of_the_head_lacks`.
 
 | A new leader's takeover and first pass, one run each, on a loaded machine | Peak |
 | --- | --- |

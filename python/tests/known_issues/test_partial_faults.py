@@ -57,7 +57,7 @@ def test_standby_replaces_a_leader_that_lost_one_store_endpoint(testbed):
     reachable_hosts.remove(hosts[1 if has_lease_on_first_endpoint else 0])
     # The keys of one append can all belong to the endpoint that the leader reaches.
     for key in range(1, 11):
-        assert node.send_post("append", [{"id": key}]).status == 200
+        assert node.send_post("append", [{"id": key}], timeout=25).status == 200
 
 
 def test_append_waits_at_most_a_lease_timeout_while_two_query_nodes_are_partitioned(testbed):

@@ -89,6 +89,7 @@ def test_worker_that_may_not_write_exits(testbed):
     proxy = testbed.create_proxy(testbed.store)
     proxy.intercept_requests("PUT", "", lambda _: create_store_error(403, "AccessDenied"))
     worker = testbed.start_process("worker", "--threads=1", store_proxy=proxy)
+    wait_for("a log of the worker", worker.log_path.read_text)
     assert poll_until(lambda: not worker.is_running(), 10)
     assert "AccessDenied" in worker.log_path.read_text()
 

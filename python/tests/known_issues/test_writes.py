@@ -52,22 +52,12 @@ def test_burst_of_deletes_drains_while_further_deletes_arrive(testbed):
     node.create_table(pa.table({"id": range(5000)})).search().execute()
     keys = itertools.count()
 
-    def send_delete(body):
-        while (response := node.send_post("delete", body, timeout=150)).status == 429:
-            pass
-        return response
-
     def start_delete():
-        return testbed.start_thread(send_delete, {"filter": f"id = {next(keys)}"})
+        return testbed.start_thread(node.send_post, "delete", {"filter": f"id = {next(keys)}"})
 
     testbed.repeat_call(0.1, start_delete)
-    # The deadline applies to the progress, so that it holds on a machine of any speed.
-    pending_deletes = {start_delete() for _ in range(300)}
-    while pending_deletes:
-        pending_count = len(pending_deletes)
-        completed_deletes, pending_deletes = wait(pending_deletes, timeout=20)
-        assert {delete.result().status for delete in completed_deletes} <= {200}
-        assert len(completed_deletes) >= min(15, pending_count)
+    completed_deletes, _ = wait([start_delete() for _ in range(300)], timeout=30)
+    assert sum(delete.result().status == 200 for delete in completed_deletes) == 300
 
 
 def test_large_update_commits_under_small_upserts(testbed):
@@ -130,7 +120,7 @@ def test_leader_that_only_one_worker_reaches_resigns(testbed):
     node.create_table([{"id": 1}])
     leader.peer_proxy.block_all_processes(exempt_processes=[workers[0]])
     time.sleep(2)
-    assert node.send_post("append", [{"id": 2}]).status == 200
+    assert node.send_post("append", [{"id": 2}], timeout=25).status == 200
 
 
 def test_build_request_is_answered_after_its_connection_to_the_leader_stalls(testbed):
@@ -201,8 +191,9 @@ def test_acknowledged_keep_alive_counts_although_the_store_throttled_it(testbed,
 def test_throttled_keep_alive_counts_after_a_leader_change(testbed, silent_append):
     coordinator = testbed.coordinator
     send_throttled_keep_alive(coordinator, silent_append)
+    commit_time = time.monotonic() + 13
     coordinator.restart(signal.SIGTERM)
-    time.sleep(13)
+    time.sleep(max(0, commit_time - time.monotonic()))
     assert coordinator.send_post(f"{silent_append}/commit", {"part_count": 1}).status == 200
 
 
