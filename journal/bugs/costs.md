@@ -1,24 +1,31 @@
 # What the fixes of 0.4.0 cost
 
-Release 0.3.0 (1f884f6) and 7294f43 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.
+Release 0.3.0 (1f884f6) and 4810bbb ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.
+
+| Case | 0.3.0 | 4810bbb |
+| --- | --- | --- |
+| First build of 5 million x 64, s | 2.58 (2.42-3.49) | 2.98 (2.72-3.03) |
+| Its rebuild, s | 2.62 (2.41-3.38) | 2.79 (2.61-3.08) |
+| Recall@10 of that index | 0.974 | 0.968 |
+| First build of 1 million x 768, cosine, s | 2.00 (1.89-2.09) | 2.89 (2.85-3.70) |
+| Its rebuild, s | 1.46 (1.38-1.63) | 2.07 (1.98-2.23) |
+| Recall@10 of that index | 0.979 | 0.978 |
+| CPU a query, 500,000 x 64, microseconds | 437 (419-455) | 490 (486-515) |
+| Its p99, ms | 1.83 (1.73-1.96) | 1.93 (1.87-1.99) |
+| Recall in that run | 0.958 | 0.988 |
+| CPU a query, 500,000 x 768, `manifold`, cosine, microseconds | 825 (763-893) | 1,001 (987-1,020) |
+| Its p99, ms | 3.54 (3.30-3.93) | 4.42 (4.30-4.48) |
+| Recall in that run | 0.947 | 0.981 |
+
+Builds are `stagedex-bench build --builds 2`, and queries `stagedex-bench queries --rate 2000 --duration 4s steady`.
+
+Small writes were timed in the same way at 7294f43, which lacks the later fixes. Each figure is the median of 21 requests to a coordinator, for a table without an index, on disk, with a store latency of 20 ms.
 
 | Case | 0.3.0 | 7294f43 |
 | --- | --- | --- |
-| First build of 5 million x 64, s | 2.91 (2.45-3.59) | 2.81 (2.76-2.91) |
-| Its rebuild, s | 2.61 (2.40-3.70) | 2.63 (2.55-2.63) |
-| Recall@10 of that index | 0.974 | 0.967 |
-| First build of 1 million x 768, cosine, s | 2.10 (2.00-2.17) | 2.46 (2.38-2.60) |
-| Its rebuild, s | 1.47 (1.43-1.48) | 1.97 (1.80-2.09) |
-| Recall@10 of that index | 0.979 | 0.977 |
-| CPU a query, 500,000 x 64, microseconds | 403 (383-455) | 414 (402-472) |
-| Recall in that run | 0.958 | 0.988 |
-| CPU a query, 500,000 x 768, `manifold`, cosine, microseconds | 905 (869-905) | 879 (778-977) |
-| Recall in that run | 0.949 | 0.981 |
-| Append of two rows, store latency 20 ms, ms | 116 (116-118) | 160 (159-160) |
-| Upsert of two rows, the same store, ms | 315 (313-320) | 398 (396-401) |
+| Append of two rows, ms | 116 (116-118) | 160 (159-160) |
+| Upsert of two rows, ms | 315 (313-320) | 398 (396-401) |
 
-Builds are `stagedex-bench build --builds 2`, and queries `stagedex-bench queries --rate 2000 --duration 4s steady`. Each figure of a write is the median of 21 requests to a coordinator, for a table without an index, on disk.
+The builds of long vectors are 42 to 45% slower, and small writes 27 to 37%. The likely causes are the read of every file before its commit ([builds](l7-unchecked-build-files.md), [writes](l8-unchecked-write-objects.md)) and the [test of the projection](a23-sparse-vectors.md). Queries take 12 to 21% more CPU time. At 7294f43 they took no more than 0.3.0, so the likely cause is [one result on every node](a8-pages-depend-on-the-cache.md). No fix was timed alone. The builds of 64 dimensions are within the spread of the runs.
 
-The builds of long vectors are 17% and 34% slower, and small writes 27 to 37%. The likely cause of both is the read of every file before its commit ([builds](l7-unchecked-build-files.md), [writes](l8-unchecked-write-objects.md)); no fix was timed alone. The times of the other cases are within the spread of the runs.
-
-Not measured: a fleet, a cloud store, imports, appends in parts, and vector queries that take a second round.
+Not measured: a fleet, a cloud store, imports, appends in parts, vector queries that take a second round, and nodes without huge pages.

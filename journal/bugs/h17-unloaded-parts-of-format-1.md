@@ -10,6 +10,8 @@ Listed as a known issue of 0.3.0, and reproduced by an independent test by a mod
 
 In the first case, none of 400 queries now fails, at a median of 10 ms in a debug build, against 4 ms for the release build of 0.2.0. Twenty-four word and phrase queries, with and without a filter, gave the same rows and scores as on a node that had loaded everything.
 
-**Tests.** `search_of_an_unloaded_part_reads_only_its_ranges`, and `converted_parts_give_the_results_of_a_new_build` for the results. The first replaces an expected-failure test that counted the store's bytes for a part of 247 kB. The store is read in blocks of 64 KiB, so the ranges of a query cover most of such a part.
+**Tests.** `search_of_an_unloaded_part_reads_only_its_ranges`, and `converted_parts_give_the_results_of_a_new_build` for the results. 
+
+**Left.** The store is read in blocks of 64 KiB, so the ranges of a query cover most of a small part. For one of 247 kB a query reads 626 kB, against 495 kB before the fix. `test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1` is expected to fail.
 
 **Cost.** Parts are read one after another, in about four round trips each. One with a match also has all its keys read. A query no longer leaves a converted part in free memory.

@@ -12,7 +12,7 @@ Found by an independent test by a model.
 
 **Cost.** Half of the owners carry a shard's queries while the others switch. `Progress` has a new field. A tier with room is not affected.
 
-**Left.** For one read of the head after the commit, queries still use the old version, which no owner holds any more, so they read the store. Keeping it until that read was tried. It removed the last failure of the script, but in 3 runs of 5 the owners that had switched lost a file of the rebuild at the commit. The cause was not found, and the change was undone.
+**Left.** For one read of the head after the commit, queries still use the old version, which no owner holds any more, so they read the store. Keeping it until that read was tried. It removed the last failure of the script, but in 3 runs of 5 the owners that had switched lost a file of the rebuild at the commit. The cause was not found, and the change was undone. `test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count` is expected to fail.
 
 ## What no fix can give
 

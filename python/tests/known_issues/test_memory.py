@@ -12,6 +12,7 @@ from stagedex import ScalarIndex, TextIndex, VectorIndex
 from . import mark_known_issue
 from .harness import (
     ARROW_MEDIA_TYPE,
+    HANG_TIMEOUT,
     IMPORT_PREFIX,
     MIN_NODE_MEMORY_MIB,
     TABLE,
@@ -24,10 +25,10 @@ from .harness import (
 )
 
 WORKER_MEMORY_MIB = 256
-# A task that fits no worker waits three lease timeouts for a larger one.
-JOB_TIMEOUT = 1200
-# A delete may wait for 60 s before it starts or gets 429.
-DELETE_TIMEOUT = 180
+# A job fails for a missing larger worker after three lease timeouts.
+JOB_PROGRESS_TIMEOUT = 30 + HANG_TIMEOUT
+# A delete waits for up to 60 s in its queue.
+DELETE_TIMEOUT = 60 + HANG_TIMEOUT
 ACCEPT_ARROW = {"Accept": ARROW_MEDIA_TYPE}
 
 
@@ -320,7 +321,15 @@ def test_response_of_long_rows_over_512_mib_is_refused(testbed, large_node):
 
 def assert_job_ends_within_memory_limit(job, worker, *, may_fail=False):
     """With `may_fail`, the job may instead fail with the memory that it needs."""
-    poll_until(lambda: job.status()["state"] != "running" or not worker.is_running(), JOB_TIMEOUT)
+
+    def get_progress():
+        status = job.status()
+        return status["state"] == "running" and worker.is_running() and [status["attempt_count"]]
+
+    while (progress := get_progress()) and poll_until(
+        lambda: get_progress() != progress, JOB_PROGRESS_TIMEOUT
+    ):
+        pass
     assert_within_memory_limit(worker)
     status = job.status()
     if not (may_fail and status["state"] == "failed" and "--memory-limit" in status["error"]):

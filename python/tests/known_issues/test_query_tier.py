@@ -11,6 +11,7 @@ import time
 import psutil
 import pyarrow as pa
 import pytest
+from cluster import REPOSITORY, is_listening
 from stagedex import TextIndex, VectorIndex
 
 from . import mark_known_issue
@@ -88,6 +89,13 @@ def test_full_tier_has_loaded_a_rebuild_of_the_same_shard_count_at_its_commit(fu
     version = rebuild_without_later_loads(table, nodes, 2)
     for node, vector in zip(nodes * 6, create_vectors(24, 64).to_pylist(), strict=True):
         assert node.send_query(vector=vector, nprobes=4, min_version=version).status == 200
+
+
+@mark_known_issue("H3: no owner holds the old version until the nodes have read the new head")
+def test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count(full_tier):
+    table, nodes = full_tier
+    table.rebuild_indexes(shard_count=2).wait()
+    assert_queries_need_no_store(nodes)
 
 
 @mark_known_issue("H4: appends add segments without limit while merges are slow")
@@ -230,7 +238,7 @@ def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):
     testbed.store.pause()
     for _ in range(48):
         assert psutil.Process(node.child.pid).num_fds() < 900
-        assert node.send_query(text="word1").status == 200
+        assert node.send_post("query", {"text": "word1"}, timeout=2).status == 200
         time.sleep(0.25)
 
 
@@ -257,7 +265,8 @@ def test_node_becomes_ready_although_one_object_is_unreadable(testbed, kind):
     proxy, path = testbed.create_proxy(testbed.store), list_paths(table, kind)[0]
     proxy.intercept_requests("GET", path, lambda _: create_store_error(500, "InternalError"))
     node = testbed.start_query_node(store_proxy=proxy, must_be_ready=False)
-    assert poll_until(node.is_ready, 2 * HANG_TIMEOUT)
+    wait_for("the node's listener", lambda: is_listening(node.port))
+    assert poll_until(node.is_ready, HANG_TIMEOUT)
 
 
 def test_coordinator_fails_over_from_a_node_that_the_store_denies(testbed):
@@ -297,8 +306,7 @@ def test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach(testbe
     node.peer_proxy.block_process(partitioned)
     time.sleep(6)
     coordinator = testbed.start_coordinator("--lease-timeout=2s")
-    # A coordinator that finds no node fails at once.
-    assert coordinator.send_query().status == 200
+    assert coordinator.send_query(timeout_ms=3000).status == 200
 
 
 def test_node_without_its_cache_directory_serves_from_memory(testbed):
@@ -330,6 +338,26 @@ def test_like_on_a_long_value_stops_at_the_timeout(node):
     node.send_query(filter="body ILIKE '" + "%a__" * 250 + "_#_'", timeout_ms=2000)
     process = psutil.Process(node.child.pid)
     assert poll_until(lambda: process.cpu_percent(1) < 5, 5)
+
+
+@mark_known_issue("H17: the blocks of a query's ranges cover most of a small part")
+def test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1(testbed):
+    testbed.store.stop()
+    shutil.rmtree(testbed.directory / "store")
+    fixture = REPOSITORY / "crates/stagedex/tests/fixtures/format-1/store"
+    shutil.copytree(fixture, testbed.directory / "store")
+    testbed.store.start()
+    # The index has one part of 247 kB. The cache holds ranges of it, but not its converted form.
+    node = testbed.start_cluster(cache_size="400KiB", store_proxy=True)
+    read_sizes = node.store_proxy.record_read_sizes("/files/")
+
+    def count_bytes_of_query():
+        read_sizes.clear()
+        node.send_query(text="shoes", consistency="strong").require_success()
+        return sum(read_sizes)
+
+    count_bytes_of_query()
+    assert poll_until(lambda: count_bytes_of_query() < 200_000, 10), sum(read_sizes)
 
 
 @mark_known_issue("K13: nothing moves a shard off a node that is slow but answers")

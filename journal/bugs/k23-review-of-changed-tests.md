@@ -1,0 +1,44 @@
+# K23: a review of the tests that the fixes changed
+
+A model that wrote none of the changes compared every test of e47680c with fe7befd. "Fails before" means that the review ran the new form on the build without the fixes. It ran nothing on the fixed build. Tests that only lost their marker are not listed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1` (H17) | Replaced by `search_of_an_unloaded_part_reads_only_its_ranges` | **Looser.** The old test still fails, with 626,068 bytes by its author's count, against 494,996 before the fix. The new one counts requested bytes, and its limit is 20 times the part's real content. |
+| `test_full_tier_has_loaded_a_rebuild_of_the_same_shard_count_at_its_commit` (H3) | Refused reads instead of 900 ms; `min_version` | **Looser.** `min_version` skips the interval after the commit in which queries still read the store. Fails before. |
+| `test_burst_of_deletes_drains_while_further_deletes_arrive` (H8) | 300 in 30 s became 15 in each 20 s; 429 is repeated | **Looser**, after a failure with the fix. Fails before. |
+| `test_node_with_many_tables_answers_while_the_store_stalls` (H5) | Counts descriptors; no limit of 2 s | **Looser.** A cached query may now wait 30 s. Fails before. |
+| `test_leader_that_only_one_worker_reaches_resigns` (H10), `test_standby_replaces_a_leader_that_lost_one_store_endpoint` (H21) | 25 s became 45 s | **Looser.** Both fail before. |
+| `test_node_becomes_ready_although_one_object_is_unreadable` (H6) | 45 s became 90 s; a second case | **Looser** in time; 30 s is documented. Both cases fail before. |
+| `test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach` (H11) | 3 s became 30 s | **Looser**, after a failure with the fix. Fails before. |
+| The two tests of concurrent deletes (M9) | 45 s became 180 s | **Looser** in time, after a failure with the fix; the same memory limit. The one with long filters fails before. |
+| `assert_job_ends_within_memory_limit` (M11) | Requires a commit or a named refusal; 45 s became 1,200 s | Stricter in the outcome, **looser** in time. |
+| Harness | 120 s for a start, 420 s for a test; a start ends at an exit | Longer, but no assertion depends on either. |
+| `test_query_with_min_version_ends_at_its_timeout` (H19) | All times scaled by 3.3 | As strict: still 1.5 times the timeout. Fails before. |
+| Two other tests of H5 | Wait for the share to load | As strict. Both fail before. |
+| `test_queries_of_many_small_data_files_stay_within_the_limit` (M7) | Two cores | As strict. Fails before in 2 runs of 3. |
+| `test_loaded_and_cold_nodes_return_the_same_hits` (A8) | Shared helper, one more column | As strict. Fails before. |
+| The expected failures of H3 and H4 | Blocked loads; slower merges and more appends | As strict. |
+| `test_dropped_table_is_not_served_by_a_node_that_the_creator_never_knew` (A10) | Requires the creation and a 503 | Rightly replaced: its set-up waited for the bug. Fails before. |
+| `nodes_that_stop_or_die_leave_the_list` | Its transport reports vacant addresses | Rightly replaced: deletion after silence was A10. The tier's simulation covers silent nodes. |
+| `sweep_keeps_the_files_of_versions_that_follow_an_older_copy_of_the_head` | Requires a refusal | Rightly replaced: it asserted L37. |
+| `test_purge_after_an_earlier_build_of_a_new_index_is_a_conflict_that_a_retry_resolves` | Requires a commit; a conflict only with named indexes | Rightly replaced: it asserted P5. |
+| `root_of_the_input_supplies_the_partitions_at_its_end`, `test_partitions_are_below_the_source`, `test_first_append_of_a_partition_creates_its_column` | An outer partition is stored | Rightly replaced: they asserted L39. |
+| `test_int96_nanoseconds_are_kept_and_never_wrap` | An import's error has no value | Rightly replaced: it asserted M2. |
+| `test_later_part_of_a_first_add_keeps_its_doubles` (L18) | Requires a refusal, and exact values with a declared type | As strict about rounding. It now expects another remedy. |
+| Sparse JSON, string views, the huge page, the 512 MiB limit, the long text row, the purge of large rows, typed nulls, nested filters, the TLS origin, the infinite date, the invalid query, the list of tables | Exact results or more cases | Stricter. |
+| `test_versions_expire_after_the_last_worker_leaves_during_a_merge`, `auto_index_merges_within_each_shard`, `key_lookups`, `freshness`, `inference`, the two tests of vector recall, Lao phrases, the checker's `verify` in `random_faults` | Limits restored, or cases added | Stricter. |
+| System simulation | 128 seeds once; two marks in 64 runs with a further fault; idle time instead of age | Stricter. |
+| `test_damaged_table_can_be_dropped`, the refine file's test, the model check, `publish_change`, unit tests with new fields, arguments or checksums | Refactored | As strict. |
+| `tests/guards` | None | Every patch still applies. |
+
+The six strict markers (A13, A31, H12, K20, L19, P8) are on bugs that show at any load.
+
+## What became of the looser ones
+
+| Bug | Change |
+| --- | --- |
+| H5, H6, H8, H10, H11, H21 | The earlier limit is restored, and passes. |
+| H3, H17 | The earlier test is back beside the new one, and is expected to fail. Both bugs count as partly fixed. |
+| M9 | 105 s: the earlier 45 s, plus the 60 s for which the fix queues a delete. |
+| M11 | A job fails after 75 s without a new attempt: the earlier 45 s, plus the three lease timeouts for which it waits for a larger worker. |
