@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_partition_is_stored_although_a_pattern_matches_only_one`. Three tests that expected such a directory to supply nothing were changed.
 
 **Cost.** A first append from below `run=5/` has the column `run`. An upsert from there is refused if the table has that column and the file has no values for it.
+
+**Follow-up.** Such a directory [replaces no explicit nulls](l59-distant-directory-replaces-nulls.md).

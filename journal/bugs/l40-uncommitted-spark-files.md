@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_uncommitted_spark_files_of_a_pattern_are_refused`.
 
 **Cost.** Such files must be moved to be loaded.
+
+An import takes no pattern, so a source in `_temporary` was named on purpose, and is loaded.

@@ -1,5 +1,7 @@
 """Columns and frames as the arguments of a query."""
 
+import array
+
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -27,3 +29,12 @@ def test_polars_column_binds_its_nanoseconds(table, data_type):
 def test_vector_that_is_no_sequence_of_numbers_is_refused(table, vector):
     with pytest.raises(stagedex.InvalidInputError, match="sequence of numbers"):
         table.search().vector(vector)
+
+
+def test_vector_may_be_a_memoryview_of_numbers(table):
+    table.add([{"id": 1, "embedding": [1.0, 0.0]}, {"id": 2, "embedding": [0.0, 1.0]}])
+    table.create_index(stagedex.VectorIndex("embedding")).wait()
+    vector = memoryview(array.array("f", [0.1, 0.9]))
+    assert [row["id"] for row in table.search().vector(vector).to_list()] == [2, 1]
+    with pytest.raises(stagedex.InvalidInputError, match="sequence of numbers"):
+        table.search().vector(memoryview(vector.tobytes()))

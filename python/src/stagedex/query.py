@@ -66,7 +66,10 @@ class Query:
         self, vector: Vector, *, index: str | None = None, column: str | None = None
     ) -> "Query":
         """Rank by `_distance` to `vector`. With `text` or `phrase`, the search is hybrid."""
-        if is_ambiguous(vector) or isinstance(vector, str | set | frozenset):
+        is_typed_view = isinstance(vector, memoryview) and vector.format not in ("B", "c")
+        if not is_typed_view and (
+            is_ambiguous(vector) or isinstance(vector, str | set | frozenset)
+        ):
             raise InvalidInputError(
                 f"vector must be a sequence of numbers, not a {type(vector).__name__}"
             )

@@ -1,4 +1,6 @@
-"""An unnamed pandas index that the table has no column for."""
+"""An unnamed pandas index, which may hold labels or row numbers."""
+
+import contextlib
 
 import pandas as pd
 import pyarrow as pa
@@ -23,3 +25,14 @@ def test_later_unnamed_index_of_ids_is_stored_or_refused(table):
     except stagedex.InvalidInputError:
         return
     assert "__index_level_0__" in [column["name"] for column in table.describe()["schema"]]
+
+
+@mark_known_issue("L41: an upsert stores row numbers as the pandas index", strict=True)
+def test_upsert_keeps_the_stored_pandas_index_or_is_refused(table):
+    labels = {1: 100, 2: 50, 3: 70}
+    table.add(pd.DataFrame({"id": [1, 2, 3], "price": [5, 9, 1]}, index=list(labels.values())))
+    frame = table.search().select("price").to_pandas().sort_values("price")
+    with contextlib.suppress(stagedex.InvalidInputError):
+        table.upsert(frame)
+    rows = table.search().select("__index_level_0__").to_list()
+    assert {row["id"]: row["__index_level_0__"] for row in rows} == labels

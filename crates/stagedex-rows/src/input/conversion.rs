@@ -117,12 +117,28 @@ fn check_precision(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
                 DataType::Decimal64(digits, _) => check_leaf::<Decimal64Type>(values, digits),
                 DataType::Decimal128(digits, _) => check_leaf::<Decimal128Type>(values, digits),
                 DataType::Decimal256(digits, _) => check_leaf::<Decimal256Type>(values, digits),
-                DataType::Time32(unit) | DataType::Time64(unit) => check_times(values, unit),
+                DataType::Time32(unit) | DataType::Time64(unit) => {
+                    check_times(values, unit).or_else(|_| check_used_times(&array))
+                }
                 _ => Ok(()),
             };
         }
     });
     result.map(|()| array)
+}
+
+/// Checks the times in `array`, except the unused slots below its nulls. It copies the other rows.
+fn check_used_times(array: &dyn Array) -> Result<(), ArrowError> {
+    match *array.data_type() {
+        DataType::Time32(unit) | DataType::Time64(unit) => check_times(array, unit),
+        _ => {
+            let rows = (0..array.len() as u32).filter(|&row| array.is_valid(row as usize));
+            let rows = UInt32Array::from_iter_values(rows);
+            let data = arrow_select::take::take(array, &rows, None)?.to_data();
+            let mut children = data.child_data().iter().cloned();
+            children.try_for_each(|child| check_used_times(&arrow_array::make_array(child)))
+        }
+    }
 }
 
 fn check_times(times: &dyn Array, unit: TimeUnit) -> Result<(), ArrowError> {

@@ -16,7 +16,7 @@ use super::json_numbers::keeps_integer;
 use super::json_values::{check_value, report_unexpected};
 use super::normalizer::MissingColumns;
 use super::schema_inference::check_schema;
-use super::survey::has_values;
+use super::survey::{find_columns, has_values};
 use super::{Input, RawBatches};
 
 /// Beside these logs lie files whose rows were deleted, rewritten or never committed.
@@ -79,6 +79,9 @@ struct Partition<'a> {
     /// Whether it is in the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
     /// a table that has a schema need not have its column.
     is_root: bool,
+    /// Whether an ordinary directory of the root is below it, as in `/home/owner=alice/export`. Its
+    /// name may then be unrelated to the rows.
+    is_distant: bool,
 }
 
 /// Extends `hash` by each partition of `input`. Without any it stays the same, as it was stored before.
@@ -97,11 +100,15 @@ fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
         ""
     };
     let (root, path) = path.rsplit_once(ROOT_MARKER).unwrap_or(("", path));
-    list_directories(root, path).filter_map(|(directory, is_root)| {
-        parse_partition(directory).map(|(name, text)| Partition {
+    let mut is_distant = false;
+    list_directories(root, path).filter_map(move |(directory, is_root)| {
+        let partition = parse_partition(directory);
+        is_distant |= is_root && partition.is_none();
+        partition.map(|(name, text)| Partition {
             name,
             text,
             is_root,
+            is_distant,
         })
     })
 }
@@ -167,6 +174,7 @@ pub(super) fn fill_partition_columns(
         name,
         text,
         is_root,
+        is_distant,
     } in parse_partitions(input)
     {
         if !names.insert(name.clone()) {
@@ -179,6 +187,13 @@ pub(super) fn fill_partition_columns(
                 Err(Error::invalid_input(format!(
                     "the file has no values for column {name:?}, and an upsert takes none from its path; \
                  write them into the file, or move it out of this directory"
+                )))
+            }
+            Ok(_) if is_distant && text != NULL_PARTITION && has_column(input, &name)? => {
+                Err(Error::invalid_input(format!(
+                    "column {name:?} is null in the file, and this directory may be no partition; to keep \
+                     the nulls, load the file by a path without this directory; to store the directory's \
+                     value, remove the column from the file"
                 )))
             }
             Ok((_, column)) => parse_value(text, &column.column_type),
@@ -208,6 +223,11 @@ pub(super) fn fill_partition_columns(
         }
         Ok(batch)
     })))
+}
+
+/// Whether the file has the column `name`, even with only nulls.
+fn has_column(input: &Input, name: &str) -> Result<bool> {
+    Ok(find_columns(input, &[name.into()])?.contains(&true))
 }
 
 fn find_column_ignoring_case<'a>(schema: &'a Schema, name: &str) -> Option<&'a str> {

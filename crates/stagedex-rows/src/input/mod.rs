@@ -52,7 +52,6 @@ use inferred_columns::align_inferred_columns;
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
 pub use process_memory::{DecoderDemand, limit_decoder_memory};
-use schema_inference::PANDAS_INDEX_NAME;
 use source::Source;
 pub use source::{InputReader, InputSpool};
 use survey::widen_columns;
@@ -213,7 +212,8 @@ impl Input {
     }
 
     /// Returns this input without the unnamed integer index of its pandas frame, which may be the row
-    /// numbers of a filtered result. A column of the frame with that index's name stays.
+    /// numbers of a filtered result. A column of the frame with that index's name stays, and so
+    /// does an index that holds the table's key.
     #[must_use]
     pub fn without_pandas_index(&self) -> Self {
         Self {
@@ -347,8 +347,8 @@ impl Input {
                 }
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
             };
-            if !self.keeps_pandas_index && schema.find_column(PANDAS_INDEX_NAME).is_ok() {
-                batches = self.remove_pandas_index(batches)?;
+            if !self.keeps_pandas_index {
+                batches = self.remove_pandas_index(batches, schema);
             }
             Normalizer::new(
                 directories::fill_partition_columns(batches, self, schema, missing_columns)?,
@@ -366,7 +366,26 @@ impl Input {
         }))
     }
 
-    fn remove_pandas_index(&self, batches: RawBatches) -> Result<RawBatches> {
+    fn remove_pandas_index(&self, batches: RawBatches, table_schema: &Schema) -> RawBatches {
+        let (input, table_schema) = (self.clone(), table_schema.clone());
+        let mut level_names = None;
+        Box::new(batches.map(move |batch| {
+            let mut batch = batch?;
+            // Only an input that may have such an index is decoded again for its metadata.
+            let mut fields = batch.rows.schema_ref().fields().iter();
+            if level_names.is_none() && fields.any(|it| pandas_metadata::is_level_name(it.name())) {
+                level_names = Some(input.list_ignored_levels(&table_schema)?);
+            }
+            for name in level_names.iter().flatten() {
+                if let Some((index, _)) = batch.rows.schema_ref().fields().find(name) {
+                    batch.rows.remove_column(index);
+                }
+            }
+            Ok(batch)
+        }))
+    }
+
+    fn list_ignored_levels(&self, table_schema: &Schema) -> Result<Vec<String>> {
         let schema = match self.format {
             InputFormat::JsonLines => None,
             InputFormat::Parquet => Some(parquet_file::read_arrow_schema(&self.source)?),
@@ -375,18 +394,8 @@ impl Input {
                 batch.map(|batch| batch.rows.schema())
             }
         };
-        let Some(name) = schema.and_then(|it| pandas_metadata::find_unnamed_index(&it)) else {
-            return Ok(batches);
-        };
-        Ok(Box::new(batches.map(move |batch| {
-            let mut batch = batch?;
-            if let Some((index, field)) = batch.rows.schema_ref().fields().find(&name)
-                && field.data_type().is_integer()
-            {
-                batch.rows.remove_column(index);
-            }
-            Ok(batch)
-        })))
+        let names = schema.map(|it| pandas_metadata::list_ignored_levels(&it, table_schema));
+        Ok(names.unwrap_or_default())
     }
 
     /// Compression is recognized by the first bytes, so only the name shows that all are missing.

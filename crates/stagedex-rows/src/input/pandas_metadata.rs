@@ -25,15 +25,31 @@ fn list_index_levels(schema: &Schema) -> Vec<Value> {
     metadata.map_or_else(Vec::new, |metadata| metadata.index_columns)
 }
 
-/// Returns the column that holds the frame's unnamed index. It gets a later number than 0 if the frame
-/// has a column [`PANDAS_INDEX_NAME`] too.
-pub(super) fn find_unnamed_index(schema: &Schema) -> Option<String> {
+/// Whether pyarrow may have given `name` to an unnamed index level. It skips the numbers of the
+/// frame's own columns, such as [`PANDAS_INDEX_NAME`].
+pub(super) fn is_level_name(name: &str) -> bool {
+    name.starts_with("__index_level_")
+}
+
+/// Returns the columns of `schema` that an update of a table with `table_schema` ignores: the levels of
+/// an unnamed index that may hold row numbers. No level is updated without the others.
+pub(super) fn list_ignored_levels(
+    schema: &Schema,
+    table_schema: &stagedex_core::Schema,
+) -> Vec<String> {
     let levels = list_index_levels(schema);
-    let is_unnamed = |name: &&str| {
-        *name == PANDAS_INDEX_NAME || (levels.len() == 1 && name.starts_with("__index_level_"))
+    let mut names: Vec<_> = levels.iter().filter_map(Value::as_str).collect();
+    names.retain(|name| is_level_name(name));
+    let is_integer = |name: &str| {
+        let field = schema.field_with_name(name);
+        field.is_ok_and(|field| field.data_type().is_integer())
     };
-    let mut names = levels.iter().filter_map(Value::as_str);
-    names.find(is_unnamed).map(String::from)
+    if names.contains(&table_schema.key.as_str()) || !names.iter().any(|name| is_integer(name)) {
+        return Vec::new();
+    }
+    // A level of other labels that the table lacks is refused like any unknown column.
+    names.retain(|name| is_integer(name) || table_schema.find_column(name).is_ok());
+    names.into_iter().map(String::from).collect()
 }
 
 /// Fails unless `labels`, an unnamed integer index that the table does not store, can be row numbers.
