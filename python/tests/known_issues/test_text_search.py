@@ -201,3 +201,10 @@ def test_lao_phrase_that_starts_inside_a_digraph_is_found(table):
 def test_thai_phrase_that_ends_before_a_mark_is_found(table):
     index_titles(table, ["กินข้าว"])
     assert list_keys(table.search().phrase("กินข")) == [0]
+
+
+def test_lao_phrase_keeps_a_symbol_at_its_start_or_end(table):
+    index_titles(table, ["ນົມ™", "ຂ້າວຫນົມ", "ໝໍ້", "№ ມໍ້", "ຂ້າວຫນົມ™"])
+    assert list_keys(table.search().phrase("ນົມ™")) == [0, 4]
+    assert list_keys(table.search().phrase("№ ມໍ້")) == [3]
+    assert list_keys(table.search().phrase("«ນົມ»")) == [0, 1, 4]

@@ -30,7 +30,14 @@ const LAO_DIGRAPH_ENDS: [char; 2] = ['\u{E99}', '\u{EA1}'];
 /// Returns `phrase` with each combination of the letters that complete a Lao digraph at its ends.
 /// Normalization joins those with their neighbors in a document.
 pub fn complete_digraphs(phrase: &str) -> Vec<String> {
-    let phrase = phrase.trim_matches(|it: char| !it.is_alphanumeric() && !is_mark(it));
+    // A symbol such as `™` is a word once it is normalized.
+    let is_separator = |character: char| {
+        let normalized = normalize_text(character.encode_utf8(&mut [0; 4]), false, false);
+        !character.is_alphanumeric()
+            && !is_mark(character)
+            && !normalized.chars().any(char::is_alphanumeric)
+    };
+    let phrase = phrase.trim_matches(is_separator);
     let mut spellings = vec![phrase.to_owned()];
     if phrase.ends_with(LAO_HO_SUNG) {
         spellings.extend(LAO_DIGRAPH_ENDS.map(|end| format!("{phrase}{end}")));

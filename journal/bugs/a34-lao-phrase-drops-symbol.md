@@ -1,0 +1,13 @@
+# A34: A Lao phrase lost a symbol at its start or end
+
+Found by an independent test by a model, as a regression of [the fix for Lao digraphs](a13-text-matches.md). No release has it.
+
+**Symptom.** The phrase `ນົມ™` also matched `ຂ້າວຫນົມ`, which has no `™`.
+
+**Cause.** The completions of a digraph were made from the phrase without its outer punctuation and symbols. But normalization turns `™`, `№` or `㎏` into a word.
+
+**Fix.** A character is trimmed only if its normalized form has no letter or digit either.
+
+**Test.** `test_lao_phrase_keeps_a_symbol_at_its_start_or_end`.
+
+**Cost.** One normalization for each outer character of a phrase. Not measured.
