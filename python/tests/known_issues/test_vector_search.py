@@ -66,10 +66,12 @@ def test_loaded_and_cold_nodes_return_the_same_filtered_hits(testbed, node):
     assert_same_hits_on_a_cold_node(testbed, node, filter="category < 3")
 
 
-def measure_recall(table, vectors, queries):
-    """Return the mean recall@10 under `l2`. A row that ties with the tenth counts as a hit."""
+def measure_recall(table, vectors, queries, metric="l2"):
+    """Return the mean recall@10 under `l2` or `dot`. A tie with the tenth row counts as a hit."""
     vectors, hit_count = vectors.astype("f8"), 0
-    all_distances = (vectors**2).sum(axis=1) - 2 * queries @ vectors.T
+    all_distances = -2 * queries @ vectors.T
+    if metric == "l2":
+        all_distances += (vectors**2).sum(axis=1)
     for query, distances in zip(queries, all_distances, strict=True):
         max_distance = np.partition(distances, 9)[9] + 1e-6
         hit_count += (distances[list_hits(table, query, 10)] <= max_distance).sum()
@@ -129,3 +131,27 @@ def test_row_is_returned_once_if_another_query_caches_the_positions_of_its_segme
     for query in queries:
         for keys in run_concurrently(list_keys, [query, query | {"candidate_count": 10}], 2):
             assert len(set(keys)) == 10, keys
+
+
+@mark_known_issue("A35: the sample of a build does not show the loss of a projection")
+def test_small_dense_families_reach_the_target_recall(node):
+    random, row_count, dimension = np.random.default_rng(0), 100_000, 384
+    families = random.standard_normal((row_count // 10, dimension), "f4") * 1.8 / dimension**0.5
+    vectors = families[random.integers(len(families), size=row_count + 100)]
+    vectors[:, :128] += random.standard_normal((len(vectors), 128)) / np.arange(1, 129) ** 0.5
+    vectors, queries = vectors[:row_count], vectors[row_count:]
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="l2"))
+    assert measure_recall(table, vectors, queries) >= 0.94
+
+
+@mark_known_issue("A36: under dot, probing does not detect a query far from all centroids")
+def test_small_topics_reach_the_target_recall_under_dot(node):
+    random, dimension, rank = np.random.default_rng(2), 384, 24
+    basis = random.normal(size=(rank, dimension)) / rank**0.5
+    centers, topics = random.normal(size=(200, rank)), random.normal(size=(300, dimension))
+    latent = centers[random.integers(200, size=20_000)] + 0.5 * random.normal(size=(20_000, rank))
+    vectors = latent @ basis + 0.05 * random.normal(size=(20_000, dimension))
+    topic_rows = 0.5 * (topics[np.arange(1700) % 300] + 0.4 * random.normal(size=(1700, dimension)))
+    vectors, queries = np.split(np.vstack([vectors, topic_rows]).astype("f4"), [21_500])
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="dot"))
+    assert measure_recall(table, vectors, queries, "dot") >= 0.94
