@@ -10,4 +10,4 @@ Two leads of independent tests by a model, confirmed by a model.
 
 **Tests.** `small_inner_product_has_its_distance_beside_large_ones`, `tiny_inner_products_that_tie_are_in_key_order`. Seed 23 passes.
 
-**Cost.** A query of long vectors reads the original ones if a hit is nearly orthogonal to it, as when a filter leaves only a few rows. WordNet's questions under `dot` still read none. Not timed.
+**Cost.** A query of long vectors reads the original ones if a hit is nearly orthogonal to it, as when a filter leaves only a few rows. WordNet's questions under `dot` still read none. Not timed. That read caused [H46](h46-small-products-in-an-outage.md).

@@ -6,7 +6,7 @@ Found by a further independent test by a model, as a regression of [the fix for 
 
 **Cause.** The ranking reads the original vectors of rows that the codes do not order, and no node loaded those.
 
-**Fix.** A build applies the ranking's tests to its held-out rows, and marks its segments if over 1% of those need the original vectors. For a marked segment, one that always ranks exactly, and an index too small to measure, a node loads the vector column like any returned column: after what searches need, and only with room. No answer changes.
+**Fix.** A build applies the ranking's tests to its held-out rows, and marks its segments if over 1% of those need the original vectors. For a marked segment, one that always ranks exactly, and an index too small to measure, a node loads the vector column only with room, after what searches need and [after the other columns](h45-vectors-displace-a-column.md). No answer changes.
 
 **Tried and undone.** The node ranked by the codes once a read of one byte took over 1 s (8abf013). That [gave wrong answers](a25-fallback-on-a-slow-store.md). No fallback can be right: a copy and a near-duplicate have the same code, and different distances.
 

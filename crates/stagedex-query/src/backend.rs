@@ -85,6 +85,7 @@ impl Backend for SearchBackend {
             range_bytes: resource.range_bytes,
             spill_bytes: resource.resident_file().map(|file| file.content_length),
             is_derived: resource.is_derived(),
+            is_vector_column: resource.is_vector_column(),
             source: resource,
         };
         let resources = self

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use stagedex_cache::{Cache, Medium, Pin, StoreAccess};
 use stagedex_core::{
-    Cancellation, Column, DeletionFile, FileRef, Fragment, IndexSpec, Result, RowAddress, Schema,
-    Segment,
+    Cancellation, Column, ColumnType, DeletionFile, FileRef, Fragment, IndexSpec, Result,
+    RowAddress, Schema, Segment,
 };
 use stagedex_index::{
     CreateObject, FileAccess, IndexType, SearchContext, compute_object_key, get_file_key,
@@ -88,6 +88,11 @@ impl Resource {
             self.content,
             Content::RowPositions(_) | Content::RowBuckets(_)
         )
+    }
+
+    pub fn is_vector_column(&self) -> bool {
+        matches!(&self.content, Content::Fragment(_, Some((schema, index)))
+            if matches!(schema.columns[*index].column_type, ColumnType::Vector { .. }))
     }
 
     pub(crate) fn pin_content(

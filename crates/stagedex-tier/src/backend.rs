@@ -36,6 +36,8 @@ pub struct Resource<S> {
     pub spill_bytes: Option<u64>,
     /// Whether it is made from the resources before it, and is useful only if they are in memory.
     pub is_derived: bool,
+    /// Whether it is a vector column. As a [`ResourceKind::Column`], it is placed after all others.
+    pub is_vector_column: bool,
     pub source: S,
 }
 

@@ -180,7 +180,12 @@ impl LoadPlan {
         let rebuild = committed.combine(announced, u64::saturating_sub);
         let reserved = rebuild.combine(plan.free, |rebuild, free| rebuild.min(free / 4 * 3));
         plan.free.try_subtract(reserved);
-        for mut resources in columns {
+        // Vectors get only the room that the other columns of all demands leave.
+        let (vector_columns, other_columns): (Vec<Vec<_>>, Vec<Vec<_>>) = columns
+            .into_iter()
+            .map(|resources| resources.into_iter().partition(|it| it.is_vector_column))
+            .unzip();
+        for mut resources in other_columns.into_iter().chain(vector_columns) {
             resources.sort_by_key(|resource| {
                 (
                     resource.is_derived,
@@ -245,6 +250,7 @@ mod tests {
             range_bytes,
             spill_bytes: (memory_bytes > 0).then_some(memory_bytes),
             is_derived: false,
+            is_vector_column: false,
             source: (),
         };
         let create_demand = |(index_id, revision)| {
@@ -302,6 +308,7 @@ mod tests {
             range_bytes,
             spill_bytes: (id < 2).then_some(memory_bytes),
             is_derived: id == 2,
+            is_vector_column: false,
             source: (),
         };
         let sizes = [(50, 0), (50, 0), (10, 0), (5, 20)];

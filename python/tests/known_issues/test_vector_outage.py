@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from stagedex import VectorIndex
+from stagedex import ScalarIndex, TextIndex, VectorIndex
 
 from . import mark_known_issue
 from .harness import run_concurrently
@@ -87,3 +87,53 @@ def test_slow_store_does_not_lower_the_recall_near_distant_rows(testbed):
         return len({row["id"] for row in rows} & set(expected_keys.tolist())) / 10
 
     assert np.mean(run_concurrently(measure_recall, queries, 2)) >= 0.95
+
+
+def list_outage_statuses(testbed, node, queries):
+    """Restart `node`, and return the statuses of `queries` while the store is paused."""
+    node.restart()
+    node.send_query(filter="id = 0", columns=["id"], consistency="strong").require_success()
+    testbed.store.pause()
+    try:
+        return list(run_concurrently(lambda query: node.send_query(**query).status, queries, 6))
+    finally:
+        testbed.store.resume()
+
+
+def test_vector_column_does_not_displace_a_returned_column(testbed):
+    # The cache holds the indexes and `body`, but not also the vectors.
+    node = testbed.start_cluster(cache_size="80MiB")
+    random, row_count = np.random.default_rng(0), 40_000
+    vectors = random.standard_normal((row_count, 128), "f4")
+    vectors[-4000:] = np.repeat(vectors[:200], 20, axis=0)
+    columns = {
+        "id": np.arange(row_count),
+        "embedding": pa.FixedSizeListArray.from_arrays(vectors.ravel(), 128),
+        "title": [f"w{key}" for key in range(row_count)],
+        "body": [random.bytes(700).hex() for _ in range(row_count)],
+    }
+    node.create_table(pa.table(columns), VectorIndex("embedding"), TextIndex("title"))
+    options = {"columns": ["body"], "timeout_ms": 10_000}
+    queries = [{"text": f"w{key}"} | options for key in range(7, row_count, 7000)]
+    assert set(list_outage_statuses(testbed, node, queries)) == {200}
+
+
+@pytest.mark.parametrize(
+    "row_norm",
+    [20, pytest.param(1, marks=mark_known_issue("H46: a build does not know the queries' norm"))],
+)
+def test_filtered_dot_query_is_answered_during_a_store_outage(testbed, node, row_norm):
+    row_count, query_count = 15_000, 12
+    vectors = np.random.default_rng(0).standard_normal((row_count + query_count, DIMENSION), "f4")
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    vectors, queries = row_norm * vectors[:row_count], 400 / row_norm * vectors[row_count:]
+    embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), DIMENSION)
+    keys = np.arange(row_count)
+    rows = pa.table({"id": keys, "embedding": embeddings, "shop": keys % 750})
+    node.create_table(rows, VectorIndex("embedding", metric="dot"), ScalarIndex("shop"))
+    options = {"columns": ["id"], "timeout_ms": 10_000 if row_norm > 1 else 2_000}
+    queries = [
+        {"vector": query.tolist(), "filter": f"shop = {shop}"} | options
+        for shop, query in enumerate(queries)
+    ]
+    assert set(list_outage_statuses(testbed, node, queries)) == {200}

@@ -571,6 +571,20 @@ fn loaded_node_ranks_duplicates_without_the_store() {
 }
 
 #[test]
+fn node_loads_the_vectors_of_a_dot_index_only_if_they_are_long() {
+    for (norm, expected) in [(1.0, Some(ErrorKind::NotCached)), (20.0, None)] {
+        let rows = draw_vectors(&mut StdRng::seed_from_u64(1), 5000, 64);
+        let rows = Vec::from_iter(rows.iter().map(|row| scale_vector(row, norm / 8.0)));
+        let mut table = create_table(64);
+        append_vectors(&mut table, &rows);
+        build_index(&mut table, Metric::Dot, 1);
+        let request = json!({"vector": rows[0], "exhaustive": true});
+        let result = TestNode::create_warm(&table).try_query(&request);
+        assert_eq!(result.err().map(|it| it.kind), expected, "norm {norm}");
+    }
+}
+
+#[test]
 fn node_loads_no_vectors_that_the_codes_rank() {
     let random = &mut StdRng::seed_from_u64(1);
     let mut table = create_table(64);

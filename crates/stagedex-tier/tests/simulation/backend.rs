@@ -93,6 +93,7 @@ impl Backend for FakeBackend {
             range_bytes: 0,
             spill_bytes: None,
             is_derived: false,
+            is_vector_column: false,
             source: file.clone(),
         };
         let files = iterate_files(&shards[index as usize]);

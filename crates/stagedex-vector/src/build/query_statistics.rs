@@ -1,16 +1,30 @@
 //! Summarizes the hits of the held-out rows.
 
+use stagedex_core::{Metric, Result};
+
 use super::query_report::QueryReport;
+use super::step::Step;
 use crate::calibration::CALIBRATED_LIMIT;
 use crate::directory::QueryStatistics;
-use crate::search::{SurveyedRow, ValueEstimate, is_order_uncertain};
+use crate::model::VectorModel;
+use crate::search::{
+    PreparedQuery, SurveyedRow, ValueEstimate, is_order_uncertain, is_small_product_imprecise,
+};
 
 /// If fewer queries need the original vectors, those are not worth their room in a node's cache.
 const MIN_UNDECIDED_FRACTION: f32 = 0.01;
 
-pub fn measure_queries(queries: &[QueryReport], is_dot: bool) -> QueryStatistics {
+pub fn measure_queries(
+    step: Step<'_>,
+    model: &VectorModel,
+    queries: &[QueryReport],
+) -> Result<QueryStatistics> {
+    let dot_queries = match model.metric() {
+        Metric::Dot => step.read_held_out_rows()?,
+        _ => Vec::new(),
+    };
     let (mut hit_distances, mut undecided_count) = (Vec::new(), 0);
-    for query in queries {
+    for (index, query) in queries.iter().enumerate() {
         let get_estimate = |row: &SurveyedRow| ValueEstimate {
             value: row.distance.value.into(),
             deviation: row.distance.deviation.into(),
@@ -19,17 +33,24 @@ pub fn measure_queries(queries: &[QueryReport], is_dot: bool) -> QueryStatistics
         rows.sort_by(|a, b| a.value.total_cmp(&b.value));
         hit_distances.extend(rows.get(CALIBRATED_LIMIT - 1).map(|row| row.value as f32));
         let mut hits = rows.iter().take(CALIBRATED_LIMIT);
-        let has_imprecise_hit = !is_dot && hits.any(|row| row.is_imprecise(row.value));
+        let has_imprecise_hit = match dot_queries.get(index) {
+            // Under a selective filter, rows that are nearly orthogonal to the query are hits.
+            Some(row) => {
+                let value_factor = PreparedQuery::new(model, &row.vector).value_factor;
+                hits.any(|row| is_small_product_imprecise(value_factor * row.deviation))
+            }
+            None => hits.any(|row| row.is_imprecise(row.value)),
+        };
         undecided_count +=
             u32::from(has_imprecise_hit || is_order_uncertain(&rows, CALIBRATED_LIMIT));
     }
     hit_distances.sort_by(f32::total_cmp);
-    QueryStatistics {
+    Ok(QueryStatistics {
         hit_distance: hit_distances
             .get(hit_distances.len() / 2)
             .copied()
             .unwrap_or(0.0),
         has_undecided_queries: undecided_count as f32
             > MIN_UNDECIDED_FRACTION * queries.len() as f32,
-    }
+    })
 }

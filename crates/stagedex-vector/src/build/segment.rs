@@ -76,7 +76,7 @@ fn create_shared_metadata(step: Step<'_>, report: &Report) -> Result<SegmentMeta
         model_row_count: count_rows(&report.lists),
         ..create_metadata(step.plan, Some(&model))
     });
-    let statistics = measure_queries(&report.queries, metadata.metric == Metric::Dot);
+    let statistics = measure_queries(step, &model, &report.queries)?;
     metadata.query_statistics.has_undecided_queries |= statistics.has_undecided_queries;
     if let Some(calibration) = calibrate_segment(step, &model, report)? {
         metadata.calibration = calibration;

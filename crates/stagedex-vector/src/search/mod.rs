@@ -29,6 +29,7 @@ use stagedex_index::SearchContext;
 
 use self::open_segment::OpenSegment;
 use self::ranking::Ranking;
+pub(crate) use self::ranking::is_small_product_imprecise;
 use crate::calibration::Calibration;
 use crate::directory::{MODEL_FILE_INDEX, SegmentMetadata};
 

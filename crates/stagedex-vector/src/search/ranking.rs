@@ -31,6 +31,13 @@ const MAX_CHECKED_COPY_COUNT: u32 = 4096;
 const MAX_KEYS_PER_HIT: usize = 4;
 const MAX_EXTRA_KEY_COUNT: usize = 2048;
 
+/// Returns whether an inner product with `deviation` may be ranked exactly if it is near zero, even
+/// beside large ones.
+pub fn is_small_product_imprecise(deviation: f64) -> bool {
+    // The larger of the product and `1 - dot` is at least 0.5.
+    !(MIN_DOT_DEVIATION..=MAX_RELATIVE_DEVIATION * MAX_MAGNITUDE_RATIO * 0.5).contains(&deviation)
+}
+
 struct RankedRow {
     segment_index: usize,
     hit: Hit,
