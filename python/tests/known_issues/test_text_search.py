@@ -1,9 +1,11 @@
 """The matches and scores of text queries."""
 
 import random
+import shutil
 
 import pyarrow as pa
 import pytest
+from cluster import REPOSITORY
 from stagedex import ScalarIndex, TextIndex
 
 from . import mark_known_issue
@@ -208,3 +210,19 @@ def test_lao_phrase_keeps_a_symbol_at_its_start_or_end(table):
     assert list_keys(table.search().phrase("ນົມ™")) == [0, 4]
     assert list_keys(table.search().phrase("№ ມໍ້")) == [3]
     assert list_keys(table.search().phrase("«ນົມ»")) == [0, 1, 4]
+
+
+@mark_known_issue("H47: a query caches no converted text part of format 1")
+def test_old_version_of_format_1_keeps_its_text_part_in_free_memory(testbed):
+    testbed.store.stop()
+    shutil.rmtree(testbed.directory / "store")
+    fixture = REPOSITORY / "crates/stagedex/tests/fixtures/format-1/store"
+    shutil.copytree(fixture, testbed.directory / "store")
+    testbed.store.start()
+    node = testbed.start_cluster()
+    node.connect().open_table("products").rebuild_indexes().wait()
+    node.restart()
+    query = {"text": "plain item", "version": 3, "profile": True}
+    node.send_query(**query).require_success()
+    steps = node.send_query(**query).require_success()["profile"]["steps"]
+    assert [step["read_bytes"] for step in steps if step["name"] == "text_index"] == [0]
