@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, Schema, codec, format_1};
+use stagedex_core::{Error, ErrorKind, Result, Schema, codec, format_1};
 use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
@@ -145,9 +145,20 @@ impl Writer {
         let outcome = match self.resume_append(table, id).await? {
             Ok(transaction) => {
                 let commit = async {
-                    let request = transaction.collect_parts(part_count).await?;
-                    transaction.seal_parts(part_count).await?;
-                    transaction.commit_change(request).await
+                    let request = async {
+                        let request = transaction.collect_parts(part_count).await?;
+                        transaction.seal_parts(part_count).await?;
+                        Ok::<_, Error>(request)
+                    };
+                    let request = request.await;
+                    if let Err(error) = &request
+                        && error.kind == ErrorKind::InvalidInput
+                    {
+                        transaction
+                            .check_concurrent_commit(part_count, error)
+                            .await?;
+                    }
+                    transaction.commit_change(request?).await
                 };
                 match transaction.keep_alive_during(commit).await {
                     Ok(outcome) => outcome,

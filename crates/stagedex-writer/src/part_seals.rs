@@ -42,26 +42,47 @@ impl WriteTransaction<'_> {
             .collect())
     }
 
+    /// Returns the `part_count` and the path of each seal that is not cancelled.
+    async fn list_active_seals(&self, listing_count: usize) -> Result<Vec<(u32, String)>> {
+        let mut objects = self
+            .list_numbers(SEAL_DIRECTORY_NAME, listing_count)
+            .await?;
+        let paths = objects.iter().map(|(_, path)| path);
+        let cancelled_paths = paths.filter_map(|path| path.strip_suffix(CANCELLATION_SUFFIX));
+        let cancelled_paths = BTreeSet::from_iter(cancelled_paths.map(String::from));
+        objects.retain(|(_, path)| {
+            !path.ends_with(CANCELLATION_SUFFIX) && !cancelled_paths.contains(path)
+        });
+        Ok(objects)
+    }
+
+    /// Fails if another attempt to commit `part_count` parts may still take effect. It may have listed
+    /// the parts before the one for which this attempt is refused.
+    pub async fn check_concurrent_commit(&self, part_count: u32, refusal: &Error) -> Result<()> {
+        let seals = self.list_active_seals(2).await?;
+        if seals.iter().all(|&(count, _)| count != part_count) {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "{}; the outcome is unknown, since another commit of transaction {} with that \
+             part_count has not ended",
+            refusal.message,
+            self.id()
+        )))
+    }
+
     /// Returns the `part_count` of a commit that excludes the part, and that may take effect.
     pub async fn find_excluding_seal(
         &self,
         part_index: u32,
         listing_count: usize,
     ) -> Result<Option<u32>> {
-        let objects = self
-            .list_numbers(SEAL_DIRECTORY_NAME, listing_count)
-            .await?;
-        let paths = objects.iter().map(|(_, path)| path);
-        let cancelled_paths =
-            BTreeSet::from_iter(paths.filter_map(|path| path.strip_suffix(CANCELLATION_SUFFIX)));
-        let seals = Vec::from_iter(objects.iter().filter(|(_, path)| {
-            !path.ends_with(CANCELLATION_SUFFIX) && !cancelled_paths.contains(path.as_str())
-        }));
-        if let Some(&&(part_count, _)) = seals.iter().find(|(count, _)| *count <= part_index) {
+        let seals = self.list_active_seals(listing_count).await?;
+        if let Some(&(part_count, _)) = seals.iter().find(|(count, _)| *count <= part_index) {
             return Ok(Some(part_count));
         }
         // A seal that does not exist was refused meanwhile, or its name was damaged in transit.
-        for (_, path) in seals {
+        for (_, path) in &seals {
             if self.writer.store.get_object_info(path).await?.is_none() {
                 let message =
                     format!("the store listed {path}, which does not exist; repeat the part");

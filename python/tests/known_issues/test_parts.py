@@ -81,6 +81,40 @@ def test_part_that_stays_stored_after_a_race_with_a_commit_is_not_refused(testbe
     assert query_keys(committer) == [0, 1]
 
 
+def test_repeat_of_a_commit_that_takes_effect_is_not_refused(testbed, race):
+    uploader, committer, path = race
+    listings, listing_numbers = [], itertools.count(1)
+    has_listed, is_released = threading.Event(), threading.Event()
+
+    def hold_listing_after_seal(request):
+        # Every listing of the first attempt shows the parts as they were before part 1 was stored.
+        if next(listing_numbers) == 1:
+            listings.append(request.forward())
+        if any("/seals/" in key for key in testbed.list_objects(f"data/tables/{TABLE}")):
+            has_listed.set()
+            is_released.wait()
+        return listings[0]
+
+    def has_part_record():
+        return any(key.endswith("/parts/1") for key in testbed.list_objects(f"data/tables/{TABLE}"))
+
+    committer.store_proxy.intercept_requests("GET", "%2Fparts%2F", hold_listing_after_seal)
+    try:
+        with uploader.store_proxy.hold_first_response("PUT", ".parquet") as has_arrived:
+            part = testbed.start_thread(uploader.send_post, f"{path}/parts/1", [{"id": 1}])
+            wait_for("the upload", has_arrived.is_set)
+            commit = testbed.start_thread(committer.send_post, f"{path}/commit", {"part_count": 1})
+            wait_for("the listing of the parts", has_listed.is_set)
+        wait_for("the record of part 1", has_part_record)
+        assert uploader.send_post(f"{path}/commit", {"part_count": 1}).status == 503
+    finally:
+        is_released.set()
+    result = commit.result().require_success()
+    assert part.result().status in (409, 503)
+    assert uploader.send_post(f"{path}/commit", {"part_count": 1}).require_success() == result
+    assert query_keys(committer) == [0]
+
+
 def test_late_seal_of_a_refused_commit_refuses_no_part(testbed, race):
     uploader, committer, path = race
     seals = []
