@@ -11,6 +11,7 @@ import pytest
 from cluster import is_listening
 from stagedex import TextIndex, VectorIndex
 
+from . import mark_known_issue
 from .harness import TABLE, create_products, list_paths, poll_until, require_condition, wait_for
 from .test_writes import SLOW_INDEXING_SECONDS
 
@@ -125,6 +126,27 @@ def test_index_restore_refuses_a_damaged_refine_file(node, damaged_refine_table)
     response = node.send_post("restore", {"version": version, "indexes_only": True})
     assert response.get_error_code() == "damaged_file"
     assert node.send_query(vector=[1.0] * 384, consistency="strong").status == 200
+
+
+@mark_known_issue("P27: only a restore of indexes checks the refine files", strict=True)
+def test_whole_restore_refuses_a_damaged_refine_file(node, damaged_refine_table):
+    version = damaged_refine_table.describe()["version"]
+    damaged_refine_table.drop_index("vectors")
+    assert node.send_post("restore", {"version": version}).status != 200
+
+
+@mark_known_issue("P28: a restore reads the manifest of its source from a cache")
+def test_restore_refuses_a_version_with_a_damaged_chunk(testbed, node):
+    coordinator = testbed.coordinator
+    table = coordinator.create_table(auto_index=False)
+    for key in range(12):
+        version = table.add([{"id": key}])["version"]
+    # The older metadata object is the chunk of the first 8 fragments.
+    testbed.damage_object(min(list_paths(table, "manifest")))
+    node.stop()
+    node.start().wait_until_ready()
+    is_restored = coordinator.send_post("restore", {"version": version - 1}).status == 200
+    assert not is_restored or node.send_query(consistency="strong").status == 200
 
 
 def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(damaged_refine_table):

@@ -96,7 +96,8 @@ pub(super) struct PollHistory {
     idle_poll_time: Option<Duration>,
     /// For how long such a poll had been unanswered when the table was last idle.
     idle_wait_duration: Duration,
-    /// The running time before `resumption` in which no poll after `last_success` read the head.
+    /// The running time before `resumption` in which no poll after `last_success` read the head, and
+    /// up to [`MAX_STALENESS`] of each pause. The store may have recovered during a longer one.
     active_wait_duration: Duration,
 }
 
@@ -177,7 +178,8 @@ impl PollHistory {
                 && let Some(poll) = &self.last_success
                 && head_start.poll_number <= poll.start.poll_number
             {
-                self.active_wait_duration += self.measure_next_head_read(poll.start);
+                let wait_duration = self.measure_next_head_read(poll.start);
+                self.active_wait_duration += wait_duration + wait_duration.min(MAX_STALENESS);
             }
         }
         if interval == IDLE_POLL_INTERVAL {
@@ -306,7 +308,7 @@ impl PollHistory {
             Duration::MAX
         } else {
             // Earlier waits count only here, once a poll after `resumption` is slow too.
-            MAX_STALENESS + 2 * (min_latency + self.idle_wait_duration + self.active_wait_duration)
+            MAX_STALENESS + 2 * (min_latency + self.idle_wait_duration) + self.active_wait_duration
         }
     }
 

@@ -95,3 +95,24 @@ fn silent_outage_that_ends_during_a_pause_is_not_assumed_to_continue() {
         assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
     });
 }
+
+#[test]
+fn earlier_outage_does_not_excuse_a_long_pause_on_a_slow_store() {
+    run_scenario(async |cluster| {
+        let (node, reader) = cluster.start_reader();
+        resolve_number(&reader, ReadTarget::Bounded).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let end_time = cluster.simulation.now() + SECOND * 28;
+        let simulation = cluster.simulation.clone();
+        objects.add_persistent_rule(Fault::Delay(HOUR), move |request| {
+            request.node == id && simulation.now() <= end_time
+        });
+        objects.add_persistent_rule(Fault::Delay(SECOND * 7 / 10), move |it| it.node == id);
+        cluster.simulation.sleep(SECOND * 28).await;
+        node.pause();
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(SECOND * 22).await;
+        node.resume();
+        assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
+    });
+}
