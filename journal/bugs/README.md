@@ -46,7 +46,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L38 | Python results truncate or fail on nanosecond times | Fixed | [1](l38-nanoseconds-in-python-results.md) |
 | L39 | A partition of an argument is dropped after `.`, or if a pattern matches one | Fixed | [1](l39-dot-segments-in-arguments.md), [2](l39-partition-above-an-ordinary-directory.md) |
 | L40 | A pattern loads Spark's uncommitted files | Fixed | [1](l40-uncommitted-spark-files.md) |
-| L41 | An update overwrites the stored pandas index | Fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md) |
+| L41 | An update overwrites the stored pandas index | Partly fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md) |
 | L42 | A named range level of a `MultiIndex` is dropped | Fixed | [1](l42-range-level-of-a-multi-index.md) |
 | L43 | A pandas time beyond the year 9999 is changed | Fixed | [1](l43-pandas-time-beyond-datetime.md) |
 | L44 | A time outside a day is read as midnight | Fixed | [1](l44-time-outside-a-day.md) |
@@ -60,6 +60,9 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L52 | A raised retention does not keep held versions | Fixed | [1](l52-raised-retention.md) |
 | L53 | Python results drop the time of a `Date64` | Fixed | [1](l53-time-of-a-date64.md) |
 | L54 | A JSON upsert erases one of two struct fields of one name | Fixed | [1](l54-duplicate-struct-fields.md) |
+| L56 | An import omits an object with a damaged trailer | Fixed | [1](l56-import-omits-damaged-trailer.md) |
+| L59 | A distant directory replaces explicit nulls | Fixed | [1](l59-distant-directory-replaces-nulls.md) |
+| L60 | A repeated commit gets 400 although it takes effect | Fixed | [1](l60-repeat-of-a-commit-refused.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](l2-address-is-not-a-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -91,6 +94,10 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A29 | A filtered vector query returns a row twice | Fixed | [1](a29-row-returned-twice.md) |
 | A30 | A frame as a query vector searches for its labels | Fixed | [1](a30-frame-as-query-vector.md) |
 | A31 | A folded phrase misses a row of mixed stems | Partly fixed | [1](a31-phrase-of-mixed-stems.md) |
+| A34 | A Lao phrase loses a symbol at its start or end | Fixed | [1](a34-lao-phrase-drops-symbol.md) |
+| A35 | Low recall for dense rows in many small families | Open | [1](a35-small-dense-families.md) |
+| A36 | Low recall under `dot` near small topics | Open | [1](a36-small-topics-under-dot.md) |
+| A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -107,9 +114,10 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M14 | A numpy integer after a time crashes Python | Fixed | [1](l30-nested-nan-and-time-multiples.md) |
 | M15 | A subquery in a filter aborts the node | Fixed | [1](m4-subquery-in-filter.md) |
 | M16 | Column names have no length limit | Fixed | [1](m16-long-column-names.md) |
+| M17 | A node record of another build stops every query node | Fixed | [1](m17-node-record-of-another-build.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
-| H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md) |
+| H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md) |
 | H4 | A rebuild with appends overloads a busy tier | Partly fixed | [1](h4-no-backpressure.md) |
 | H5 | A store outage stops `bounded` queries | Fixed | [1](h5-polls-of-many-tables.md), [2](h5-served-version-was-unloaded.md), [3](h5-waiting-queries-filled-the-budget.md) |
 | H6 | A node never becomes ready | Fixed | [1](h6-first-build.md), [2](h6-unreadable-object.md) |
@@ -118,12 +126,12 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H9 | Writes starve | Partly fixed | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md) |
 | H10 | Writes find no working leader | Fixed | [1](h10-former-leader-answers-401.md), [2](h10-leader-with-one-worker.md), [3](h10-stalled-connection-to-the-leader.md) |
 | H11 | Gaps in the failover of queries | Fixed | [1](h11-loss-of-most-nodes.md), [2](h11-node-that-the-store-denies.md), [3](h11-record-deleted-by-partitioned-process.md), [4](h11-unwritable-cache-directory.md) |
-| H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md) |
+| H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md), [3](h12-manifest-cached-by-the-leader.md), [4](h12-part-reports-missing-table.md) |
 | H13 | A truncated file is never reported | Fixed | [1](h13-truncated-file-store-object.md) |
 | H14 | Disconnects leak transactions; a full file store cannot be emptied | Fixed | [1](h14-disconnect-during-open.md) |
 | H15 | Clients hang, overrun their timeouts, or give up early | Fixed | [1](h15-requests-without-timeout.md), [2](h15-response-cut-in-headers.md), [3](h15-waiting-for-a-build.md) |
 | H16 | `stagedex up` exits after 60 s | Fixed | [1](h16-up-exits-after-60-s.md) |
-| H17 | Text queries time out after an upgrade from 0.2.0 | Fixed | [1](h17-unloaded-parts-of-format-1.md) |
+| H17 | Text queries time out after an upgrade from 0.2.0 | Partly fixed | [1](h17-unloaded-parts-of-format-1.md) |
 | H18 | A swept file is reported as damaged | Fixed | [1](h18-files-of-a-stale-version.md), [2](h18-files-of-an-aborted-write.md) |
 | H19 | A query outlasts its `timeout_ms` | Fixed | [1](h19-like-on-a-long-value.md), [2](h19-timeout-of-each-resolution.md), [3](h19-unknown-transaction.md) |
 | H20 | One damaged response is reported as a damaged file | Fixed | [1](h20-damage-in-transit.md) |
@@ -138,6 +146,15 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H30 | An invalid Python query waits for an unreachable store | Fixed | [1](h30-invalid-query-waits-for-the-store.md) |
 | H31 | Queries of near-duplicates fail during a store outage | Partly fixed | [1](h31-exact-ranking-in-an-outage.md) |
 | H32 | A merge with a long task never commits | Fixed | [1](h32-merge-with-a-long-task.md) |
+| H33 | Large uncached results block cached queries | Partly fixed | [1](h33-result-memory-blocked-cached-queries.md) |
+| H34 | A short pause in an outage blocks cached queries | Fixed | [1](h34-pause-during-an-outage.md) |
+| H35 | A creation restarts its own wait for a dropped name | Fixed | [1](h35-creation-restarted-its-wait.md) |
+| H40 | One damaged listing refuses a healthy table's writes | Fixed | [1](h40-damaged-listing-refuses-writes.md) |
+| H41 | The same bug as M17 | Fixed | [1](h41-node-record-of-an-earlier-build.md) |
+| H42 | A table that was created again after a lost head refuses writes; an upgrade step repairs it | Intended | [1](h42-table-created-after-a-lost-head.md) |
+| H45 | A vector column displaces a returned column from the cache | Fixed | [1](h45-vectors-displace-a-column.md) |
+| H46 | Filtered `dot` queries fail during a store outage | Partly fixed | [1](h46-small-products-in-an-outage.md) |
+| H47 | Text queries of an old version of format 1 are slow | Open | [1](h47-old-versions-of-format-1.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
@@ -160,12 +177,18 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P20 | The key of a creation refuses the table's first write | Fixed | [1](p20-key-of-a-creation.md) |
 | P21 | The DuckDB example fails on `Float16` and `Decimal256` | Fixed | [1](p21-duckdb-example-types.md) |
 | P22 | A late seal refuses later parts | Fixed | [1](p22-late-seal.md) |
+| P23 | An index restore accepts a damaged refine file | Fixed | [1](p23-index-restore-of-damaged-refine-file.md) |
+| P24 | An update that is keyed by the pandas index is refused | Fixed | [1](p24-update-keyed-by-the-pandas-index.md) |
+| P25 | A time below a null struct is refused | Fixed | [1](p25-time-below-a-null-struct.md) |
+| P26 | A `memoryview` is refused as a query vector | Fixed | [1](p26-memoryview-as-query-vector.md) |
+| P27 | A whole restore accepts a damaged refine file | Open | [1](p27-whole-restore-of-damaged-refine-file.md) |
+| P28 | A restore accepts a damaged chunk that is cached | Open | [1](p28-restore-of-a-cached-damaged-chunk.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
 | K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md) |
 | K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open | [1](k21-scale-not-reached.md) |
 | K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md) |
-| K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md) |
+| K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |
 | K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Open | [1](k24-long-runs-of-format-1.md) |
 | K25 | The suite has not run with the clock far ahead | Fixed | [1](k25-clock-far-ahead.md) |

@@ -9,3 +9,5 @@ Found by an independent test by a model.
 **Test.** `test_import_skips_a_directory_marker`.
 
 **Cost.** One HEAD for each such key.
+
+**Left.** A marker that has content and nothing below it is still taken for an object, and fails the import by name.
