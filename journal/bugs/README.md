@@ -98,6 +98,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A35 | Low recall for dense rows in many small families | Open | [1](a35-small-dense-families.md) |
 | A36 | Low recall under `dot` near small topics | Open | [1](a36-small-topics-under-dot.md) |
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
+| A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |

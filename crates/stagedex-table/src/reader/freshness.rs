@@ -85,7 +85,8 @@ pub(super) struct PollHistory {
     slow_reads: Vec<(Duration, Duration)>,
     /// The number and the error of the last poll that failed since `last_success`.
     last_failure: Option<(u64, Error)>,
-    /// Whether such a failure was retryable, and no pause of this process can have caused it.
+    /// Whether such a failure was retryable, and no pause of this process can have caused it or has
+    /// passed since.
     is_unreachable: bool,
     last_tick_time: Option<Duration>,
     /// A lower bound on the time for which this process has run and polled.
@@ -170,6 +171,8 @@ impl PollHistory {
         if self.is_tick_overdue(IDLE_POLL_INTERVAL, now) {
             self.idle_poll_time = None;
         }
+        // The store may have recovered during a long pause, or between the polls of an idle table.
+        self.is_unreachable &= !self.is_tick_overdue(2 * MAX_STALENESS, now);
         if is_resumed {
             if let Some(idle_poll_time) = self.idle_poll_time {
                 self.idle_wait_duration = now - idle_poll_time;
@@ -251,6 +254,10 @@ impl PollHistory {
             || self
                 .resumption
                 .is_some_and(|resumption| start.poll_number < resumption.poll_number);
+        // A poll that was refused is no evidence that the store has been silent since.
+        if now - start.time < SLOW_PERIOD {
+            self.idle_poll_time.take_if(|time| *time == start.time);
+        }
         self.is_unreachable |= error.is_retryable() && !spans_pause;
         if self
             .last_failure

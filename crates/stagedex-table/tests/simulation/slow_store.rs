@@ -116,3 +116,32 @@ fn earlier_outage_does_not_excuse_a_long_pause_on_a_slow_store() {
         assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
     });
 }
+
+#[test]
+fn refused_polls_do_not_excuse_a_later_pause_or_idle_period_on_a_slow_store() {
+    for is_idle in [false, true] {
+        run_scenario(async move |cluster| {
+            let (node, reader) = cluster.start_reader();
+            let _follower = reader.follow_table(TABLE);
+            resolve_number(&reader, ReadTarget::Bounded).await;
+            // The table is idle after 60 s, and then has a poll every 30 s.
+            let idle_duration = SECOND * if is_idle { 65 } else { 0 };
+            cluster.simulation.sleep(idle_duration).await;
+            let (objects, id) = (cluster.simulation.object_store(), node.id());
+            let end_time = cluster.simulation.now() + SECOND * 28;
+            let simulation = cluster.simulation.clone();
+            objects.add_persistent_rule(Fault::Fail, move |request| {
+                request.node == id && simulation.now() <= end_time
+            });
+            objects.add_persistent_rule(Fault::Delay(SECOND * 7 / 10), move |it| it.node == id);
+            cluster.append_rows(1).await;
+            cluster.simulation.sleep(SECOND * 27).await;
+            if !is_idle {
+                node.pause();
+            }
+            cluster.simulation.sleep(SECOND * 22).await;
+            node.resume();
+            assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
+        });
+    }
+}
