@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of A39 is in the table's simulation. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L38 | Python results truncate or fail on nanosecond times | Fixed | [1](l38-nanoseconds-in-python-results.md) |
 | L39 | A partition of an argument is dropped after `.`, or if a pattern matches one | Fixed | [1](l39-dot-segments-in-arguments.md), [2](l39-partition-above-an-ordinary-directory.md) |
 | L40 | A pattern loads Spark's uncommitted files | Fixed | [1](l40-uncommitted-spark-files.md) |
-| L41 | An update overwrites the stored pandas index | Partly fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md) |
+| L41 | An update overwrites the stored pandas index | Partly fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md), [6](l41-update-with-a-categorical-index.md) |
 | L42 | A named range level of a `MultiIndex` is dropped | Fixed | [1](l42-range-level-of-a-multi-index.md) |
 | L43 | A pandas time beyond the year 9999 is changed | Fixed | [1](l43-pandas-time-beyond-datetime.md) |
 | L44 | A time outside a day is read as midnight | Fixed | [1](l44-time-outside-a-day.md) |
@@ -94,11 +94,12 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A29 | A filtered vector query returns a row twice | Fixed | [1](a29-row-returned-twice.md) |
 | A30 | A frame as a query vector searches for its labels | Fixed | [1](a30-frame-as-query-vector.md) |
 | A31 | A folded phrase misses a row of mixed stems | Partly fixed | [1](a31-phrase-of-mixed-stems.md) |
-| A34 | A Lao phrase loses a symbol at its start or end | Fixed | [1](a34-lao-phrase-drops-symbol.md) |
+| A34 | A Lao phrase loses a symbol at its start or end | Partly fixed | [1](a34-lao-phrase-drops-symbol.md) |
 | A35 | Low recall for dense rows in many small families | Open | [1](a35-small-dense-families.md) |
 | A36 | Low recall under `dot` near small topics | Open | [1](a36-small-topics-under-dot.md) |
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
 | A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
+| A39 | A lost poll of an idle table lets an answer be a minute stale | Open | [1](a39-lost-poll-of-an-idle-table.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |

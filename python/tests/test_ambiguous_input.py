@@ -70,6 +70,14 @@ def test_update_keeps_every_level_of_the_stored_pandas_index(table, update_frame
     assert [read_column(table, name) for name in LEVEL_NAMES] == [labels, [100, 50]]
 
 
+def test_update_ignores_a_categorical_pandas_index_of_integers(table, update_frame):
+    table.add(pd.DataFrame({"id": [1, 2, 3], "price": 1}, index=[100, 50, 70]))
+    index = pd.CategoricalIndex([2, 0, 1])
+    update_frame(table, pd.DataFrame({"id": [1, 2, 3], "price": 2}, index=index))
+    assert read_column(table, "price") == [2, 2, 2]
+    assert read_column(table, LEVEL_NAMES[0]) == [100, 50, 70]
+
+
 def test_update_ignores_a_pandas_index_of_large_ids(table, update_frame):
     keys = [5, 2**50, 2**51 + 1]
     table.add(pd.DataFrame({"id": keys, "price": 1}))

@@ -212,6 +212,12 @@ def test_lao_phrase_keeps_a_symbol_at_its_start_or_end(table):
     assert list_keys(table.search().phrase("«ນົມ»")) == [0, 1, 4]
 
 
+@mark_known_issue("A34: a letter that the tokenizer drops hides the start of a Lao phrase")
+def test_lao_phrase_after_an_ignored_letter_matches_both_spellings(table):
+    index_titles(table, ["ມໍ້", "ໝໍ້"])
+    assert list_keys(table.search().phrase("\U0001f173 ມໍ້")) == [0, 1]
+
+
 @mark_known_issue("H47: a query caches no converted text part of format 1")
 def test_old_version_of_format_1_keeps_its_text_part_in_free_memory(testbed):
     testbed.store.stop()

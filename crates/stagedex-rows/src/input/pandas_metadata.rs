@@ -42,7 +42,10 @@ pub(super) fn list_ignored_levels(
     names.retain(|name| is_level_name(name));
     let is_integer = |name: &str| {
         let field = schema.field_with_name(name);
-        field.is_ok_and(|field| field.data_type().is_integer())
+        field.is_ok_and(|field| match field.data_type() {
+            DataType::Dictionary(_, value_type) => value_type.is_integer(),
+            data_type => data_type.is_integer(),
+        })
     };
     if names.contains(&table_schema.key.as_str()) || !names.iter().any(|name| is_integer(name)) {
         return Vec::new();

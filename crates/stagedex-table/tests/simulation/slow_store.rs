@@ -1,5 +1,8 @@
 //! Reads of a store whose latency is tens of seconds, or that is silent.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use stagedex_simulation::Fault;
 use stagedex_table::ReadTarget;
 
@@ -144,4 +147,30 @@ fn refused_polls_do_not_excuse_a_later_pause_or_idle_period_on_a_slow_store() {
             assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "A39")]
+fn lost_poll_of_an_idle_table_does_not_excuse_the_time_before_it() {
+    static IS_STALE: AtomicBool = AtomicBool::new(false);
+    run_scenario(async |cluster| {
+        let (node, reader) = cluster.start_reader();
+        let _follower = reader.follow_table(TABLE);
+        resolve_number(&reader, ReadTarget::Bounded).await;
+        // The table is idle after 60 s, and its next poll is at 90 s.
+        cluster.simulation.sleep(SECOND * 65).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let query_time = cluster.simulation.now() + SECOND * 54;
+        let (end_time, simulation) = (query_time - SECOND * 27, cluster.simulation.clone());
+        objects.add_persistent_rule(Fault::Delay(HOUR), move |request| {
+            request.node == id && simulation.now() <= end_time
+        });
+        objects.add_persistent_rule(Fault::Delay(SECOND), move |it| it.node == id);
+        cluster.append_rows(1).await;
+        let simulation = &cluster.simulation;
+        simulation.sleep(query_time - simulation.now()).await;
+        let number = resolve_number(&reader, ReadTarget::Bounded).await;
+        IS_STALE.fetch_or(number != 2, Relaxed);
+    });
+    assert!(!IS_STALE.load(Relaxed), "A39: the old version was served");
 }
