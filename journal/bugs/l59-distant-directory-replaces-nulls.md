@@ -2,9 +2,9 @@
 
 Found by an independent test by a model.
 
-**Symptom.** A file whose `owner` is null, appended as `/home/owner=alice/work/export/rows.parquet`, was stored with `alice`. A first append from below `lr=0.1/outputs/` got a column `lr`.
+**Symptom.** A file whose `owner` is null, appended as `/home/owner=sales/work/export/rows.parquet`, was stored with `sales`. A first append from below `lr=0.1/outputs/` got a column `lr`.
 
-**Cause.** The fix of [L39](l39-partition-above-an-ordinary-directory.md) made every directory of an argument a partition again, as in 0.3.0. No rule can tell `owner=alice/export` from `day=7/data`.
+**Cause.** The fix of [L39](l39-partition-above-an-ordinary-directory.md) made every directory of an argument a partition again, as in 0.3.0. No rule can tell `owner=sales/export` from `day=7/data`.
 
 **Fix.** If an ordinary directory of the argument lies between such a directory and the file, and the file has that column with only nulls, the append is refused. Keeping the nulls might drop a partition, and filling them might replace values. A file without the column still gets the directory's value, which replaces nothing.
 

@@ -40,15 +40,15 @@ def test_distant_directory_replaces_no_explicit_null(
         cluster.run_command("append", table.name, path)
 
     if not is_first_append:
-        table.add([{"id": 0, "owner": "bob"}])
+        table.add([{"id": 0, "owner": "legal"}])
     with pytest.raises(subprocess.CalledProcessError):
-        append_row("owner=alice/export", {"id": 1, "owner": None})
-    assert "directory owner=alice" in capfd.readouterr().err
-    append_row("owner=alice/export", {"id": 2})
-    append_row("owner=alice/export", {"id": 3, "owner": "carol"})
+        append_row("owner=sales/export", {"id": 1, "owner": None})
+    assert "directory owner=sales" in capfd.readouterr().err
+    append_row("owner=sales/export", {"id": 2})
+    append_row("owner=sales/export", {"id": 3, "owner": "support"})
     append_row("owner=__HIVE_DEFAULT_PARTITION__/export", {"id": 4, "owner": None})
-    append_row("export/owner=dave", {"id": 5, "owner": None})
-    assert read_column(table, "owner", "id > 0") == ["alice", "carol", None, "dave"]
+    append_row("export/owner=finance", {"id": 5, "owner": None})
+    assert read_column(table, "owner", "id > 0") == ["sales", "support", None, "finance"]
 
 
 def test_update_takes_its_keys_from_the_pandas_index(connection, update_frame):

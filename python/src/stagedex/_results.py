@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 # polars knows only the offsets that have a zone `Etc/GMT+N`.
 _POLARS_ZONE_PATTERN = re.compile(r"[^+-].*|(\+(0\d|1[0-4])|-(0\d|1[0-2])):00")
 _POLARS_DECIMAL_PRECISION = 38
+# The key in `DataFrame.attrs` of a result. pandas passes it on to sorted and filtered frames.
+RESULT_ATTRIBUTE = "stagedex:result"
 _MILLISECONDS_PER_DAY = 86_400_000
 
 # The threads that have disabled the garbage collector, and will enable it again.
@@ -70,6 +72,7 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
         ):
             # pyarrow would make such a time an integer, and such a null NaN.
             frame[name] = column.to_pylist()
+    frame.attrs[RESULT_ATTRIBUTE] = True
     return frame
 
 

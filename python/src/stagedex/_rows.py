@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._modules import get_imported_module
+from ._results import RESULT_ATTRIBUTE
 from ._values import convert_values
 from .errors import InvalidInputError
 from .responses import ColumnDescription
@@ -24,6 +25,7 @@ _OMISSION_METADATA_KEY = "stagedex:omits"
 _OMITTED_FIELD_METADATA_KEY = "stagedex:omits_field"
 # A slice of a view array is serialized with the buffers of the whole array.
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+_PANDAS_INDEX_NAME = "__index_level_0__"
 
 
 class ArrowStream(Protocol):
@@ -65,6 +67,24 @@ def read_batches(
             yield _clear_null_slots(batch_slice) if is_repeatable else batch_slice
     if is_empty:
         yield pa.RecordBatch.from_pylist([], schema)
+
+
+def check_result_index(rows: Any, get_columns: Callable[[], list[ColumnDescription]]) -> None:
+    """Refuse a query's pandas frame if its row numbers would replace the table's stored index."""
+    if not _is_instance(rows, "pandas", "DataFrame") or RESULT_ATTRIBUTE not in rows.attrs:
+        return
+    index = rows.index
+    if index.name is not None or index.dtype.kind != "i":
+        return
+    # A range is not sent.
+    if not _is_instance(index, "pandas", "RangeIndex") and any(
+        column["name"] == _PANDAS_INDEX_NAME for column in get_columns()
+    ):
+        raise InvalidInputError(
+            f"the row numbers of a query result would replace the column {_PANDAS_INDEX_NAME!r}; "
+            "select that column and call reset_index(drop=True), or, to store the frame's index, "
+            f"call rename_axis({_PANDAS_INDEX_NAME!r})"
+        )
 
 
 def _check_batch_schema(actual: pa.Schema, expected: pa.Schema) -> None:
@@ -169,6 +189,8 @@ def _has_objects(values: Any) -> bool:
 def _convert_pandas(frame: Any) -> pa.Table:
     columns = [values for _, values in frame.items()]
     typed_frame = frame.copy(deep=False)
+    # pyarrow would send it, and so change the fingerprint of a repeated request.
+    typed_frame.attrs.pop(RESULT_ATTRIBUTE, None)
     for index, values in enumerate(columns):
         if _has_objects(values):
             typed_frame.isetitem(index, False)

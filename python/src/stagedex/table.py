@@ -7,7 +7,7 @@ from typing import Any
 import pyarrow as pa
 
 from ._filters import bind_values
-from ._rows import Rows, read_batches
+from ._rows import Rows, check_result_index, read_batches
 from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
 from ._upload import append_batches, post_rows
 from ._versions import VersionTracker
@@ -61,6 +61,7 @@ class Table:
 
         It is refused if a row omits a column whose stored value is not null; `None` clears a value.
         """
+        check_result_index(rows, lambda: self.describe()["schema"])
         return self._post_rows("upsert", rows, idempotency_key)
 
     def update(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:

@@ -4,6 +4,7 @@ import contextlib
 
 import pandas as pd
 import pyarrow as pa
+import pytest
 import stagedex
 
 from . import mark_known_issue
@@ -27,12 +28,44 @@ def test_later_unnamed_index_of_ids_is_stored_or_refused(table):
     assert "__index_level_0__" in [column["name"] for column in table.describe()["schema"]]
 
 
-@mark_known_issue("L41: an upsert stores row numbers as the pandas index", strict=True)
-def test_upsert_keeps_the_stored_pandas_index_or_is_refused(table):
+@pytest.mark.parametrize(
+    "read_frame",
+    [
+        pytest.param(lambda query: query.to_pandas(), id="result"),
+        pytest.param(
+            lambda query: query.to_arrow().to_pandas(),
+            id="other",
+            marks=mark_known_issue("L41: an upsert stores row numbers as the index", strict=True),
+        ),
+    ],
+)
+def test_upsert_keeps_the_stored_pandas_index_or_is_refused(table, read_frame):
     labels = {1: 100, 2: 50, 3: 70}
     table.add(pd.DataFrame({"id": [1, 2, 3], "price": [5, 9, 1]}, index=list(labels.values())))
-    frame = table.search().select("price").to_pandas().sort_values("price")
+    frame = read_frame(table.search().select("price")).sort_values("price")
     with contextlib.suppress(stagedex.InvalidInputError):
         table.upsert(frame)
     rows = table.search().select("__index_level_0__").to_list()
     assert {row["id"]: row["__index_level_0__"] for row in rows} == labels
+
+
+def test_refused_upsert_of_a_result_names_remedies_that_work(table):
+    def read_labels():
+        rows = table.search().select("__index_level_0__").to_list()
+        return {row["id"]: row["__index_level_0__"] for row in rows}
+
+    table.add(pd.DataFrame({"id": [1, 2, 3], "price": [5, 9, 1]}, index=[100, 50, 70]))
+    frame = table.search().select("price", "__index_level_0__").to_pandas().sort_values("price")
+    table.upsert(frame.reset_index(drop=True))
+    assert read_labels() == {1: 100, 2: 50, 3: 70}
+    frame = frame.drop(columns="__index_level_0__").set_axis([7, 9, 8])
+    with pytest.raises(stagedex.InvalidInputError, match="rename_axis"):
+        table.upsert(frame)
+    table.upsert(frame.rename_axis("__index_level_0__"))
+    assert read_labels() == {3: 7, 1: 9, 2: 8}
+
+
+def test_upsert_takes_a_sorted_result_if_the_table_stores_no_index(table):
+    table.add(pd.DataFrame({"id": [1, 2, 3], "price": [5, 9, 1]}))
+    table.upsert(table.search().select("price").to_pandas().sort_values("price").assign(price=0))
+    assert [row["price"] for row in table.search().select("price").to_list()] == [0, 0, 0]
