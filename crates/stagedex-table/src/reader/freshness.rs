@@ -21,6 +21,8 @@ pub const MAX_STALENESS: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between the polls of an idle table that is followed. They make up for lost pushes.
 pub(super) const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
+/// The time between those polls while one is unanswered. A lost poll alone shows no outage.
+const IDLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A store that takes this long is slow. That is known one tick before [`MAX_STALENESS`] is reached.
 const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
 /// The latency of a store may vary, so a slow read of the head counts for this long.
@@ -93,13 +95,11 @@ pub(super) struct PollHistory {
     running_time: Duration,
     /// The first poll after the last pause or idle period.
     resumption: Option<Timestamp>,
-    /// The start of the first poll of an idle table since the last read of the head or pause.
+    /// The time of the last tick, if the table was idle and the store has not answered since.
     idle_poll_time: Option<Duration>,
-    /// For how long such a poll had been unanswered when the table was last idle.
-    idle_wait_duration: Duration,
-    /// The running time before `resumption` in which no poll after `last_success` read the head, and
-    /// up to [`MAX_STALENESS`] of each pause. The store may have recovered during a longer one.
-    active_wait_duration: Duration,
+    /// Twice the time before `resumption` in which no poll after `last_success` read the head. It covers
+    /// at most [`MAX_STALENESS`] after the last of those polls, since the store may have recovered.
+    excused_duration: Duration,
 }
 
 impl PollHistory {
@@ -136,6 +136,9 @@ impl PollHistory {
     }
 
     pub fn get_next_tick_time(&self, interval: Duration) -> Duration {
+        let interval = self
+            .idle_poll_time
+            .map_or(interval, |_| interval.min(IDLE_RETRY_INTERVAL));
         self.last_tick_time
             .map_or(Duration::ZERO, |time| time + interval)
     }
@@ -168,28 +171,23 @@ impl PollHistory {
     /// Records a tick that was due `interval` after the previous one, and starts its poll.
     pub fn start_periodic_poll(&mut self, now: Duration, interval: Duration) -> Timestamp {
         let is_resumed = self.is_tick_overdue(POLL_INTERVAL, now);
-        if self.is_tick_overdue(IDLE_POLL_INTERVAL, now) {
+        if self.is_tick_overdue(IDLE_RETRY_INTERVAL, now) {
             self.idle_poll_time = None;
         }
         // The store may have recovered during a long pause, or between the polls of an idle table.
         self.is_unreachable &= !self.is_tick_overdue(2 * MAX_STALENESS, now);
-        if is_resumed {
-            if let Some(idle_poll_time) = self.idle_poll_time {
-                self.idle_wait_duration = now - idle_poll_time;
-            }
-            if let Some((head_start, _)) = self.last_head_read
-                && let Some(poll) = &self.last_success
-                && head_start.poll_number <= poll.start.poll_number
-            {
-                let wait_duration = self.measure_next_head_read(poll.start);
-                self.active_wait_duration += wait_duration + wait_duration.min(MAX_STALENESS);
-            }
+        if is_resumed
+            && let Some(tick_time) = self.last_tick_time
+            && let Some((head_start, _)) = self.last_head_read
+            && let Some(poll) = &self.last_success
+            && head_start.poll_number <= poll.start.poll_number
+        {
+            let wait_duration = self.measure_next_head_read(poll.start)
+                + (now - self.idle_poll_time.unwrap_or(now));
+            let max_duration = (tick_time + MAX_STALENESS).saturating_sub(poll.start.time);
+            self.excused_duration = max_duration.min(self.excused_duration + 2 * wait_duration);
         }
-        if interval == IDLE_POLL_INTERVAL {
-            self.idle_poll_time.get_or_insert(now);
-        } else {
-            self.idle_poll_time = None;
-        }
+        self.idle_poll_time = (interval == IDLE_POLL_INTERVAL).then_some(now);
         let previous_time = self.last_tick_time.replace(now).unwrap_or(now);
         self.running_time += POLL_INTERVAL.min(now - previous_time);
         let start = self.start_poll(now);
@@ -205,8 +203,7 @@ impl PollHistory {
 
     /// The poll may still have to read the manifest.
     pub fn record_head_read(&mut self, start: Timestamp, now: Duration) {
-        (self.idle_poll_time, self.idle_wait_duration) = (None, Duration::ZERO);
-        self.active_wait_duration = Duration::ZERO;
+        (self.idle_poll_time, self.excused_duration) = (None, Duration::ZERO);
         // This read also ends the wait for earlier ones, which may have been slower.
         let wait_time = self
             .last_head_read
@@ -255,9 +252,7 @@ impl PollHistory {
                 .resumption
                 .is_some_and(|resumption| start.poll_number < resumption.poll_number);
         // A poll that was refused is no evidence that the store has been silent since.
-        if now - start.time < SLOW_PERIOD {
-            self.idle_poll_time.take_if(|time| *time == start.time);
-        }
+        self.idle_poll_time.take_if(|time| *time == start.time);
         self.is_unreachable |= error.is_retryable() && !spans_pause;
         if self
             .last_failure
@@ -315,7 +310,7 @@ impl PollHistory {
             Duration::MAX
         } else {
             // Earlier waits count only here, once a poll after `resumption` is slow too.
-            MAX_STALENESS + 2 * (min_latency + self.idle_wait_duration) + self.active_wait_duration
+            MAX_STALENESS + 2 * min_latency + self.excused_duration
         }
     }
 

@@ -27,6 +27,8 @@ const MAX_POLL_COUNT: usize = 32;
 /// many, each keeps only [`MIN_POLL_COUNT`].
 const MAX_TOTAL_POLL_COUNT: usize = 128;
 const MIN_POLL_COUNT: usize = 4;
+/// An idle table keeps [`MIN_POLL_COUNT`] polls, and half as many once all tables run this many.
+const MAX_TOTAL_IDLE_POLL_COUNT: usize = 512;
 
 pub(super) type Watchers = Mutex<BTreeMap<String, Arc<HeadWatcher>>>;
 
@@ -56,12 +58,13 @@ impl<'a> RunningPolls<'a> {
         start: Timestamp,
         poll: BoxFuture<'a, Result<LoadedHead>>,
         total_count: usize,
+        interval: Duration,
         history: &mut PollHistory,
     ) {
-        let max_count = if total_count < MAX_TOTAL_POLL_COUNT {
-            MAX_POLL_COUNT
-        } else {
-            MIN_POLL_COUNT
+        let max_count = match (interval == IDLE_POLL_INTERVAL, total_count) {
+            (false, ..MAX_TOTAL_POLL_COUNT) => MAX_POLL_COUNT,
+            (true, MAX_TOTAL_IDLE_POLL_COUNT..) => MIN_POLL_COUNT / 2,
+            _ => MIN_POLL_COUNT,
         };
         // Polls that wait for a manifest must not displace reads of the head, whose absence would
         // look like a slower store.
@@ -70,8 +73,16 @@ impl<'a> RunningPolls<'a> {
             .partition_point(|(start, _)| history.has_read_head(*start));
         for range in [head_index..self.0.len(), 0..head_index] {
             // The oldest end first if the store is slow, and the newest if it has just recovered.
-            if range.len() >= max_count {
-                drop(self.0.remove(range.start.midpoint(range.end)));
+            // It may recover with any latency, so the ages that remain form a geometric series.
+            let get_age = |index: usize| {
+                let time = self.0.get(index).map_or(start.time, |(it, _)| it.time);
+                (start.time - time + history.get_poll_interval()).as_micros() + 1
+            };
+            let get_age_ratio = |&index: &usize| 1000 * get_age(index - 1) / get_age(index + 1);
+            if range.len() >= max_count
+                && let Some(index) = range.skip(1).min_by_key(get_age_ratio)
+            {
+                drop(self.0.remove(index));
             }
         }
         self.0.push((start, poll));
@@ -239,7 +250,8 @@ impl HeadWatcher {
                 };
                 if let Some(start) = start {
                     let total_count = self.poll_count.load(Relaxed);
-                    polls.add_poll(start, self.read_head(start).boxed(), total_count, history);
+                    let poll = self.read_head(start).boxed();
+                    polls.add_poll(start, poll, total_count, interval, history);
                 }
                 history.get_next_tick_time(interval) - now
             };

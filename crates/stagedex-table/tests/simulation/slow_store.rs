@@ -150,7 +150,6 @@ fn refused_polls_do_not_excuse_a_later_pause_or_idle_period_on_a_slow_store() {
 }
 
 #[test]
-#[should_panic(expected = "A39")]
 fn lost_poll_of_an_idle_table_does_not_excuse_the_time_before_it() {
     static IS_STALE: AtomicBool = AtomicBool::new(false);
     run_scenario(async |cluster| {
@@ -173,4 +172,43 @@ fn lost_poll_of_an_idle_table_does_not_excuse_the_time_before_it() {
         IS_STALE.fetch_or(number != 2, Relaxed);
     });
     assert!(!IS_STALE.load(Relaxed), "A39: the old version was served");
+}
+
+#[test]
+fn outage_of_an_idle_table_does_not_excuse_the_time_after_it() {
+    for is_paused in [false, true] {
+        run_scenario(async move |cluster| {
+            let (node, reader) = cluster.start_reader();
+            let _follower = reader.follow_table(TABLE);
+            cluster.simulation.sleep(SECOND * 65).await;
+            let (objects, id) = (cluster.simulation.object_store(), node.id());
+            objects.add_persistent_rule(Fault::Delay(SECOND), move |it| it.node == id);
+            node.set_store_reachable(false);
+            cluster.append_rows(1).await;
+            cluster.simulation.sleep(SECOND * 87).await;
+            if is_paused {
+                node.pause();
+            }
+            node.set_store_reachable(true);
+            cluster.simulation.sleep(SECOND * 20).await;
+            node.resume();
+            assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
+        });
+    }
+}
+
+#[test]
+fn recovery_with_a_high_latency_is_noticed_before_the_lost_polls_time_out() {
+    run_scenario(async |cluster| {
+        let (node, reader) = cluster.start_reader();
+        resolve_number(&reader, ReadTarget::Bounded).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        objects.add_persistent_rule(Fault::Delay(SECOND * 5), move |it| it.node == id);
+        node.set_store_reachable(false);
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(SECOND * 20).await;
+        node.set_store_reachable(true);
+        cluster.simulation.sleep(SECOND * 25).await;
+        assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
+    });
 }
