@@ -58,7 +58,7 @@ impl WriteTransaction<'_> {
         for _ in 0..MAX_ROUND_COUNT {
             let preview = restore.preview_manifest(self.id(), source, &latest)?;
             if is_new_plan {
-                self.verify_derived_files(&latest, &preview).await?;
+                self.verify_derived_files(Some(&latest), &preview).await?;
             }
             if is_new_plan || !self.rebase_timer.lock().is_starving {
                 self.cover_fragments(&mut restore, &preview).await?;
@@ -136,12 +136,36 @@ impl WriteTransaction<'_> {
 
     /// Reads the derived files of each vector column that `preview` indexes and `latest` does not. Query
     /// nodes do not load them before the commit, and damage would fail the queries that now scan.
-    async fn verify_derived_files(&self, latest: &Manifest, preview: &Manifest) -> Result<()> {
-        let column_ids = &collect_vector_column_ids(preview) - &collect_vector_column_ids(latest);
+    pub async fn verify_derived_files(
+        &self,
+        latest: Option<&Manifest>,
+        preview: &Manifest,
+    ) -> Result<()> {
+        let latest_ids = latest.map(collect_vector_column_ids).unwrap_or_default();
+        let column_ids = &collect_vector_column_ids(preview) - &latest_ids;
         let fragments = preview.fragments.iter();
         let checks: Vec<_> = (fragments.flat_map(|fragment| &fragment.derived_files))
             .filter(|derived| column_ids.contains(&derived.column_id))
             .map(|derived| self.writer.store.verify_file(&derived.file, || ()).boxed())
+            .collect();
+        let checks = stream::iter(checks).buffered(self.limits.options.parallelism);
+        checks.try_collect().await
+    }
+
+    /// Reads the index files that `source` has and `latest` lacks, for a commit that no query node checks.
+    pub async fn verify_index_files(
+        &self,
+        latest: Option<&Manifest>,
+        source: &Manifest,
+    ) -> Result<()> {
+        let latest_files = latest.into_iter().flat_map(Manifest::iterate_files);
+        let latest_paths: BTreeSet<_> = latest_files.map(|file| &file.path).collect();
+        let files: BTreeMap<_, _> = (source.indexes.iter().flat_map(Index::iterate_files))
+            .filter(|file| !latest_paths.contains(&file.path))
+            .map(|file| (&file.path, file))
+            .collect();
+        let checks: Vec<_> = (files.into_values())
+            .map(|file| self.writer.store.verify_file(file, || ()).boxed())
             .collect();
         let checks = stream::iter(checks).buffered(self.limits.options.parallelism);
         checks.try_collect().await

@@ -7,8 +7,9 @@ use stagedex_core::{Column, ColumnType, ErrorKind, Result, codec};
 use stagedex_rows::{FragmentCache, Input, declare_schema};
 use stagedex_storage::Store;
 use stagedex_table::{
-    Change, CommitRequest, Committed, Fingerprint, ManifestLoader, NoPublisher, OpenRequest,
-    Operation, Outcome, Publisher, Rejection, TableClient, TransactionClient, TransactionStatus,
+    Change, CommitRequest, Committed, Fingerprint, Manifest, ManifestLoader, NoPublisher,
+    OpenRequest, Operation, Outcome, Publisher, Rejection, TableClient, TransactionClient,
+    TransactionStatus,
 };
 
 use crate::RowBody;
@@ -343,7 +344,7 @@ impl WriteTransaction<'_> {
     async fn commit_metadata(&self, change: &Change, fingerprint: Fingerprint) -> Result<Outcome> {
         if let Change::Restore { version } = *change {
             let source = self.pin_restore_source(version).await?;
-            let commit = self.commit_restore(change, fingerprint);
+            let commit = self.commit_restore(change, source.manifest(), fingerprint);
             return source.protect(commit).await;
         }
         let schema = self.get_schema()?;
@@ -369,21 +370,28 @@ impl WriteTransaction<'_> {
 
     /// Query nodes cannot preview a change of a version whose manifest is damaged, so the restore
     /// that repairs it is not announced.
-    async fn commit_restore(&self, change: &Change, fingerprint: Fingerprint) -> Result<Outcome> {
+    async fn commit_restore(
+        &self,
+        change: &Change,
+        source: &Manifest,
+        fingerprint: Fingerprint,
+    ) -> Result<Outcome> {
         let request = CommitRequest {
             fingerprint: Some(fingerprint),
             ..CommitRequest::new(self.id(), change.clone())
         };
         // The leader gives no schema if it has found the damage. It may have the manifest cached.
+        // Without a schema no file is checked: only a restore then permits the rebuild of an index.
         if self.open.schema.is_some() {
-            match self.commit_change(request.clone()).await {
-                Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
-                    if !self.is_base_manifest_damaged().await? {
-                        return Err(error);
-                    }
-                }
-                result => return result,
+            let base = match self.load_base_manifest().await {
+                Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => None,
+                result => Some(result?),
+            };
+            self.verify_derived_files(base.as_deref(), source).await?;
+            if base.is_some() && !self.is_base_manifest_damaged().await? {
+                return self.commit_change(request).await;
             }
+            self.verify_index_files(base.as_deref(), source).await?;
         }
         let client = &self.writer.client;
         client.commit_and_close(self.table, request).await

@@ -11,7 +11,6 @@ import pytest
 from cluster import is_listening
 from stagedex import TextIndex, VectorIndex
 
-from . import mark_known_issue
 from .harness import TABLE, create_products, list_paths, poll_until, require_condition, wait_for
 from .test_writes import SLOW_INDEXING_SECONDS
 
@@ -128,15 +127,29 @@ def test_index_restore_refuses_a_damaged_refine_file(node, damaged_refine_table)
     assert node.send_query(vector=[1.0] * 384, consistency="strong").status == 200
 
 
-@mark_known_issue("P27: only a restore of indexes checks the refine files", strict=True)
 def test_whole_restore_refuses_a_damaged_refine_file(node, damaged_refine_table):
     version = damaged_refine_table.describe()["version"]
     damaged_refine_table.drop_index("vectors")
     assert node.send_post("restore", {"version": version}).status != 200
 
 
-@mark_known_issue("P28: a restore reads the manifest of its source from a cache")
-def test_restore_refuses_a_version_with_a_damaged_chunk(testbed, node):
+def test_restore_past_a_damaged_manifest_refuses_a_damaged_index_file(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 100), TextIndex("title"))
+    version = table.describe()["version"]
+    index_path = next(path for path in list_paths(table, "index") if "postings" in path)
+    table.drop_index(table.describe()["indexes"][0]["name"])
+    table.add(create_products(100, 1))
+    for path in [index_path, max(list_paths(table, "manifest"))]:
+        testbed.damage_object(path)
+    node = testbed.start_query_node()
+    assert coordinator.send_post("restore", {"version": version}).get_error_code() == "damaged_file"
+    coordinator.send_post("restore", {"version": version + 1}).require_success()
+    assert node.send_query(consistency="strong").status == 200
+
+
+def test_restore_repairs_a_version_with_a_damaged_chunk(testbed, node):
     coordinator = testbed.coordinator
     table = coordinator.create_table(auto_index=False)
     for key in range(12):
@@ -146,7 +159,8 @@ def test_restore_refuses_a_version_with_a_damaged_chunk(testbed, node):
     node.stop()
     node.start().wait_until_ready()
     is_restored = coordinator.send_post("restore", {"version": version - 1}).status == 200
-    assert not is_restored or node.send_query(consistency="strong").status == 200
+    assert is_restored
+    assert node.send_query(consistency="strong").status == 200
 
 
 def test_rebuild_repairs_a_damaged_refine_file_of_a_dropped_index(damaged_refine_table):

@@ -243,7 +243,9 @@ impl<'a> Batch<'a> {
         };
         let (response, manifest) = self.head.commit(request, &context)?;
         if let Some(manifest) = manifest {
-            let predecessors = self.latest.iter().chain(&restore_source);
+            // A cached chunk may be damaged in the store, so a restore writes its chunks again.
+            let is_restore = matches!(request.change, Change::Restore { .. });
+            let predecessors = self.latest.iter().filter(|_| !is_restore);
             let predecessors: Vec<_> = predecessors.map(Arc::as_ref).collect();
             let id = context.manifest_id;
             let stored = StoredManifest::encode(id, manifest, &predecessors, &mut self.objects);

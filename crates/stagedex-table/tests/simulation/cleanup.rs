@@ -702,3 +702,32 @@ fn raised_retention_keeps_a_version_that_a_pin_left() {
         assert!(!cluster.is_retained(pinned));
     });
 }
+
+#[test]
+fn restore_replaces_lost_chunks_and_the_sweep_keeps_their_files() {
+    run_scenario(async |cluster| {
+        join_all((0..9).map(|_| cluster.append_rows(1))).await;
+        cluster.build_index("index", &[0, 1]).await;
+        let source = cluster.append_rows(1).await;
+        cluster.append_rows(1).await;
+        let pass = cluster.get_coordinator().spawn_cleanup(false);
+        pass.await.unwrap().unwrap();
+        let store = cluster.simulation.store();
+        let mut paths = Vec::from_iter(cluster.list_paths());
+        paths.retain(|path| path.contains("/metadata/"));
+        store.delete_objects(&paths).await.unwrap();
+        let restore = cluster.client.restore_table(TABLE, source.number, None);
+        restore.await.unwrap();
+        cluster.run_cleanup().await;
+        cluster.simulation.sleep(MINUTE * 16).await;
+        cluster.run_cleanup().await;
+
+        let (_, reader) = cluster.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Strong, MINUTE);
+        let (lease, paths) = (lease.await.unwrap(), cluster.list_paths());
+        assert_eq!(lease.manifest().count_live_rows(), 10);
+        for file in lease.manifest().iterate_files() {
+            assert!(paths.iter().any(|path| **path == *file.path));
+        }
+    });
+}
