@@ -212,3 +212,27 @@ fn recovery_with_a_high_latency_is_noticed_before_the_lost_polls_time_out() {
         assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
     });
 }
+
+#[test]
+#[should_panic(expected = "A39")]
+fn node_with_hundreds_of_idle_tables_notices_a_slow_recovery() {
+    static IS_STALE: AtomicBool = AtomicBool::new(false);
+    run_scenario(async |cluster| {
+        let (node, reader) = cluster.start_reader();
+        let follow_table = |index| reader.follow_table(&format!("table-{index}"));
+        let _followers: Vec<_> = (0..300).map(follow_table).collect();
+        cluster.simulation.sleep(SECOND * 2).await;
+        let _follower = reader.follow_table(TABLE);
+        cluster.simulation.sleep(SECOND * 20).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        objects.add_persistent_rule(Fault::Delay(SECOND * 2), move |it| it.node == id);
+        node.set_store_reachable(false);
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(SECOND * 15).await;
+        node.set_store_reachable(true);
+        cluster.simulation.sleep(SECOND * 40).await;
+        let number = resolve_number(&reader, ReadTarget::Bounded).await;
+        IS_STALE.fetch_or(number != 2, Relaxed);
+    });
+    assert!(!IS_STALE.load(Relaxed), "A39: the old version was served");
+}
