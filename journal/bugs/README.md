@@ -99,7 +99,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A36 | Low recall under `dot` near small topics | Open | [1](a36-small-topics-under-dot.md) |
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
 | A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
-| A39 | A lost poll of an idle table lets an answer be a minute stale | Open | [1](a39-lost-poll-of-an-idle-table.md) |
+| A39 | A lost poll of an idle table lets an answer be a minute stale | Partly fixed | [1](a39-lost-poll-of-an-idle-table.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -183,8 +183,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P24 | An update that is keyed by the pandas index is refused | Fixed | [1](p24-update-keyed-by-the-pandas-index.md) |
 | P25 | A time below a null struct is refused | Fixed | [1](p25-time-below-a-null-struct.md) |
 | P26 | A `memoryview` is refused as a query vector | Fixed | [1](p26-memoryview-as-query-vector.md) |
-| P27 | A whole restore accepts a damaged refine file | Open | [1](p27-whole-restore-of-damaged-refine-file.md) |
-| P28 | A restore accepts a damaged chunk that is cached | Open | [1](p28-restore-of-a-cached-damaged-chunk.md) |
+| P27 | A whole restore accepts a damaged refine file | Fixed | [1](p27-whole-restore-of-damaged-refine-file.md) |
+| P28 | A restore accepts a damaged chunk that is cached | Fixed | [1](p28-restore-of-a-cached-damaged-chunk.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -14,4 +14,6 @@ Found by an independent test by a model.
 
 **Tests.** In the table's simulation, each failed without the fix: `lost_poll_of_an_idle_table_does_not_excuse_the_time_before_it`, `outage_of_an_idle_table_does_not_excuse_the_time_after_it`, `recovery_with_a_high_latency_is_noticed_before_the_lost_polls_time_out`.
 
-**Cost.** While the store is silent, or its reads take over 1 s, each idle table sends one read a second, and runs up to four polls instead of two. Once a node runs 512 polls, a further idle table keeps two, to protect the file descriptors. By the code, such a table notices a recovery with a latency of over 1 s only when its oldest poll times out, after 60 s.
+**Cost.** While the store is silent, or its reads take over 1 s, each idle table sends one read a second, and runs up to four polls instead of two. Once a node runs 512 polls, a further idle table keeps two, to protect the file descriptors.
+
+**Left.** Such a table notices a recovery with a latency of over 1 s only when its oldest poll times out, after 60 s. Expected to fail: `node_with_hundreds_of_idle_tables_notices_a_slow_recovery`.
