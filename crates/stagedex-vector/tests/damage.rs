@@ -3,8 +3,13 @@
 mod common;
 
 use common::damage::{HEADER_LENGTH, PROJECTED_POSITION, create_samples, read_sample};
+use common::format_1;
+use common::search::TestContext;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stagedex_core::{FileRef, FileSource};
+use stagedex_index::IndexType;
+use stagedex_vector::{RowPositions, VectorIndex};
 
 const MUTATION_COUNT: usize = 1000;
 /// A projection needs thousands of rows, so each search of that index is slow.
@@ -34,6 +39,29 @@ fn damaged_segment_never_panics() {
 #[ignore = "slow; run by `make test-large`"]
 fn large_mutation_count_of_a_projected_segment_never_panics() {
     check_mutations(MUTATION_COUNT);
+}
+
+#[test]
+fn damaged_offset_does_not_size_the_row_positions() {
+    let [_, (index, _), _] = format_1::open_indexes();
+    let (mut segment, mut addresses) = (index.segment.clone(), Vec::new());
+    VectorIndex
+        .visit_rows(&segment, &*index.files, &mut |rows| {
+            addresses.extend_from_slice(rows)
+        })
+        .unwrap();
+    let address = addresses.iter().max().unwrap().0.to_le_bytes();
+    let file = segment.files.last_mut().unwrap();
+    let mut content = index.files.read_file(file).unwrap().to_vec();
+    let start = content.windows(8).position(|it| it == address).unwrap();
+    // This adds 2^27 to the row's offset.
+    content[start + 3] = 8;
+    *file = FileRef {
+        format_version: 1,
+        ..index.files.insert("damaged-partition-0", &[content.into()])
+    };
+    let positions = RowPositions::create(&segment, &TestContext::new(index.files.clone()));
+    assert_eq!(positions.unwrap().heap_bytes(), 0);
 }
 
 fn check_mutations(projected_mutation_count: usize) {

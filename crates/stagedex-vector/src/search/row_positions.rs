@@ -15,13 +15,16 @@ use crate::directory::{DIRECTORY_FILE_INDEX, Directory, SegmentMetadata};
 
 /// The position of a row that the segment omits.
 const NO_POSITION: u32 = u32::MAX;
+/// A segment gets no positions if its offsets exceed both limits, as damaged addresses do.
+const MAX_OFFSET_COUNT: u64 = 1 << 26;
+const MAX_OFFSETS_PER_ROW: u64 = 1024;
 
 /// A position counts the rows of all lists in the order of the directory.
 #[derive(Default)]
 pub struct RowPositions {
     /// The position of each row, by its fragment's ordinal and then by offset.
     fragments: HashMap<u32, Vec<u32>>,
-    /// The first position of each list. It is empty if the positions do not fit a `u32`.
+    /// The first position of each list. It is empty if the segment gets no positions.
     list_starts: Vec<u32>,
 }
 
@@ -67,6 +70,10 @@ impl RowPositions {
                 let row_count = row_counts.entry(address.fragment_id()).or_default();
                 *row_count = (address.offset() as usize + 1).max(*row_count);
             }
+        }
+        let offset_count: u64 = row_counts.values().map(|&count| count as u64).sum();
+        if offset_count > MAX_OFFSET_COUNT.max(MAX_OFFSETS_PER_ROW * opened.directory.row_count) {
+            return Ok(Self::default());
         }
         let create_entry = |(ordinal, row_count)| (ordinal, vec![NO_POSITION; row_count]);
         let mut fragments: HashMap<_, _> = row_counts.into_iter().map(create_entry).collect();
