@@ -19,6 +19,8 @@ const MIN_USUAL_DISTANCE_RATIO: f32 = 0.25;
 const MAX_USUAL_DISTANCE_RATIO: f32 = 1.5;
 /// Two unrelated rows of one partition are this many times as far from each other as from its centroid.
 const MAX_USUAL_HIT_RATIO: f32 = 2.0;
+/// Under dot, a query whose products are below this fraction of the held-out rows' is unlike them.
+const MIN_USUAL_PRODUCT_RATIO: f32 = 0.5;
 /// The partitions of a dense region still follow its rows, so its drift is limited.
 const MAX_DENSE_RATIO: f32 = 3.0;
 
@@ -135,6 +137,19 @@ impl Calibration {
         self.centroid_distance > 0.0
             && (centroid_distance > MAX_USUAL_DISTANCE_RATIO * self.centroid_distance
                 || hit_distance > max_hit_distance)
+    }
+
+    /// Like [`Self::is_remote`], for distances that are negated inner products.
+    pub(crate) fn is_remote_under_dot(
+        &self,
+        centroid_distance: f32,
+        hit_distance: f32,
+        usual_hit_distance: f32,
+    ) -> bool {
+        let is_small =
+            |distance, usual: f32| usual < 0.0 && distance > MIN_USUAL_PRODUCT_RATIO * usual;
+        is_small(centroid_distance, self.centroid_distance)
+            || is_small(hit_distance, usual_hit_distance)
     }
 
     pub(crate) fn create_exhaustive(target_recall: f32) -> Self {

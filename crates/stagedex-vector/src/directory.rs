@@ -235,6 +235,9 @@ pub struct QueryStatistics {
     pub hit_distance: f32,
     /// Whether the codes did not decide the hits of several searches.
     pub has_undecided_queries: bool,
+    /// The median error of the projected distance of a hit whose tail is aligned with the query's, or
+    /// zero if such hits are rare.
+    pub tail_error: f32,
 }
 
 #[derive(Serialize)]

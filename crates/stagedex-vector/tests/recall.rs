@@ -356,3 +356,41 @@ fn generate_isotropic_vectors(row_count: usize, dimension: usize, seed: u64) -> 
     let draw_row = |_| (0..dimension).map(|_| draw_normal(&mut random)).collect();
     (0..row_count).map(draw_row).collect()
 }
+
+#[test]
+fn dot_finds_small_topics_outside_the_subspace_of_the_clusters() {
+    for (dimension, topic_count, topic_size) in [(128, 300, 5), (384, 30, 10)] {
+        let topic_row_count = QUERY_COUNT + topic_count * topic_size;
+        let topics = generate_isotropic_vectors(topic_count, dimension, 1);
+        let centers = generate_isotropic_vectors(200, 16, 2);
+        let noise = generate_isotropic_vectors(topic_row_count + 20_000, dimension, 3);
+        let vectors = map_values(noise, |row, column, noise| {
+            if row < topic_row_count {
+                0.4 * (topics[row % topic_count][column] + 0.4 * noise)
+            } else if column < 16 {
+                (centers[row % 200][column] + 0.5 * noise) * (dimension as f32 / 16.0).sqrt()
+            } else {
+                0.05 * noise
+            }
+        });
+        check_recall(vectors, BuildOptions::new(Metric::Dot));
+    }
+}
+
+/// With the smaller offset, the estimates of most queries reject all rows of their family.
+#[test]
+fn small_families_with_a_dense_offset_keep_recall() {
+    for (metric, dimension, offset_norm) in [
+        (Metric::L2, 768, 1.4),
+        (Metric::Cosine, 384, 1.8),
+        (Metric::Dot, 384, 1.8),
+    ] {
+        let offsets = generate_isotropic_vectors(10_000, dimension, 1);
+        let features = generate_isotropic_vectors(60_000, dimension, 2);
+        let vectors = map_values(features, |row, column, feature| {
+            offsets[row % 10_000][column] * offset_norm / (dimension as f32).sqrt()
+                + f32::from(column < 128) * feature / (column as f32 + 1.0).sqrt()
+        });
+        check_recall(vectors, BuildOptions::new(metric));
+    }
+}

@@ -133,7 +133,6 @@ def test_row_is_returned_once_if_another_query_caches_the_positions_of_its_segme
             assert len(set(keys)) == 10, keys
 
 
-@mark_known_issue("A35: the sample of a build does not show the loss of a projection")
 def test_small_dense_families_reach_the_target_recall(node):
     random, row_count, dimension = np.random.default_rng(0), 100_000, 384
     families = random.standard_normal((row_count // 10, dimension), "f4") * 1.8 / dimension**0.5
@@ -144,7 +143,6 @@ def test_small_dense_families_reach_the_target_recall(node):
     assert measure_recall(table, vectors, queries) >= 0.94
 
 
-@mark_known_issue("A36: under dot, probing does not detect a query far from all centroids")
 def test_small_topics_reach_the_target_recall_under_dot(node):
     random, dimension, rank = np.random.default_rng(2), 384, 24
     basis = random.normal(size=(rank, dimension)) / rank**0.5

@@ -9,10 +9,13 @@ use crate::directory::QueryStatistics;
 use crate::model::VectorModel;
 use crate::search::{
     PreparedQuery, SurveyedRow, ValueEstimate, is_order_uncertain, is_small_product_imprecise,
+    measure_tail_error,
 };
 
 /// If fewer queries need the original vectors, those are not worth their room in a node's cache.
 const MIN_UNDECIDED_FRACTION: f32 = 0.01;
+/// A survey finds only some of the hits with aligned tails, so a few queries stand for many.
+const MIN_ALIGNED_FRACTION: f32 = 0.02;
 
 pub fn measure_queries(
     step: Step<'_>,
@@ -24,12 +27,15 @@ pub fn measure_queries(
         _ => Vec::new(),
     };
     let (mut hit_distances, mut undecided_count) = (Vec::new(), 0);
+    let mut tail_errors = Vec::new();
     for (index, query) in queries.iter().enumerate() {
         let get_estimate = |row: &SurveyedRow| ValueEstimate {
             value: row.distance.value.into(),
             deviation: row.distance.deviation.into(),
         };
-        let mut rows: Vec<_> = query.merge_shards().rows.iter().map(get_estimate).collect();
+        let survey = query.merge_shards();
+        tail_errors.extend(find_tail_error(&survey.rows));
+        let mut rows: Vec<_> = survey.rows.iter().map(get_estimate).collect();
         rows.sort_by(|a, b| a.value.total_cmp(&b.value));
         hit_distances.extend(rows.get(CALIBRATED_LIMIT - 1).map(|row| row.value as f32));
         let mut hits = rows.iter().take(CALIBRATED_LIMIT);
@@ -45,6 +51,8 @@ pub fn measure_queries(
             u32::from(has_imprecise_hit || is_order_uncertain(&rows, CALIBRATED_LIMIT));
     }
     hit_distances.sort_by(f32::total_cmp);
+    tail_errors.sort_by(f32::total_cmp);
+    let is_aligned = tail_errors.len() as f32 > MIN_ALIGNED_FRACTION * queries.len() as f32;
     Ok(QueryStatistics {
         hit_distance: hit_distances
             .get(hit_distances.len() / 2)
@@ -52,5 +60,19 @@ pub fn measure_queries(
             .unwrap_or(0.0),
         has_undecided_queries: undecided_count as f32
             > MIN_UNDECIDED_FRACTION * queries.len() as f32,
+        tail_error: if is_aligned {
+            tail_errors[tail_errors.len() / 2]
+        } else {
+            0.0
+        },
     })
+}
+
+/// Returns the largest error from an aligned tail. `rows` are in order of their rescored distances.
+fn find_tail_error(rows: &[SurveyedRow]) -> Option<f32> {
+    let bound = rows.get(CALIBRATED_LIMIT - 1)?.rescored.add_deviations(1.0);
+    let errors = rows
+        .iter()
+        .map(|row| measure_tail_error(row.rescored, row.distance, bound));
+    errors.filter(|&error| error > 0.0).reduce(f32::max)
 }

@@ -78,6 +78,9 @@ fn create_shared_metadata(step: Step<'_>, report: &Report) -> Result<SegmentMeta
     });
     let statistics = measure_queries(step, &model, &report.queries)?;
     metadata.query_statistics.has_undecided_queries |= statistics.has_undecided_queries;
+    metadata.query_statistics.tail_error = statistics
+        .tail_error
+        .max(metadata.query_statistics.tail_error);
     if let Some(calibration) = calibrate_segment(step, &model, report)? {
         metadata.calibration = calibration;
         metadata.query_statistics.hit_distance = statistics.hit_distance;

@@ -71,6 +71,8 @@ const DENSE_BOUND_DEVIATION_COUNT: f32 = 3.0;
 /// What the projection drops of a query and a row of one cluster is aligned, which makes the row's
 /// estimate too far. Calibration misses that if all neighbors of its queries have the same bias.
 const MIN_PROJECTED_SCAN_DEVIATIONS: f32 = 2.3;
+/// The share of the error from aligned tails that a bound adds. The deviations cover the rest.
+const TAIL_SLACK_SHARE: f32 = 0.6;
 /// The centroids say less about the neighbors of a drifted query, so its probing widens.
 const SCORE_PER_DRIFT: f32 = 2.0;
 /// The neighbors of a remote query are at the edges of many clusters. A few outliers in its first
@@ -113,6 +115,10 @@ pub fn search_group(
     for segment in segments {
         ranking.add_unbounded_lists(query, segment)?;
     }
+    let tail_errors = segments
+        .iter()
+        .map(|it| it.metadata.query_statistics.tail_error);
+    let usual_tail_error = tail_errors.fold(0.0, f32::max);
     let create_search = |ranking: &Ranking<'_>, is_dense| GroupSearch {
         request,
         query,
@@ -123,7 +129,7 @@ pub fn search_group(
         route,
         positions: OnceCell::new(),
         is_dense,
-        scanner: create_scanner(request, query, ranking, context),
+        scanner: create_scanner(request, query, usual_tail_error, ranking, context),
     };
     let mut search = create_search(ranking, false);
     // The cost of probing depends on how far the filter's rows are, which only probing shows.
@@ -131,14 +137,18 @@ pub fn search_group(
     let is_listed = search.scan_rows(is_listed, ranking)?;
     let has_dense_hits = search.has_dense_hits();
     let mut rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
-    if has_dense_hits || rows.is_bound_uncertain(ranking.limit) {
+    let is_dense = has_dense_hits || rows.is_bound_uncertain(ranking.limit);
+    if is_dense || TAIL_SLACK_SHARE * rows.tail_error > usual_tail_error {
         ranking.statistics += search.scanner.statistics;
         // `ranking` already has the listed rows of a segment that had no positions in the first pass.
         search = GroupSearch {
             positions: search.positions,
-            ..create_search(ranking, true)
+            ..create_search(ranking, is_dense)
         };
-        search.scanner.pool.bound_deviation_count = DENSE_BOUND_DEVIATION_COUNT;
+        if is_dense {
+            search.scanner.pool.bound_deviation_count = DENSE_BOUND_DEVIATION_COUNT;
+        }
+        search.scanner.pool.slack = TAIL_SLACK_SHARE * rows.tail_error.max(usual_tail_error);
         search.scan_rows(is_listed, ranking)?;
         rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
     }
@@ -155,7 +165,8 @@ pub fn search_hit_partitions(
 ) -> Result<()> {
     for (segment, lists) in ranking.list_skipped_lists(segments) {
         let query = &PreparedQuery::new(&segment.model, &request.vector);
-        let mut scanner = create_scanner(request, query, ranking, context);
+        let tail_error = segment.metadata.query_statistics.tail_error;
+        let mut scanner = create_scanner(request, query, tail_error, ranking, context);
         scanner.set_thresholds(&Thresholds::EXHAUSTIVE);
         for list in lists.into_iter().filter(|list| !query.is_unbounded(list)) {
             let index = scanner.open_list(segment.get_file(list.file)?, list, 1.0, None);
@@ -174,12 +185,14 @@ pub fn search_hit_partitions(
 fn create_scanner<'a>(
     request: &VectorQuery,
     query: &'a PreparedQuery<'a>,
+    tail_error: f32,
     ranking: &Ranking<'_>,
     context: &'a dyn SearchContext,
 ) -> Scanner<'a> {
     let bound = query.convert_to_bound(ranking.bound);
     let mut scanner = Scanner::new(query, ranking.limit, bound, context);
     scanner.is_repeatable = request.is_repeatable;
+    scanner.pool.slack = TAIL_SLACK_SHARE * tail_error;
     scanner
 }
 
@@ -381,6 +394,12 @@ impl GroupSearch<'_, '_> {
                     break;
                 }
                 is_remote = true;
+                if self.query.is_dot {
+                    let bound = self.scanner.pool.bound;
+                    router.route_parallel_rows(bound, MIN_REMOTE_PARTITION_COUNT, &mut lists);
+                    self.open_lists(&lists, None)?;
+                    lists.clear();
+                }
             }
             let earlier_counts = self.scanner.bounded_counts;
             self.scanner.scan_queued_rows()?;
@@ -402,6 +421,10 @@ impl GroupSearch<'_, '_> {
             {
                 rules[1].hit_distance = f32::INFINITY;
             }
+            // Nor do their products with a remote query show a row that is parallel to it.
+            if is_remote && self.query.is_dot {
+                rules[1].hit_distance = f32::INFINITY;
+            }
             probed_sublist_count += sublist_count;
             partition_count = (ROUND_GROWTH * partition_count).min(MAX_ROUND_PARTITION_COUNT);
         }
@@ -415,7 +438,12 @@ impl GroupSearch<'_, '_> {
         let metadata = &self.segments[0].metadata;
         let usual_distance = metadata.query_statistics.hit_distance;
         let nearest_distance = router.get_nearest_distance();
-        nearest_distance.is_some_and(|it| metadata.calibration.is_remote(it, bound, usual_distance))
+        let calibration = &metadata.calibration;
+        if self.query.is_dot {
+            calibration.is_remote_under_dot(nearest_distance, bound, usual_distance)
+        } else {
+            calibration.is_remote(nearest_distance, bound, usual_distance)
+        }
     }
 
     fn estimate_elapsed_nanoseconds(&self) -> f64 {
@@ -482,14 +510,16 @@ impl GroupSearch<'_, '_> {
     fn create_rules(
         &mut self,
         sublists: &SublistQueue,
-        nearest_distance: Option<f32>,
+        nearest_distance: f32,
         is_remote: bool,
     ) -> [ProbeRule; 2] {
         let (hit_count, mut thresholds) = self.choose_thresholds();
         let calibration = &self.segments[0].metadata.calibration;
-        let drift = nearest_distance.map_or(0.0, |it| {
-            calibration.measure_drift(it, self.scanner.pool.bound)
-        });
+        let drift = if self.query.is_dot {
+            0.0
+        } else {
+            calibration.measure_drift(nearest_distance, self.scanner.pool.bound)
+        };
         let narrowing = self.compute_filter_narrowing() - SCORE_PER_DRIFT * drift;
         thresholds.partition_score -= narrowing;
         thresholds.sublist_score -= narrowing;
@@ -498,7 +528,10 @@ impl GroupSearch<'_, '_> {
         }
         self.set_thresholds(thresholds);
         let Scanner { pool, lists, .. } = &mut self.scanner;
+        let slack = pool.slack;
         let (is_dot, (hits, bound)) = (self.query.is_dot, pool.select_first_hits(hit_count));
+        // Rows are assigned to clusters by their projections, which are up to `slack` farther.
+        let bound = bound + slack;
         let remote_factor = f32::from(is_remote);
         let hits = hits.iter();
         let get_list = |hit: &Neighbor| &lists[hit.candidate.list as usize];

@@ -46,6 +46,7 @@ pub use uncertainty::{RepeatOptions, ShardEstimates};
 pub(crate) use open_segment::OpenFile;
 pub(crate) use prepared_query::{Estimate, PreparedQuery};
 pub(crate) use probe_rule::{Cluster, MARGIN_WEIGHT, ProbeRule, compute_excess, compute_score};
+pub(crate) use refine::measure_tail_error;
 pub(crate) use survey::{ListSize, Survey, SurveyedRow, Surveyor};
 pub(crate) use uncertainty::{ValueEstimate, is_order_uncertain};
 

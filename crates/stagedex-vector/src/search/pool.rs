@@ -28,6 +28,8 @@ pub struct Pool {
     pub deviation_count: f32,
     /// The standard deviations that the bound adds to the distance of the last hit.
     pub bound_deviation_count: f32,
+    /// How much nearer than its estimates any row may be, beyond their deviations.
+    pub slack: f32,
     /// The most rows that are kept.
     pub max_row_count: usize,
     /// The smallest distance that a row which was dropped because of that may have.
@@ -49,6 +51,7 @@ impl Pool {
             limit,
             deviation_count: CROWDING_DEVIATION_COUNT,
             bound_deviation_count: 1.0,
+            slack: 0.0,
             max_row_count: 2 * limit + MAX_EXTRA_ROW_COUNT,
             min_dropped_distance: f32::INFINITY,
             neighbors: Vec::new(),
@@ -61,7 +64,7 @@ impl Pool {
 
     #[inline]
     pub fn admits(&self, neighbor: &Neighbor) -> bool {
-        neighbor.distance.add_deviations(-self.deviation_count) <= self.bound
+        neighbor.distance.add_deviations(-self.deviation_count) <= self.bound + self.slack
     }
 
     pub fn push(&mut self, neighbor: Neighbor) {
@@ -97,11 +100,11 @@ impl Pool {
     pub fn get_scan_bound(&mut self) -> f32 {
         while let Some(item) = self.overestimates.peek() {
             if f32::from_bits(item.id()) <= self.bound {
-                return item.priority().max(self.bound);
+                return item.priority().max(self.bound + self.slack);
             }
             self.overestimates.pop();
         }
-        self.bound
+        self.bound + self.slack
     }
 
     /// Returns the nearest `limit` rows, in no particular order.

@@ -259,6 +259,13 @@ impl Frontier {
         });
     }
 
+    /// Counts the clusters with the ascending `ids` as probed, from the next round on.
+    pub fn mark_probed(&mut self, ids: &[u32]) {
+        for pending in &mut self.wide_clusters {
+            pending.is_probed |= ids.binary_search(&pending.id).is_ok();
+        }
+    }
+
     pub fn start_round(&mut self, rule: &ProbeRule) {
         self.safe_rank = -1.0;
         self.max_score = rule.threshold + rule.compute_widening(self.nearest_distance);

@@ -3,6 +3,7 @@
 use stagedex_core::{Result, RowAddress};
 
 use super::pool::{Neighbor, Pool};
+use super::prepared_query::Estimate;
 use super::request::SearchScope;
 use super::scanner::Scanner;
 use crate::refine_file::{RefineCode, create_refine_request, find_refine_file};
@@ -12,6 +13,8 @@ use crate::simd::prefetch_unaligned;
 const MAX_READ_BYTES: usize = 2 << 20;
 /// With more rows within their errors of the hits, the lowest estimates are mostly error.
 const MAX_NEIGHBORS_PER_HIT: usize = 4;
+/// Independent tails make one estimate in three million too far by this many deviations.
+const ALIGNED_DEVIATION_COUNT: f32 = 5.0;
 
 /// The result of a scan, with the most precise distances that codes give.
 pub struct RefinedRows {
@@ -22,6 +25,8 @@ pub struct RefinedRows {
     pub bound: f32,
     /// The bound according to the refine codes, if enough rows have them.
     refined_bound: Option<f32>,
+    /// The largest result of [`measure_tail_error`].
+    pub tail_error: f32,
 }
 
 impl RefinedRows {
@@ -43,6 +48,7 @@ pub fn refine_neighbors(scanner: &mut Scanner<'_>, scope: &SearchScope<'_>) -> R
             missing_rows: Vec::new(),
             bound,
             refined_bound: None,
+            tail_error: 0.0,
         });
     }
     let (mut neighbors, mut requests, mut missing_rows) = (Vec::new(), Vec::new(), Vec::new());
@@ -67,6 +73,7 @@ pub fn refine_neighbors(scanner: &mut Scanner<'_>, scope: &SearchScope<'_>) -> R
     scanner.statistics.refined_row_count += neighbors.len() as u64;
     scanner.statistics.scanned_bytes += (neighbors.len() * query.vector.len()) as u64;
     let mut pool = Pool::new(scanner.pool.limit, f32::INFINITY);
+    let mut tail_error = 0.0f32;
     let batch_length = MAX_READ_BYTES / query.vector.len();
     for (neighbors, requests) in neighbors
         .chunks(batch_length)
@@ -83,6 +90,7 @@ pub fn refine_neighbors(scanner: &mut Scanner<'_>, scope: &SearchScope<'_>) -> R
             if let Some(code) = RefineCode::decode(record, &model.header.transform) {
                 let distance = model.compute_refined_distance(&query.vector, code);
                 let distance = query.finish_distance(distance, code.squared_error, None);
+                tail_error = tail_error.max(measure_tail_error(neighbor.distance, distance, bound));
                 pool.push(Neighbor {
                     distance,
                     ..neighbor
@@ -95,5 +103,19 @@ pub fn refine_neighbors(scanner: &mut Scanner<'_>, scope: &SearchScope<'_>) -> R
         missing_rows,
         bound,
         refined_bound: Some(pool.bound).filter(|it| it.is_finite()),
+        tail_error,
     })
+}
+
+/// Returns by how much `projected` exceeds `refined` if the row is within `bound` mainly because its
+/// tail is aligned with the query's, and otherwise zero. The estimates may have rejected more such
+/// rows. A near-duplicate of the query has an aligned tail too, but is near in the projection.
+pub fn measure_tail_error(projected: Estimate, refined: Estimate, bound: f32) -> f32 {
+    let error = projected.value - refined.value;
+    let is_aligned = error > ALIGNED_DEVIATION_COUNT * projected.deviation.hypot(refined.deviation);
+    if is_aligned && error > bound - projected.value {
+        error
+    } else {
+        0.0
+    }
 }

@@ -6,7 +6,7 @@
 use super::centroid_queue::MAX_RELATIVE_ERROR;
 use super::partition_order::{PartitionOrder, RankedPartition};
 use super::prepared_query::PreparedQuery;
-use super::probe_rule::{Cluster, Frontier, ProbeRule};
+use super::probe_rule::{Cluster, Frontier, ProbeRule, RADIUS_MARGIN};
 use super::route::Route;
 use crate::calibration::SearchParameters;
 use crate::directory::Directory;
@@ -38,6 +38,8 @@ pub struct Router<'a> {
     pending: Option<RankedPartition>,
     /// It holds clusters only under dot. Their identifiers count the lists of all directories.
     frontier: Frontier,
+    /// The identifiers that `frontier` has admitted.
+    probed_ids: Vec<u32>,
 }
 
 impl<'a> Router<'a> {
@@ -57,6 +59,7 @@ impl<'a> Router<'a> {
             taken_count: 0,
             pending: None,
             frontier: Frontier::default(),
+            probed_ids: Vec::new(),
         };
         if query.is_dot {
             router.push_all_lists();
@@ -79,6 +82,7 @@ impl<'a> Router<'a> {
                 let Some(id) = self.frontier.pop_admitted(rule) else {
                     break;
                 };
+                self.probed_ids.push(id);
                 lists.push(self.locate_list(id));
             } else {
                 self.pending = self.pending.or_else(|| self.take_partition());
@@ -93,9 +97,45 @@ impl<'a> Router<'a> {
         lists.len() > list_count
     }
 
-    /// Returns the distance of the nearest centroid so far, or `None` under dot.
-    pub fn get_nearest_distance(&self) -> Option<f32> {
-        (!self.query.is_dot).then_some(self.frontier.nearest_distance)
+    /// Under dot, appends to `lists` those whose radius reaches a multiple of the query within
+    /// `bound`, up to a weight of `max_count`. A row that is nearly parallel to the query is in such a
+    /// list, whatever the list's margin is. A search may call this once.
+    pub fn route_parallel_rows(&mut self, bound: f32, max_count: f32, lists: &mut Vec<RoutedList>) {
+        let (model, origin) = (self.query.model, &self.query.model.refine_origin);
+        let origin_product = model.kernels.compute_dot(&self.query.vector, origin);
+        let (mut reaching, mut id) = (Vec::new(), 0);
+        self.probed_ids.sort_unstable();
+        visit_wide_lists(
+            self.query,
+            &self.directories,
+            |partition, cluster, weight| {
+                let squared_distance = model.compute_centroid_distance(origin, partition as usize)
+                    - (cluster.distance + origin_product).powi(2)
+                    + (cluster.distance - bound).max(0.0).powi(2);
+                let ratio = squared_distance / (RADIUS_MARGIN * cluster.radius).powi(2);
+                if ratio <= 1.0 && self.probed_ids.binary_search(&id).is_err() {
+                    reaching.push((ratio, id, weight));
+                }
+                id += 1;
+            },
+        );
+        reaching.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (mut ids, mut total_weight) = (Vec::new(), 0.0);
+        for (_, id, weight) in reaching {
+            if total_weight >= max_count {
+                break;
+            }
+            total_weight += weight;
+            ids.push(id);
+        }
+        ids.sort_unstable();
+        self.frontier.mark_probed(&ids);
+        lists.extend(ids.into_iter().map(|id| self.locate_list(id)));
+    }
+
+    /// Returns the distance of the nearest centroid so far.
+    pub fn get_nearest_distance(&self) -> f32 {
+        self.frontier.nearest_distance
     }
 
     /// Returns the size of the centroids that this search compared with the query.
@@ -150,7 +190,8 @@ impl<'a> Router<'a> {
 
     fn push_all_lists(&mut self) {
         let mut id = 0;
-        visit_wide_lists(self.query, &self.directories, |cluster, weight| {
+        visit_wide_lists(self.query, &self.directories, |_, cluster, weight| {
+            self.frontier.nearest_distance = self.frontier.nearest_distance.min(cluster.distance);
             self.frontier.push_wide_cluster(cluster, weight, id);
             id += 1;
         });
@@ -171,12 +212,12 @@ impl<'a> Router<'a> {
     }
 }
 
-/// Passes each list to `visit` as a cluster under dot, with its weight in ranks. A short list counts
-/// little, so that the many lists of outliers do not use up the ranks.
+/// Passes each list to `visit` as a cluster under dot, with its partition and its weight in ranks. A
+/// short list counts little, so that the many lists of outliers do not use up the ranks.
 fn visit_wide_lists(
     query: &PreparedQuery<'_>,
     directories: &[&Directory],
-    mut visit: impl FnMut(Cluster, f32),
+    mut visit: impl FnMut(u32, Cluster, f32),
 ) {
     let (model, mut scratch) = (query.model, DistanceScratch::default());
     let mut estimates = Vec::with_capacity(model.partition_count());
@@ -203,6 +244,10 @@ fn visit_wide_lists(
             radius: list.max_radius,
         };
         let unit_row_count = mean_row_count.max(partition_row_counts[list.partition as usize]);
-        visit(cluster, list.row_count as f32 / unit_row_count);
+        visit(
+            list.partition,
+            cluster,
+            list.row_count as f32 / unit_row_count,
+        );
     }
 }
