@@ -10,6 +10,7 @@ Found by an independent test by a model. The build before [the fix for sparse ve
 
 - If over 2% of the held-out rows have such a neighbor among all rows, the build stores the median error. A search adds 0.6 of it to the bounds of probing, scanning and rescoring.
 - A search that finds a far larger error than the stored one runs a second pass with that.
+- The addition is at most a quarter of the bound.
 
 The second pass alone repairs an existing index if most queries find a row of their family. Other indexes need a rebuild.
 
@@ -30,6 +31,8 @@ The second pass alone repairs an existing index if most queries find a row of th
 
 **What failed.** A second pass that does not also widen probing gave only 0.93 to 0.94 in the first three cases. The second pass alone was measured with the whole error. In a later run, 0.6 of it, with slightly wider probing, had the same recall for under half the refine codes.
 
-**Tests.** `small_families_with_a_dense_offset_keep_recall`, `test_small_dense_families_reach_the_target_recall`.
+Without the limit of a quarter, a query among 20,000 short rows beside the families read 20,093 refine codes instead of 31. With it, that query reads 614, and recall among the families is the same (0.973 under `l2`, 0.981 under `dot`). The table was measured without the limit.
+
+**Tests.** `tail_error_of_long_rows_does_not_make_a_query_refine_all_short_rows`, `small_families_with_a_dense_offset_keep_recall`, `test_small_dense_families_reach_the_target_recall`.
 
 **Cost.** In the table, from `measure_index`; the rows under `dot` include [the fix of A36](a36-small-topics-under-dot.md). The bytes a row do not change. The segment's metadata and a build's plan have a new optional field.

@@ -394,3 +394,21 @@ fn small_families_with_a_dense_offset_keep_recall() {
         check_recall(vectors, BuildOptions::new(metric));
     }
 }
+
+#[test]
+fn tail_error_of_long_rows_does_not_make_a_query_refine_all_short_rows() {
+    let (dimension, short_row_count) = (384, 10_000);
+    let offsets = generate_isotropic_vectors(8_000, dimension, 1);
+    let features = generate_isotropic_vectors(short_row_count + 64_000, dimension, 2);
+    let vectors = map_values(features, |row, column, feature| {
+        if row < short_row_count {
+            return 0.2 * feature / (column as f32 + 1.0).powf(0.6);
+        }
+        offsets[row % 8_000][column] * 1.8 / (dimension as f32).sqrt()
+            + f32::from(column < 128) * feature / (column as f32 + 1.0).sqrt()
+    });
+    let query = create_query(&vectors[0], 10);
+    let index = check_recall(vectors, BuildOptions::new(Metric::L2));
+    let row_count = index.search(&query, &AllRows).statistics.refined_row_count;
+    assert!(row_count < 3_000, "the search refined {row_count} rows");
+}

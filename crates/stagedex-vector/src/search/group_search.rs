@@ -12,7 +12,7 @@ use stagedex_index::SearchContext;
 
 use super::cost::{BYTE_NANOSECONDS, estimate_scan_nanoseconds};
 use super::open_segment::{OpenFile, OpenSegment};
-use super::pool::Neighbor;
+use super::pool::{Neighbor, add_slack};
 use super::prepared_query::PreparedQuery;
 use super::probe_rule::{MIN_RANK_RATIO, ProbeRule};
 use super::ranking::Ranking;
@@ -531,7 +531,7 @@ impl GroupSearch<'_, '_> {
         let slack = pool.slack;
         let (is_dot, (hits, bound)) = (self.query.is_dot, pool.select_first_hits(hit_count));
         // Rows are assigned to clusters by their projections, which are up to `slack` farther.
-        let bound = bound + slack;
+        let bound = add_slack(bound, slack);
         let remote_factor = f32::from(is_remote);
         let hits = hits.iter();
         let get_list = |hit: &Neighbor| &lists[hit.candidate.list as usize];

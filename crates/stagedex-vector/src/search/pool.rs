@@ -13,6 +13,8 @@ const MAX_EXTRA_ROW_COUNT: usize = 1 << 18;
 /// Rows within this many standard deviations of the last hit count as crowding it. They are more than
 /// can change places with it, so that their number varies little by chance.
 pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
+/// Limits the slack relative to the bound, because it may have been measured among far longer rows.
+const MAX_SLACK_RATIO: f32 = 0.25;
 
 /// A row that passed the filter.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +47,12 @@ pub struct Pool {
     pub bound: f32,
 }
 
+/// Returns `bound` widened by [`Pool::slack`].
+#[inline]
+pub fn add_slack(bound: f32, slack: f32) -> f32 {
+    bound + slack.min(MAX_SLACK_RATIO * bound.abs())
+}
+
 impl Pool {
     pub fn new(limit: usize, bound: f32) -> Self {
         Self {
@@ -64,7 +72,7 @@ impl Pool {
 
     #[inline]
     pub fn admits(&self, neighbor: &Neighbor) -> bool {
-        neighbor.distance.add_deviations(-self.deviation_count) <= self.bound + self.slack
+        neighbor.distance.add_deviations(-self.deviation_count) <= add_slack(self.bound, self.slack)
     }
 
     pub fn push(&mut self, neighbor: Neighbor) {
@@ -100,11 +108,11 @@ impl Pool {
     pub fn get_scan_bound(&mut self) -> f32 {
         while let Some(item) = self.overestimates.peek() {
             if f32::from_bits(item.id()) <= self.bound {
-                return item.priority().max(self.bound + self.slack);
+                return item.priority().max(add_slack(self.bound, self.slack));
             }
             self.overestimates.pop();
         }
-        self.bound + self.slack
+        add_slack(self.bound, self.slack)
     }
 
     /// Returns the nearest `limit` rows, in no particular order.
