@@ -137,3 +137,42 @@ def test_filtered_dot_query_is_answered_during_a_store_outage(testbed, node, row
         for shop, query in enumerate(queries)
     ]
     assert set(list_outage_statuses(testbed, node, queries)) == {200}
+
+
+def create_shop_rows(vectors):
+    embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), DIMENSION)
+    keys = np.arange(len(vectors))
+    return pa.table({"id": keys, "embedding": embeddings, "shop": keys % (len(keys) // 20)})
+
+
+@pytest.mark.parametrize(
+    ("copy_count", "cache_size"),
+    [
+        (20_000, "256MiB"),
+        pytest.param(24, "256MiB", marks=mark_known_issue("H31: a build misses rare copies")),
+        pytest.param(20_000, "24MiB", marks=mark_known_issue("H31: only the index fits the cache")),
+    ],
+)
+def test_indexed_copies_are_found_during_a_store_outage(testbed, copy_count, cache_size):
+    node = testbed.start_cluster(cache_size=cache_size)
+    vectors = np.random.default_rng(0).standard_normal((100_000, DIMENSION), "f4")
+    vectors[-copy_count:] = np.repeat(vectors[: copy_count // 4], 4, axis=0)
+    node.create_table(create_shop_rows(vectors), VectorIndex("embedding"))
+    options = {"columns": ["id"], "timeout_ms": 10_000}
+    queries = [{"vector": vector.tolist()} | options for vector in vectors[:6]]
+    assert set(list_outage_statuses(testbed, node, queries)) == {200}
+
+
+@pytest.mark.parametrize(
+    "norm", [1, pytest.param(20, marks=mark_known_issue("H46: only the index fits the cache"))]
+)
+def test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage(testbed, norm):
+    node = testbed.start_cluster(cache_size="24MiB")
+    vectors = np.random.default_rng(0).standard_normal((100_006, DIMENSION), "f4")
+    vectors *= norm / np.linalg.norm(vectors, axis=1, keepdims=True)
+    vectors, queries = np.split(vectors, [100_000])
+    indexes = VectorIndex("embedding", metric="dot"), ScalarIndex("shop")
+    node.create_table(create_shop_rows(vectors), *indexes)
+    options = {"columns": ["id"], "filter": "shop = 0", "limit": 20, "timeout_ms": 10_000}
+    queries = [{"vector": query.tolist()} | options for query in queries]
+    assert set(list_outage_statuses(testbed, node, queries)) == {200}

@@ -153,3 +153,29 @@ def test_small_topics_reach_the_target_recall_under_dot(node):
     vectors, queries = np.split(np.vstack([vectors, topic_rows]).astype("f4"), [21_500])
     table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="dot"))
     assert measure_recall(table, vectors, queries, "dot") >= 0.94
+
+
+@mark_known_issue("A4: up to five rows with equal codes tie if the query is far from them")
+def test_rows_with_equal_codes_are_ordered_by_distance(node):
+    row_count, originals = 5000, create_correlated_vectors(5000, 1)
+    vectors = np.vstack([originals, originals + 1e-5 * create_correlated_vectors(row_count, 2)])
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="l2"))
+    for query in create_correlated_vectors(50, 3):
+        keys = list_hits(table, query, 10)
+        distances = ((vectors[keys].astype("f8") - query) ** 2).sum(axis=1)
+        assert (np.diff(distances) > -1e-6 * distances[1:]).all(), (keys, distances)
+
+
+@mark_known_issue("A26: beside larger products, a standard deviation of 3% counts as precise")
+def test_small_product_beside_larger_ones_is_within_five_percent(node):
+    vectors = np.random.default_rng(0).standard_normal((15_500, 64), "f4")
+    vectors, queries = np.split(vectors, [15_000])
+    node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="dot"))
+    errors = []
+    for query in queries:
+        response = node.send_query(vector=query.tolist(), filter="id < 100", limit=100)
+        for row in response.require_success()["rows"]:
+            product = float(vectors[row["id"]] @ query)
+            magnitude = max(abs(product), abs(1 - product))
+            errors.append(abs(row["_distance"] - (1 - product)) / magnitude)
+    assert max(errors) <= 0.05, f"{sum(error > 0.05 for error in errors)} of {len(errors)} hits"
