@@ -88,15 +88,15 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A23 | Low recall for TF-IDF vectors | Fixed | [1](a23-sparse-vectors.md) |
 | A24 | Low recall near a small appended topic | Fixed | [1](a24-small-appended-topics.md) |
 | A25 | A slow store lowers the recall | Fixed | [1](a25-fallback-on-a-slow-store.md) |
-| A26 | Small inner products have a wrong distance or order | Fixed | [1](a26-small-inner-products.md) |
+| A26 | Small inner products have a wrong distance or order | Partly fixed | [1](a26-small-inner-products.md) |
 | A27 | A restored scalar index misfilters a widened column | Fixed | [1](a27-restored-index-with-other-text.md) |
 | A28 | An append across the repair of column ids is misindexed | Fixed | [1](a28-append-across-column-id-repair.md) |
 | A29 | A filtered vector query returns a row twice | Fixed | [1](a29-row-returned-twice.md) |
 | A30 | A frame as a query vector searches for its labels | Fixed | [1](a30-frame-as-query-vector.md) |
 | A31 | A folded phrase misses a row of mixed stems | Partly fixed | [1](a31-phrase-of-mixed-stems.md) |
 | A34 | A Lao phrase loses a symbol at its start or end | Partly fixed | [1](a34-lao-phrase-drops-symbol.md) |
-| A35 | Low recall for dense rows in many small families | Open | [1](a35-small-dense-families.md) |
-| A36 | Low recall under `dot` near small topics | Open | [1](a36-small-topics-under-dot.md) |
+| A35 | Low recall for dense rows in many small families | Fixed | [1](a35-small-dense-families.md) |
+| A36 | Low recall under `dot` near small topics | Fixed | [1](a36-small-topics-under-dot.md) |
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
 | A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
 | A39 | A lost poll of an idle table lets an answer be a minute stale | Partly fixed | [1](a39-lost-poll-of-an-idle-table.md) |
