@@ -11,3 +11,5 @@ Found by the occasional failure of `node_without_its_files_leaves_them_to_other_
 **Cost.** If the only whole replica is lost without a closed connection, queries wait about 0.5 s instead of 30 ms. If it is overloaded, they get 429 instead of reading the store.
 
 **Left.** Nothing moves a shard off a node that is slow but answers.
+
+**Tried and failed.** Further owners for the shards of a node that loads under 256 kB/s for a lease timeout. It was rejected in review and not measured: only the assignment's writer knew which owners were substitutes, so its successor would balance them as ordinary owners, and no simulation covered the movement of shards.

@@ -12,4 +12,12 @@ Found by an independent test by a model.
 
 **Cost.** With a cache that is full of loaded shards, the default working memory allows 298 MiB in Arrow and 448 MiB in JSON.
 
-**Left.** That check is of one query on an idle node. Several oversized responses can overlap: one is read, one is encoded and one is sent. `test_concurrent_oversized_responses_stay_within_the_limit` is expected to fail. A reservation would have to last until the client has read the response.
+## Concurrent responses
+
+**Cause.** That check was of one query on an idle node. Several oversized responses could overlap: one was read, one encoded and one sent.
+
+**Fix.** A result of 1 MiB or more reserves its copies from its first rows until its response is sent. A reservation never waits, so it cannot deadlock with a queue: it aborts the responses of stalled clients, and then fails with 429. Local queries whose tasks must run alone also merge one at a time.
+
+**Tests.** `test_concurrent_oversized_responses_stay_within_the_limit` and `test_oversized_response_holds_its_memory_until_its_client_stalls`.
+
+**Cost.** A large query can get 429 while a slow client reads another large response. Speed was not measured.

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use stagedex_cache::{Cache, CacheStatistics};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_search::{
-    Consistency, OutputFormat, Query, QueryOutput, QueryRequest, Step, VerifyRequest,
-    VerifyResponse,
+    Consistency, OutputFormat, Query, QueryOutput, QueryRequest, ResultReservation, Step,
+    VerifyRequest, VerifyResponse,
 };
 use stagedex_storage::Store;
 use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
@@ -29,6 +29,8 @@ const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const EVICTION_INTERVAL: Duration = Duration::from_mins(5);
 /// What each further thread of a scan may hold.
 const SCAN_THREAD_BYTES: u64 = 16 << 20;
+
+type ReservedOutput = (QueryOutput, Arc<ResultReservation>);
 
 /// Answers queries. Clones share caches and threads.
 #[derive(Clone)]
@@ -83,13 +85,14 @@ impl QueryEngine {
         })))
     }
 
-    /// Runs `request` on one version of `table`. Dropping the future stops the work.
+    /// Runs `request` on one version of `table`. Dropping the future stops the work. Hold the
+    /// reservation until the output is sent.
     pub async fn run_query(
         &self,
         table: &str,
         request: QueryRequest,
         format: OutputFormat,
-    ) -> Result<QueryOutput, QueryError> {
+    ) -> Result<ReservedOutput, QueryError> {
         request.validate()?;
         let environment = self.0.store.environment();
         let (arrival_time, timeout) = (environment.now(), request.get_timeout());
@@ -216,6 +219,11 @@ impl QueryEngine {
         self.0.tier.peers()
     }
 
+    /// See [`stagedex_search::Searcher::set_memory_reclaimer`].
+    pub fn set_memory_reclaimer(&self, reclaim_memory: impl Fn() + Send + Sync + 'static) {
+        self.0.backend.searcher.set_memory_reclaimer(reclaim_memory);
+    }
+
     /// See [`Tier::is_ready`].
     pub fn is_ready(&self) -> bool {
         self.0.tier.is_ready()
@@ -264,7 +272,8 @@ impl QueryEngine {
         &self,
         session: &Session<SearchBackend>,
         query: Query,
-    ) -> Result<QueryOutput> {
+    ) -> Result<ReservedOutput> {
+        let reservation = query.get_reservation();
         let state = Arc::new(Mutex::new((query, Vec::new())));
         let advance_query = |state: &Mutex<(Query, _)>| {
             let (query, results) = &mut *state.lock();
@@ -291,7 +300,7 @@ impl QueryEngine {
                 job.await?
             };
             match step {
-                Step::Done(output) => return Ok(output),
+                Step::Done(output) => return Ok((output, reservation)),
                 Step::Run {
                     task,
                     shard_indexes,
@@ -316,7 +325,7 @@ impl QueryEngine {
 }
 
 /// `result` is `None` after a timeout.
-fn find_failure_cause(result: Option<&Result<QueryOutput>>) -> Option<&'static str> {
+fn find_failure_cause(result: Option<&Result<ReservedOutput>>) -> Option<&'static str> {
     match result {
         Some(Ok(_)) => None,
         Some(Err(error)) if error.kind == ErrorKind::Overloaded => Some("overloaded"),

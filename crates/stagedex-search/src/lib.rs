@@ -34,6 +34,7 @@ pub use describe::{describe_column, describe_manifest, get_indexed_columns};
 pub use output::{OutputFormat, QueryOutput};
 pub use query::{Query, Step};
 pub use resource::{Resource, ResourceKind};
+pub use result_limit::ResultReservation;
 pub use searcher::Searcher;
 pub use snapshot::{Snapshot, get_index_type};
 pub use task::{Job, ShardResult, ShardTask};

@@ -14,7 +14,7 @@ use crate::output::{EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summar
 use crate::plan::Plan;
 use crate::profile::{PlanProfile, QueryProfile, StepProfile};
 use crate::ranking::{Ranking, list_sorted_addresses};
-use crate::result_limit::{ResultLimit, check_column_bytes};
+use crate::result_limit::{ResultReservation, check_column_bytes};
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
 use crate::task::{Operation, ShardOutput, ShardResult, ShardTask};
@@ -36,7 +36,7 @@ pub enum Step {
 
 pub struct Query {
     cache: Cache,
-    result_limit: ResultLimit,
+    reservation: Arc<ResultReservation>,
     snapshot: Arc<Snapshot>,
     request: QueryRequest,
     format: OutputFormat,
@@ -52,7 +52,7 @@ pub struct Query {
 impl Query {
     pub(crate) fn new(
         cache: Cache,
-        result_limit: ResultLimit,
+        reservation: Arc<ResultReservation>,
         snapshot: Arc<Snapshot>,
         request: QueryRequest,
         format: OutputFormat,
@@ -61,7 +61,7 @@ impl Query {
         Self {
             profile: (request.profile == Some(true)).then(|| (Vec::new(), Instant::now())),
             cache,
-            result_limit,
+            reservation,
             snapshot,
             request,
             format,
@@ -70,6 +70,10 @@ impl Query {
             ranking: Ranking::default(),
             hits: None,
         }
+    }
+
+    pub fn get_reservation(&self) -> Arc<ResultReservation> {
+        self.reservation.clone()
     }
 
     /// Returns `vector`, `text`, `phrase`, `hybrid` or `list`.
@@ -172,8 +176,8 @@ impl Query {
     fn create_column_step(&mut self, plan: &Plan, hits: Vec<Hit>) -> Result<Step> {
         let addresses = list_sorted_addresses(self.hits.insert(hits));
         let cost = Cost::for_columns(&self.snapshot, &plan.columns, &addresses)?;
-        self.result_limit
-            .check_memory(self.format, cost.result_bytes)?;
+        self.reservation
+            .reserve_copies(self.format, cost.result_bytes)?;
         let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
         let shard_indexes: BTreeSet<_> = groups
             .filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()))
@@ -190,6 +194,7 @@ impl Query {
             operation,
             format: self.format,
             is_profiled: self.profile.is_some(),
+            reservation: Some(self.get_reservation()),
         };
         Step::Run {
             task,
@@ -201,7 +206,8 @@ impl Query {
     fn finish_query(&mut self, plan: &Plan, hits: &[Hit], parts: &[EncodedRows]) -> Result<Step> {
         check_column_bytes(parts.iter().map(|part| part.column_bytes).sum(), hits.len())?;
         let encoded_bytes = parts.iter().map(|part| part.content.len() as u64).sum();
-        self.result_limit.check_memory(self.format, encoded_bytes)?;
+        self.reservation
+            .reserve_copies(self.format, encoded_bytes)?;
         self.encode_response(&ResponseRows {
             hits,
             value_field: plan.get_value_field(),

@@ -28,6 +28,8 @@ impl Searcher {
         let result_limit = ResultLimit {
             cache: cache.clone(),
             memory_bytes: u64::MAX,
+            reserved_bytes: Arc::default(),
+            reclaim_memory: Arc::default(),
         };
         Self {
             cache,
@@ -35,11 +37,17 @@ impl Searcher {
         }
     }
 
-    /// Refuses a result whose copies fit neither in `memory_bytes` nor in the cache's spare room.
+    /// Refuses results whose copies fit neither in `memory_bytes` nor in the cache's spare room.
     #[must_use]
     pub fn with_result_memory(mut self, memory_bytes: u64) -> Self {
         self.result_limit.memory_bytes = memory_bytes;
         self
+    }
+
+    /// Calls `reclaim_memory` before a result is refused because of others. Only the first call counts.
+    pub fn set_memory_reclaimer(&self, reclaim_memory: impl Fn() + Send + Sync + 'static) {
+        let reclaimer = &self.result_limit.reclaim_memory;
+        reclaimer.get_or_init(|| Box::new(reclaim_memory));
     }
 
     /// Returns all that a warm query of the shard needs, in the order in which to start loading it.
@@ -72,7 +80,7 @@ impl Searcher {
     ) -> Query {
         Query::new(
             self.cache.clone(),
-            self.result_limit.clone(),
+            self.result_limit.create_reservation(),
             snapshot,
             request,
             format,
@@ -89,13 +97,8 @@ impl Searcher {
         job: &Job<'_>,
     ) -> Result<ShardResult> {
         let state = JobState::new(&self.cache, job.cancellation);
-        shard::run_task(
-            snapshot,
-            task,
-            shard_indexes,
-            job,
-            &state,
-            &self.result_limit,
-        )
+        let reservation = task.reservation.clone();
+        let reservation = reservation.unwrap_or_else(|| self.result_limit.create_reservation());
+        shard::run_task(snapshot, task, shard_indexes, job, &state, reservation)
     }
 }

@@ -300,6 +300,9 @@ pub struct Admission {
     /// waiting for the store, so one large result must not block the small ones.
     small_results: Arc<Queue>,
     large_results: Arc<Queue>,
+    /// Of the queries of local shards whose jobs each run alone, only one runs. The task of another
+    /// would start between its task and its merge, and both would hold their results.
+    oversized_results: Arc<Queue>,
 }
 
 impl Admission {
@@ -332,6 +335,7 @@ impl Admission {
             ),
             small_results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 16),
             large_results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 16),
+            oversized_results: create_queue(JobClass::Expensive, slot_count.max(4), 0),
         }
     }
 
@@ -358,9 +362,15 @@ impl Admission {
         table: &Arc<str>,
         task_cost: Cost,
         memory_bytes: u64,
+        is_local: bool,
         deadline: Duration,
     ) -> Result<Option<Permit>> {
-        let queue = if memory_bytes > self.small_results.memory_bytes / 2 {
+        let queue = if is_local {
+            if task_cost.memory_bytes <= self.expensive.memory_bytes {
+                return Ok(None);
+            }
+            &self.oversized_results
+        } else if memory_bytes > self.small_results.memory_bytes / 2 {
             &self.large_results
         } else if self.is_cheap(task_cost) {
             return Ok(None);

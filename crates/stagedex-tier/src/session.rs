@@ -74,7 +74,8 @@ impl<B: Backend> Session<B> {
     }
 
     /// Waits for room for `result_bytes`, if other nodes may send them. Those answer at once, while
-    /// the query's jobs on this node are still queued. Hold the result until the query ends.
+    /// the query's jobs on this node are still queued. A local query waits only if its task must run
+    /// alone. Hold the result until the query ends.
     pub async fn reserve_result_memory(
         &self,
         task_cost: Cost,
@@ -86,10 +87,16 @@ impl<B: Backend> Session<B> {
             iterate_shards(&self.table.name, self.view.shard_count)
                 .all(|shard| status.served_shards.get(&shard) == Some(&ShardState::Loaded))
         };
-        if result_bytes < MIN_RESERVED_RESULT_BYTES || is_local() {
+        if result_bytes < MIN_RESERVED_RESULT_BYTES {
             return Ok(None);
         }
-        let permit = admission.reserve_result_memory(table, task_cost, result_bytes, self.deadline);
+        let permit = admission.reserve_result_memory(
+            table,
+            task_cost,
+            result_bytes,
+            is_local(),
+            self.deadline,
+        );
         permit.await
     }
 

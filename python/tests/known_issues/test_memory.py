@@ -232,13 +232,34 @@ def create_long_rows(testbed, row_count):
         table.add(pa.table({"id": keys, "body": create_strings(10_000, 4200, first_key)}))
 
 
-@mark_known_issue("M10: an oversized response is checked as if the node were idle")
 def test_concurrent_oversized_responses_stay_within_the_limit(testbed, small_node):
     create_long_rows(testbed, 40_000)
     query = {"limit": 32_000, "columns": ["body"], "consistency": "strong"}
-    run_concurrently(
-        lambda _: small_node.send_post("query", query, headers=ACCEPT_ARROW), range(12)
+    statuses = run_concurrently(
+        lambda _: small_node.send_post("query", query, headers=ACCEPT_ARROW).status, range(12)
     )
+    assert_within_memory_limit(small_node)
+    assert 200 in statuses
+
+
+def test_oversized_response_holds_its_memory_until_its_client_stalls(testbed, small_node):
+    create_long_rows(testbed, 50_000)
+    query = {"limit": 45_000, "columns": ["body"], "consistency": "strong", "timeout_ms": 60_000}
+
+    def send_query():
+        with small_node.start_post("query", query) as connection:
+            return connection.getresponse().status
+
+    with small_node.start_post("query", query) as slow_connection:
+        slow_response = slow_connection.getresponse()
+        assert slow_response.status == 200
+        second_query = testbed.start_thread(send_query)
+        while not second_query.done() and slow_response.read1(1 << 16):
+            time.sleep(0.005)
+        assert_within_memory_limit(small_node)
+        assert second_query.result() in (200, 429)
+        time.sleep(2)
+        assert poll_until(lambda: send_query() == 200, HANG_TIMEOUT)
     assert_within_memory_limit(small_node)
 
 

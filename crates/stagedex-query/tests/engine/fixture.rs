@@ -163,7 +163,11 @@ pub async fn run_request(
     table: &str,
     request: QueryRequest,
 ) -> Result<QueryResponse> {
-    match engine.run_query(table, request, OutputFormat::Json).await? {
+    match engine
+        .run_query(table, request, OutputFormat::Json)
+        .await?
+        .0
+    {
         QueryOutput::Json(response) => Ok(response),
         QueryOutput::Arrow(_) => panic!("the output is not JSON"),
     }

@@ -8,7 +8,7 @@ use stagedex_index::{SearchContext, scan_in_parallel};
 
 use super::task_context::{StepCounts, TaskContext};
 use crate::output::{EncodedRows, OutputFormat};
-use crate::result_limit::{ResultLimit, check_column_bytes};
+use crate::result_limit::{ResultReservation, check_column_bytes};
 use crate::snapshot::sum_column_bytes;
 
 /// About this much is read and encoded at once.
@@ -23,7 +23,7 @@ pub(super) fn read_columns(
     columns: &[String],
     addresses: &[RowAddress],
     format: OutputFormat,
-    limit: &ResultLimit,
+    reservation: &ResultReservation,
 ) -> Result<Vec<EncodedRows>> {
     let (step, snapshot) = (context.start_step(), context.snapshot);
     let (mut rows, mut fragments) = (Vec::new(), Vec::new());
@@ -60,7 +60,7 @@ pub(super) fn read_columns(
         )?;
         let part = format.encode_rows(&addresses, columns, arrays)?;
         check_column_bytes(add_bytes(&column_bytes, part.column_bytes), rows.len())?;
-        limit.check_memory(format, add_bytes(&encoded_bytes, part.content.len() as u64))?;
+        reservation.reserve_copies(format, add_bytes(&encoded_bytes, part.content.len() as u64))?;
         Ok(part)
     };
     let estimate = |_: &_| CHUNK_BYTES as f64 * NANOSECONDS_PER_BYTE;

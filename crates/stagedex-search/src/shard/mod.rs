@@ -8,6 +8,8 @@ mod task_context;
 mod text;
 mod vector;
 
+use std::sync::Arc;
+
 use stagedex_core::Result;
 use stagedex_index::SearchContext;
 use stagedex_scalar::Filter;
@@ -20,7 +22,7 @@ use crate::cost::Cost;
 use crate::output::OutputFormat;
 use crate::plan::Plan;
 use crate::ranking::{Candidates, Ranking, RepeatedRequest, list_sorted_addresses};
-use crate::result_limit::ResultLimit;
+use crate::result_limit::ResultReservation;
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -30,23 +32,27 @@ pub(crate) fn run_task(
     shard_indexes: &[u32],
     job: &Job<'_>,
     state: &JobState<'_>,
-    limit: &ResultLimit,
+    reservation: Arc<ResultReservation>,
 ) -> Result<ShardResult> {
     let context = TaskContext::new(snapshot, shard_indexes, job, state, task.is_profiled)?;
     let output = match &task.operation {
         Operation::Search(plan) if context.has_all_shards() => {
-            complete_query(&context, plan, task.format, limit)?
+            complete_query(&context, plan, task.format, &reservation)?
         }
         Operation::Search(plan) => ShardOutput::Candidates(find_candidates(&context, plan, None)?),
         Operation::Repeat(plan, request) => {
             ShardOutput::Candidates(find_candidates(&context, plan, Some(request))?)
         }
         Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
-            columns::read_columns(&context, columns, addresses, task.format, limit)?,
+            columns::read_columns(&context, columns, addresses, task.format, &reservation)?,
         ),
     };
     let steps = context.into_steps();
-    Ok(ShardResult { output, steps })
+    Ok(ShardResult {
+        output,
+        steps,
+        _reservation: Some(reservation),
+    })
 }
 
 /// Ranks the rows and reads their columns here, which saves the query a round trip.
@@ -54,7 +60,7 @@ fn complete_query(
     context: &TaskContext<'_>,
     plan: &Plan,
     format: OutputFormat,
-    limit: &ResultLimit,
+    reservation: &ResultReservation,
 ) -> Result<ShardOutput> {
     let mut ranking = Ranking::default();
     let hits = loop {
@@ -68,7 +74,7 @@ fn complete_query(
     }
     let addresses = list_sorted_addresses(&hits);
     Cost::for_columns(context.snapshot, &plan.columns, &addresses)?;
-    let parts = columns::read_columns(context, &plan.columns, &addresses, format, limit)?;
+    let parts = columns::read_columns(context, &plan.columns, &addresses, format, reservation)?;
     Ok(ShardOutput::Complete(hits, parts))
 }
 

@@ -26,7 +26,7 @@ pub(super) struct RequestLimits {
     requests: TransferBudget,
     /// A request counts once for each started unit of its body that has arrived.
     body_unit_bytes: u64,
-    responses: TransferBudget,
+    pub responses: Arc<TransferBudget>,
 }
 
 /// Marks a request that was admitted to the last eighth of the budget. That is kept for queries that
@@ -58,7 +58,7 @@ impl RequestLimits {
             uploads: TransferBudget::new(MAX_UPLOAD_COUNT),
             requests: TransferBudget::new(MAX_REQUEST_COUNT),
             body_unit_bytes: request_bytes / MAX_REQUEST_COUNT,
-            responses: TransferBudget::new(response_bytes),
+            responses: Arc::new(TransferBudget::new(response_bytes)),
         }
     }
 

@@ -88,6 +88,13 @@ impl Server {
         self.admission = RequestLimits::new(request_bytes, response_bytes);
     }
 
+    /// Returns a function that frees the responses of stalled clients. Call it after
+    /// [`Self::limit_body_memory`].
+    pub fn create_memory_reclaimer(&self) -> impl Fn() + Send + Sync + use<> {
+        let responses = self.admission.responses.clone();
+        move || responses.abort_stalled_transfers()
+    }
+
     /// Where a role adds its own metrics.
     pub fn registry_mut(&mut self) -> &mut Registry {
         &mut self.metrics.registry

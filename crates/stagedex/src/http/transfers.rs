@@ -53,6 +53,17 @@ impl Transfer {
         ))
     }
 
+    fn is_stalled(&self) -> bool {
+        let progress_time = *self.progress_time.lock();
+        progress_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
+    }
+
+    fn abort_transfer(&self) {
+        self.aborted.cancel();
+        *self.content.lock() = Bytes::new();
+        self.release_size();
+    }
+
     fn release_size(&self) {
         self.used.fetch_sub(self.size.swap(0, Relaxed), Relaxed);
     }
@@ -124,21 +135,25 @@ impl TransferBudget {
         let transfers = self.transfers.lock();
         let old_size = transfer.size.load(Relaxed);
         let added_size = size.saturating_sub(old_size);
-        let mut stalled = transfers.iter().filter_map(Weak::upgrade).filter(|other| {
-            let progress_time = *other.progress_time.lock();
-            !Arc::ptr_eq(other, transfer)
-                && progress_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
-        });
+        let mut stalled = transfers
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|other| !Arc::ptr_eq(other, transfer) && other.is_stalled());
         let is_full = |used| added_size > 0 && used > old_size && used + added_size > self.capacity;
         while is_full(self.used.load(Relaxed)) {
-            let other = stalled.next()?;
-            other.aborted.cancel();
-            *other.content.lock() = Bytes::new();
-            other.release_size();
+            stalled.next()?.abort_transfer();
         }
         transfer.size.fetch_add(added_size, Relaxed);
         self.used.fetch_add(added_size, Relaxed);
         Some(())
+    }
+
+    pub fn abort_stalled_transfers(&self) {
+        let transfers = self.transfers.lock();
+        let transfers = transfers.iter().filter_map(Weak::upgrade);
+        for transfer in transfers.filter(|it| it.is_stalled()) {
+            transfer.abort_transfer();
+        }
     }
 
     /// Charges the bytes of a large `response` until its client has read them.

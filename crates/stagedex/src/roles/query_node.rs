@@ -98,6 +98,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     );
     transport.register_metrics(server.registry_mut());
     server.limit_body_memory(budgets.request_bytes, budgets.response_bytes);
+    engine.set_memory_reclaimer(server.create_memory_reclaimer());
     let writer = WriterOptions::for_memory(budgets.write_bytes);
     // Writes may borrow a quarter of a cache that is half empty. Loads can fill the other quarter.
     let (spare_bytes, monitored_engine) = (memory.cache.memory_bytes / 4, engine.clone());

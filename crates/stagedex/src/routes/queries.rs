@@ -60,7 +60,12 @@ async fn query_table(
         (OutputFormat::Json, "application/json")
     };
     let output = match &node.queries {
-        QueryService::Local(engine) => engine.run_query(&table, request, format).await?.into(),
+        QueryService::Local(engine) => {
+            let (output, reservation) = engine.run_query(&table, request, format).await?;
+            let mut output = EncodedOutput::from(output);
+            output.body = reservation.attach_to_body(output.body);
+            output
+        }
         QueryService::Remote(forwarder) => forwarder.run_query(table, request, format).await?,
     };
     let EncodedOutput { staleness_ms, body } = output;

@@ -125,12 +125,17 @@ async fn answer_forwarded_request(
     body: Body,
 ) -> ApiResult<Bytes> {
     let request = serde_json::from_slice(&read_message(body).await?);
+    // The message is a second copy of the response, so the whole reservation lasts until it exists.
+    let mut reservation = None;
     let result = match request.map_err(Error::invalid_input)? {
         ForwardedRequest::Query(table, request, format) => {
             match engine.run_query(&table, *request, format).await {
                 // The sender fails over only after an error of the route itself.
                 Err(error) if error.checked_version.is_none() => Err(error.into()),
-                result => Ok(codec::encode(&result.map(EncodedOutput::from))),
+                result => Ok(codec::encode(&result.map(|(output, query_reservation)| {
+                    reservation = Some(query_reservation);
+                    EncodedOutput::from(output)
+                }))),
             }
         }
         ForwardedRequest::Verify(table, request) => {
@@ -138,7 +143,11 @@ async fn answer_forwarded_request(
             response.map(|response| codec::encode(&response))
         }
     };
-    Ok(encode_result(result))
+    let message = encode_result(result);
+    Ok(match reservation {
+        Some(reservation) => reservation.attach_to_body(message),
+        None => message,
+    })
 }
 
 /// Sends a coordinator's queries to the query nodes.
