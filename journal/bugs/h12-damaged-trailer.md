@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** The store corrects one flipped bit by the trailer's hash. With more damage it refuses as before, since the alternative is a wrong answer. A first fix skipped the file, which caused [L56](l56-import-omits-damaged-trailer.md).
 
-**Test.** `test_file_store_starts_with_a_damaged_trailer`.
+**Test.** `test_file_store_starts_with_a_damaged_trailer`. Its case of two bits is expected to fail.
 
 **Cost.** None known.

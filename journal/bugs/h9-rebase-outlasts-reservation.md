@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** After one rebase that took longer than that, the next ones build no segment. The rows are committed uncovered, as those of an append are after three rebuilds have overtaken it. Longer reservations would stop the other writers for as long.
 
-**Tests.** `test_large_update_commits_under_small_upserts`, `test_index_restore_commits_under_repeated_purges`.
+**Tests.** `test_large_update_commits_under_small_upserts`, `test_index_restore_commits_under_repeated_purges`. Expected to fail: `test_large_update_commits_under_small_updates_on_a_slow_store`.
 
 **Cost.** Queries scan those rows until `auto_index` or a rebuild covers them.

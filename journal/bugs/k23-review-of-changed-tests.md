@@ -42,3 +42,28 @@ The six strict markers (A13, A31, H12, K20, L19, P8) are on bugs that show at an
 | H3, H17 | The earlier test is back beside the new one, and is expected to fail. Both bugs count as partly fixed. |
 | M9 | 105 s: the earlier 45 s, plus the 60 s for which the fix queues a delete. |
 | M11 | A job fails after 75 s without a new attempt: the earlier 45 s, plus the three lease timeouts for which it waits for a larger worker. |
+
+## A second review, of fe7befd to 65ac582
+
+Another model that wrote none of the changes accepted the limits of H5, H6, H8, H10, H11, H21 and M9, and the changes of `builds/damage.rs`, `bucket.rs`, `graph_tests.rs` and `requests.rs`. It found these tests looser than they once were; the first three changed before fe7befd.
+
+| Test | Finding | Outcome |
+| --- | --- | --- |
+| `key_lookups` | Read-backs are outside the limit of 20 reads | It also limits the total, to 21. The excess over 20 is a cost of [L8](l8-unchecked-write-objects.md). |
+| The system simulation's builders | Any error of a build's status passes after the table's name is reused | The error must be `NotFound`. |
+| `test_input_types.py` | `EMBEDDINGS` became exact in float32 | Kept, as [L18](l18-doubles-rounded-by-inference.md) intends: the old values asserted rounding. Such doubles are now the case `residuals`, which must keep every digit. |
+| `test_worker_that_may_not_write_exits` | Its 10 s began at the first log line | They begin at the start of the process again. |
+| `assert_job_ends_within_memory_limit` (M11) | Its overall limit of 1,200 s is gone | The harness fails each of these tests after 420 s, so that limit could not be reached. |
+| `copies_of_one_vector_are_compared_once` | 9 of 10 hits instead of 10 | **Still looser**, for [the same reason](k23-loosened-tests.md). |
+| The timeout of `verify` on many machines | 30 s instead of 7 | **Still looser.** That check has not run again. |
+
+## Tests seen to fail without their fix
+
+One build reverted all four fixes.
+
+| Test | Reverted | Failure |
+| --- | --- | --- |
+| `purge_adopts_the_index_of_an_earlier_build_across_a_leader_change` | The adoption in `list_specs` | The purge conflicts, as it lacks an index |
+| `adopted_index_replaces_only_an_existing_one_of_the_same_definition` | The commit's `is_adopted` | The same definition conflicts |
+| `a_part_may_have_a_column_that_was_added_after_an_earlier_part` | The added columns in `upload_part_rows` | The column does not exist |
+| `keys_beyond_the_pool_wait_for_those_of_other_requests` | The pool in `charge_keys` | The third request does not wait |

@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Cost.** One HEAD for each such key.
 
-**Left.** A marker that has content and nothing below it is still taken for an object, and fails the import by name.
+**Left.** A marker that has content and nothing below it is still taken for an object, and fails the import by name. To recognize it would take a HEAD for every object. `test_import_skips_a_directory_marker_with_content` is expected to fail.

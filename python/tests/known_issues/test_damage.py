@@ -192,14 +192,21 @@ def test_orphan_age_grows_while_the_cleanup_of_a_damaged_table_fails(testbed, da
     assert poll_until(lambda: testbed.coordinator.sum_metric("orphan_age_seconds", TABLE) > 3, 10)
 
 
-def test_file_store_starts_with_a_damaged_trailer(testbed, node):
+@pytest.mark.parametrize(
+    "bit_mask",
+    [
+        0b1,
+        pytest.param(0b11, marks=mark_known_issue("H12: only one bit is corrected", strict=True)),
+    ],
+)
+def test_file_store_starts_with_a_damaged_trailer(testbed, node, bit_mask):
     node.create_table([{"id": 1}])
     other_table = node.create_table([{"id": 2}], name="other")
     path = testbed.find_object_file(list_paths(other_table, "data")[0])
     store = testbed.store
     store.stop()
     content = bytearray(path.read_bytes())
-    content[-20] ^= 1
+    content[-20] ^= bit_mask
     path.write_bytes(content)
     store.start()
     wait_for("a start or an exit", lambda: is_listening(store.port) or not store.is_running())

@@ -47,3 +47,17 @@ def test_node_without_pushes_does_not_wait_for_a_slow_store(testbed):
         response = node.send_query(timeout_ms=500)
         assert response.status == 200, response
         time.sleep(0.2)
+
+
+@mark_known_issue("A11: the first query after a pause waits for a read of the head")
+def test_first_query_after_a_pause_does_not_wait_for_a_slow_store(testbed):
+    testbed.start_coordinator().create_table([{"id": 1}])
+    node = testbed.start_query_node(store_proxy=True)
+    node.store_proxy.delay_requests(2, "GET", "/head")
+    node.send_query(consistency="strong").require_success()
+    node.send_query(timeout_ms=500).require_success()
+    node.pause()
+    time.sleep(20)
+    node.resume()
+    response = node.send_query(timeout_ms=500)
+    assert response.status == 200, response

@@ -54,6 +54,23 @@ def test_import_skips_a_directory_marker(testbed, node):
     assert status["state"] == "committed", status["error"]
 
 
+@mark_known_issue("P8: a marker with content and no key below it counts as an object", strict=True)
+def test_import_skips_a_directory_marker_with_content(testbed):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
+
+    def set_marker_size(request):
+        reply = request.forward()
+        reply.body = reply.body.replace(b"<Size>0</Size>", b"<Size>1</Size>")
+        return reply
+
+    # PyArrow writes only empty markers.
+    worker.store_proxy.intercept_requests("GET", "list-type", set_marker_size)
+    testbed.write_object("incoming/day-1.parquet", PARQUET_CONTENT)
+    testbed.open_bucket().create_dir("incoming/day-2.parquet")
+    status = coordinator.wait_for_build(coordinator.create_table().import_parquet(IMPORT_PREFIX))
+    assert status["state"] == "committed", status["error"]
+
+
 def test_import_reads_an_object_with_a_non_ascii_header(testbed):
     coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
 
@@ -89,7 +106,6 @@ def test_worker_that_may_not_write_exits(testbed):
     proxy = testbed.create_proxy(testbed.store)
     proxy.intercept_requests("PUT", "", lambda _: create_store_error(403, "AccessDenied"))
     worker = testbed.start_process("worker", "--threads=1", store_proxy=proxy)
-    wait_for("a log of the worker", worker.log_path.read_text)
     assert poll_until(lambda: not worker.is_running(), 10)
     assert "AccessDenied" in worker.log_path.read_text()
 

@@ -104,6 +104,7 @@ async fn run_build(
     let outcome = &model.outcomes[&build_id.parse()?];
     // An acknowledged build has a status until another table takes the name.
     let status = status.inspect_err(|error| {
+        assert_eq!(error.kind, ErrorKind::NotFound, "{error}");
         let base = outcome.transaction.base.unwrap().id;
         let last = model.versions.last().unwrap().id;
         assert!(last.incarnation > base.incarnation, "{error}");

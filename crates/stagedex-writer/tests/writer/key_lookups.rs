@@ -71,7 +71,12 @@ async fn check_cost(cluster: &Cluster, write: impl AsyncFnOnce(Writer) -> Result
         read_backs.get_count <= cost.put_count && read_backs.read_bytes <= cost.written_bytes,
         "{read_backs:?} {cost:?}"
     );
-    println!("{} reads, {} bytes", cost.get_count, cost.read_bytes);
+    let total_get_count = cost.get_count + read_backs.get_count;
+    println!(
+        "{} of {total_get_count} reads, {} bytes",
+        cost.get_count, cost.read_bytes
+    );
+    assert!(total_get_count <= 21, "{read_backs:?} {cost:?}");
     assert_eq!(result.unwrap().row_count, 1);
     assert!(
         cost.get_count <= 20 && cost.read_bytes + read_backs.read_bytes <= 2_000_000,
