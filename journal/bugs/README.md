@@ -75,7 +75,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A10 | A dropped table is served after its name is reused | Fixed | [1](a10-dropped-table-served-after-reuse.md) |
 | A11 | Answers are staler than promised | Partly fixed | [1](a11-staleness-beyond-its-limit.md) |
 | A12 | A Python connection misses its own writes | Fixed | [1](a12-own-schema-change.md) |
-| A13 | Text search matches or misses wrongly | Partly fixed | [1](a13-text-matches.md) |
+| A13 | Text search matches or misses wrongly | Fixed | [1](a13-text-matches.md) |
 | A14 | A restore commits an index of another column type | Fixed | [1](a14-restored-index-of-another-type.md) |
 | A15 | `verify` omits damaged files and the archive | Fixed | [1](a15-verify-omits-damaged-files.md), [2](a15-verify-skips-the-archive.md) |
 | A16 | The DuckDB example returns other values than queries | Fixed | [1](a16-duckdb-example.md) |
@@ -93,8 +93,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A28 | An append across the repair of column ids is misindexed | Fixed | [1](a28-append-across-column-id-repair.md) |
 | A29 | A filtered vector query returns a row twice | Fixed | [1](a29-row-returned-twice.md) |
 | A30 | A frame as a query vector searches for its labels | Fixed | [1](a30-frame-as-query-vector.md) |
-| A31 | A folded phrase misses a row of mixed stems | Partly fixed | [1](a31-phrase-of-mixed-stems.md) |
-| A34 | A Lao phrase loses a symbol at its start or end | Partly fixed | [1](a34-lao-phrase-drops-symbol.md) |
+| A31 | A folded phrase misses a row of mixed stems | Fixed | [1](a31-phrase-of-mixed-stems.md) |
+| A34 | A Lao phrase loses a symbol at its start or end | Fixed | [1](a34-lao-phrase-drops-symbol.md) |
 | A35 | Low recall for dense rows in many small families | Fixed | [1](a35-small-dense-families.md) |
 | A36 | Low recall under `dot` near small topics | Fixed | [1](a36-small-topics-under-dot.md) |
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |

@@ -26,9 +26,14 @@ That test also found that `ນົມ` missed `ຂ້າວຫນົມ`, because
 
 Tests: `phrase_matches_exactly_the_rows_with_its_characters`, `test_lao_phrase_that_starts_inside_a_digraph_is_found`.
 
-## What remains
+## N-grams across a symbol
 
-That test also found these misses, which version 2 has too. The first has an expected-failure test.
+That test also found that with n-grams, `footnote here` missed `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions, so such a value is indexed a second time without the symbols, like another element of a list. That doubles its tokens, and both copies count in its score. A phrase must have the symbols of all its words, or of none.
 
-- With n-grams, `footnote here` misses `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions. Three designs were worked through and not built. A second copy of the n-grams, aligned with the word's end, still misses `see footnote here`. Giving the symbol no position makes `footnote1 here` miss instead. An optional gap in the phrase matches `footnotes here`.
-- `5 kg` misses `5㎏`. That is intended: NFKC makes it equal to `5kg`, which `5 kg` misses too.
+Rejected: a second copy of the word's n-grams, aligned with its end, still misses `see footnote here`. Giving the symbol no position makes `footnote1 here` miss instead. An optional gap in the phrase matches `footnotes here`.
+
+Tests: `ngram_phrase_matches_across_attached_symbols`, `test_ngram_phrase_matches_across_an_attached_symbol`.
+
+## Intended
+
+`5 kg` misses `5㎏`: NFKC makes it equal to `5kg`, which `5 kg` misses too.

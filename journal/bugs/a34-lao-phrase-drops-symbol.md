@@ -6,10 +6,10 @@ Found by an independent test by a model, as a regression of [the fix for Lao dig
 
 **Cause.** The completions of a digraph were made from the phrase without its outer punctuation and symbols. But normalization turns `™`, `№` or `㎏` into a word.
 
-**Fix.** A character is trimmed only if its normalized form has no letter or digit either.
+**Fix.** A character is trimmed only if its normalized form yields no token.
 
 **Test.** `test_lao_phrase_keeps_a_symbol_at_its_start_or_end`.
 
 **Cost.** One normalization for each outer character of a phrase. Not measured.
 
-**Left.** A further independent test by a model tried 1,179 characters before a phrase. After three of them (U+1F173, U+1F15A, U+FF9E), `ມໍ້` misses `ໝໍ້`, probably because they count as letters here, but the tokenizer drops them. `test_lao_phrase_after_an_ignored_letter_matches_both_spellings` is expected to fail.
+**Ignored letters.** A further independent test by a model tried 1,179 characters before a phrase. After three of them (U+1F173, U+1F15A, U+FF9E), `ມໍ້` missed `ໝໍ້`, because the first fix kept every letter, but the tokenizer drops these. The tokenizer now decides. Test: `test_lao_phrase_after_an_ignored_letter_matches_both_spellings`.

@@ -20,7 +20,7 @@ A row that is deleted after it was indexed counts until its segment is rebuilt, 
 
 The one rule without it is that only the version's live rows count. It needs, for each part and state of its deletion files, a cached bitmap of its deleted documents and their exact lengths, which the one-byte norms do not give. Each query then subtracts each term's postings in that bitmap, also for parts that are not loaded. The checker's interval would become its `live` statistics alone. This was done only for unindexed fragments, whose parts are always loaded.
 
-Three fixes for indexed rows were worked through against the code, and none was built.
+Three fixes for indexed rows were worked through against the code.
 
 | Rule | Obstacle |
 | --- | --- |
@@ -29,3 +29,12 @@ Three fixes for indexed rows were worked through against the code, and none was 
 | Emptied segments stay until the next build | A merge replaces segments by their live fragments, so none would remove these. A table that deletes its oldest rows would keep their text and postings until a full rebuild. |
 
 Every score is within the documented rule, which lets an indexed row count until the next build at the latest.
+
+## Tried and failed
+
+The first rule was then built, with exact lengths in a new section. With 400,000 rows of 80 words, half of them deleted, the best score equalled that of a rebuilt index, and a query took 4 to 6 ms against 3 to 5 ms (one run, debug build, loaded machine). It is not included because of indexes of earlier releases:
+
+- With exact lengths, a node whose cache was smaller than an index of 0.3.0 read all 28 MiB of it after each delete. Estimated lengths avoid that read.
+- Existing versions then have other scores and rankings than their release recorded, such as 3.960 instead of 3.980, so `every_released_format_opens` and `archive_of_format_1_opens` fail.
+
+A fix must keep the earlier rule for an index until it is rebuilt.

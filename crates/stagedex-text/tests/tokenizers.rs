@@ -287,6 +287,35 @@ fn ngram_phrase_matches_word_boundaries_exactly() {
 }
 
 #[test]
+fn ngram_phrase_matches_across_attached_symbols() {
+    let texts = ["see ²footnote¹ here", "see footnotes here"];
+    for tokenizer in ["ngram2", "ngram3", "ngram5"] {
+        for query in ["see footnote here", "see 2footnote1 here", texts[0]] {
+            assert_eq!(find_rows(tokenizer, &texts, Phrase, query), [0], "{query}");
+        }
+        assert!(find_rows(tokenizer, &texts, Phrase, "here see").is_empty());
+    }
+}
+
+#[test]
+fn long_folded_phrase_needs_one_stem_of_each_word() {
+    let prefix = "première détaillée ".repeat(4);
+    let suffixes = [
+        "première détaillée",
+        "premiere détaillé",
+        "détaillé premiere",
+        "premiere édition",
+        "premiere",
+    ];
+    let texts = suffixes.map(|suffix| format!("{prefix}{suffix}"));
+    let texts = texts.each_ref().map(String::as_str);
+    assert_eq!(
+        find_rows("french+ascii_folding", &texts, Phrase, texts[0]),
+        [0, 1]
+    );
+}
+
+#[test]
 fn accented_query_finds_the_unaccented_stop_word() {
     let tokenizer = "spanish+ascii_folding";
     let texts = ["té verde", "te verde", "limón verde", "como"];

@@ -153,16 +153,7 @@ def test_folded_phrase_matches_a_row_whose_unaccented_word_is_a_stop_word(table)
     assert list_keys(table.search().phrase("té verde")) == [0, 1]
 
 
-@pytest.mark.parametrize(
-    "pair_count",
-    [
-        1,
-        3,
-        pytest.param(
-            4, marks=mark_known_issue("A31: only six words choose their stems freely", strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("pair_count", [1, 3, 4, 400])
 def test_folded_phrase_matches_a_row_that_mixes_both_kinds_of_stem(table, pair_count):
     titles = ["premiere détaillé ", "première détaillée ", "premiere édition "]
     index_titles(table, [title * pair_count for title in titles], "french+ascii_folding")
@@ -189,7 +180,6 @@ def test_chinese_name_does_not_match_another_with_the_same_start(table):
     assert list_keys(table.search("李小福")) == [1]
 
 
-@mark_known_issue("A13: the n-grams of a symbol separate its word from the next", strict=True)
 def test_ngram_phrase_matches_across_an_attached_symbol(table):
     index_titles(table, ["see footnote¹ here"], "ngram3")
     assert list_keys(table.search().phrase("footnote here")) == [0]
@@ -212,19 +202,38 @@ def test_lao_phrase_keeps_a_symbol_at_its_start_or_end(table):
     assert list_keys(table.search().phrase("«ນົມ»")) == [0, 1, 4]
 
 
-@mark_known_issue("A34: a letter that the tokenizer drops hides the start of a Lao phrase")
 def test_lao_phrase_after_an_ignored_letter_matches_both_spellings(table):
     index_titles(table, ["ມໍ້", "ໝໍ້"])
     assert list_keys(table.search().phrase("\U0001f173 ມໍ້")) == [0, 1]
 
 
-@mark_known_issue("H47: a query caches no converted text part of format 1")
-def test_old_version_of_format_1_keeps_its_text_part_in_free_memory(testbed):
+def install_fixture(testbed, name):
     testbed.store.stop()
     shutil.rmtree(testbed.directory / "store")
-    fixture = REPOSITORY / "crates/stagedex/tests/fixtures/format-1/store"
+    fixture = REPOSITORY / f"crates/stagedex/tests/fixtures/{name}/store"
     shutil.copytree(fixture, testbed.directory / "store")
     testbed.store.start()
+
+
+@mark_known_issue("H17: an unloaded part of format 1 is read separately for counts and for hits")
+def test_text_query_reads_an_unloaded_part_of_format_1_in_one_pass(testbed):
+    install_fixture(testbed, "format-1")
+    node = testbed.start_cluster(cache_size="4KiB", store_proxy=True)
+    ranges = []
+
+    def record_range(request):
+        ranges.append((request.path, request.headers["Range"]))
+        return request.forward()
+
+    node.store_proxy.intercept_requests("GET", "/files/", record_range)
+    node.send_query(text="absent", version=3, columns=["id"]).require_success()
+    # Each repeated range is a further sequential round trip.
+    assert max(map(ranges.count, ranges)) == 1
+
+
+@mark_known_issue("H47: a query caches no converted text part of format 1")
+def test_old_version_of_format_1_keeps_its_text_part_in_free_memory(testbed):
+    install_fixture(testbed, "format-1")
     node = testbed.start_cluster()
     node.connect().open_table("products").rebuild_indexes().wait()
     node.restart()

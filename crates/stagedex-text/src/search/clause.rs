@@ -21,6 +21,7 @@ pub struct Clause {
     /// The index among the columns of the part.
     pub column_index: usize,
     terms: Range<usize>,
+    alternatives: Range<usize>,
 }
 
 /// The clauses whose terms all occur in one part. The buffers are reused for the next part.
@@ -48,6 +49,13 @@ impl<'a> PartClauses<'a> {
         &self.terms[clause.terms.clone()]
     }
 
+    /// Returns the further terms of a phrase, in order of position. One must match at each position.
+    /// Bounds ignore them, because they only exclude documents.
+    #[inline(always)]
+    pub fn get_alternatives(&self, clause: &Clause) -> &[ClauseTerm<'a>] {
+        &self.terms[clause.alternatives.clone()]
+    }
+
     /// Replaces the clauses with those of `part`, and starts the cache misses of their lists.
     /// Returns `None` if the part is invalid.
     #[inline(always)]
@@ -73,12 +81,14 @@ impl<'a> PartClauses<'a> {
                         clause_index: column * query.terms.len() + term_index,
                         column_index: query.columns[column],
                         terms: self.terms.len()..self.terms.len() + 1,
+                        alternatives: 0..0,
                     });
                     self.terms.push(ClauseTerm {
                         postings,
                         token: PhraseToken {
                             term_index,
                             position: 0,
+                            alternative_index: None,
                         },
                     });
                 },
@@ -100,20 +110,29 @@ impl<'a> PartClauses<'a> {
         for (column, term_indexes) in self.term_indexes.chunks(query.terms.len()).enumerate() {
             for (phrase_index, tokens) in query.phrases.iter().enumerate() {
                 let start = self.terms.len();
-                for &token in tokens {
-                    if let Some(index) = term_indexes[token.term_index] {
-                        self.terms.push(ClauseTerm {
-                            token,
-                            ..self.terms[index]
-                        });
+                let (mut end, mut has_all_tokens) = (start, true);
+                let required = tokens.iter().filter(|it| it.alternative_index.is_none());
+                let others = tokens.iter().filter(|it| it.alternative_index.is_some());
+                for &token in required.chain(others) {
+                    let term_count = self.terms.len();
+                    let choices = [token.term_index]
+                        .into_iter()
+                        .chain(token.alternative_index);
+                    for index in choices.filter_map(|term_index| term_indexes[term_index]) {
+                        let mut term = self.terms[index];
+                        term.token.position = token.position;
+                        self.terms.push(term);
                     }
+                    has_all_tokens &= self.terms.len() > term_count;
+                    end += usize::from(token.alternative_index.is_none());
                 }
-                if self.terms.len() - start == tokens.len() {
-                    self.terms[start..].sort_by_key(|term| term.postings.documents.length());
+                if has_all_tokens {
+                    self.terms[start..end].sort_by_key(|term| term.postings.documents.length());
                     self.clauses.push(Clause {
                         clause_index: column * query.phrases.len() + phrase_index,
                         column_index: query.columns[column],
-                        terms: start..self.terms.len(),
+                        terms: start..end,
+                        alternatives: end..self.terms.len(),
                     });
                 }
             }

@@ -42,6 +42,7 @@ impl PhraseMatcher {
         &mut self,
         part: &OpenPart<'_>,
         terms: &[ClauseTerm<'_>],
+        alternatives: &[ClauseTerm<'_>],
         documents: &[u32],
         mut visit: impl FnMut(usize, u32),
     ) -> Result<()> {
@@ -85,7 +86,7 @@ impl PhraseMatcher {
                             distance,
                         );
                 }
-                if starts.start == starts.end || rank + 1 == terms.len() {
+                if starts.start == starts.end || rank + 1 == terms.len() + alternatives.len() {
                     visit(*index, starts.len() as u32);
                 }
             }
@@ -94,7 +95,57 @@ impl PhraseMatcher {
                 break;
             }
         }
+        if !alternatives.is_empty() {
+            let alternatives = (alternatives, terms[0].token.position);
+            for (index, starts) in std::mem::take(&mut self.candidates) {
+                visit(
+                    index,
+                    self.count_alternative_matches(part, alternatives, documents[index], starts)?,
+                );
+            }
+        }
         Ok(())
+    }
+
+    /// Counts those of `starts` at which `document` has one of `alternatives` at each of their positions.
+    fn count_alternative_matches(
+        &mut self,
+        part: &OpenPart<'_>,
+        (alternatives, first_position): (&[ClauseTerm<'_>], u32),
+        document: u32,
+        mut starts: Range<usize>,
+    ) -> Result<u32> {
+        let mut all_positions = Vec::new();
+        for terms in
+            alternatives.chunk_by(|left, right| left.token.position == right.token.position)
+        {
+            all_positions.clear();
+            for ClauseTerm { postings, token } in terms {
+                if !postings.documents.locate_document(document).1 {
+                    continue;
+                }
+                let occurrences = postings.find_occurrences(postings.find_ranks(document));
+                let content = if let Some(content) = part.find_positions(token.term_index) {
+                    content.clone()
+                } else {
+                    self.ranges.clear();
+                    self.ranges
+                        .push(find_position_range(postings, &occurrences));
+                    self.read_ranges(part)?.remove(0)
+                };
+                let result = content.decode_positions(postings, occurrences, &mut self.positions);
+                result.ok_or_else(|| part.location.create_error())?;
+                all_positions.extend_from_slice(&self.positions);
+            }
+            all_positions.sort_unstable();
+            let distance = i64::from(terms[0].token.position) - i64::from(first_position);
+            starts.end = starts.start
+                + retain_starts(&mut self.starts[starts.clone()], &all_positions, distance);
+            if starts.is_empty() {
+                break;
+            }
+        }
+        Ok(starts.len() as u32)
     }
 
     /// Sets `spans` and `ranges` for `term` in the candidates.

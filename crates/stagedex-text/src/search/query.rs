@@ -23,7 +23,12 @@ pub enum MatchMode {
 pub(crate) struct PhraseToken {
     pub term_index: usize,
     pub position: u32,
+    /// The index of a second term that may stand at `position` instead.
+    pub alternative_index: Option<usize>,
 }
+
+/// A term, its position, and a second term that may stand there instead.
+type QueryToken = (String, u32, Option<String>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextQuery {
@@ -94,7 +99,8 @@ impl TextQuery {
         let mut terms: Vec<_> = variants
             .iter()
             .flatten()
-            .map(|(term, _)| term.clone())
+            .flat_map(|(term, _, alternative)| alternative.iter().chain([term]))
+            .cloned()
             .collect();
         terms.sort_unstable();
         terms.dedup();
@@ -118,9 +124,11 @@ impl TextQuery {
                 "phrase has {ELEMENT_GAP} or more consecutive stop words or overlong words"
             )));
         }
-        let create_token = |(term, position): &(String, u32)| PhraseToken {
-            term_index: terms.partition_point(|other| other < term),
+        let find_term_index = |term: &String| terms.partition_point(|other| other < term);
+        let create_token = |(term, position, alternative): &QueryToken| PhraseToken {
+            term_index: find_term_index(term),
             position: *position,
+            alternative_index: alternative.as_ref().map(find_term_index),
         };
         let phrases = variants.iter().filter(|_| is_phrase);
         Ok(Self {
@@ -141,15 +149,15 @@ fn tokenize_variants(
     tokenizer: &mut Tokenizer,
     text: &str,
     role: TextRole,
-) -> Vec<Vec<(String, u32)>> {
+) -> Vec<Vec<QueryToken>> {
     let mut variants = vec![Vec::new(), Vec::new()];
     tokenizer.visit_tokens(text, role, &mut |token| {
         if token.is_alternative {
-            variants[1].pop_if(|(_, position)| *position == token.position);
+            variants[1].pop_if(|(_, position, _)| *position == token.position);
         } else {
-            variants[0].push((token.term.to_owned(), token.position));
+            variants[0].push((token.term.to_owned(), token.position, None));
         }
-        variants[1].push((token.term.to_owned(), token.position));
+        variants[1].push((token.term.to_owned(), token.position, None));
     });
     variants.dedup();
     if let [stems, alternatives] = &variants[..]
@@ -162,18 +170,17 @@ fn tokenize_variants(
 }
 
 /// Returns each choice between `stems` and `alternatives`, starting with `stems`. The tokens beyond the
-/// limits on combinations share one choice.
-fn combine_stems(
-    stems: &[(String, u32)],
-    alternatives: &[(String, u32)],
-) -> Vec<Vec<(String, u32)>> {
+/// limits on combinations have both stems in each.
+fn combine_stems(stems: &[QueryToken], alternatives: &[QueryToken]) -> Vec<Vec<QueryToken>> {
     let indexes = Vec::from_iter((0..stems.len()).filter(|&at| stems[at] != alternatives[at]));
     let max_count = (MAX_COMBINED_TOKEN_COUNT / stems.len()).clamp(2, MAX_COMBINATION_COUNT);
     let choice_count = indexes.len().min(max_count.ilog2() as usize);
     let create_combination = |choices: usize| {
         let mut tokens = stems.to_vec();
         for (rank, &index) in indexes.iter().enumerate() {
-            if choices & (1 << rank.min(choice_count - 1)) != 0 {
+            if rank >= choice_count {
+                tokens[index].2 = Some(alternatives[index].0.clone());
+            } else if choices & (1 << rank) != 0 {
                 tokens[index].clone_from(&alternatives[index]);
             }
         }

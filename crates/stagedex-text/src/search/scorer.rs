@@ -54,13 +54,19 @@ impl BatchScorer {
                     });
                 }
             };
-            if let [term] = terms {
+            let alternatives = clauses.get_alternatives(clause);
+            if let ([term], []) = (terms, alternatives) {
                 for (rank, &document) in documents.iter().enumerate() {
                     add_match(rank, term.postings.find_repeat_frequency(document));
                 }
             } else if !documents.is_empty() {
-                self.phrase_matcher
-                    .count_matches(part, terms, documents, add_match)?;
+                self.phrase_matcher.count_matches(
+                    part,
+                    terms,
+                    alternatives,
+                    documents,
+                    add_match,
+                )?;
             }
         }
         self.matches.sort_unstable_by_key(|entry| {

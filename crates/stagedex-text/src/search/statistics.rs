@@ -4,7 +4,7 @@ use std::ops::{AddAssign, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
-use super::query::TextQuery;
+use super::query::{PhraseToken, TextQuery};
 use crate::format::dictionary::find_payloads;
 use crate::format::format_1_excerpt::Excerpt;
 use crate::format::frequency_table::{FrequencyTable, TermCount, add_counts};
@@ -85,7 +85,10 @@ impl TextStatistics {
         let columns = self.document_frequencies.chunks(query.terms.len());
         let clauses = columns.flat_map(|counts| {
             let phrases = query.phrases.iter();
-            phrases.filter_map(|tokens| tokens.iter().map(|token| counts[token.term_index]).min())
+            let bound_token = |token: &PhraseToken| {
+                counts[token.term_index] + token.alternative_index.map_or(0, |index| counts[index])
+            };
+            phrases.filter_map(move |tokens| tokens.iter().map(bound_token).min())
         });
         clauses.collect()
     }

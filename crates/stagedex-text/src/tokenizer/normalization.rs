@@ -7,6 +7,8 @@ use icu_properties::props::{
 };
 use icu_properties::{CodePointMapData, CodePointSetData};
 
+use super::runs::visit_runs_version_3;
+
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
 
 /// The start and the end of attached symbols in normalized text, across which nothing is composed.
@@ -30,14 +32,18 @@ const LAO_DIGRAPH_ENDS: [char; 2] = ['\u{E99}', '\u{EA1}'];
 /// Returns `phrase` with each combination of the letters that complete a Lao digraph at its ends.
 /// Normalization joins those with their neighbors in a document.
 pub fn complete_digraphs(phrase: &str) -> Vec<String> {
-    // A symbol such as `™` is a word once it is normalized.
+    // A symbol such as `™` is a word once it is normalized, and some letters are no word.
+    let normalize_character =
+        |character: char| normalize_text(character.encode_utf8(&mut [0; 4]), false, false);
     let is_separator = |character: char| {
-        let normalized = normalize_text(character.encode_utf8(&mut [0; 4]), false, false);
-        !character.is_alphanumeric()
-            && !is_mark(character)
-            && !normalized.chars().any(char::is_alphanumeric)
+        let mut has_run = false;
+        visit_runs_version_3(&normalize_character(character), |_, _| has_run = true);
+        !has_run
     };
-    let phrase = phrase.trim_matches(is_separator);
+    // A mark that starts no run still continues one.
+    let phrase = phrase
+        .trim_start_matches(is_separator)
+        .trim_end_matches(|it| is_separator(it) && !normalize_character(it).starts_with(is_mark));
     let mut spellings = vec![phrase.to_owned()];
     if phrase.ends_with(LAO_HO_SUNG) {
         spellings.extend(LAO_DIGRAPH_ENDS.map(|end| format!("{phrase}{end}")));
