@@ -61,3 +61,14 @@ def test_first_query_after_a_pause_does_not_wait_for_a_slow_store(testbed):
     node.resume()
     response = node.send_query(timeout_ms=500)
     assert response.status == 200, response
+
+
+@mark_known_issue("A11: the first query of an idle table waits for a read of the head")
+def test_first_query_of_an_idle_table_does_not_wait_for_a_slow_store(testbed):
+    testbed.start_coordinator().create_table([{"id": 1}])
+    node = testbed.start_query_node(store_proxy=True)
+    node.store_proxy.delay_requests(2, "GET", "/head")
+    # An earlier query would keep the table in use for 10 minutes.
+    time.sleep(80)
+    response = node.send_query(timeout_ms=1000)
+    assert response.status == 200, response
