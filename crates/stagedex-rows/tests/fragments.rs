@@ -317,6 +317,24 @@ fn a_damaged_layout_or_text_page_is_reported_without_a_panic() {
 }
 
 #[test]
+fn a_vector_column_that_the_layout_marks_as_generic_is_reported_as_damage() {
+    let mut content = damage::create_samples().remove(0);
+    let find_last_offset = |pattern: &[u8]| {
+        let mut windows = content.windows(pattern.len());
+        windows.rposition(|window| window == pattern).unwrap()
+    };
+    // The repetition levels of three vectors, and the last column's MessagePack field `plain`.
+    let levels_offset = find_last_offset(&[2, 0, 2, 1].repeat(3));
+    let field_end = find_last_offset(b"plain") + b"plain".len();
+    // The `parquet` crate never returns from skipping rows beyond a run of length 0.
+    content[levels_offset] = 0;
+    // The field becomes nil, and the trailer's `page_index_offset` becomes 0.
+    content.splice(field_end..content.len() - 8, [0xC0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let message = damage::read_sample(&content).unwrap_err().to_string();
+    assert!(message.contains("Parquet schema"), "{message}");
+}
+
+#[test]
 fn every_supported_scalar_type_is_read_back() {
     let names = [
         "Int8",

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow_schema::{DataType, Fields};
 use bytes::Bytes;
 use parquet::DecodeResult;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -10,7 +11,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataPushDecoder};
 use stagedex_core::{Column, Error, FileRef, FileSource, Fragment, RangeRequest, Result, codec};
 
-use super::layout::{Layout, PageValues, TEXT_PAGE_BYTES, Trailer};
+use super::layout::{Layout, PageValues, PlainKind, TEXT_PAGE_BYTES, Trailer};
 use super::layout_encoding::Format1Layout;
 
 /// The bytes before the Parquet footer that the first read covers.
@@ -87,6 +88,21 @@ pub(super) fn list_leaves(
     (0..schema.num_columns()).filter(move |&leaf| schema.get_column_root_idx(leaf) == layout_index)
 }
 
+/// Whether `layout` has one column for each of the file's `fields`, and leaves none of a plain type
+/// to the `parquet` crate, which can loop forever on damaged pages.
+fn matches_fields(layout: &Layout, fields: &Fields) -> bool {
+    let is_plain_type = |data_type: &DataType| match data_type {
+        DataType::Utf8 => true,
+        // Only the elements of a vector are not nullable.
+        DataType::List(item) => !item.is_nullable(),
+        other => PlainKind::from_type(other).is_some(),
+    };
+    let mut columns = layout.columns.iter().zip(fields);
+    layout.columns.len() == fields.len()
+        && columns
+            .all(|(column, field)| column.plain.is_some() || !is_plain_type(field.data_type()))
+}
+
 /// The end of a fragment's content, from `start`, which moves back until the footer is covered.
 struct Tail<'a> {
     file: &'a FileRef,
@@ -138,6 +154,9 @@ impl<'a> Tail<'a> {
                 let parquet = self
                     .parse_parquet_footer(bytes)
                     .map_err(|error| damaged(&error))?;
+                if !matches_fields(&layout, parquet.schema().fields()) {
+                    return Err(damaged(&"its layout does not match its Parquet schema"));
+                }
                 return Ok(Some(FragmentFooter {
                     layout,
                     parquet: Some(parquet),
