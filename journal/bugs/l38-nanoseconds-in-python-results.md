@@ -11,7 +11,7 @@ Found by an independent test by a model.
 
 A `Time64(ns)` value with nanoseconds is a `NanosecondTime`, at any depth. It is a subclass of `datetime.time`, as
 pandas' `Timestamp` is of `datetime`, so callers keep working, and other values keep their type. Its comparisons and
-its text include the nanoseconds, so it is exact as a `?` value. In a dict it is refused, like any object with nanoseconds.
+its text include the nanoseconds, so it is exact as a `?` value. It can be [written back](p29-nanosecond-times-written-back.md).
 
 **Tests.** `test_pandas_result_keeps_nanosecond_times_in_structs_and_maps`, and the tests of times in
 `known_issues/test_times.py`.

@@ -16,9 +16,11 @@ from types import NoneType
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._modules import get_imported_module
 from .errors import InvalidInputError
+from .times import NanosecondTime
 
 # The first entry that matches a type applies: a `bool` is an `int`, and a `datetime` is a `date`.
 _KINDS: list[tuple[Any, type]] = [
@@ -105,6 +107,8 @@ def _convert_level(values: list[Any], is_nan_null: bool, *, is_nested: bool = Tr
     if kind.__name__ in ("datetime64", "timedelta64"):
         _check_time_units({value.dtype for value in values if value is not None})
     array = _create_array(values)
+    if NanosecondTime in value_types:
+        array = _add_nanoseconds(array, values)
     if kind in (datetime.datetime, datetime.time, datetime.timedelta):
         _check_times(values, array.type)
     return array
@@ -205,6 +209,13 @@ def _unify_numbers(values: list[Any], value_types: set[type]) -> list[Any]:
         if number != value and not _is_nan(value):
             raise _create_change_error(value, f"as {number_type.__name__}")
     return converted
+
+
+def _add_nanoseconds(truncated_times: pa.Array, values: list[Any]) -> pa.Array:
+    """Add the `nanosecond` of each of `values`, which pyarrow ignores, to `truncated_times`."""
+    time_type = pa.time64("ns")
+    remainders = pa.array([getattr(value, "nanosecond", 0) for value in values], pa.int64())
+    return pc.add(truncated_times.cast(time_type).cast(pa.int64()), remainders).cast(time_type)
 
 
 def _check_times(values: list[Any], data_type: pa.DataType) -> None:

@@ -81,5 +81,19 @@ def test_nanosecond_time_is_never_truncated_silently(table):
     assert whole < time == pickle.loads(pickle.dumps(time))
     assert str(time) == "00:00:00.000001001"
     assert table.search().where("at = ?", time).to_list() == [{"id": 2}]
+    table.add_column("coarse", "Time64(us)")
+    with pytest.raises(stagedex.InvalidInputError, match="coarse"):
+        table.add([{"id": 3, "coarse": time}])
     with pytest.raises(stagedex.InvalidInputError, match="cannot be stored exactly"):
-        table.add([{"id": 3, "at": time}])
+        table.add([{"id": 3, "at": time}, {"id": 4, "at": whole.replace(tzinfo=datetime.UTC)}])
+
+
+@pytest.mark.parametrize("method_name", ["to_list", "to_pandas"])
+def test_result_with_nanosecond_times_is_written_back(table, method_name):
+    times = pa.array([1000, 86_399_999_999_999, None], pa.time64("ns"))
+    lists = pa.array([[1, None, 0], None, []], pa.list_(times.type))
+    table.add(pa.table({"id": [1, 2, 3], "at": times, "list": lists}))
+    query = table.search().select("at", "list")
+    expected = query.to_arrow()
+    table.upsert(getattr(query, method_name)())
+    assert query.to_arrow().equals(expected)
