@@ -46,7 +46,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L38 | Python results truncate or fail on nanosecond times | Fixed | [1](l38-nanoseconds-in-python-results.md) |
 | L39 | A partition of an argument is dropped after `.`, or if a pattern matches one | Fixed | [1](l39-dot-segments-in-arguments.md), [2](l39-partition-above-an-ordinary-directory.md) |
 | L40 | A pattern loads Spark's uncommitted files | Fixed | [1](l40-uncommitted-spark-files.md) |
-| L41 | An update overwrites the stored pandas index | Partly fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md), [6](l41-update-with-a-categorical-index.md) |
+| L41 | An update overwrites the stored pandas index | Partly fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md), [6](l41-update-with-a-categorical-index.md), [7](l41-row-numbers-in-a-second-level.md), [8](l41-float-row-numbers.md) |
 | L42 | A named range level of a `MultiIndex` is dropped | Fixed | [1](l42-range-level-of-a-multi-index.md) |
 | L43 | A pandas time beyond the year 9999 is changed | Fixed | [1](l43-pandas-time-beyond-datetime.md) |
 | L44 | A time outside a day is read as midnight | Fixed | [1](l44-time-outside-a-day.md) |
@@ -63,6 +63,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L56 | An import omits an object with a damaged trailer | Fixed | [1](l56-import-omits-damaged-trailer.md) |
 | L59 | A distant directory replaces explicit nulls | Fixed | [1](l59-distant-directory-replaces-nulls.md) |
 | L60 | A repeated commit gets 400 although it takes effect | Fixed | [1](l60-repeat-of-a-commit-refused.md) |
+| L61 | A numpy array without dimensions is iterated | Fixed | [1](l61-zero-dimensional-array.md) |
+| L62 | A level of objects overwrites the next level of a pandas index | Fixed | [1](l62-object-level-after-a-range.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](l2-address-is-not-a-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |

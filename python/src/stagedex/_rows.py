@@ -73,11 +73,8 @@ def check_result_index(rows: Any, get_columns: Callable[[], list[ColumnDescripti
     """Refuse a query's pandas frame if its row numbers would replace the table's stored index."""
     if not _is_instance(rows, "pandas", "DataFrame") or RESULT_ATTRIBUTE not in rows.attrs:
         return
-    index = rows.index
-    if index.name is not None or index.dtype.kind != "i":
-        return
-    # A range is not sent.
-    if not _is_instance(index, "pandas", "RangeIndex") and any(
+    levels = _list_sent_levels(_reset_named_index(rows))
+    if any(level.dtype.kind == "i" for level in levels) and any(
         column["name"] == _PANDAS_INDEX_NAME for column in get_columns()
     ):
         raise InvalidInputError(
@@ -194,10 +191,16 @@ def _convert_pandas(frame: Any) -> pa.Table:
     for index, values in enumerate(columns):
         if _has_objects(values):
             typed_frame.isetitem(index, False)
-    columns += map(frame.index.get_level_values, range(frame.index.nlevels))
+    columns += _list_sent_levels(frame)
     object_columns = _convert_object_columns(columns, is_nan_null=True)
     # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
     return _replace_columns(pa.Table.from_pandas(typed_frame), object_columns)
+
+
+def _list_sent_levels(frame: Any) -> list[Any]:
+    """Return the levels of a pandas index that pyarrow makes columns, which are all but ranges."""
+    levels = map(frame.index.get_level_values, range(frame.index.nlevels))
+    return [level for level in levels if not _is_instance(level, "pandas", "RangeIndex")]
 
 
 def _convert_polars(frame: Any) -> pa.Table:

@@ -148,6 +148,8 @@ def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool)
         ):
             return _create_array(values)
     if numpy and any(issubclass(each, numpy.ndarray) for each in value_types):
+        if any(isinstance(value, numpy.ndarray) and value.ndim == 0 for value in values):
+            raise ValueError("a numpy array has no dimensions; pass its item()")
         # `tolist` makes masked elements `None`, but times with nanoseconds integers.
         values = [
             value.tolist()

@@ -6,7 +6,7 @@ use arrow_array::types::Int64Type;
 use arrow_schema::{DataType, Schema};
 use serde::Deserialize;
 use serde_json::Value;
-use stagedex_core::{Error, Result};
+use stagedex_core::{ColumnType, Error, Result};
 
 use super::schema_inference::PANDAS_INDEX_NAME;
 
@@ -40,10 +40,18 @@ pub(super) fn list_ignored_levels(
     let levels = list_index_levels(schema);
     let mut names: Vec<_> = levels.iter().filter_map(Value::as_str).collect();
     names.retain(|name| is_level_name(name));
+    let is_stored_as_integer = |name: &str| {
+        let column_type = table_schema
+            .find_column(name)
+            .map(|(_, column)| &column.column_type);
+        matches!(column_type, Ok(ColumnType::Arrow(text)) if text.parse().is_ok_and(|it: DataType| it.is_integer()))
+    };
     let is_integer = |name: &str| {
         let field = schema.field_with_name(name);
         field.is_ok_and(|field| match field.data_type() {
             DataType::Dictionary(_, value_type) => value_type.is_integer(),
+            // A join makes row numbers floats or nulls if some are missing.
+            DataType::Float64 | DataType::Null => is_stored_as_integer(name),
             data_type => data_type.is_integer(),
         })
     };
