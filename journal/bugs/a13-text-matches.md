@@ -34,6 +34,12 @@ Rejected: a second copy of the word's n-grams, aligned with its end, still misse
 
 Tests: `ngram_phrase_matches_across_attached_symbols`, `test_ngram_phrase_matches_across_an_attached_symbol`.
 
+## What remains
+
+With n-grams, `alpha¹ beta gamma` misses `alpha¹ beta² gamma`, because neither copy has only the first symbol. The other tokenizers match it, as the docs promise. `test_phrase_matches_with_the_symbols_of_only_some_words` is expected to fail.
+
+Three fixes were worked through and not built. A copy for each combination doubles with each such word. Also searching for the phrase without its symbols matches `alpha² beta gamma`. Alternatives of different lengths at one position need a token graph in the format and in the position matcher.
+
 ## Intended
 
 `5 kg` misses `5㎏`: NFKC makes it equal to `5kg`, which `5 kg` misses too.

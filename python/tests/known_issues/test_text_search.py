@@ -185,6 +185,21 @@ def test_ngram_phrase_matches_across_an_attached_symbol(table):
     assert list_keys(table.search().phrase("footnote here")) == [0]
 
 
+@pytest.mark.parametrize(
+    "tokenizer",
+    [
+        "default",
+        pytest.param(
+            "ngram3",
+            marks=mark_known_issue("A13: a value is indexed with all symbols or none", strict=True),
+        ),
+    ],
+)
+def test_phrase_matches_with_the_symbols_of_only_some_words(table, tokenizer):
+    index_titles(table, ["alpha¹ beta² gamma"], tokenizer)
+    assert list_keys(table.search().phrase("alpha¹ beta gamma")) == [0]
+
+
 def test_lao_phrase_that_starts_inside_a_digraph_is_found(table):
     index_titles(table, ["ຂ້າວຫນົມ"])
     assert list_keys(table.search().phrase("ນົມ")) == [0]
