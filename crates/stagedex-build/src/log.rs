@@ -31,6 +31,22 @@ pub struct LogRecord {
     /// The leader's Unix time, for metrics only. Earlier releases wrote none.
     #[serde(default)]
     pub write_time: Option<Duration>,
+    /// The epoch of the preceding record, as this record's writer read or wrote it. It is `None` in
+    /// record 0, and in the records of earlier releases.
+    #[serde(default)]
+    pub previous_epoch: Option<u64>,
+}
+
+impl LogRecord {
+    /// Whether this record can have been written after a record of `previous_epoch`. One epoch writes
+    /// one content for each number, so that epoch identifies the record.
+    fn can_follow_epoch(&self, previous_epoch: u64) -> bool {
+        match self.previous_epoch {
+            Some(expected) => expected == previous_epoch,
+            None if self.entries.is_empty() => self.epoch >= previous_epoch,
+            None => self.epoch == previous_epoch,
+        }
+    }
 }
 
 /// The writer of a log. Its methods fail with `Conflict` once a higher epoch has written to it.
@@ -40,6 +56,8 @@ pub(crate) struct BuildLog {
     transaction: TransactionId,
     epoch: u64,
     next_record_number: u64,
+    /// The epoch of the record before `next_record_number`.
+    last_epoch: Option<u64>,
     /// The Unix time of the last replayed record that has entries.
     pub progress_time: Option<Duration>,
 }
@@ -53,6 +71,7 @@ impl BuildLog {
             transaction: scope.transaction,
             epoch,
             next_record_number: 0,
+            last_epoch: None,
             progress_time: None,
         }
     }
@@ -61,14 +80,15 @@ impl BuildLog {
     pub async fn replay_and_fence(&mut self) -> Result<(LoggedBuild, AttemptCounters)> {
         let mut logged = LoggedBuild::default();
         let mut counters = AttemptCounters::default();
-        let (mut read_ahead, mut last_epoch) = (4, 0);
+        let mut read_ahead = 4;
         loop {
             let numbers = self.next_record_number..self.next_record_number + read_ahead;
             let records = try_join_all(numbers.map(|number| self.read_record(number))).await?;
             let is_at_end = records.iter().any(Option::is_none);
             for record in records.into_iter().map_while(|record| record) {
                 self.check_epoch(record.epoch)?;
-                if record.epoch < std::mem::replace(&mut last_epoch, record.epoch) {
+                let previous_epoch = self.last_epoch.replace(record.epoch);
+                if previous_epoch.is_some_and(|epoch| !record.can_follow_epoch(epoch)) {
                     return Err(self.create_gap_error());
                 }
                 counters = record.counters;
@@ -109,6 +129,7 @@ impl BuildLog {
             entries,
             counters,
             write_time: Some(self.store.environment().get_unix_time()),
+            previous_epoch: self.last_epoch,
         };
         let environment = self.store.environment();
         let epoch = retry_until_available(environment, || self.create_record(&record)).await?;
@@ -117,6 +138,7 @@ impl BuildLog {
             return Ok(None);
         }
         self.next_record_number += 1;
+        self.last_epoch = Some(self.epoch);
         Ok(Some(record.entries))
     }
 
@@ -155,7 +177,7 @@ impl BuildLog {
         )))
     }
 
-    /// An earlier epoch can follow a fence only if that fence replaced a lost record. The later
+    /// A lost record was replaced by a fence, or by a delayed write of a former leader. The later
     /// records depend on the lost one, which may have invalidated files that are now being swept.
     fn create_gap_error(&self) -> Error {
         let path = self.get_path(self.next_record_number);
@@ -164,5 +186,30 @@ impl BuildLog {
 
     fn get_path(&self, number: u64) -> String {
         self.layout.get_log_path(self.transaction, number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fence_of_an_earlier_release_can_raise_the_epoch() {
+        for (entries, expected) in [
+            (Vec::new(), [true, true, false]),
+            (vec![LogEntry::Seal], [false, true, false]),
+        ] {
+            let record = LogRecord {
+                epoch: 2,
+                entries,
+                counters: AttemptCounters::default(),
+                write_time: None,
+                previous_epoch: None,
+            };
+            assert_eq!(
+                [1, 2, 3].map(|epoch| record.can_follow_epoch(epoch)),
+                expected
+            );
+        }
     }
 }

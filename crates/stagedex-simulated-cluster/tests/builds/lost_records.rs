@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stagedex_build::{BuildState, LogEntry};
+use stagedex_build::{BuildState, LogEntry, LogRecord};
 use stagedex_core::Error;
 use stagedex_simulation::{Fault, Operation};
 use stagedex_table::{Head, Settings};
@@ -75,6 +75,50 @@ fn lost_or_damaged_log_record_fails_only_its_build() {
                 cluster.add_coordinator();
             }
             let status = cluster.expect_state(&build_id, BuildState::Failed).await;
+            assert!(status.error.unwrap().contains(LOG_PREFIX));
+            cluster.time_build().await;
+            cluster.expect_no_orphans().await;
+        });
+    }
+}
+
+/// The delayed record accepts another model than the one that the successor's shuffle tasks read.
+/// The row checksum cannot detect that.
+#[test]
+fn delayed_record_that_replaces_a_lost_fence_fails_the_build() {
+    for has_second_fence in [false, true] {
+        run_scenario(SMALL, async |cluster| {
+            let store = cluster.simulation.object_store();
+            let replace_leader = async || {
+                cluster.wait_for_leader().await.node.kill();
+                cluster.add_coordinator();
+            };
+            let acceptance = store.add_rule(Fault::HoldRequest, |request| {
+                matches!(decode_entries(request)[..], [LogEntry::Accept(_)])
+            });
+            let build = cluster.submit_build(TABLE, &["vector"]).await.unwrap();
+            let path = acceptance.wait_until_matched().await.path().to_owned();
+            replace_leader().await;
+            if has_second_fence {
+                let fence = store.add_rule(Fault::HoldResponse, |request| {
+                    request.operation == Operation::Create && request.path().starts_with(LOG_PREFIX)
+                });
+                fence.wait_until_matched().await;
+                cluster.wait_until(|| store.get_object(&path)).await;
+                replace_leader().await;
+            }
+            cluster.wait_for_stage("partition").await;
+            replace_leader().await;
+            assert!(store.remove_object(&path));
+            acceptance.release();
+            cluster.wait_until(|| store.get_object(&path)).await;
+            assert_eq!(
+                store.get_record::<LogRecord>(&path).unwrap().entries.len(),
+                1
+            );
+            let status = cluster
+                .expect_state(&build.build_id, BuildState::Failed)
+                .await;
             assert!(status.error.unwrap().contains(LOG_PREFIX));
             cluster.time_build().await;
             cluster.expect_no_orphans().await;
