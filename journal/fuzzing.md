@@ -43,6 +43,18 @@ fixtures of `crates/stagedex-text/tests/build.rs`.
    positions differ, and failed the test whose tokenizer repeats a term at one position. An index
    without positions has width 0 and any frequency, so `verify` no longer reads its positions.
 
+## Runs on release 0.4.0
+
+With the same settings, 301 s for each target.
+
+| Target | Executions | Finding |
+| --- | --: | --- |
+| `input` | 1,803,567 | None |
+| `text` | 1,174,361 | None |
+| `scalar` | 707,621 | None |
+| `vector` | 693,881, in 401 s after the fix | [M18](bugs/m18-offset-sizes-an-allocation.md) |
+| `fragment` | Ended at the finding | [H48](bugs/h48-layout-marks-vectors-as-generic.md) |
+
 ## JSON Lines as people save it
 
 Fifty variants of one file (encodings, line ends, key orders, spellings of values) were loaded as a first

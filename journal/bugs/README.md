@@ -102,6 +102,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
 | A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
 | A39 | A lost poll of an idle table lets an answer be a minute stale | Partly fixed | [1](a39-lost-poll-of-an-idle-table.md) |
+| A40 | `to_pandas` drops the zone of timestamps in a list | Fixed | [1](a40-zone-of-list-items.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -160,6 +161,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H45 | A vector column displaces a returned column from the cache | Fixed | [1](h45-vectors-displace-a-column.md) |
 | H46 | Filtered `dot` queries fail during a store outage | Partly fixed | [1](h46-small-products-in-an-outage.md) |
 | H47 | Text queries of an old version of format 1 are slow | Open | [1](h47-old-versions-of-format-1.md) |
+| H48 | A read of a data file with a wrong layout never returns | Fixed | [1](h48-layout-marks-vectors-as-generic.md) |
 | H49 | A former leader's delayed log record replaces a lost one, and a build mixes task outputs | Fixed | [1](h49-delayed-record-replaces-a-lost-fence.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
@@ -189,6 +191,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P26 | A `memoryview` is refused as a query vector | Fixed | [1](p26-memoryview-as-query-vector.md) |
 | P27 | A whole restore accepts a damaged refine file | Fixed | [1](p27-whole-restore-of-damaged-refine-file.md) |
 | P28 | A restore accepts a damaged chunk that is cached | Fixed | [1](p28-restore-of-a-cached-damaged-chunk.md) |
+| P29 | A result with nanosecond times cannot be written back | Fixed | [1](p29-nanosecond-times-written-back.md) |
+| P30 | A JSON result with a large `Float32` cannot be written back | Fixed | [1](p30-large-float32-in-json.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -15,6 +15,8 @@ use serde::Serialize;
 use serde_json::Value;
 use stagedex_core::{Error, Result};
 
+use crate::input::is_64_bit_integer;
+
 /// The number of decimal digits that every `f64` preserves.
 const EXACT_DIGIT_COUNT: u8 = 15;
 /// How `arrow_cast` formats a duration that is out of range.
@@ -87,8 +89,7 @@ impl EncoderFactory for ScalarEncoders {
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let encoder: Box<dyn Encoder> = match array.data_type() {
             DataType::Float32 => {
-                let values = array.as_primitive::<Float32Type>();
-                Box::new(SerdeEncoder(|row| values.value(row)))
+                Box::new(Float32Encoder(array.as_primitive::<Float32Type>().values()))
             }
             DataType::Float64 => {
                 let values = array.as_primitive::<Float64Type>();
@@ -146,6 +147,21 @@ struct SerdeEncoder<F>(F);
 impl<T: Serialize, F: Fn(usize) -> T> Encoder for SerdeEncoder<F> {
     fn encode(&mut self, row: usize, output: &mut Vec<u8>) {
         serde_json::to_writer(output, &self.0(row)).expect("numbers and strings have a JSON form");
+    }
+}
+
+/// Writes every digit of an integer. The shortest text of one above 2^24 can name another integer,
+/// which a write refuses.
+struct Float32Encoder<'a>(&'a [f32]);
+
+impl Encoder for Float32Encoder<'_> {
+    fn encode(&mut self, row: usize, output: &mut Vec<u8>) {
+        let value = self.0[row];
+        if is_64_bit_integer(value.into()) {
+            SerdeEncoder(|_| f64::from(value)).encode(row, output);
+        } else {
+            SerdeEncoder(|_| value).encode(row, output);
+        }
     }
 }
 

@@ -58,20 +58,24 @@ def convert_to_list(table: pa.Table) -> list[dict[str, Any]]:
 
 
 def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
-    table, time_columns = _extract_nanosecond_times(table)
+    table, object_columns = _extract_nanosecond_times(table)
+    for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
+        # pyarrow would make such a time an integer, and such a null NaN.
+        if pa.types.is_nested(column.type) and (
+            _has_nanosecond_field(column.type)
+            or any(map(_has_null_float_item, column.chunks))
+            or _has_items_unknown_to_numpy(column.type)
+        ):
+            object_columns[name] = column.to_pylist()
+            table = table.set_column(index, name, pa.nulls(len(column)))
     # By default, integers beside a null become floats, which round them.
     frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
     for name, column in zip(table.column_names, table.columns, strict=True):
-        if name in time_columns:
-            frame[name] = time_columns[name]
+        if name in object_columns:
+            frame[name] = object_columns[name]
         elif pa.types.is_integer(column.type) and column.null_count:
             prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
             frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
-        elif pa.types.is_nested(column.type) and (
-            _has_nanosecond_field(column.type) or any(map(_has_null_float_item, column.chunks))
-        ):
-            # pyarrow would make such a time an integer, and such a null NaN.
-            frame[name] = column.to_pylist()
     frame.attrs[RESULT_ATTRIBUTE] = True
     return frame
 
@@ -142,6 +146,17 @@ def _has_nanosecond_field(data_type: pa.DataType) -> bool:
     ):
         return True
     return any(map(_has_nanosecond_field, child_types))
+
+
+def _has_items_unknown_to_numpy(data_type: pa.DataType) -> bool:
+    """Whether pyarrow would drop the zone of a list's items, or refuse their decimal type."""
+    child_types = [data_type.field(index).type for index in range(data_type.num_fields)]
+    if pa.types.is_list(data_type):
+        item_type = data_type.value_type
+        is_narrow_decimal = pa.types.is_decimal(item_type) and item_type.bit_width < 128
+        if is_narrow_decimal or getattr(item_type, "tz", None):
+            return True
+    return any(map(_has_items_unknown_to_numpy, child_types))
 
 
 def _has_null_float_item(array: pa.Array) -> bool:

@@ -181,3 +181,14 @@ def test_route_without_parameters_refuses_a_query_string(node):
     assert node.send_request("DELETE", path).status == 400
     assert node.send_request("GET", path).status == 200
     assert table.count_rows() == 1
+
+
+def test_json_result_with_large_float32_values_is_written_back(testbed):
+    node = testbed.start_cluster()
+    values = pa.array([123456792.0, -(2.0**63), 0.1, 3e38], pa.float32())
+    table = node.create_table(pa.table({"id": [1, 2, 3, 4], "value": values}))
+    hits = node.send_query(columns=["value"]).require_success()["rows"]
+    rows = [{"id": hit["id"], "value": hit["value"]} for hit in hits]
+    assert node.send_post("upsert", rows).status == 200
+    assert [row["value"] for row in rows] == [123456792, -(2**63), 0.1, 3e38]
+    assert table.search().select("value").to_arrow()["value"].combine_chunks() == values

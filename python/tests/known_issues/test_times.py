@@ -97,3 +97,20 @@ def test_result_with_nanosecond_times_is_written_back(table, method_name):
     expected = query.to_arrow()
     table.upsert(getattr(query, method_name)())
     assert query.to_arrow().equals(expected)
+
+
+@pytest.mark.parametrize(
+    ("item_type", "item"),
+    [
+        (pa.timestamp("us", "Asia/Tokyo"), 1),
+        (pa.timestamp("ns", "+05:30"), 1),
+        (pa.list_(pa.timestamp("ms", "Asia/Tokyo")), [1]),
+        (pa.decimal32(5, 2), 1),
+        (pa.decimal64(12, 2), 1),
+    ],
+)
+def test_pandas_result_keeps_the_zone_and_the_decimals_of_list_items(table, item_type, item):
+    lists = pa.array([[item], None], pa.list_(item_type))
+    table.add(pa.table({"id": [1, 2], "items": lists}))
+    frame = table.search().select("items").to_pandas()
+    assert frame["items"].tolist() == lists.to_pylist()

@@ -221,7 +221,7 @@ fn has_same_digits(floats: &dyn Array, decimals: &dyn Array) -> Result<bool, Arr
     }))
 }
 
-fn is_64_bit_integer(float: f64) -> bool {
+pub(crate) fn is_64_bit_integer(float: f64) -> bool {
     float.fract() == 0.0 && float.abs() <= u64::MAX as f64
 }
 

@@ -45,7 +45,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{ColumnType, Error, Result, Schema};
 
-pub(crate) use conversion::convert_exactly;
+pub(crate) use conversion::{convert_exactly, is_64_bit_integer};
 pub use declared_schema::{declare_schema, parse_column_type};
 pub use directories::{is_input_path, join_input_path, list_transaction_log_names};
 use inferred_columns::align_inferred_columns;
