@@ -1,12 +1,15 @@
 """Bursts of connections, and addresses that another program has taken."""
 
 import contextlib
+import json
+import re
 import resource
 import signal
 import socket
 import ssl
 import time
 from http.client import HTTPConnection, HTTPSConnection
+from pathlib import Path
 
 import trustme
 from cluster import is_listening
@@ -77,3 +80,18 @@ def test_silent_connections_leave_file_descriptors_for_a_request(testbed):
         connection = stack.enter_context(contextlib.closing(HTTPConnection(*address, timeout=15)))
         connection.request("GET", f"/v1/tables/{TABLE}")
         assert connection.getresponse().status == 200
+
+
+def test_socket_queues_too_little_to_hide_the_progress_of_a_slow_reader(testbed):
+    node = testbed.start_cluster()
+    node.create_table([{"id": key, "body": "x" * 4096} for key in range(4000)])
+    query = {"limit": 4000, "columns": ["body"], "consistency": "strong"}
+    with node.start_post("query", query) as connection:
+        client_port = connection.sock.getsockname()[1]
+        response = connection.getresponse()
+        assert response.status == 200
+        time.sleep(1)
+        pattern = rf":{node.port:04X} \w+:{client_port:04X} \w+ (\w+):"
+        queued_size = int(re.search(pattern, Path("/proc/net/tcp").read_text())[1], 16)
+        assert queued_size <= 256 << 10
+        assert len(json.load(response)["rows"]) == 4000

@@ -24,6 +24,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that requests in flight get to finish after a shutdown signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Without this limit, a socket takes data only after a third of its buffer of megabytes has
+/// drained, so a slow reader would count as stalled.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 /// An extension of each request: whether its connection has TLS.
 #[derive(Clone, Copy)]
@@ -50,6 +54,8 @@ impl Listener {
         {
             // It fails only for a connection that is already closed.
             let _ = stream.set_nodelay(true);
+            #[cfg(target_os = "linux")]
+            let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
             let (acceptor, router) = (self.acceptor.clone(), router.clone());
             // With its own token, a connection polls no lock that the others share.
             let shutdown = shutdown.child_token();
