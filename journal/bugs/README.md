@@ -103,6 +103,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
 | A39 | A lost poll of an idle table lets an answer be a minute stale | Partly fixed | [1](a39-lost-poll-of-an-idle-table.md) |
 | A40 | `to_pandas` drops the zone of timestamps in a list | Fixed | [1](a40-zone-of-list-items.md) |
+| A42 | Low recall near small topics that are spread over clusters | Open | [1](a42-spread-topics.md) |
+| A43 | Low recall near families that are appended, or a minority | Open | [1](a43-minority-families.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |

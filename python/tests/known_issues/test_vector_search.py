@@ -4,6 +4,7 @@ import time
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from stagedex import ScalarIndex, VectorIndex
 
 from . import mark_known_issue
@@ -153,6 +154,40 @@ def test_small_topics_reach_the_target_recall_under_dot(node):
     vectors, queries = np.split(np.vstack([vectors, topic_rows]).astype("f4"), [21_500])
     table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="dot"))
     assert measure_recall(table, vectors, queries, "dot") >= 0.94
+
+
+@mark_known_issue("A42: probing stops before the partitions of the topic's other rows")
+@pytest.mark.parametrize(("metric", "topic_scale"), [("dot", 1.1), ("cosine", 1.1), ("l2", 1.5)])
+def test_topics_spread_over_clusters_reach_the_target_recall(node, metric, topic_scale):
+    random, dimension, rank = np.random.default_rng(0), 128, 24
+    basis = random.normal(size=(rank, dimension)) / rank**0.5
+    centers = random.normal(size=(200, rank))
+    latent = centers[random.integers(200, size=50_500)] + 0.5 * random.normal(size=(50_500, rank))
+    vectors = latent @ basis + 0.05 * random.normal(size=(50_500, dimension))
+    vectors[50_000:] += topic_scale * random.normal(size=(30, dimension))[np.arange(500) % 30]
+    if metric == "cosine":
+        vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    vectors, queries = np.split(vectors.astype("f4"), [50_300])
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric=metric))
+    assert measure_recall(table, vectors, queries, metric) >= 0.95
+
+
+@mark_known_issue("A43: the estimates ignore that the tails of a family are aligned")
+@pytest.mark.parametrize("metric", ["l2", "dot"])
+@pytest.mark.parametrize(("family_row_count", "built_count"), [(2000, 40_000), (8000, 32_000)])
+def test_minority_families_reach_the_target_recall(node, metric, family_row_count, built_count):
+    random, row_count, dimension = np.random.default_rng(0), 40_000, 768
+    families = random.standard_normal((family_row_count // 6, dimension), "f4")
+    others = random.standard_normal((row_count - family_row_count, dimension), "f4")
+    members = families[random.integers(len(families), size=family_row_count + 200)]
+    vectors = np.vstack([others, members]) * (1.8 / dimension**0.5)
+    vectors[:, :128] += random.standard_normal((len(vectors), 128)) / np.arange(1, 129) ** 0.5
+    vectors, queries = np.split(vectors, [row_count])
+    index = VectorIndex("embedding", metric=metric)
+    table = node.create_table(create_rows(0, vectors[:built_count]), index)
+    if built_count < row_count:
+        table.add(create_rows(built_count, vectors[built_count:]))
+    assert measure_recall(table, vectors, queries, metric) >= 0.95
 
 
 @mark_known_issue("A4: up to five rows with equal codes tie if the query is far from them")
