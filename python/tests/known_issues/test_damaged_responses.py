@@ -163,3 +163,18 @@ def test_verify_reports_no_intact_file(testbed):
     is_damaged = damage_one_body(worker.store_proxy, path, flip_middle_bit)
     assert table.verify()["errors"] == []
     assert is_damaged.is_set()
+
+
+@pytest.mark.parametrize("damaged_name", [b"t0", b"t3"])
+def test_damaged_listing_omits_no_table(testbed, damaged_name):
+    coordinator = testbed.start_coordinator("--cleanup-interval=1h", store_proxy=True)
+    for name in ("t0", "t1"):
+        coordinator.create_table(name=name)
+    is_damaged = damage_one_body(
+        coordinator.store_proxy,
+        "heads%2F",
+        lambda body: body.replace(b"/t1</Key>", b"/%s</Key>" % damaged_name),
+    )
+    tables = coordinator.get_body("/v1/tables")["tables"]
+    assert is_damaged.is_set()
+    assert [table["name"] for table in tables] == ["t0", "t1"]

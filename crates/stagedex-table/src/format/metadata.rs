@@ -1,9 +1,11 @@
 //! Reads and writes of a table's head and of its immutable metadata objects.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::vec::IntoIter;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::stream::{Buffered, Iter, TryCollect};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -25,9 +27,11 @@ pub(crate) fn map_concurrently<T, F: Future<Output = Result<T>>>(
     (stream::iter(futures).buffered(MAX_CONCURRENT_REQUESTS)).try_collect()
 }
 
+/// Returns the union of two listings, since one may be damaged. So a path may have no object.
 pub(crate) async fn list_head_paths(store: &Store) -> Result<Vec<String>> {
-    let objects = store.list(HEAD_PREFIX).await?;
-    Ok(objects.into_iter().map(|object| object.path).collect())
+    let (first, second) = try_join(store.list(HEAD_PREFIX), store.list(HEAD_PREFIX)).await?;
+    let paths = first.into_iter().chain(second).map(|object| object.path);
+    Ok(Vec::from_iter(BTreeSet::from_iter(paths)))
 }
 
 /// Returns `None` if there is no object at `path`.
