@@ -299,9 +299,20 @@ impl Store {
         known_version: Option<&ObjectVersion>,
     ) -> Result<RecordChange<Envelope>> {
         let etag = known_version.and_then(|version| version.etag.clone());
-        let options = GetOptions::new().with_if_none_match(etag);
-        let response = self.download(location, &options, SMALL_REQUEST_TIMEOUT);
-        match response.await {
+        let mut options = GetOptions::new().with_if_none_match(etag);
+        let response = loop {
+            match self
+                .download(location, &options, SMALL_REQUEST_TIMEOUT)
+                .await
+            {
+                // The ETag may have been damaged in transit, and a store may refuse a malformed one.
+                Err(Failure::Permanent(_)) if options.if_none_match.is_some() => {
+                    options.if_none_match = None;
+                }
+                response => break response,
+            }
+        };
+        match response {
             Ok((metadata, body)) => Ok(RecordChange::Changed(Record {
                 value: Envelope::decode(location.path, body.into_bytes())?,
                 modified_time: get_modified_time(&metadata),
@@ -329,6 +340,8 @@ impl Store {
     ///
     /// So the record is read back. It is ours if it has our write id, and it beat ours if it was
     /// written under the same condition. Any later record may have replaced either.
+    ///
+    /// Other refusals are read back too: their status, or `expected`, may have been damaged in transit.
     pub(crate) async fn write_conditionally(
         &self,
         location: &Location<'_>,
@@ -365,7 +378,14 @@ impl Store {
                         generation: result.version,
                     }));
                 }
-                Err(Failure::ConditionFailed) => {
+                Err(
+                    failure @ (Failure::ConditionFailed
+                    | Failure::Permanent(_)
+                    | Failure::RangeNotSatisfiable),
+                ) => {
+                    // Only for this read-back: an unchanged record shows that the attempt was not applied.
+                    let may_be_applied =
+                        may_be_applied || !matches!(failure, Failure::ConditionFailed);
                     let current = match self.read_envelope(location, None).await {
                         Ok(RecordChange::Changed(record)) => Some(record),
                         Ok(_) => None,
@@ -378,8 +398,13 @@ impl Store {
                     if let Some(record) = current.filter(|it| it.version.etag.is_some()) {
                         mode = create_update(&record.version);
                     }
-                    // S3 answers 409 to concurrent writes, possibly without applying any of them.
-                    Failure::Transient("it conflicted with a concurrent request".into())
+                    match failure {
+                        // S3 answers 409 to concurrent writes, possibly without applying any of them.
+                        Failure::ConditionFailed => {
+                            Failure::Transient("it conflicted with a concurrent request".into())
+                        }
+                        failure => failure,
+                    }
                 }
                 Err(failure) => {
                     may_be_applied |= failure.is_transient();

@@ -55,6 +55,12 @@ const MISSING_BUCKET_CODES: [&str; 2] = ["<Code>NoSuchBucket<", "<Code>Container
 /// `object_store` reports S3's 301 for a wrong region without a status, like a broken connection.
 const WRONG_REGION_MESSAGE: &str = "Received redirect without LOCATION";
 
+/// `object_store` sends no update whose version lacks the ETag or, on GCS, the generation.
+const MISSING_VERSION_MESSAGES: [&str; 2] = [
+    "ETag required for conditional",
+    "Version required for conditional",
+];
+
 /// Why one attempt failed.
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -73,6 +79,7 @@ pub(crate) enum Failure {
     NotModified,
     ConditionFailed,
     RangeNotSatisfiable,
+    /// A refusal, or any response with a damaged status. So a write may have been applied.
     Permanent(String),
 }
 
@@ -129,7 +136,12 @@ impl From<object_store::Error> for Failure {
         );
         let status = response.and_then(RetryError::status).map(|s| s.as_u16());
         let body = response.and_then(RetryError::body).unwrap_or_default();
+        let cause_message = first_cause.map(ToString::to_string).unwrap_or_default();
+        let is_version_missing = MISSING_VERSION_MESSAGES
+            .iter()
+            .any(|text| cause_message.starts_with(text));
         match error {
+            E::Generic { .. } if is_version_missing => Self::ConditionFailed,
             _ if MISSING_BUCKET_CODES.iter().any(|code| body.contains(code))
                 || (status.is_none() && error.to_string().contains(WRONG_REGION_MESSAGE)) =>
             {
@@ -165,6 +177,7 @@ pub(crate) struct Retry<'a> {
     timeout: Duration,
     backoff: Duration,
     immediate_retry_count: usize,
+    has_permanent_failure: bool,
     attempt_start: Duration,
     elapsed: Duration,
 }
@@ -178,6 +191,7 @@ impl<'a> Retry<'a> {
             timeout: initial_timeout,
             backoff: INITIAL_BACKOFF,
             immediate_retry_count: 0,
+            has_permanent_failure: false,
             attempt_start: store.environment().now(),
             elapsed: Duration::ZERO,
         }
@@ -193,7 +207,10 @@ impl<'a> Retry<'a> {
         let environment = self.store.environment();
         // The cap keeps a long transfer, or a pause of this process, from using up the retries.
         self.elapsed += (environment.now() - self.attempt_start).min(self.timeout);
-        if !failure.is_transient() || self.elapsed >= self.store.retry_timeout {
+        // The status of one response may be damaged, so a second one must confirm a refusal.
+        let is_unconfirmed = matches!(failure, Failure::Permanent(_))
+            && !std::mem::replace(&mut self.has_permanent_failure, true);
+        if !(failure.is_transient() || is_unconfirmed) || self.elapsed >= self.store.retry_timeout {
             return Err(failure);
         }
         if matches!(
@@ -225,7 +242,8 @@ impl<'a> Retry<'a> {
 }
 
 impl Store {
-    /// Repeats `attempt`, which receives its timeout, while it fails transiently.
+    /// Repeats `attempt`, which receives its timeout, while it fails transiently, and once after
+    /// a permanent failure.
     pub(crate) async fn retry<T, F>(
         &self,
         initial_timeout: Duration,

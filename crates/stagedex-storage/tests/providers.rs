@@ -11,7 +11,7 @@ use object_store::RetryConfig;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use stagedex_core::SystemEnvironment;
-use stagedex_storage::{Store, StoreOptions, WriteOutcome};
+use stagedex_storage::{RecordChange, Store, StoreOptions, WriteOutcome};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -28,9 +28,24 @@ async fn start_mock<B: Into<String>>(
 }
 
 /// Like [`start_mock`], but `respond` receives the request's head and its body separately.
-#[expect(clippy::disallowed_methods, reason = "the mock is a real server")]
 async fn start_binary_mock(
     mut respond: impl FnMut(String, Vec<u8>) -> (u16, Vec<u8>) + Send + 'static,
+) -> String {
+    start_mock_with_headers(move |head, content| {
+        let (status, body) = respond(head, content);
+        (
+            status,
+            "etag: \"1\"\r\nx-goog-generation: 1\r\n".into(),
+            body,
+        )
+    })
+    .await
+}
+
+/// Like [`start_binary_mock`], but `respond` also returns the header lines of the object's version.
+#[expect(clippy::disallowed_methods, reason = "the mock is a real server")]
+async fn start_mock_with_headers(
+    mut respond: impl FnMut(String, Vec<u8>) -> (u16, String, Vec<u8>) + Send + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
@@ -44,12 +59,12 @@ async fn start_binary_mock(
                 .find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
             let mut content = vec![0; length.unwrap_or(0)];
             socket.read_exact(&mut content).await.unwrap();
-            let (status, body) = respond(head, content);
+            let (status, headers, body) = respond(head, content);
             if status == 0 {
                 continue;
             }
             let response = format!(
-                "HTTP/1.1 {status} \r\nconnection: close\r\netag: \"1\"\r\nx-goog-generation: 1\r\n\
+                "HTTP/1.1 {status} \r\nconnection: close\r\n{headers}\
                  last-modified: Thu, 01 Jan 1970 00:01:40 GMT\r\ncontent-length: {}\r\n\r\n",
                 body.len()
             );
@@ -315,6 +330,32 @@ async fn deletes_have_no_checksum_if_upload_checksums_are_off() {
     assert_eq!(DELETE_COUNT.load(Ordering::Relaxed), 2);
 }
 
+async fn open_gcs_or_azure_store(url: &str, endpoint: String) -> Store {
+    // With `disable_oauth`, the client uses a static token and requests none.
+    let gcs_key = format!(
+        r#"{{"gcs_base_url": "{endpoint}", "disable_oauth": true, "client_email": "",
+                "private_key": "", "private_key_id": ""}}"#
+    );
+    let variables = [
+        ("AZURE_STORAGE_ACCOUNT_NAME", "account"),
+        ("AZURE_STORAGE_ACCOUNT_KEY", "a2V5"),
+        ("AZURE_STORAGE_ENDPOINT", &endpoint),
+        ("AZURE_ALLOW_HTTP", "true"),
+        ("GOOGLE_SERVICE_ACCOUNT_KEY", &gcs_key),
+        ("GOOGLE_BASE_URL", &endpoint),
+        ("GOOGLE_ALLOW_HTTP", "true"),
+    ];
+    let options = StoreOptions {
+        url: url.into(),
+        variables: variables
+            .map(|(name, value)| (name.into(), value.into()))
+            .into(),
+        ..StoreOptions::default()
+    };
+    let store = Store::open(&options, Arc::new(SystemEnvironment)).await;
+    store.unwrap()
+}
+
 #[tokio::test]
 async fn conditional_write_to_gcs_or_azure_that_is_damaged_in_transit_is_repeated() {
     for (url, error_code) in [("az://bucket", "Md5Mismatch"), ("gs://bucket", "BadDigest")] {
@@ -334,30 +375,7 @@ async fn conditional_write_to_gcs_or_azure_that_is_damaged_in_transit_is_repeate
             objects.insert(path, content);
             (201, Vec::new())
         });
-        let endpoint = endpoint.await;
-        // With `disable_oauth`, the client uses a static token and requests none.
-        let gcs_key = format!(
-            r#"{{"gcs_base_url": "{endpoint}", "disable_oauth": true, "client_email": "",
-                "private_key": "", "private_key_id": ""}}"#
-        );
-        let variables = [
-            ("AZURE_STORAGE_ACCOUNT_NAME", "account"),
-            ("AZURE_STORAGE_ACCOUNT_KEY", "a2V5"),
-            ("AZURE_STORAGE_ENDPOINT", &endpoint),
-            ("AZURE_ALLOW_HTTP", "true"),
-            ("GOOGLE_SERVICE_ACCOUNT_KEY", &gcs_key),
-            ("GOOGLE_BASE_URL", &endpoint),
-            ("GOOGLE_ALLOW_HTTP", "true"),
-        ];
-        let options = StoreOptions {
-            url: url.into(),
-            variables: variables
-                .map(|(name, value)| (name.into(), value.into()))
-                .into(),
-            ..StoreOptions::default()
-        };
-        let store = Store::open(&options, Arc::new(SystemEnvironment)).await;
-        let store = store.unwrap();
+        let store = open_gcs_or_azure_store(url, endpoint.await).await;
         let outcome = store.create_record("head", &7_u32).await;
         assert!(matches!(outcome, Ok(WriteOutcome::Applied(_))), "{url}");
         let record = store.read_record::<u32>("head").await.unwrap();
@@ -383,4 +401,124 @@ async fn truncated_object_is_uploaded_again_or_reported_as_damaged() {
     assert_eq!(store.get_counters().put_count, 2);
     let error = store.read_record::<u32>("record").await.err().unwrap();
     assert!(error.message.contains("is damaged"), "{error}");
+}
+
+/// The objects of [`start_versioned_mock`], and the faults of its next response.
+#[derive(Default)]
+struct VersionedObjects {
+    /// The generation and the content, by path.
+    objects: BTreeMap<String, (u32, Vec<u8>)>,
+    header_replacement: Option<(&'static str, &'static str)>,
+    damaged_status: Option<u16>,
+    /// Another writer's content, which replaces the object after the next request.
+    next_content: Option<Vec<u8>>,
+}
+
+/// Starts a store whose ETags are `etag_format` with the generation for `#`, and that answers 400
+/// to a condition with a `!`.
+async fn start_versioned_mock(etag_format: &'static str) -> (String, Arc<Mutex<VersionedObjects>>) {
+    let shared_state = Arc::new(Mutex::new(VersionedObjects::default()));
+    let state = shared_state.clone();
+    let format_etag = |generation: u32| etag_format.replace('#', &generation.to_string());
+    let endpoint = start_mock_with_headers(move |head, content| {
+        let state = &mut *state.lock();
+        let path = head.split(' ').nth(1).unwrap();
+        let (generation, stored) = state.objects.entry(path.into()).or_default();
+        let names = [
+            "if-match: ",
+            "if-none-match: ",
+            "x-goog-if-generation-match: ",
+        ];
+        let find_header = |name| head.lines().find_map(|line| line.strip_prefix(name));
+        let condition = names.into_iter().find_map(find_header).unwrap_or_default();
+        let is_match = condition == format_etag(*generation)
+            || condition.replace('*', "0") == generation.to_string();
+        let (status, body) = match head.starts_with("PUT") {
+            _ if condition.contains('!') => (400, Vec::new()),
+            true if is_match => {
+                (*generation, *stored) = (*generation + 1, content);
+                (200, Vec::new())
+            }
+            true => (412, Vec::new()),
+            false if *generation == 0 => (404, Vec::new()),
+            false if is_match => (304, Vec::new()),
+            false => (200, stored.clone()),
+        };
+        let etag = format_etag(*generation);
+        let headers = format!("etag: {etag}\r\nx-goog-generation: {generation}\r\n");
+        if let Some(content) = state.next_content.take() {
+            (*generation, *stored) = (*generation + 1, content);
+        }
+        let (old, new) = state.header_replacement.take().unwrap_or_default();
+        let status = state.damaged_status.take().unwrap_or(status);
+        (status, headers.replace(old, new), body)
+    });
+    (endpoint.await, shared_state)
+}
+
+#[tokio::test]
+async fn writer_recovers_from_a_damaged_version() {
+    for (url, etag_format) in [
+        ("s3://bucket", "\"#\""),
+        ("s3://bucket", "W/\"#\""),
+        ("s3://bucket", "e#"),
+        ("gs://bucket", "\"#\""),
+        ("az://bucket", "0x#"),
+    ] {
+        let (endpoint, state) = start_versioned_mock(etag_format).await;
+        let store = match url {
+            "s3://bucket" => create_s3_store(endpoint),
+            _ => open_gcs_or_azure_store(url, endpoint).await,
+        };
+        _ = store.create_record("head", &0_u32).await.unwrap();
+        for replacement in [
+            ("etag: ", "dtag: "),
+            ("etag: ", "etag: !"),
+            ("generation: ", "generatioo: "),
+            ("generation: ", "generation: !"),
+        ] {
+            state.lock().header_replacement = Some(replacement);
+            let put_count = store.get_counters().put_count;
+            let version = store.read_payload("head").await.unwrap().unwrap().version;
+            let mut outcome = store.update_record("head", &1_u32, &version).await;
+            if matches!(
+                outcome,
+                Ok(WriteOutcome::Refused | WriteOutcome::Unknown(_))
+            ) && let Ok(RecordChange::Changed(record)) =
+                store.read_payload_if_changed("head", &version).await
+            {
+                outcome = store.update_record("head", &1_u32, &record.version).await;
+            }
+            let case = format!("{url} {etag_format} {replacement:?}");
+            let version = store.read_payload("head").await.unwrap().unwrap().version;
+            assert_eq!(outcome, Ok(WriteOutcome::Applied(version)), "{case}");
+            assert!(store.get_counters().put_count <= put_count + 2, "{case}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn damaged_status_gives_no_wrong_outcome() {
+    let (endpoint, state) = start_versioned_mock("\"#\"").await;
+    let store = create_s3_store(endpoint);
+    state.lock().damaged_status = Some(300);
+    let Ok(WriteOutcome::Applied(version)) = store.create_record("head", &0_u32).await else {
+        panic!("the applied create was not recognized");
+    };
+    for status in [402, 410, 416] {
+        state.lock().damaged_status = Some(status);
+        let outcome = store.create_record("head", &1_u32).await;
+        assert_eq!(outcome, Ok(WriteOutcome::Refused));
+    }
+    let other_content = state.lock().objects["/bucket/head"].1.clone();
+    state.lock().next_content = Some(other_content);
+    state.lock().damaged_status = Some(300);
+    let outcome = store.update_record("head", &2_u32, &version).await;
+    assert!(
+        matches!(outcome, Ok(WriteOutcome::Unknown(_))),
+        "{outcome:?}"
+    );
+    state.lock().damaged_status = Some(300);
+    let record = store.read_record::<u32>("head").await.unwrap();
+    assert_eq!(record.unwrap().value, 0);
 }

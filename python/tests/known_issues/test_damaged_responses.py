@@ -178,3 +178,58 @@ def test_damaged_listing_omits_no_table(testbed, damaged_name):
     tables = coordinator.get_body("/v1/tables")["tables"]
     assert is_damaged.is_set()
     assert [table["name"] for table in tables] == ["t0", "t1"]
+
+
+def damage_one_reply(proxy, method, path_part, damage_reply):
+    """Apply `damage_reply` to one matching response with status 200. Return an event of that."""
+    is_damaged, indexes = threading.Event(), itertools.count()
+
+    def forward_request(request):
+        reply = request.forward()
+        if reply.status == 200 and next(indexes) == 0:
+            damage_reply(reply)
+            is_damaged.set()
+        return reply
+
+    proxy.intercept_requests(method, path_part, forward_request)
+    return is_damaged
+
+
+def damage_etag_quote(reply):
+    reply.headers["etag"] = reply.headers["etag"][:-1] + "2"
+
+
+def damage_status(reply):
+    reply.status = 300
+
+
+@pytest.mark.parametrize("method", ["PUT", "GET"])
+def test_malformed_etag_disables_no_table(testbed, method):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    node = testbed.start_query_node(store_proxy=True)
+    coordinator.create_table([{"id": 0}])
+    node.send_query(consistency="strong").require_success()
+    proxy = (coordinator if method == "PUT" else node).store_proxy
+    is_damaged = damage_one_reply(proxy, method, f"/heads/{TABLE}", damage_etag_quote)
+    for key in range(1, 4):
+        assert coordinator.send_post(f"/v1/tables/{TABLE}/append", [{"id": key}]).status == 200
+        response = node.send_query(consistency="strong")
+        assert response.status == 200
+        assert len(response.body["rows"]) == key + 1
+    assert is_damaged.is_set()
+
+
+@pytest.mark.parametrize("path_part", ["/log", "/metadata/", f"/heads/{TABLE}"])
+def test_damaged_status_fails_no_build(testbed, path_part):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    testbed.start_worker()
+    coordinator.create_table([{"id": key} for key in range(100)])
+    is_damaged = damage_one_reply(coordinator.store_proxy, "PUT", path_part, damage_status)
+    path, index = f"/v1/tables/{TABLE}/builds", {"name": "id", "type": "scalar", "column": "id"}
+    response = coordinator.send_post(path, {"indexes": [index]})
+    assert "build_id" in response.body
+    build = response.body
+    while build["state"] == "running":
+        build = coordinator.get_body(f"{path}/{build['build_id']}?wait_ms=1000")
+    assert build["state"] == "committed"
+    assert is_damaged.is_set()
