@@ -10,6 +10,8 @@ Found by an independent test by a model.
 
 **A relative.** A restore past a damaged latest manifest is not announced, so no query node checked its index files. The writer now reads those that the latest version lacks, or all if it cannot load that version. If the leader cannot load it either, nothing is checked, on purpose: the table then accepts no rebuild, and a refusal would leave it unreadable if every retained version had the damaged file.
 
-**Tests.** Both failed without the fix: `test_whole_restore_refuses_a_damaged_refine_file`, `test_restore_past_a_damaged_manifest_refuses_a_damaged_index_file`.
+**A second relative,** also found by an independent test by a model. With no query node loaded, a restore committed an earlier version's damaged index, refine or deletion file in place of an intact one. So did a restore of indexes, and nothing read all of a data file. The writer now reads every file that the restored version has and the latest lacks, and its error names the remedy. Files that both have are not read, so a restore still repairs a damaged table. The latest version here is that at the restore's start.
 
-**Cost.** Such restores read those files once, and every whole restore reads the latest manifest from the store. Not measured.
+**Tests.** Each failed without its fix: `test_restore_without_a_query_node_refuses_a_damaged_file`, `test_restore_does_not_undo_the_repair_of_a_refine_file`, `test_whole_restore_refuses_a_damaged_refine_file`, `test_restore_past_a_damaged_manifest_refuses_a_damaged_index_file`.
+
+**Cost.** A restore reads the files that it brings back once: all old indexes after a rebuild, and the old data files after a purge. A version with such a file damaged can be queried, but not restored until the file is replaced. Also, every whole restore reads the latest manifest from the store. Not measured.

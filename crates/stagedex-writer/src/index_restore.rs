@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use stagedex_core::{Error, Fragment, IndexKind, Result};
+use stagedex_core::{Error, ErrorKind, Fragment, IndexKind, Result};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Index, IndexRestore, Manifest, NewIndex,
     Outcome, VersionLease,
@@ -20,6 +20,8 @@ const MAX_ROUND_COUNT: usize = 32;
 const CONCURRENT_DELETION_READ_COUNT: usize = 32;
 /// `auto_index` compacts only fragments with fewer rows.
 const MIN_STABLE_ROW_COUNT: u64 = 16_384;
+const DAMAGE_REMEDY: &str = "nothing was restored. Copy that file from a backup, or restore a \
+    version that passes `stagedex verify TABLE --version N`";
 
 impl WriteTransaction<'_> {
     pub async fn commit_index_restore(
@@ -58,7 +60,7 @@ impl WriteTransaction<'_> {
         for _ in 0..MAX_ROUND_COUNT {
             let preview = restore.preview_manifest(self.id(), source, &latest)?;
             if is_new_plan {
-                self.verify_derived_files(Some(&latest), &preview).await?;
+                self.verify_restored_files(Some(&latest), &preview).await?;
             }
             if is_new_plan || !self.rebase_timer.lock().is_starving {
                 self.cover_fragments(&mut restore, &preview).await?;
@@ -134,41 +136,45 @@ impl WriteTransaction<'_> {
         Ok(IndexRestore::new(source, latest, &revived_ids))
     }
 
-    /// Reads the derived files of each vector column that `preview` indexes and `latest` does not. Query
-    /// nodes do not load them before the commit, and damage would fail the queries that now scan.
-    pub async fn verify_derived_files(
+    /// Reads the stored copy of each file that `restored` has and `latest` lacks, because no query node
+    /// may be there to load it. Without `latest`, whose damage the restore repairs, it reads only the
+    /// files of indexes: all versions may share a damaged data file.
+    pub async fn verify_restored_files(
         &self,
         latest: Option<&Manifest>,
-        preview: &Manifest,
+        restored: &Manifest,
     ) -> Result<()> {
+        let mut files: Vec<_> = match latest {
+            Some(latest) => {
+                let paths: BTreeSet<_> = latest.iterate_files().map(|file| &file.path).collect();
+                let files = restored.iterate_files();
+                files.filter(|file| !paths.contains(&file.path)).collect()
+            }
+            None => (restored.indexes.iter().flat_map(Index::iterate_files)).collect(),
+        };
+        // `latest` may keep the derived files of a dropped vector index, which its queries do not read.
         let latest_ids = latest.map(collect_vector_column_ids).unwrap_or_default();
-        let column_ids = &collect_vector_column_ids(preview) - &latest_ids;
-        let fragments = preview.fragments.iter();
-        let checks: Vec<_> = (fragments.flat_map(|fragment| &fragment.derived_files))
-            .filter(|derived| column_ids.contains(&derived.column_id))
-            .map(|derived| self.writer.store.verify_file(&derived.file, || ()).boxed())
-            .collect();
-        let checks = stream::iter(checks).buffered(self.limits.options.parallelism);
-        checks.try_collect().await
-    }
-
-    /// Reads the index files that `source` has and `latest` lacks, for a commit that no query node checks.
-    pub async fn verify_index_files(
-        &self,
-        latest: Option<&Manifest>,
-        source: &Manifest,
-    ) -> Result<()> {
-        let latest_files = latest.into_iter().flat_map(Manifest::iterate_files);
-        let latest_paths: BTreeSet<_> = latest_files.map(|file| &file.path).collect();
-        let files: BTreeMap<_, _> = (source.indexes.iter().flat_map(Index::iterate_files))
-            .filter(|file| !latest_paths.contains(&file.path))
-            .map(|file| (&file.path, file))
-            .collect();
+        let column_ids = &collect_vector_column_ids(restored) - &latest_ids;
+        files.extend(
+            (restored.fragments.iter())
+                .flat_map(|fragment| &fragment.derived_files)
+                .filter(|derived| column_ids.contains(&derived.column_id))
+                .map(|derived| &derived.file),
+        );
+        let files: BTreeMap<_, _> = files.into_iter().map(|file| (&file.path, file)).collect();
         let checks: Vec<_> = (files.into_values())
             .map(|file| self.writer.store.verify_file(file, || ()).boxed())
             .collect();
         let checks = stream::iter(checks).buffered(self.limits.options.parallelism);
-        checks.try_collect().await
+        checks
+            .try_collect()
+            .await
+            .map_err(|error| match error.kind {
+                ErrorKind::DamagedFile { .. } => {
+                    Error::new(error.kind, format!("{}; {DAMAGE_REMEDY}", error.message))
+                }
+                _ => error,
+            })
     }
 
     /// Adds segments to `restore` for all fragments that are uncovered in its `preview`.

@@ -387,11 +387,10 @@ impl WriteTransaction<'_> {
                 Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => None,
                 result => Some(result?),
             };
-            self.verify_derived_files(base.as_deref(), source).await?;
+            self.verify_restored_files(base.as_deref(), source).await?;
             if base.is_some() && !self.is_base_manifest_damaged().await? {
                 return self.commit_change(request).await;
             }
-            self.verify_index_files(base.as_deref(), source).await?;
         }
         let client = &self.writer.client;
         client.commit_and_close(self.table, request).await

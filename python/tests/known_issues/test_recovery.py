@@ -133,6 +133,56 @@ def test_whole_restore_refuses_a_damaged_refine_file(node, damaged_refine_table)
     assert node.send_post("restore", {"version": version}).status != 200
 
 
+@pytest.mark.parametrize(
+    ("kind", "indexes_only"),
+    [("index", True), ("index", False), ("deletion", False), ("data", False)],
+)
+def test_restore_without_a_query_node_refuses_a_damaged_file(testbed, kind, indexes_only):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 100), TextIndex("title"))
+    # A restore of indexes omits the text segment of a purged fragment.
+    if not indexes_only:
+        table.delete("id = 0")
+    version = table.describe()["version"]
+    table.rebuild_indexes(purge=True).wait()
+    path = min(set(list_paths(table, kind, version)) - set(list_paths(table, kind)))
+    content = testbed.read_object(path)
+    testbed.damage_object(path)
+    request = {"version": version, "indexes_only": indexes_only}
+    response = coordinator.send_post("restore", request)
+    assert response.get_error_code() == "damaged_file"
+    assert "from a backup" in response.body["error"]["message"]
+    assert path not in list_paths(table, kind)
+
+    # The intact copy then repairs a latest version whose own files are damaged.
+    testbed.write_object(path, content)
+    restored_paths = {file["path"] for file in table.list_files(version)}
+    for file in table.list_files():
+        if file["kind"] != "manifest" and file["path"] not in restored_paths:
+            testbed.damage_object(file["path"])
+    coordinator.send_post("restore", request).require_success()
+    testbed.start_query_node()
+    assert table.verify()["errors"] == []
+
+
+def test_restore_does_not_undo_the_repair_of_a_refine_file(testbed, node, damaged_refine_table):
+    version = damaged_refine_table.describe()["version"]
+    damaged_refine_table.rebuild_indexes().wait()
+    require_condition(damaged_refine_table.verify()["ok"], "the rebuild to repair the file")
+    node.stop()
+    response = testbed.coordinator.send_post("restore", {"version": version})
+    assert response.get_error_code() == "damaged_file"
+
+
+def test_restore_accepts_a_damaged_file_that_the_latest_version_has_too(testbed):
+    coordinator = testbed.start_coordinator()
+    table = coordinator.create_table(create_products(0, 100))
+    version = table.delete("id = 0")["version"]
+    testbed.damage_object(list_paths(table, "data")[0])
+    assert coordinator.send_post("restore", {"version": version - 1}).status == 200
+
+
 def test_restore_past_a_damaged_manifest_refuses_a_damaged_index_file(testbed):
     coordinator = testbed.start_coordinator()
     testbed.start_worker()
