@@ -18,6 +18,8 @@ pub use buckets::{BucketFilter, RowBuckets, SegmentColumn};
 pub use filter::Filter;
 pub use index::ScalarIndex;
 pub use key_order::KeyOrder;
-pub use matcher::{FilterScope, FilterSources, FirstMatches, Matcher, TEST_BATCH_LENGTH};
+pub use matcher::{
+    FilterScope, FilterSources, FirstMatches, MatchEstimate, Matcher, TEST_BATCH_LENGTH,
+};
 pub use row_set::{RowSet, create_slices};
 pub use select::{ColumnIndex, select_rows};

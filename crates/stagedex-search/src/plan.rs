@@ -132,7 +132,7 @@ impl Planner<'_> {
                 vector: vector.to_vec(),
                 limit: self.candidate_count,
                 nprobes: request.nprobes,
-                // With a filter, it costs a scan of each unindexed column.
+                // Otherwise it depends on the size of the shard.
                 is_repeatable: request.filter.is_none() || request.candidate_count.is_some(),
             };
             let column = column.clone();

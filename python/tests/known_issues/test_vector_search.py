@@ -62,7 +62,6 @@ def test_loaded_and_cold_nodes_return_the_same_hits(testbed, node):
     assert_same_hits_on_a_cold_node(testbed, node)
 
 
-@mark_known_issue("A8: without candidate_count, a filtered search depends on what is loaded")
 def test_loaded_and_cold_nodes_return_the_same_filtered_hits(testbed, node):
     assert_same_hits_on_a_cold_node(testbed, node, filter="category < 3")
 

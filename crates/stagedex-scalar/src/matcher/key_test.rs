@@ -19,6 +19,8 @@ const RANGES_PER_CHECK: usize = 256;
 pub(super) struct KeyTest<'a> {
     values: &'a ValueSet,
     ranges: &'a KeyRanges,
+    /// The rows of the fragments whose key ranges match wholly, and of those that they do not decide.
+    range_counts: (u64, u64),
     /// By position, the fragments that their key range does not decide, and whose candidates are known.
     pub ordered_matches: HashMap<usize, OrderedMatch>,
 }
@@ -53,10 +55,15 @@ impl<'a> KeyTest<'a> {
         let mut test = Self {
             values,
             ranges,
+            range_counts: (0, 0),
             ordered_matches: HashMap::default(),
         };
         let (true_count, undecided_positions) =
             ranges.classify_fragments(|it| test.classify_keys(it));
+        let undecided_counts = undecided_positions
+            .iter()
+            .map(|&it| ranges.get_range(it).row_count);
+        test.range_counts = (true_count, undecided_counts.sum());
         let (mut counts, mut lookup_count) = (RowCounts::for_fragments(true_count, true_count), 0);
         let mut unordered_positions = Vec::new();
         for position in undecided_positions {
@@ -130,6 +137,20 @@ impl<'a> KeyTest<'a> {
             }
         }
         Ok(scanned_count)
+    }
+
+    /// Ignores key orders, which only some nodes hold, and expects one row for each key of a list.
+    pub fn count_rows_repeatably(&self) -> RowCounts {
+        let (true_count, undecided_count) = self.range_counts;
+        let Some(keys) = self.values.list_values() else {
+            return RowCounts::for_fragments(true_count, true_count + undecided_count);
+        };
+        let listed_count = undecided_count.min(keys.len() as u64);
+        RowCounts {
+            max_match_count: (true_count + listed_count) as f64,
+            listed_count,
+            ..RowCounts::for_fragments(true_count, true_count)
+        }
     }
 
     #[inline]

@@ -51,6 +51,15 @@ pub struct FilterSources<'a> {
     pub thread_count: usize,
 }
 
+#[derive(Clone, Copy)]
+pub struct MatchEstimate {
+    pub match_count: f64,
+    /// See [`Matcher::count_candidates`].
+    pub candidate_count: u64,
+    /// The number of tested rows after which counting the matches is worth its cost.
+    pub max_test_count: usize,
+}
+
 /// A deleted row may or may not count as a match; the caller masks it.
 pub struct Matcher<'a> {
     filter: &'a Filter,
@@ -95,7 +104,7 @@ impl<'a> Matcher<'a> {
 
     /// Makes [`Self::estimate_match_count`] exact, if it is a guess and that is cheap.
     pub fn refine_estimate(&self) -> Result<()> {
-        if self.get_undecided_fraction() > 0.5
+        if self.counts.get_undecided_fraction() > 0.5
             && self.estimate_listing_nanoseconds()
                 < self.estimate_read_nanoseconds(TYPICAL_TEST_COUNT)
         {
@@ -168,16 +177,34 @@ impl<'a> Matcher<'a> {
         Ok(addresses)
     }
 
-    /// Returns the fraction of the possible matches that must be read.
-    fn get_undecided_fraction(&self) -> f64 {
-        let undecided_count = self.counts.max_match_count - self.counts.min_match_count;
-        undecided_count / self.counts.max_match_count.max(f64::MIN_POSITIVE)
+    /// Returns an estimate that does not depend on the cache.
+    pub fn estimate_repeatably(&self) -> MatchEstimate {
+        let counts = self
+            .root
+            .count_rows_repeatably(self.scope.fragments.row_count());
+        let nanoseconds = self.estimate_listing_from_counts(&counts);
+        let test_count = (nanoseconds / self.estimate_read_nanoseconds(1)) as usize;
+        MatchEstimate {
+            match_count: counts.min_match_count.midpoint(counts.max_match_count),
+            candidate_count: counts
+                .count_candidates()
+                .max((nanoseconds / LISTED_ROW_NANOSECONDS) as u64),
+            max_test_count: if counts.get_undecided_fraction() > 0.5 {
+                test_count.saturating_sub(TYPICAL_TEST_COUNT)
+            } else {
+                usize::MAX
+            },
+        }
     }
 
     /// Estimates the time to find all matches.
     pub fn estimate_listing_nanoseconds(&self) -> f64 {
-        let listed_count = self.counts.listed_count as f64;
-        let read_count = (listed_count * self.get_undecided_fraction()) as usize;
+        self.estimate_listing_from_counts(&self.counts)
+    }
+
+    fn estimate_listing_from_counts(&self, counts: &RowCounts) -> f64 {
+        let listed_count = counts.listed_count as f64;
+        let read_count = (listed_count * counts.get_undecided_fraction()) as usize;
         let estimate_scan = |row_count: u64| row_count as f64 * self.scanned_row_nanoseconds;
         // Rows that are read together share their pages.
         let max_read_nanoseconds = estimate_scan(self.scope.fragments.row_count());
@@ -185,7 +212,7 @@ impl<'a> Matcher<'a> {
             + self
                 .estimate_read_nanoseconds(read_count)
                 .min(max_read_nanoseconds)
-            + estimate_scan(self.counts.scanned_count)
+            + estimate_scan(counts.scanned_count)
     }
 
     fn estimate_read_nanoseconds(&self, row_count: usize) -> f64 {

@@ -44,6 +44,31 @@ impl<'a> Node<'a> {
         builder.convert_predicate(&filter.root)
     }
 
+    /// Returns counts that do not depend on the cache. They ignore key orders, and the order of
+    /// operands, which follows from those.
+    pub fn count_rows_repeatably(&self, row_count: u64) -> RowCounts {
+        let count_operands = |operands: &[Self]| {
+            let counts = operands
+                .iter()
+                .map(|it| it.count_rows_repeatably(row_count));
+            let mut counts: Vec<_> = counts.collect();
+            counts.sort_by_key(|it| {
+                let match_counts = [it.min_match_count, it.max_match_count].map(f64::to_bits);
+                (it.count_candidates(), it.scanned_count, match_counts)
+            });
+            counts
+        };
+        match self {
+            Self::All(operands) => {
+                RowCounts::intersect_operands(&count_operands(operands), row_count)
+            }
+            Self::Any(operands) => RowCounts::unite_operands(&count_operands(operands), row_count),
+            Self::Indexed(test) => test.count_rows(),
+            Self::Key(test) => test.count_rows_repeatably(),
+            Self::Unindexed => RowCounts::for_fragments(0, row_count),
+        }
+    }
+
     /// `position` is that of the row's fragment.
     #[inline]
     pub fn classify_row(&self, position: usize, address: RowAddress) -> Truth {
@@ -112,29 +137,15 @@ impl<'a> NodeBuilder<'a, '_> {
             return Ok((Node::Indexed(test), counts));
         }
         let row_count = self.scope.fragments.row_count();
-        let get_fraction = |count: f64| (count / row_count.max(1) as f64).min(1.0);
         Ok(match predicate {
             Predicate::All(operands) => {
                 let (operands, operand_counts) = self.convert_operands(operands)?;
-                let first = operand_counts.first().copied();
-                let mut counts = first.unwrap_or(RowCounts::for_fragments(row_count, row_count));
-                for other in operand_counts.iter().skip(1) {
-                    counts.min_match_count *= get_fraction(other.min_match_count);
-                    counts.max_match_count *= get_fraction(other.max_match_count);
-                }
+                let counts = RowCounts::intersect_operands(&operand_counts, row_count);
                 (Node::All(operands), counts)
             }
             Predicate::Any(operands) => {
                 let (operands, operand_counts) = self.convert_operands(operands)?;
-                let unite = |left: f64, right: f64| left + right * (1.0 - get_fraction(left));
-                let mut counts = RowCounts::default();
-                for other in operand_counts {
-                    counts.min_match_count = unite(counts.min_match_count, other.min_match_count);
-                    counts.max_match_count = unite(counts.max_match_count, other.max_match_count);
-                    counts.listed_count += other.listed_count;
-                    counts.scanned_count =
-                        row_count.min(counts.scanned_count + other.scanned_count);
-                }
+                let counts = RowCounts::unite_operands(&operand_counts, row_count);
                 (Node::Any(operands), counts)
             }
             Predicate::Column(index, Test::In(values)) if Some(*index) == self.key_index => {

@@ -9,7 +9,9 @@ use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, FragmentId, FragmentSlice, Result, RowAddress};
 use stagedex_index::{RowFilter, SearchContext, get_file_key};
 use stagedex_rows::FragmentMetadata;
-use stagedex_scalar::{Filter, FilterSources, Matcher, RowSet, TEST_BATCH_LENGTH, create_slices};
+use stagedex_scalar::{
+    Filter, FilterSources, MatchEstimate, Matcher, RowSet, TEST_BATCH_LENGTH, create_slices,
+};
 
 use super::task_context::TaskContext;
 use crate::context::CacheContext;
@@ -35,6 +37,8 @@ pub(super) struct ShardSelection<'a> {
     listed_rows: OnceLock<Result<Vec<RowAddress>>>,
     /// The result of [`Self::count_live_matches`].
     live_match_count: OnceLock<u64>,
+    repeatable_estimate: OnceLock<MatchEstimate>,
+    tested_row_count: AtomicUsize,
 }
 
 impl<'a> ShardSelection<'a> {
@@ -64,6 +68,8 @@ impl<'a> ShardSelection<'a> {
             all_deletions: OnceLock::new(),
             listed_rows: OnceLock::new(),
             live_match_count: OnceLock::new(),
+            repeatable_estimate: OnceLock::new(),
+            tested_row_count: AtomicUsize::new(0),
         })
     }
 
@@ -94,6 +100,9 @@ impl<'a> ShardSelection<'a> {
 
     /// Each of `rows` is an index into `matches`, the position of a fragment, and an address.
     pub fn test_located_rows(&self, rows: &[(usize, usize, RowAddress)], matches: &mut [bool]) {
+        if let Err(error) = self.record_tested_rows(rows.len()) {
+            self.cache.defer_error(error);
+        }
         let mut undecided = Vec::new();
         for batch in rows.chunks(TEST_BATCH_LENGTH) {
             for &(_, position, address) in batch {
@@ -155,8 +164,27 @@ impl<'a> ShardSelection<'a> {
             .map_err(Clone::clone)
     }
 
+    /// Makes the selectivity and the candidate count depend only on the version, the filter and the
+    /// number of rows tested from now on.
+    pub fn use_repeatable_estimate(&self) -> Result<()> {
+        self.repeatable_estimate
+            .get_or_init(|| self.matcher.estimate_repeatably());
+        self.record_tested_rows(0)
+    }
+
+    fn record_tested_rows(&self, row_count: usize) -> Result<()> {
+        if let Some(estimate) = self.repeatable_estimate.get()
+            && self.live_match_count.get().is_none()
+            && self.tested_row_count.fetch_add(row_count, Relaxed) + row_count
+                >= estimate.max_test_count
+        {
+            self.count_live_matches()?;
+        }
+        Ok(())
+    }
+
     /// Makes the selectivity and the candidate count exact. Their estimates depend on the cache.
-    pub fn count_live_matches(&self) -> Result<()> {
+    fn count_live_matches(&self) -> Result<()> {
         if self.filter.is_none() {
             return Ok(());
         }
@@ -235,10 +263,19 @@ impl RowFilter for ShardSelection<'_> {
             return count as f64 / self.view.live_row_count.max(1) as f64;
         }
         let row_count = self.view.fragments.row_count().max(1);
-        (self.matcher.estimate_match_count() / row_count as f64).min(1.0)
+        let estimate = self.repeatable_estimate.get();
+        let match_count =
+            estimate.map_or_else(|| self.matcher.estimate_match_count(), |it| it.match_count);
+        (match_count / row_count as f64).min(1.0)
     }
 
     fn count_candidates(&self) -> Option<u64> {
+        if let Some(estimate) = self.repeatable_estimate.get()
+            && self.live_match_count.get().is_none()
+            && self.listed_rows.get().is_none()
+        {
+            return self.filter.map(|_| estimate.candidate_count);
+        }
         match self.listed_rows.get() {
             Some(Ok(rows)) => Some(rows.len() as u64),
             _ => self.filter.map(|_| {

@@ -1,8 +1,13 @@
 //! Ties, limits and pages.
 
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
+use arrow_schema::{DataType, Field};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_core::Metric;
+use stagedex_core::{ColumnType, Metric, Schema};
+use stagedex_rows::create_arrow_schema;
 
 use crate::brute_force::decode_ids;
 use crate::common::*;
@@ -177,6 +182,15 @@ fn rows_with_equal_keys_and_values_are_in_table_order_in_all_segments() {
 
 #[test]
 fn result_with_candidate_count_does_not_depend_on_the_cache() {
+    check_tables_on_cold_nodes(Some(30));
+}
+
+#[test]
+fn result_without_candidate_count_does_not_depend_on_the_cache() {
+    check_tables_on_cold_nodes(None);
+}
+
+fn check_tables_on_cold_nodes(candidate_count: Option<u32>) {
     let random = &mut StdRng::seed_from_u64(1);
     let mut draw_vector = || Vec::from_iter((0..DIMENSION).map(|_| random.random::<f32>()));
     let (mut fixture, mut rows) = (Fixture::new(), generate_rows(0..60_000));
@@ -187,16 +201,21 @@ fn result_with_candidate_count_does_not_depend_on_the_cache() {
     fixture
         .table
         .build_indexes(&create_all_specs(Metric::L2), 1);
-    check_cache_independence(&fixture, &mut draw_vector);
+    check_cache_independence(&fixture, candidate_count, &mut draw_vector);
     for metric in [Metric::Cosine, Metric::Dot] {
         check_cache_independence(
             &Fixture::create_aged(metric, [2, 2, 3, 1]),
+            candidate_count,
             &mut draw_vector,
         );
     }
 }
 
-fn check_cache_independence(fixture: &Fixture, draw_vector: &mut dyn FnMut() -> Vec<f32>) {
+fn check_cache_independence(
+    fixture: &Fixture,
+    candidate_count: Option<u32>,
+    draw_vector: &mut dyn FnMut() -> Vec<f32>,
+) {
     let mut warm_node = TestNode::create_warm(&fixture.table);
     (warm_node.may_read_store, warm_node.group_length) = (true, 1);
     let cold_nodes = [0, 1 << 30].map(|bytes| TestNode::create_cold(&fixture.table, bytes));
@@ -208,11 +227,103 @@ fn check_cache_independence(fixture: &Fixture, draw_vector: &mut dyn FnMut() -> 
         Some("category < 5 AND price < 50"),
     ];
     for filter in filters.into_iter().cycle().take(200) {
-        let request =
-            json!({"vector": draw_vector(), "filter": filter, "candidate_count": 30, "limit": 30});
+        let request = json!({"vector": draw_vector(), "filter": filter, "candidate_count": candidate_count, "limit": 30});
         let expected = warm_node.run_query(&request).rows;
         for node in &cold_nodes {
             assert_eq!(node.run_query(&request).rows.get(), expected.get());
         }
     }
+}
+
+const SHORT_DIMENSION: usize = 16;
+
+/// Returns one shard whose fragments have 100,000 rows each, and interleaved keys. `category` has an
+/// index, `price` has none, and both are from 0 to 999,999.
+fn create_large_table(fragment_count: i64) -> TestTable {
+    const ROW_COUNT: i64 = 100_000;
+    let integers = ["id", "category", "price"].map(|it| (it, ColumnType::Arrow("Int64".into())));
+    let embedding = ("embedding", ColumnType::new_vector(SHORT_DIMENSION as u32));
+    let mut table = TestTable::new(
+        Schema::new("id")
+            .with_columns(integers)
+            .with_columns([embedding]),
+    );
+    let random = &mut StdRng::seed_from_u64(1);
+    for fragment_index in 0..fragment_count {
+        let ids = (0..ROW_COUNT).map(|offset| offset * fragment_count + fragment_index);
+        let mut columns: Vec<ArrayRef> = vec![Arc::new(Int64Array::from_iter_values(ids))];
+        for _ in 0..2 {
+            let values = (0..ROW_COUNT).map(|_| random.random_range(0..1_000_000));
+            columns.push(Arc::new(Int64Array::from_iter_values(values)));
+        }
+        let elements = (0..ROW_COUNT as usize * SHORT_DIMENSION).map(|_| random.random());
+        columns.push(Arc::new(FixedSizeListArray::new(
+            Arc::new(Field::new_list_field(DataType::Float32, false)),
+            SHORT_DIMENSION as i32,
+            Arc::new(Float32Array::from_iter_values(elements)),
+            None,
+        )));
+        let schema = create_arrow_schema(&table.manifest.schema).unwrap();
+        table.append_batch(&RecordBatch::try_new(schema, columns).unwrap());
+    }
+    let specs = [
+        create_vector_spec("vectors", "embedding", Metric::L2),
+        create_scalar_spec("category"),
+    ];
+    (table.task_row_count, table.parallelism) = (None, 4);
+    table.build_indexes(&specs, 1);
+    table
+}
+
+/// Returns those of `filters` for which a loaded and a cold node differ in one of `query_count` queries.
+fn list_cache_dependent_filters<'a>(
+    table: &TestTable,
+    filters: &[&'a str],
+    query_count: usize,
+) -> Vec<&'a str> {
+    let mut warm_node = TestNode::create_warm(table);
+    warm_node.may_read_store = true;
+    let random = &mut StdRng::seed_from_u64(2);
+    let mut is_result_different = |filter| {
+        let vector: [f32; SHORT_DIMENSION] = random.random();
+        let request = json!({"vector": vector, "filter": filter, "limit": 30});
+        let cold_rows = TestNode::create_cold(table, 1 << 30)
+            .run_query(&request)
+            .rows;
+        cold_rows.get() != warm_node.run_query(&request).rows.get()
+    };
+    let filters = filters.iter().copied();
+    filters
+        .filter(|&filter| (0..query_count).any(|_| is_result_different(filter)))
+        .collect()
+}
+
+/// The shard is too large to count the matches of most of these filters before the search.
+#[test]
+fn estimate_of_a_filter_does_not_depend_on_the_cache() {
+    let filters = [
+        "price < 400000",
+        "price < 30000",
+        "price < 3000",
+        "price < 50",
+        "id < 20000",
+        "id < 100",
+        "id <> 7",
+        "id IN (7, 700, 70000)",
+        "id < 100000 AND category < 300000",
+        "id < 10000 OR category < 10000",
+        "category < 300000 AND price < 100000",
+    ];
+    let different = list_cache_dependent_filters(&create_large_table(8), &filters, 20);
+    assert!(different.is_empty(), "{different:?}");
+}
+
+#[test]
+#[should_panic(expected = "A8")]
+fn filtered_result_of_a_large_shard_does_not_depend_on_the_cache() {
+    let different = list_cache_dependent_filters(&create_large_table(81), &["category < 3"], 1);
+    assert!(
+        different.is_empty(),
+        "A8: the nodes returned different rows"
+    );
 }
