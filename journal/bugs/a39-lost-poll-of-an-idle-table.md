@@ -14,6 +14,6 @@ Found by an independent test by a model.
 
 **Tests.** In the table's simulation, each failed without the fix: `lost_poll_of_an_idle_table_does_not_excuse_the_time_before_it`, `outage_of_an_idle_table_does_not_excuse_the_time_after_it`, `recovery_with_a_high_latency_is_noticed_before_the_lost_polls_time_out`.
 
-**Cost.** While the store is silent, or its reads take over 1 s, each idle table sends one read a second, and runs up to four polls instead of two. Once a node runs 512 polls, a further idle table keeps two, to protect the file descriptors.
+**Cost.** While the store is silent, or its reads take over 1 s, each idle table sends one read a second, and runs up to four polls instead of two. To protect the file descriptors, only 128 tables do so while the store is silent.
 
-**Left.** Such a table notices a recovery with a latency of over 1 s only when its oldest poll times out, after 60 s. Expected to fail: `node_with_hundreds_of_idle_tables_notices_a_slow_recovery`.
+**Many idle tables.** At first, all idle tables kept two polls once a node ran 512. None then noticed a recovery with a latency of over 1 s until its oldest poll timed out, after 60 s. Now 128 tables hold a permit for four polls, and any answer that took 1 s or more gives all tables four for 10 s. `node_with_hundreds_of_idle_tables_notices_a_slow_recovery` failed before. With the permits alone, `node_with_thousands_of_idle_tables_notices_a_slow_recovery` still failed. On a slow store, and in an outage that follows a slow read, idle tables can thus hold twice as many connections, as many as tables in use do.

@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between the polls of an idle table that is followed. They make up for lost pushes.
 pub(super) const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The time between those polls while one is unanswered. A lost poll alone shows no outage.
-const IDLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const IDLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A store that takes this long is slow. That is known one tick before [`MAX_STALENESS`] is reached.
 const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
 /// The latency of a store may vary, so a slow read of the head counts for this long.

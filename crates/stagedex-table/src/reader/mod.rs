@@ -8,7 +8,6 @@ mod watcher;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result};
@@ -19,7 +18,7 @@ pub use self::freshness::MAX_STALENESS;
 use self::freshness::{Freshness, View};
 pub use self::lease::{FileKind, VersionFile, VersionLease};
 use self::pins::SharedLeader;
-use self::watcher::{HeadWatcher, Watchers};
+use self::watcher::{HeadWatcher, PollBudget, Watchers};
 use crate::format::{MetadataStore, StoredHead, list_table_names, list_versions};
 use crate::{Head, ManifestLoader, TransactionClient, VersionRecord};
 
@@ -52,7 +51,7 @@ pub struct TableReader {
     leader: SharedLeader,
     watchers: Arc<Watchers>,
     /// The running polls of all tables.
-    poll_count: Arc<AtomicUsize>,
+    poll_budget: Arc<PollBudget>,
 }
 
 impl TableReader {
@@ -62,7 +61,7 @@ impl TableReader {
             store,
             leader: Arc::default(),
             watchers: Arc::default(),
-            poll_count: Arc::default(),
+            poll_budget: Arc::default(),
         }
     }
 
@@ -274,7 +273,7 @@ impl TableReader {
             self.loader.clone(),
             self.leader.clone(),
             registry,
-            self.poll_count.clone(),
+            self.poll_budget.clone(),
         ));
         watchers.insert(table.into(), watcher.clone());
         watcher

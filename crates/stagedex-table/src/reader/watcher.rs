@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, Result, SharedEnvironment};
 use tokio::sync::Notify;
 
-use super::freshness::{Freshness, IDLE_POLL_INTERVAL, LoadedHead, PollHistory, Timestamp, View};
+use super::freshness::{
+    Freshness, IDLE_POLL_INTERVAL, IDLE_RETRY_INTERVAL, LoadedHead, PollHistory, Timestamp, View,
+};
 use super::pins::{Pins, SharedLeader};
 use crate::ManifestLoader;
 use crate::format::{MetadataStore, StoredHead};
@@ -27,10 +29,54 @@ const MAX_POLL_COUNT: usize = 32;
 /// many, each keeps only [`MIN_POLL_COUNT`].
 const MAX_TOTAL_POLL_COUNT: usize = 128;
 const MIN_POLL_COUNT: usize = 4;
-/// An idle table keeps [`MIN_POLL_COUNT`] polls, and half as many once all tables run this many.
-const MAX_TOTAL_IDLE_POLL_COUNT: usize = 512;
+/// An idle table keeps only its oldest and its newest poll, which miss a recovery with slow reads.
+const IDLE_POLL_COUNT: usize = 2;
+/// This many idle tables therefore keep [`MIN_POLL_COUNT`] polls,
+const MAX_IDLE_PERMIT_COUNT: usize = 128;
+/// and all do for this long after any table's slow read has been answered.
+const SLOW_ANSWER_PERIOD: Duration = Duration::from_secs(10);
 
 pub(super) type Watchers = Mutex<BTreeMap<String, Arc<HeadWatcher>>>;
+
+/// What the watchers of one reader share to limit their connections.
+#[derive(Default)]
+pub(super) struct PollBudget {
+    /// The running polls of all tables.
+    poll_count: AtomicUsize,
+    /// See [`MAX_IDLE_PERMIT_COUNT`].
+    idle_permit_count: AtomicUsize,
+    /// The end of the last [`SLOW_ANSWER_PERIOD`].
+    slow_period_end: Mutex<Duration>,
+}
+
+impl PollBudget {
+    /// Returns the limit of a table that runs `running_count` polls, and takes or returns its `permit`.
+    fn choose_max_poll_count<'a>(
+        &'a self,
+        permit: &mut Option<CountGuard<'a>>,
+        running_count: usize,
+        interval: Duration,
+        now: Duration,
+    ) -> usize {
+        if interval != IDLE_POLL_INTERVAL {
+            *permit = None;
+            return match self.poll_count.load(Relaxed) {
+                ..MAX_TOTAL_POLL_COUNT => MAX_POLL_COUNT,
+                _ => MIN_POLL_COUNT,
+            };
+        }
+        if running_count >= IDLE_POLL_COUNT
+            && self.idle_permit_count.load(Relaxed) < MAX_IDLE_PERMIT_COUNT
+        {
+            permit.get_or_insert_with(|| CountGuard::new(&self.idle_permit_count));
+        }
+        if permit.is_some() || now < *self.slow_period_end.lock() {
+            MIN_POLL_COUNT
+        } else {
+            IDLE_POLL_COUNT
+        }
+    }
+}
 
 /// The running polls, in the order of their start.
 #[derive(Default)]
@@ -57,15 +103,9 @@ impl<'a> RunningPolls<'a> {
         &mut self,
         start: Timestamp,
         poll: BoxFuture<'a, Result<LoadedHead>>,
-        total_count: usize,
-        interval: Duration,
+        max_count: usize,
         history: &mut PollHistory,
     ) {
-        let max_count = match (interval == IDLE_POLL_INTERVAL, total_count) {
-            (false, ..MAX_TOTAL_POLL_COUNT) => MAX_POLL_COUNT,
-            (true, MAX_TOTAL_IDLE_POLL_COUNT..) => MIN_POLL_COUNT / 2,
-            _ => MIN_POLL_COUNT,
-        };
         // Polls that wait for a manifest must not displace reads of the head, whose absence would
         // look like a slower store.
         let head_index = self
@@ -134,8 +174,7 @@ pub(super) struct HeadWatcher {
     metadata: MetadataStore,
     loader: ManifestLoader,
     registry: Weak<Watchers>,
-    /// The running polls of all tables.
-    poll_count: Arc<AtomicUsize>,
+    budget: Arc<PollBudget>,
     pub pins: Arc<Pins>,
     state: Mutex<State>,
     /// Notified after each tick and after the end of each poll.
@@ -149,14 +188,14 @@ impl HeadWatcher {
         loader: ManifestLoader,
         leader: SharedLeader,
         registry: Weak<Watchers>,
-        poll_count: Arc<AtomicUsize>,
+        budget: Arc<PollBudget>,
     ) -> Self {
         Self {
             pins: Arc::new(Pins::new(metadata.clone(), leader)),
             metadata,
             loader,
             registry,
-            poll_count,
+            budget,
             state: Mutex::default(),
             history_changed: Notify::new(),
             demand_changed: Notify::new(),
@@ -234,7 +273,11 @@ impl HeadWatcher {
 
     async fn run_polls(self: Arc<Self>) {
         let mut polls = RunningPolls::default();
+        let mut permit = None;
         while let Some(interval) = self.choose_interval_or_stop() {
+            if polls.0.len() < IDLE_POLL_COUNT {
+                permit = None;
+            }
             let delay = {
                 let history = &mut self.state.lock().history;
                 let now = self.environment().now();
@@ -249,9 +292,14 @@ impl HeadWatcher {
                     None
                 };
                 if let Some(start) = start {
-                    let total_count = self.poll_count.load(Relaxed);
+                    let max_count = self.budget.choose_max_poll_count(
+                        &mut permit,
+                        polls.0.len(),
+                        interval,
+                        now,
+                    );
                     let poll = self.read_head(start).boxed();
-                    polls.add_poll(start, poll, total_count, interval, history);
+                    polls.add_poll(start, poll, max_count, history);
                 }
                 history.get_next_tick_time(interval) - now
             };
@@ -268,12 +316,15 @@ impl HeadWatcher {
 
     /// Reads the head, and its latest manifest unless that is cached, as it is after a push.
     async fn read_head(&self, start: Timestamp) -> Result<LoadedHead> {
-        let _guard = CountGuard::new(&self.poll_count);
+        let _guard = CountGuard::new(&self.budget.poll_count);
         let previous = self.get_loaded_head().map(|loaded| loaded.stored);
         let load_latest = |stored: StoredHead| async move {
             self.pins.observe_head(&stored.head, start.time);
             let now = self.environment().now();
             self.state.lock().history.record_head_read(start, now);
+            if now >= start.time + IDLE_RETRY_INTERVAL {
+                *self.budget.slow_period_end.lock() = now + SLOW_ANSWER_PERIOD;
+            }
             let latest = match stored.head.latest {
                 Some(record) => Some(
                     self.loader

@@ -214,13 +214,20 @@ fn recovery_with_a_high_latency_is_noticed_before_the_lost_polls_time_out() {
 }
 
 #[test]
-#[should_panic(expected = "A39")]
 fn node_with_hundreds_of_idle_tables_notices_a_slow_recovery() {
-    static IS_STALE: AtomicBool = AtomicBool::new(false);
-    run_scenario(async |cluster| {
+    check_slow_recovery(300);
+}
+
+#[test]
+fn node_with_thousands_of_idle_tables_notices_a_slow_recovery() {
+    check_slow_recovery(2000);
+}
+
+fn check_slow_recovery(table_count: usize) {
+    run_scenario(async move |cluster| {
         let (node, reader) = cluster.start_reader();
         let follow_table = |index| reader.follow_table(&format!("table-{index}"));
-        let _followers: Vec<_> = (0..300).map(follow_table).collect();
+        let _followers: Vec<_> = (0..table_count).map(follow_table).collect();
         cluster.simulation.sleep(SECOND * 2).await;
         let _follower = reader.follow_table(TABLE);
         cluster.simulation.sleep(SECOND * 20).await;
@@ -231,8 +238,6 @@ fn node_with_hundreds_of_idle_tables_notices_a_slow_recovery() {
         cluster.simulation.sleep(SECOND * 15).await;
         node.set_store_reachable(true);
         cluster.simulation.sleep(SECOND * 40).await;
-        let number = resolve_number(&reader, ReadTarget::Bounded).await;
-        IS_STALE.fetch_or(number != 2, Relaxed);
+        assert_eq!(resolve_number(&reader, ReadTarget::Bounded).await, 2);
     });
-    assert!(!IS_STALE.load(Relaxed), "A39: the old version was served");
 }
