@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of A39 is in the table's simulation. The exceptions are K21, K23 and K24, which are gaps in measurements and tests, and the rest of M10, which no test has shown. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of A8 is in the tests of `stagedex-search`. The exceptions are K21, K23 and K24, which are gaps in measurements and tests, and the rest of M10, which no test has shown. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -101,7 +101,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A36 | Low recall under `dot` near small topics | Fixed | [1](a36-small-topics-under-dot.md) |
 | A37 | An earlier outage excuses a long pause | Fixed | [1](a37-outage-excused-a-long-pause.md) |
 | A38 | One refused poll lifts the staleness limit across a later pause | Fixed | [1](a38-refusal-excused-a-later-gap.md) |
-| A39 | A lost poll of an idle table lets an answer be a minute stale | Partly fixed | [1](a39-lost-poll-of-an-idle-table.md) |
+| A39 | A lost poll of an idle table lets an answer be a minute stale | Fixed | [1](a39-lost-poll-of-an-idle-table.md) |
 | A40 | `to_pandas` drops the zone of timestamps in a list | Fixed | [1](a40-zone-of-list-items.md) |
 | A41 | One damaged listing omits a table from `GET /tables` | Fixed | [1](a41-damaged-listing-omits-a-table.md) |
 | A42 | Low recall near small topics that are spread over clusters | Open | [1](a42-spread-topics.md) |
