@@ -53,7 +53,7 @@ With the same settings, 301 s for each target.
 | `text` | 1,174,361 | None |
 | `scalar` | 707,621 | None |
 | `vector` | 693,881, in 401 s after the fix | [M18](bugs/m18-offset-sizes-an-allocation.md) |
-| `fragment` | Ended at the finding | [H48](bugs/h48-layout-marks-vectors-as-generic.md) |
+| `fragment` | 1,721,323, after the fix | [H48](bugs/h48-layout-marks-vectors-as-generic.md) |
 
 ## JSON Lines as people save it
 

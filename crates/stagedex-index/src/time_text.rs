@@ -1,7 +1,11 @@
 //! Recognizes dates and timestamps in text, in the same way for input and for filters.
 
+use std::borrow::Cow;
+
 use arrow_array::timezone::Tz;
 use arrow_cast::parse::string_to_datetime;
+use jiff::Timestamp;
+use jiff::tz::{AmbiguousOffset, AmbiguousTimestamp, TimeZone};
 
 pub const DATE_LENGTH: usize = "2024-01-31".len();
 
@@ -31,4 +35,35 @@ pub fn get_zone(text: &str) -> &str {
     let time = text.get(DATE_LENGTH + 1..).unwrap_or_default();
     time.trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.')
         .trim_start()
+}
+
+/// Returns `text` in UTC if it is a local time of a named zone, its own or else `default_zone`, and
+/// otherwise unchanged. Arrow's parser would apply older rules. Of two instants, both take the later.
+pub fn resolve_local_time<'a>(text: &'a str, default_zone: &str) -> Cow<'a, str> {
+    let instant = parse_local_time(text, default_zone).and_then(|time| time.later().ok());
+    instant.map_or(text.into(), |instant| instant.to_string().into())
+}
+
+/// Whether `text` is a local time that its zone, or else `default_zone`, skips.
+pub fn is_skipped_time(text: &str, default_zone: &str) -> bool {
+    parse_local_time(text, default_zone)
+        .is_some_and(|time| matches!(time.offset(), AmbiguousOffset::Gap { .. }))
+}
+
+fn parse_local_time(text: &str, default_zone: &str) -> Option<AmbiguousTimestamp> {
+    let text = text.trim();
+    let text_zone = get_zone(text);
+    let zone = if text_zone.is_empty() {
+        default_zone
+    } else {
+        text_zone
+    };
+    if matches!(zone, "Z" | "z" | "UTC") || zone.starts_with(['+', '-']) {
+        return None;
+    }
+    // Arrow decides which names are valid. Unlike `jiff`, it requires their case.
+    zone.parse::<Tz>().ok()?;
+    let local_time = parse_instant(text[..text.len() - text_zone.len()].trim_end())?;
+    let local_time = TimeZone::UTC.to_datetime(Timestamp::from_nanosecond(local_time).ok()?);
+    Some(TimeZone::get(zone).ok()?.to_ambiguous_timestamp(local_time))
 }

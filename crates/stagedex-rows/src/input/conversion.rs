@@ -9,14 +9,15 @@ use arrow_array::types::{
     Int64Type,
 };
 use arrow_array::{Array, ArrayRef, MapArray, StringViewArray, UInt32Array, new_null_array};
+use arrow_cast::cast;
 use arrow_cast::display::array_value_to_string;
-use arrow_cast::{CastOptions, cast, cast_with_options};
 use arrow_schema::{ArrowError, DataType, TimeUnit};
 use bigdecimal::BigDecimal;
 use serde_json::Value;
 
 use super::ValueError;
 use super::json_values::{count_nanosecond_digits, is_valid_text};
+use super::local_times::cast_strictly;
 use super::vectors::convert_vectors;
 use crate::column_type::is_instant_type;
 use crate::convert_to_json;
@@ -156,12 +157,8 @@ pub(crate) fn convert_exactly(
     canonical_type: &DataType,
     target: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
-    let strict = CastOptions {
-        safe: false,
-        ..CastOptions::default()
-    };
     let array = clear_sorted_flag(compact_array(array)?);
-    let mut canonical = cast_with_options(&array, canonical_type, &strict)?;
+    let mut canonical = cast_strictly(&array, canonical_type)?;
     if canonical_type == target {
         return Ok(canonical);
     }
@@ -173,9 +170,8 @@ pub(crate) fn convert_exactly(
             .map(|text| text.filter(|text| !text.is_empty()));
         canonical = Arc::new(StringViewArray::from_iter(texts));
     }
-    let converted =
-        cast_with_options(&canonical, &choose_text_leaves(&canonical, target), &strict)?;
-    let converted = cast_with_options(&converted, target, &strict)?;
+    let converted = cast_strictly(&canonical, &choose_text_leaves(&canonical, target))?;
+    let converted = cast_strictly(&converted, target)?;
     let (mut leaves, mut is_exact) = (Vec::new(), true);
     visit_leaves(&converted, target, 0, &mut |_, values| {
         leaves.push(values.slice(0, values.len()))

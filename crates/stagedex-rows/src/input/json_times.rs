@@ -5,7 +5,9 @@ use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit};
 use serde_json::Value;
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::{DATE_LENGTH, get_zone, parse_instant, parse_standard_instant};
+use stagedex_index::time_text::{
+    DATE_LENGTH, get_zone, is_skipped_time, parse_instant, parse_standard_instant,
+};
 
 use crate::column_type::is_instant_type;
 
@@ -128,24 +130,15 @@ pub(super) fn is_nonexistent_time(text: &str, data_type: &DataType) -> bool {
         let seconds = text.split(':').nth(2);
         return seconds.is_some_and(|seconds| seconds.starts_with("60"));
     }
-    let text_zone = get_zone(text);
-    let local_text = text[..text.len() - text_zone.len()].trim_end();
-    let zone = match (text_zone, data_type) {
-        ("", DataType::Timestamp(_, Some(zone))) => &**zone,
-        _ => text_zone,
+    let local_text = text[..text.len() - get_zone(text).len()].trim_end();
+    let zone = match data_type {
+        DataType::Timestamp(_, Some(zone)) => zone,
+        _ => "UTC",
     };
-    let is_fixed_zone = matches!(zone, "" | "Z" | "z" | "UTC") || zone.starts_with(['+', '-']);
-    let parse_in_zone = |zone: &str| string_to_datetime(&zone.parse::<Tz>().ok()?, local_text).ok();
-    (!is_fixed_zone || local_text.contains("60"))
-        && parse_in_zone("+00:00").is_some_and(|time| {
-            // The parser gives a skipped time an offset that does not apply at its instant.
-            let is_skipped = || {
-                parse_in_zone(zone).is_some_and(|zoned| {
-                    zoned.with_timezone(&zoned.timezone()).naive_local() != time.naive_local()
-                })
-            };
-            time.timestamp_subsec_nanos() >= 1_000_000_000 || (!is_fixed_zone && is_skipped())
-        })
+    let parse_in_utc = || string_to_datetime(&"+00:00".parse::<Tz>().ok()?, local_text).ok();
+    let is_leap_second = local_text.contains("60")
+        && parse_in_utc().is_some_and(|time| time.timestamp_subsec_nanos() >= 1_000_000_000);
+    is_leap_second || is_skipped_time(text, zone)
 }
 
 /// Whether `text` has a fraction of a nanosecond, which the parsers would drop.

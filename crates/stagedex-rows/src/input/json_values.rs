@@ -17,9 +17,10 @@ use super::conversion::keeps_digits;
 use super::json_times::{
     exceeds_nanosecond_range, exceeds_nanoseconds, has_offset, is_nonexistent_time,
 };
+use super::local_times::{cast_strictly, has_zoned_timestamp};
 use super::vectors::is_exact_element;
 use crate::column_type::is_instant_type;
-use crate::leaves::list_child_types;
+use crate::leaves::{list_child_types, map_leaf_types};
 
 /// Bounds the work of decimal arithmetic. No decimal type has more than 76 digits.
 const MAX_DECIMAL_BYTES: usize = 400;
@@ -271,6 +272,14 @@ pub(super) fn create_array(field: &FieldRef, values: &[Value]) -> Result<ArrayRe
 }
 
 fn decode_values(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ArrowError> {
+    if has_zoned_timestamp(field.data_type()) {
+        let text_type = map_leaf_types(field.data_type(), &mut |leaf| match leaf {
+            DataType::Timestamp(_, Some(_)) => DataType::Utf8View,
+            _ => leaf.clone(),
+        });
+        let text_field = Arc::new(field.as_ref().clone().with_data_type(text_type));
+        return cast_strictly(&decode_values(&text_field, values)?, field.data_type());
+    }
     let mut decoder = arrow_json::ReaderBuilder::new_with_field(field.clone()).build_decoder()?;
     decoder.serialize(values)?;
     let batch = decoder

@@ -15,6 +15,7 @@ mod json_parser;
 mod json_times;
 mod json_values;
 mod line_chunks;
+mod local_times;
 mod normalizer;
 mod omissions;
 mod pandas_metadata;

@@ -9,6 +9,7 @@ use arrow_schema::DataType;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive};
 use sqlparser::ast::{self, Expr, UnaryOperator};
 use stagedex_core::{Error, Result};
+use stagedex_index::time_text::resolve_local_time;
 
 use super::time_text::format_day;
 use crate::value::{Domain, Value};
@@ -173,8 +174,9 @@ fn parse_instant(text: &str, data_type: &DataType) -> Result<i128> {
         DataType::Timestamp(_, Some(zone)) => zone,
         _ => "+00:00",
     };
+    let text = resolve_local_time(text, zone);
     let zone = Tz::from_str(zone).map_err(Error::invalid_input)?;
-    let instant = string_to_datetime(&zone, text).map_err(Error::invalid_input)?;
+    let instant = string_to_datetime(&zone, &text).map_err(Error::invalid_input)?;
     let seconds = i128::from(instant.timestamp());
     Ok(seconds * 1_000_000_000 + i128::from(instant.timestamp_subsec_nanos()))
 }
