@@ -30,6 +30,7 @@ the first is seed 2.
   and the waits for builds use it.
 - **Exact scores in every version.** Deleted rows may stay in the BM25 statistics. For such versions the
   test checks the set of matches, and compares the top rows with the server's own complete ranking.
+  Since the fix of [A9](bugs/a9-deleted-rows-of-an-index.md), it checks exact scores in every version.
 
 ## Findings
 

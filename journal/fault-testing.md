@@ -34,7 +34,7 @@ The tests of each crate were written with its code, against its own types. Nothi
 | Returned values: decimals, dates, booleans, lists, structs and nulls; written as JSON Lines, Parquet and Arrow; read as JSON and Arrow. A null is no vector hit, and follows SQL's logic in filters. | `ColumnValues`, `ExactRows` |
 | Order and ties; distances under `l2`, `cosine` and `dot`, within 5% or exact; `l2` without an index | `Ranking` |
 | Recall@10 of 0.95, with and without a filter, for `pq` and `rabitq` | `Recall` |
-| BM25 of words and phrases, summed over the selected columns, with the whole version's statistics; deleted rows leave them at the next build; no better row is omitted | `TextScores` |
+| BM25 of words and phrases, summed over the selected columns, with the statistics of the version's live rows; no better row is omitted | `TextScores` |
 | Reciprocal rank fusion with k = 60 | `FusedScores` |
 | `bounded`, `strong`, `min_version` and `version`; `staleness_ms` is truthful and at most half of `pin_ttl` | `Freshness` |
 | **4.** A version is readable for `pin_ttl` after its use, and for the retention time | `PinnedVersion` |
@@ -49,7 +49,7 @@ The tests of each crate were written with its code, against its own types. Nothi
 
 Five checks are weaker than they sound.
 
-- Any of the rows deleted since the last build may count in BM25's statistics, so a score is checked against an interval. Append-only and idle tables make that interval exact to 0.01%.
+- A BM25 score is checked to 0.01%. Until the fix of [A9](bugs/a9-deleted-rows-of-an-index.md), deleted rows widened that interval.
 - A fused score's vector rank is checked only when the search is exact or returns every row.
 - Nothing outside tells the archive from leaked metadata, so 4 objects and one more for each 64 transactions are allowed.
 - While any node is impaired, a coordinator may serve a stale result that says so, because it may forward to that node. Until run 8, and in `random_faults.rs`, every node may.

@@ -14,7 +14,9 @@ The first fix built a segment for each deletion file. A further independent test
 
 **Cost.** Four bytes for each unindexed value, and one pass over a fragment's documents for each new deletion file. Each query intersects its terms' postings with the deleted documents. In one run of the same case on a loaded machine, the median delete took 0.08 s and the peak was 283 MiB. Indexed fragments are unaffected.
 
-## What remains
+## What remained
+
+[A later fix](a9-deleted-rows-of-an-index.md) covers indexed rows too, and replaces the lengths and deleted documents described above. The rest of this file is the state before it.
 
 A row that is deleted after it was indexed counts until its segment is rebuilt, merged or has no live row. When that happens depends on `shard_count`. Keeping emptied segments in the statistics would not remove the dependence, because merges remain.
 

@@ -6,8 +6,6 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use stagedex_core::{
     FileSource, Fragment, IndexKind, IndexSpec, MemoryFiles, PlanRequest, Result, RowSpace, Schema,
     Segment,
@@ -16,7 +14,7 @@ use stagedex_index::{
     CreateObject, FileAccess, IndexType, LayeredFiles, SearchContext, SharedObject,
     build_segment_locally, compute_object_key, get_file_key,
 };
-use stagedex_text::{DeletedRows, DocumentLengths, TextIndex};
+use stagedex_text::TextIndex;
 
 use crate::context::CachedRows;
 use crate::describe::get_indexed_columns;
@@ -30,9 +28,6 @@ pub(crate) struct LocalSegment {
     pub segment: Segment,
     files: MemoryFiles,
     open_files: HashMap<u128, SharedObject>,
-    lengths: DocumentLengths,
-    /// The last result of [`Self::get_deleted_rows`], with the key of its deletion file.
-    deleted_rows: Mutex<Option<(u128, Arc<DeletedRows>)>>,
 }
 
 /// Gives a search the files of a [`LocalSegment`].
@@ -102,43 +97,14 @@ impl LocalSegment {
             }
             size_bytes += file_bytes;
         }
-        let lengths = DocumentLengths::new(open_files.values().cloned())?;
-        // `deleted_rows` takes at most about one bit a row.
-        size_bytes += lengths.size_bytes() + u64::from(fragment.row_count) / 8;
         Ok((
             Self {
                 segment,
                 files,
                 open_files,
-                lengths,
-                deleted_rows: Mutex::default(),
             },
             size_bytes,
         ))
-    }
-
-    /// Returns the deleted rows of `fragment`, whose offsets `load_offsets` returns.
-    pub fn get_deleted_rows(
-        &self,
-        fragment: &Fragment,
-        load_offsets: impl FnOnce() -> Result<Arc<RoaringBitmap>>,
-    ) -> Result<Option<Arc<DeletedRows>>> {
-        let Some(deletions) = &fragment.deletions else {
-            return Ok(None);
-        };
-        let key = get_file_key(&deletions.file);
-        if let Some((cached_key, rows)) = &*self.deleted_rows.lock()
-            && *cached_key == key
-        {
-            return Ok(Some(Arc::clone(rows)));
-        }
-        let offsets = load_offsets()?;
-        let rows = self
-            .lengths
-            .collect_deleted_rows(|address| offsets.contains(address.offset()));
-        let rows = Arc::new(rows);
-        *self.deleted_rows.lock() = Some((key, Arc::clone(&rows)));
-        Ok(Some(rows))
     }
 }
 

@@ -55,7 +55,17 @@ pub(crate) struct SegmentView {
     pub live_fraction: f64,
     /// The fraction of this shard's rows that the segment covers.
     pub shard_fraction: f64,
+    /// Those of a text segment in this shard, in ascending order. The first query sets it.
+    pub fragment_states: OnceLock<Vec<FragmentState>>,
     vector_metadata: OnceLock<Result<SegmentMetadata>>,
+}
+
+/// A fragment that a segment covers.
+#[derive(Clone, Copy, Hash)]
+pub(crate) struct FragmentState {
+    pub ordinal: u32,
+    /// The key of its deletion file.
+    pub deletion_key: Option<u128>,
 }
 
 impl SegmentView {
@@ -230,6 +240,7 @@ impl IndexView {
             SegmentView {
                 id: entry.id,
                 segment: entry.segment.clone(),
+                fragment_states: OnceLock::new(),
                 vector_metadata: OnceLock::new(),
                 content_key: compute_object_key(file_keys),
                 shard_fraction: row_count / fragments.row_count().max(1) as f64,

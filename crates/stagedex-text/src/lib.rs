@@ -16,6 +16,6 @@ mod tokenizer;
 pub use definition::is_text_type;
 pub use index_type::TextIndex;
 pub use search::{
-    DeletedRows, DocumentLengths, MatchMode, TextCost, TextOutcome, TextQuery, TextRequest,
-    TextResult, TextScope, TextSegment, estimate_text_cost, merge_text_results, search_text,
+    DeletedRows, MatchMode, TextCost, TextOutcome, TextQuery, TextRequest, TextResult, TextScope,
+    TextSegment, estimate_text_cost, merge_text_results, search_text,
 };

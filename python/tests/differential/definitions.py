@@ -66,7 +66,7 @@ class DefinitionScenario(Scenario):
     def run_build(self, fields: dict[str, Any], expected: dict[str, dict[str, Any]]) -> None:
         build = self.api.post_json("/builds", fields)
         status = self.table.get_build(build["build_id"]).wait(timeout=300)
-        self.model.record_build(status["committed_version"], expected, "text" in expected)
+        self.model.record_build(status["committed_version"], expected)
 
     def drop_index(self) -> None:
         version = self.model.get_latest_version()

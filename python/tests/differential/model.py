@@ -21,15 +21,13 @@ TEXT_COLUMNS = ["title", "body"]
 class Version:
     live_serials: np.ndarray
     indexes: dict[str, dict[str, Any]] = field(default_factory=dict)
-    # Deleted rows may stay in the BM25 statistics until the text index is built again.
-    has_exact_statistics: bool = True
 
     def delete_rows(self, is_deleted: np.ndarray) -> "Version":
         """Remove the rows for which `is_deleted`, indexed by serial, is true."""
         live_serials = self.live_serials[~is_deleted[self.live_serials]]
         if len(live_serials) == len(self.live_serials):
             return self
-        return replace(self, live_serials=live_serials, has_exact_statistics=False)
+        return replace(self, live_serials=live_serials)
 
 
 class TableModel:
@@ -109,19 +107,13 @@ class TableModel:
         version = version.delete_rows(np.isin(np.arange(len(self.rows)), serials))
         return self.add_rows(version, rows, rows["serial"].to_numpy()[indexes])
 
-    def record_build(
-        self, committed_number: int, indexes: dict[str, dict[str, Any]], has_new_statistics: bool
-    ) -> None:
+    def record_build(self, committed_number: int, indexes: dict[str, dict[str, Any]]) -> None:
         """Add `indexes` to a build's version, and to that of a write that committed after it."""
         previous_number = max(number for number in self.versions if number < committed_number)
         self.versions[committed_number] = self.versions[previous_number]
         for number, version in self.versions.items():
             if number >= committed_number:
-                self.versions[number] = replace(
-                    version,
-                    indexes=version.indexes | indexes,
-                    has_exact_statistics=version.has_exact_statistics or has_new_statistics,
-                )
+                self.versions[number] = replace(version, indexes=version.indexes | indexes)
 
     def get_live_mask(self, version: Version) -> np.ndarray:
         return np.bincount(version.live_serials, minlength=len(self.rows)) > 0

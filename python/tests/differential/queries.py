@@ -156,13 +156,6 @@ class QueryCheck:
         is_match = self.is_match & (scores > 0)
         serials, costs = self.run_query(ranking, "_score", is_match)
         self.check_page(ranking, serials)
-        if not self.version.has_exact_statistics and "text" in self.version.indexes:
-            if is_match.sum() > MAX_LIMIT:
-                return
-            # The server's complete ranking replaces the oracle's scores, so pruning is checked.
-            rows = self.fetch_ranking(ranking, MAX_LIMIT)
-            results.check_membership(rows["serial"].to_numpy(), is_match, MAX_LIMIT)
-            scores[rows["serial"].to_numpy()] = rows["_score"].to_numpy()
         errors = scores * SCORE_TOLERANCE
         results.check_costs(costs, -scores[serials], errors[serials])
         assert results.compute_recall(serials, is_match, -scores, errors) == 1

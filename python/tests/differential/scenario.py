@@ -163,8 +163,7 @@ class Scenario:
             choose_item(self.random, [self.write_rows, self.delete_rows])()
         status = self.table.get_build(build["build_id"]).wait(timeout=300)
         new_indexes = {index["name"]: index for index in indexes}
-        has_new_statistics = "text" in new_indexes and not has_concurrent_write
-        self.model.record_build(status["committed_version"], new_indexes, has_new_statistics)
+        self.model.record_build(status["committed_version"], new_indexes)
 
     def check_version(self, number: int) -> None:
         self.check_description(number, self.model.versions[number])

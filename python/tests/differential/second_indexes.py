@@ -30,4 +30,4 @@ class SecondIndexScenario(Scenario):
         build = self.api.post_json("/builds", {"indexes": indexes})
         status = self.table.get_build(build["build_id"]).wait(timeout=300)
         new_indexes = {index["name"]: index for index in indexes}
-        self.model.record_build(status["committed_version"], new_indexes, has_new_statistics=False)
+        self.model.record_build(status["committed_version"], new_indexes)

@@ -81,7 +81,13 @@ def test_delete_does_not_tokenize_unindexed_rows_again(node):
     assert "text_scan" not in list_step_names()
 
 
-def test_scores_after_each_delete_equal_those_of_a_table_of_the_live_rows(node):
+@pytest.mark.parametrize(
+    ("shard_count", "cache_size"), [(None, "1GiB"), (1, "1GiB"), (4, "1GiB"), (2, "16KiB")]
+)
+def test_scores_after_each_delete_equal_those_of_a_table_of_the_live_rows(
+    testbed, shard_count, cache_size
+):
+    node = testbed.start_cluster(cache_size=cache_size)
     generator = random.Random(1)
 
     def generate_text(max_length):
@@ -98,7 +104,11 @@ def test_scores_after_each_delete_equal_those_of_a_table_of_the_live_rows(node):
         {"id": key, "title": generate_text(200), "tag": generate_text(9) if key < 1500 else ""}
         for key in range(2000)
     ]
-    table = node.create_table(pa.Table.from_pylist(rows), auto_index=False)
+    table = node.create_table(pa.Table.from_pylist(rows[:500]), auto_index=False)
+    for first_key in (500, 1100, 1700):
+        table.add(rows[first_key : first_key + 600])
+    if shard_count:
+        table.create_index(TextIndex(["title", "tag"]), shard_count=shard_count).wait()
     expected_scores = {}
     for first_key in (1, 300, 1500):
         version = table.delete(f"id < {first_key}")["version"]
@@ -125,11 +135,9 @@ def test_index_restore_counts_each_row_once(node):
     table.rebuild_indexes(purge=True).wait()
     expected_score = get_best_score(table, "apple")
     table.restore(deleted_version, indexes_only=True)
-    # The one deleted row may count or not.
-    assert get_best_score(table, "apple") == pytest.approx(expected_score, abs=0.02)
+    assert get_best_score(table, "apple") == pytest.approx(expected_score)
 
 
-@mark_known_issue("A9: a segment without live rows leaves the BM25 statistics at once")
 def test_score_after_a_delete_is_independent_of_the_shard_count(node):
     titles = ["apple"] * 5 + ["plum"] * 2995 + ["apple"] * 1000
     rows, scores = pa.table({"id": range(4000), "title": titles}), []
@@ -141,6 +149,30 @@ def test_score_after_a_delete_is_independent_of_the_shard_count(node):
         table.delete("id >= 3000")
         scores.append(get_best_score(table, "apple"))
     assert scores[1] == pytest.approx(scores[0])
+
+
+def test_scores_of_a_large_part_with_deleted_rows_need_no_store(testbed, node):
+    def create_products(keys):
+        titles = [f"w{key % 997} v{key % 2} " + "x " * (key % 59) for key in keys]
+        return pa.table({"id": keys, "title": titles, "stock": [key % 7 for key in keys]})
+
+    text, keys = "w5 v1 x", range(80_000)
+    live_rows = create_products([key for key in keys if key % 7 >= 3])
+    reference = node.create_table(live_rows, name="reference")
+    expected_rows = reference.search(text).limit(10).to_list()
+    node.create_table(create_products(keys), TextIndex("title")).delete("stock < 3")
+    # A restarted node is ready once it has loaded its share, and has run no text query.
+    node.restart()
+    node.send_query(limit=1, consistency="strong").require_success()
+    testbed.store.pause()
+    try:
+        response = node.send_query(text=text, limit=10, columns=["id"], timeout_ms=5_000)
+    finally:
+        testbed.store.resume()
+    assert response.status == 200, response
+    assert response.body["rows"] == [
+        {"id": row["id"], "_score": pytest.approx(row["_score"])} for row in expected_rows
+    ]
 
 
 def test_ngram_phrase_of_two_words_does_not_match_one_word(table):
@@ -228,6 +260,16 @@ def install_fixture(testbed, name):
     fixture = REPOSITORY / f"crates/stagedex/tests/fixtures/{name}/store"
     shutil.copytree(fixture, testbed.directory / "store")
     testbed.store.start()
+
+
+def test_rebuilt_index_of_an_earlier_release_counts_only_live_rows(testbed):
+    install_fixture(testbed, "format-1")
+    table = testbed.start_cluster().connect().open_table("products")
+    table.rebuild_indexes().wait()
+    table.delete("id < 150")
+    score = get_best_score(table, "red shoes")
+    table.rebuild_indexes().wait()
+    assert score == get_best_score(table, "red shoes")
 
 
 @mark_known_issue("H17: an unloaded part of format 1 is read separately for counts and for hits")

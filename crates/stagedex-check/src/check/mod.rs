@@ -48,7 +48,7 @@ pub enum Promise {
     ColumnValues,
     /// Results are in the documented order, with the documented distances.
     Ranking,
-    /// A text result has the best rows by BM25, with the statistics of the whole version.
+    /// A text result has the best rows by BM25, with the statistics of the version's live rows.
     TextScores,
     /// A hybrid result is scored by reciprocal rank.
     FusedScores,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use super::builds::{Builds, ObservedBuild};
 use super::operations::AcknowledgedWrite;
 use super::{Promise, Report};
-use crate::history::{Exchange, History, IndexName, Indexes, Reply, Time, VersionEntry, Write};
+use crate::history::{Exchange, History, Indexes, Reply, Time, VersionEntry, Write};
 use crate::rows::Row;
 
 #[derive(Clone, Copy)]
@@ -52,29 +52,13 @@ pub(super) struct Snapshot {
     /// Sorted.
     pub rows: Rc<Vec<Row>>,
     pub indexes: Indexes,
-    /// The rows that may remain in the BM25 statistics, each with the version that deleted it.
-    pub deleted_rows: Rc<Vec<(u64, Row)>>,
-    /// Also those that a build has removed from the text index. Data files may still hold them.
-    all_deleted_rows: Rc<Vec<(u64, Row)>>,
 }
 
 impl Snapshot {
     /// Returns the number of deleted rows.
-    fn delete_rows(&mut self, version: u64, is_deleted: impl Fn(Row) -> bool) -> usize {
-        let deleted_rows = Rc::make_mut(&mut self.deleted_rows);
-        let old_row_count = deleted_rows.len();
-        let rows = Rc::make_mut(&mut self.rows).extract_if(.., |row| is_deleted(*row));
-        deleted_rows.extend(rows.map(|row| (version, row)));
-        Rc::make_mut(&mut self.all_deleted_rows).extend(&deleted_rows[old_row_count..]);
-        deleted_rows.len() - old_row_count
-    }
-
-    /// Without a text index, the statistics are those of the data files.
-    fn set_indexes(&mut self, indexes: Indexes) {
-        if !indexes.contains_key(&IndexName::Text) {
-            self.deleted_rows = self.all_deleted_rows.clone();
-        }
-        self.indexes = indexes;
+    fn delete_rows(&mut self, is_deleted: impl Fn(Row) -> bool) -> usize {
+        let rows = Rc::make_mut(&mut self.rows);
+        rows.extract_if(.., |row| is_deleted(*row)).count()
     }
 
     /// Returns the number of `new_rows`.
@@ -85,31 +69,6 @@ impl Snapshot {
         new_rows.len()
     }
 
-    /// `snapshots` are those of all earlier versions. The restored statistics may count every row
-    /// that was deleted before `source_version` or since, or that a restore has removed since.
-    fn restore_indexes(&mut self, source_version: u64, snapshots: &[Self]) {
-        let Some(source) = snapshots.get(source_version as usize) else {
-            return;
-        };
-        let mut deleted_rows = source.deleted_rows.to_vec();
-        for (version, snapshot) in (0..).zip(snapshots).skip(source_version as usize + 1) {
-            deleted_rows.extend(
-                snapshot
-                    .deleted_rows
-                    .iter()
-                    .filter(|entry| entry.0 == version),
-            );
-        }
-        let later_rows = deleted_rows[source.deleted_rows.len()..].iter();
-        let later_rows: BTreeSet<Row> = later_rows.map(|&(_, row)| row).collect();
-        let is_removed =
-            |row: &&Row| self.rows.binary_search(row).is_err() && !later_rows.contains(row);
-        let removed_rows = source.rows.iter().filter(is_removed);
-        deleted_rows.extend(removed_rows.map(|&row| (source_version, row)));
-        self.deleted_rows = Rc::new(deleted_rows);
-        self.set_indexes(source.indexes.clone());
-    }
-
     fn apply_build(&mut self, observed: &ObservedBuild) {
         if let Some(rows) = observed.imported_rows {
             self.append_rows(rows);
@@ -118,10 +77,6 @@ impl Snapshot {
         let names = observed.names.iter();
         self.indexes
             .extend(names.map(|&name| (name, build.build_id.clone())));
-        if observed.names.contains(&IndexName::Text) {
-            Rc::make_mut(&mut self.deleted_rows)
-                .retain(|&(version, _)| version > build.base_version);
-        }
     }
 }
 
@@ -217,31 +172,30 @@ impl<'a> Model<'a> {
     }
 
     fn apply_write(&self, snapshot: &mut Snapshot, write: &AcknowledgedWrite, report: &mut Report) {
-        let version = write.written.version;
         let row_count = match write.write {
             Write::Append(rows) => snapshot.append_rows(rows),
             Write::Commit { parts, .. } => snapshot.append_rows(&parts.concat()),
             Write::Upsert(rows) => {
                 let keys: BTreeSet<_> = rows.iter().map(|row| row.id).collect();
-                snapshot.delete_rows(version, |row| keys.contains(&row.id));
+                snapshot.delete_rows(|row| keys.contains(&row.id));
                 snapshot.append_rows(rows)
             }
             Write::Update(keys) => {
-                let rows = snapshot.rows.clone();
-                let row_count = snapshot.delete_rows(version, |row| keys.contains(&row.id));
-                snapshot.rows = rows;
-                row_count
+                let rows = snapshot.rows.iter();
+                rows.filter(|row| keys.contains(&row.id)).count()
             }
             Write::AddColumn => return,
             Write::DropIndex(name) => {
-                let mut indexes = snapshot.indexes.clone();
-                indexes.remove(name);
-                return snapshot.set_indexes(indexes);
+                snapshot.indexes.remove(name);
+                return;
             }
             Write::RestoreIndexes(version) => {
-                return snapshot.restore_indexes(*version, &self.snapshots);
+                if let Some(source) = self.snapshots.get(*version as usize) {
+                    snapshot.indexes.clone_from(&source.indexes);
+                }
+                return;
             }
-            Write::Delete(filter) => snapshot.delete_rows(version, |row| filter.matches_row(row)),
+            Write::Delete(filter) => snapshot.delete_rows(|row| filter.matches_row(row)),
             Write::Restore(version) => {
                 // `add_commit` reports a restore that is numbered before its source.
                 if let Some(source) = self.snapshots.get(*version as usize) {

@@ -40,7 +40,7 @@ pub(super) fn check_results(history: &History, model: &Model, report: &mut Repor
                 report.increment_statistic("queries checked");
                 let snapshot = model.get_snapshot(result.version);
                 let recalls = &mut recalls[usize::from(query.filter.is_some())].1;
-                if query.words.is_some() && snapshot.deleted_rows.is_empty() {
+                if query.words.is_some() {
                     report.increment_statistic("queries checked with exact BM25 statistics");
                 }
                 if query.returns_all_columns {

@@ -1,7 +1,6 @@
 //! BM25 with the statistics of a whole version.
 //!
-//! Any subset of the rows deleted since the last build may remain in the statistics, so a score is
-//! an interval. Without such rows, it is exact up to rounding.
+//! Exactly the live rows count, so the interval of a score only allows for rounding.
 
 use std::collections::BTreeMap;
 
@@ -49,7 +48,6 @@ impl Statistics {
     }
 }
 
-/// The parameters of one bound of the scores.
 struct Scorer {
     /// For each word of the query.
     inverse_frequencies: Vec<f32>,
@@ -57,40 +55,16 @@ struct Scorer {
 }
 
 impl Scorer {
-    /// Returns the scorers of the lower and the upper bound. A score falls with the number of rows
-    /// that contain the word, and rises with the number of others and with the average length.
-    fn create_bounds(live: &Statistics, deleted: &Statistics) -> [Self; 2] {
-        let compute_inverse_frequency = |containing_count: usize, other_count: usize| {
+    fn new(statistics: &Statistics) -> Self {
+        let compute_inverse_frequency = |&containing_count: &usize| {
+            let other_count = statistics.row_count - containing_count;
             (1.0 + (other_count as f32 + 0.5) / (containing_count as f32 + 0.5)).ln()
         };
-        let frequencies = live
-            .document_frequencies
-            .iter()
-            .zip(&deleted.document_frequencies);
-        let (lower, upper) = frequencies
-            .map(|(&live_count, &deleted_count)| {
-                let other_count = live.row_count - live_count;
-                (
-                    compute_inverse_frequency(live_count + deleted_count, other_count),
-                    compute_inverse_frequency(
-                        live_count,
-                        other_count + deleted.row_count - deleted_count,
-                    ),
-                )
-            })
-            .unzip();
-        [
-            Self {
-                inverse_frequencies: lower,
-                average_length: live.token_count as f32
-                    / (live.row_count + deleted.row_count) as f32,
-            },
-            Self {
-                inverse_frequencies: upper,
-                average_length: (live.token_count + deleted.token_count) as f32
-                    / live.row_count as f32,
-            },
-        ]
+        let frequencies = statistics.document_frequencies.iter();
+        Self {
+            inverse_frequencies: frequencies.map(compute_inverse_frequency).collect(),
+            average_length: statistics.token_count as f32 / statistics.row_count as f32,
+        }
     }
 
     fn compute_score(&self, words: &[u32], is_phrase: bool, text: &[u32]) -> f32 {
@@ -127,18 +101,14 @@ pub(super) fn compute_scores(
     let mut scores = TextScores::new();
     for column in query.list_text_columns() {
         let live = Statistics::compute(&words, column, snapshot.rows.iter().copied(), contents);
-        let deleted_rows = snapshot.deleted_rows.iter().map(|&(_, row)| row);
-        let deleted = Statistics::compute(&words, column, deleted_rows, contents);
-        let scorers = Scorer::create_bounds(&live, &deleted);
+        let scorer = Scorer::new(&live);
         for &row in rows.iter().filter(|_| live.token_count > 0) {
             let text = contents.get_content(row).get_words(column);
-            let [min, max] = scorers
-                .each_ref()
-                .map(|scorer| scorer.compute_score(&words, query.is_phrase, text));
-            if max > 0.0 {
+            let score = scorer.compute_score(&words, query.is_phrase, text);
+            if score > 0.0 {
                 let sum = scores.entry(row).or_insert(0.0..=0.0);
-                *sum = sum.start() + min * (1.0 - SCORE_TOLERANCE)
-                    ..=sum.end() + max * (1.0 + SCORE_TOLERANCE);
+                *sum = sum.start() + score * (1.0 - SCORE_TOLERANCE)
+                    ..=sum.end() + score * (1.0 + SCORE_TOLERANCE);
             }
         }
     }

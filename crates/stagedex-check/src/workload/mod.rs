@@ -50,7 +50,7 @@ pub enum WriteMix {
     /// Appends, upserts, updates, deletes, restores and builds.
     #[default]
     All,
-    /// No upsert, update or delete, so that the BM25 statistics of each version are known exactly.
+    /// No upsert, update or delete.
     AppendOnly,
     /// One build and no write, so that the caches hold all that queries read.
     None,

@@ -159,7 +159,7 @@ fn text_scores_use_the_statistics_of_the_whole_version() {
     let foreign_rows = [&live_rows[..], &[best_hits[0].get_row(); 26]].concat();
     for (hits, expected) in [
         (&best_hits[..3], &[][..]),
-        (&rank_by_title(&list_rows(4))[..3], &[]),
+        (&rank_by_title(&list_rows(4))[..3], violated),
         (&rank_by_title(&foreign_rows)[..3], violated),
         (&best_hits[best_hits.len() - 1..], violated),
     ] {

@@ -29,7 +29,6 @@ const FILTERS: [TestFilter; 5] = [
 /// Compares each kind of query, under each filter, with brute force.
 pub async fn check_queries(fixture: &Fixture, engine: &QueryEngine, metric: Metric) {
     let random = &mut StdRng::seed_from_u64(fixture.rows.len() as u64);
-    let manifest = fixture.load_manifest().await;
     for (filter, matches) in FILTERS {
         let query = async |mut request: Value| {
             request["filter"] = json!(filter);
@@ -51,7 +50,7 @@ pub async fn check_queries(fixture: &Fixture, engine: &QueryEngine, metric: Metr
             let actual = query(json!({"text": text, "limit": limit})).await;
             assert_ranking(
                 &decode_ranking(&actual),
-                &fixture.rank_text(&manifest, &text, matches),
+                &fixture.rank_text(&text, matches),
                 limit,
             );
         }

@@ -1,10 +1,12 @@
 //! Text search through an index's segments, and through local segments of the other rows.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, Result, RowAddress, split_by_bytes};
-use stagedex_index::{RowFilter, scan_in_parallel};
-use stagedex_text::{TextRequest, TextResult, TextScope, TextSegment, search_text};
+use roaring::RoaringBitmap;
+use stagedex_core::{Fragment, IndexKind, Result, RowAddress, split_by_bytes};
+use stagedex_index::{RowFilter, get_file_key, scan_in_parallel};
+use stagedex_text::{DeletedRows, TextRequest, TextResult, TextScope, TextSegment, search_text};
 
 use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
@@ -15,12 +17,17 @@ use crate::plan::TextPlan;
 /// Bounds the text whose segments a task builds and holds at once, beyond one fragment.
 const MAX_GROUP_BYTES: u64 = 64 << 20;
 const BUILD_NANOSECONDS_PER_BYTE: f64 = 10.0;
+/// The first `tokenizer_version` whose parts all have exact lengths. The statistics of an earlier index
+/// include its deleted rows.
+const MIN_EXACT_LENGTH_VERSION: u32 = 3;
 
 /// The selected rows of a fragment that no index covers. Addresses hold the ordinal 0.
 #[derive(Clone, Copy)]
 struct UncoveredRows<'a> {
     shard: &'a ShardSelection<'a>,
     fragment: &'a Fragment,
+    /// The key of the local segment, whose file paths are not unique.
+    segment_key: u128,
 }
 
 impl RowFilter for UncoveredRows<'_> {
@@ -34,6 +41,16 @@ impl RowFilter for UncoveredRows<'_> {
 
     fn selectivity(&self) -> f64 {
         self.shard.selectivity()
+    }
+}
+
+impl DeletedRows for UncoveredRows<'_> {
+    fn compute_key(&self, _: &RangeInclusive<u32>) -> Option<u128> {
+        Some(self.segment_key ^ get_file_key(&self.fragment.deletions.as_ref()?.file))
+    }
+
+    fn load_offsets(&self, _: u32) -> Result<Option<Arc<RoaringBitmap>>> {
+        self.shard.load_deleted_offsets(self.fragment).map(Some)
     }
 }
 
@@ -54,8 +71,12 @@ pub(super) fn search_shards<'a>(
     let (mut built, mut missing) = (Vec::new(), Vec::new());
     for shard in shards {
         for fragment in shard.view.list_uncovered_fragments(plan.index_position) {
-            let rows = UncoveredRows { shard, fragment };
-            match cache.find_typed_object(get_key(fragment)) {
+            let rows = UncoveredRows {
+                shard,
+                fragment,
+                segment_key: get_key(fragment),
+            };
+            match cache.find_typed_object(rows.segment_key) {
                 Some(segment) => built.push((rows, segment)),
                 None => missing.push(rows),
             }
@@ -65,7 +86,7 @@ pub(super) fn search_shards<'a>(
         LocalSegment::estimate_bytes(&plan.kind, snapshot.schema(), rows.fragment)
     };
     let build_segment = |&rows: &UncoveredRows<'a>| {
-        let segment = cache.get_typed_object(get_key(rows.fragment), |_| {
+        let segment = cache.get_typed_object(rows.segment_key, |_| {
             LocalSegment::build(&plan.kind, rows.fragment, &context.scanned_rows)
         });
         Ok((rows, segment?))
@@ -96,7 +117,9 @@ pub(super) fn search_shards<'a>(
         } else {
             TextScope::Partial { replicated_files }
         };
-        results.push(search_segments(context, request, scope, &filters, &built)?);
+        results.push(search_segments(
+            context, plan, request, scope, &filters, &built,
+        )?);
         filters.clear();
         built.clear();
     }
@@ -105,40 +128,33 @@ pub(super) fn search_shards<'a>(
 
 fn search_segments(
     context: &TaskContext<'_>,
+    plan: &TextPlan,
     request: &TextRequest,
     scope: TextScope<'_>,
     filters: &[SegmentFilter<'_>],
     local_segments: &[(UncoveredRows<'_>, Arc<LocalSegment>)],
 ) -> Result<TextResult> {
     let (step, job) = (context.start_step(), context.cache.as_dyn());
+    let has_exact_lengths = matches!(plan.kind, IndexKind::Text { tokenizer_version, .. }
+        if tokenizer_version >= MIN_EXACT_LENGTH_VERSION);
     let committed = filters.iter().map(|filter| TextSegment {
         segment: &filter.view.segment,
         filter,
         context: job,
-        is_counted: filter.has_first_shard(),
-        deleted_rows: None,
+        is_counted: has_exact_lengths || filter.has_first_shard(),
+        deleted_rows: has_exact_lengths.then_some(filter),
     });
     let local_contexts: Vec<_> = local_segments
         .iter()
         .map(|(_, local)| LocalContext { local, job })
         .collect();
-    let deleted_rows = local_segments.iter().map(|(rows, local)| {
-        job.check_cancellation()?;
-        local.get_deleted_rows(rows.fragment, || {
-            rows.shard.load_deleted_offsets(rows.fragment)
-        })
-    });
-    let deleted_rows = deleted_rows.collect::<Result<Vec<_>>>()?;
-    let local = local_segments
-        .iter()
-        .zip(&local_contexts)
-        .zip(&deleted_rows);
-    let local = local.map(|(((filter, local), context), deleted_rows)| TextSegment {
+    let local = local_segments.iter().zip(&local_contexts);
+    let local = local.map(|((filter, local), context)| TextSegment {
         segment: &local.segment,
         filter,
         context,
         is_counted: true,
-        deleted_rows: deleted_rows.as_deref(),
+        deleted_rows: Some(filter),
     });
     let mut result = search_text(
         request,

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 use stagedex_core::Metric;
 use stagedex_search::QueryResponse;
-use stagedex_table::Manifest;
 
 use crate::fixture::{Fixture, Row};
 
@@ -103,25 +102,13 @@ impl Fixture {
         ranking
     }
 
-    /// BM25 with the statistics of the live rows, and of the deleted ones that the index covers.
-    pub fn rank_text(
-        &self,
-        manifest: &Manifest,
-        text: &str,
-        filter: impl Fn(&Row) -> bool,
-    ) -> Ranking {
+    /// BM25 with the statistics of the live rows.
+    pub fn rank_text(&self, text: &str, filter: impl Fn(&Row) -> bool) -> Ranking {
         let count_word =
             |row: &Row, word| row.title.split(' ').filter(|other| *other == word).count() as f64;
         let get_length = |row: &Row| row.title.split(' ').count() as f64;
-        let live_ids: BTreeSet<_> = self.iterate_live_rows().map(|row| row.id).collect();
-        let index = manifest.find_index("words");
-        let coverage = index
-            .map(|index| index.compute_coverage())
-            .unwrap_or_default();
-        let counted_rows = self.rows.iter().filter(|(address, row)| {
-            live_ids.contains(&row.id) || coverage.contains(address.fragment_id())
-        });
-        let all_rows = counted_rows.map(|(_, row)| row);
+        let live_rows: Vec<_> = self.iterate_live_rows().collect();
+        let all_rows = live_rows.iter().copied();
         let row_count = all_rows.clone().count() as f64;
         let average_length = all_rows.clone().map(get_length).sum::<f64>() / row_count;
         let get_weight = |word| {

@@ -65,11 +65,7 @@ fn check_queries(fixture: &Fixture, node: &TestNode, metric: Metric) {
         for (word_count, limit) in [(1, 10), (3, 1), (4, 500)] {
             let text = generate_words(random, word_count);
             let actual = rank(json!({"text": text, "text_columns": ["title"], "limit": limit}));
-            assert_ranking(
-                &actual,
-                &fixture.rank_text(&fixture.table.manifest, &text, matches),
-                limit,
-            );
+            assert_ranking(&actual, &fixture.rank_text(&text, matches), limit);
         }
 
         let list_ids = |is_match: &dyn Fn(&Row) -> bool| {
@@ -178,7 +174,7 @@ fn parallel_scans_match_brute_force() {
     let response = node.run_query(&json!({"text": "w7 w99", "filter": filter}));
     assert_ranking(
         &decode_ranking(&response),
-        &fixture.rank_text(&fixture.table.manifest, "w7 w99", matches),
+        &fixture.rank_text("w7 w99", matches),
         10,
     );
 }

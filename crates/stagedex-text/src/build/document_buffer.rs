@@ -113,7 +113,7 @@ impl DocumentBuffer {
             vocabulary.terms(),
             stream.tokens.len(),
         );
-        let row_bytes = ROW_BYTES + stream.column_count * 2 * size_of::<u32>();
+        let row_bytes = ROW_BYTES + stream.column_count * 3 * size_of::<u32>();
         // The records and positions replace the tokens, and are at most about as large.
         let base_bytes = row_count as usize * row_bytes
             + self.key_bytes * 3

@@ -11,6 +11,7 @@ use crate::format::addresses::AddressMap;
 use crate::format::bit_packing::create_mask;
 use crate::format::byte_coding::read_term;
 use crate::format::dictionary::compute_prefix;
+use crate::format::lengths::LengthRemainders;
 use crate::format::norms::order_rows;
 use crate::format::part_writer::{PartContent, PartRows, PartWriter};
 use crate::format::postings_encoder::MAX_POSITION;
@@ -89,12 +90,18 @@ impl Inverter<'_> {
                 "a text value has {max_position_count} positions, which is too many; build the index with positions = false"
             )));
         }
-        let (term_counts, row_norms, token_counts) = self.count_tokens(&stream)?;
+        let (term_counts, lengths, token_counts) = self.count_tokens(&stream)?;
+        let row_norms: Vec<_> = lengths
+            .iter()
+            .copied()
+            .map(FieldNormReader::fieldnorm_to_id)
+            .collect();
         let rows = PartRows {
             addresses,
             keys,
             rows: order_rows(&row_norms, &token_counts),
             row_norms,
+            length_remainders: Some(LengthRemainders::encode_section(lengths)),
             token_counts,
         };
         let writer = if layout.get_size_bytes() == size_of::<u32>() {
@@ -110,9 +117,9 @@ impl Inverter<'_> {
         report_progress()
     }
 
-    /// Returns the number of tokens of each term id, the norm of each value, and the number of
+    /// Returns the number of tokens of each term id, the length of each value, and the number of
     /// tokens of each column.
-    fn count_tokens(&self, stream: &TokenStream) -> Result<(Vec<u32>, Vec<u8>, Vec<u64>)> {
+    fn count_tokens(&self, stream: &TokenStream) -> Result<(Vec<u32>, Vec<u32>, Vec<u64>)> {
         let mut term_counts = vec![0u32; stream.terms.term_count as usize + 1];
         for chunk in stream.tokens.chunks(PROGRESS_TOKEN_COUNT) {
             for (index, &token) in chunk.iter().enumerate() {
@@ -125,7 +132,7 @@ impl Inverter<'_> {
         }
         let mut token_counts = vec![0; stream.column_count];
         let columns = (0..stream.column_count).cycle();
-        let norms = (0..stream.count_values())
+        let lengths = (0..stream.count_values())
             .zip(columns)
             .map(|(index, column)| {
                 let tokens = stream.get_value(index);
@@ -137,10 +144,10 @@ impl Inverter<'_> {
                         tokens.iter().filter(is_gap).count()
                     };
                 token_counts[column] += length as u64;
-                FieldNormReader::fieldnorm_to_id(length as u32)
+                length as u32
             });
-        let norms = norms.collect();
-        Ok((term_counts, norms, token_counts))
+        let lengths = lengths.collect();
+        Ok((term_counts, lengths, token_counts))
     }
 
     /// `cursors` starts as the number of tokens of each term id.

@@ -1,5 +1,7 @@
 //! The mapping from a file's row numbers to row addresses and keys.
 
+use std::ops::{Range, RangeInclusive};
+
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Key, Result, RowAddress};
 use stagedex_index::KeyColumn;
@@ -83,6 +85,25 @@ impl AddressMap {
 
     pub fn iter(&self) -> impl Iterator<Item = RowAddress> {
         (0..self.row_count()).map(|row| self.get_address(row))
+    }
+
+    /// Returns each range of rows with consecutive addresses, and the first of those.
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = (Range<u32>, RowAddress)> {
+        self.ranges.iter().scan(0, |next_row, &(end, difference)| {
+            let start = std::mem::replace(next_row, end);
+            Some((
+                start..end,
+                RowAddress(difference.wrapping_add(start.into())),
+            ))
+        })
+    }
+
+    pub fn compute_ordinal_range(&self) -> RangeInclusive<u32> {
+        let iterate_ordinals = || {
+            self.iterate_ranges()
+                .map(|(_, address)| address.fragment_id())
+        };
+        iterate_ordinals().min().unwrap_or(0)..=iterate_ordinals().max().unwrap_or(0)
     }
 
     pub fn size_bytes(&self) -> u64 {

@@ -104,6 +104,7 @@ pub(super) fn encode_part(
         addresses,
         keys,
         row_norms,
+        length_remainders: None,
         rows,
         token_counts,
     };

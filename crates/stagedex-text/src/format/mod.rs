@@ -10,6 +10,7 @@ pub mod document_list;
 pub mod format_1;
 pub mod format_1_excerpt;
 pub mod frequency_table;
+pub mod lengths;
 pub mod list_layout;
 pub mod list_matching;
 pub mod loading;

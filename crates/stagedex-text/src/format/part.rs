@@ -1,6 +1,6 @@
 //! A part: the complete inverted index of some rows.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use super::addresses::AddressMap;
 use super::bit_packing::{PADDING_BYTES, compute_width, create_mask, read_bits, unpack_value};
 use super::container::{Container, Magic, Section};
 use super::dictionary::Dictionary;
+use super::lengths::LengthRemainders;
 use super::norms::{NormRuns, PartNorms};
 use super::positions::PositionBytes;
 use crate::memory::prefetch_offset;
@@ -73,6 +74,9 @@ pub struct PartSections {
     pub positions: PositionsLocation,
     /// The row of each document, packed, and padding.
     pub rows: Section,
+    /// Releases before 0.4.0 wrote none.
+    #[serde(default)]
+    pub length_remainders: LengthRemainders,
     pub keys: KeysLocation,
     pub frequent_terms: Section,
 }
@@ -91,6 +95,8 @@ pub struct PartFooter {
 
 /// What every search of a part needs, whether or not the part is loaded.
 pub struct PartHeader {
+    /// From the lowest to the highest fragment ordinal of `addresses`.
+    pub fragment_ordinals: RangeInclusive<u32>,
     pub document_count: u32,
     pub token_counts: Vec<u64>,
     pub addresses: AddressMap,
@@ -114,13 +120,18 @@ impl PartHeader {
         let norms = norms.flatten().ok_or_else(|| {
             Error::damaged_file(&file.path, "its row addresses or norms are invalid")
         })?;
-        for section in [&sections.records, &sections.rows] {
+        for section in [
+            &sections.records,
+            &sections.rows,
+            &sections.length_remainders.section,
+        ] {
             file.check_range(section)?;
         }
         if let PositionsLocation::Section(section) = &sections.positions {
             file.check_range(section)?;
         }
         Ok(Self {
+            fragment_ordinals: addresses.compute_ordinal_range(),
             document_count,
             token_counts,
             addresses,
@@ -129,8 +140,16 @@ impl PartHeader {
         })
     }
 
+    /// Returns the sections of the rows and of the length remainders. The second may be empty.
+    pub fn list_length_sections(&self) -> [Section; 2] {
+        [
+            self.sections.rows.clone(),
+            self.sections.length_remainders.section.clone(),
+        ]
+    }
+
     #[inline(always)]
-    fn get_row_width(&self) -> u8 {
+    pub fn get_row_width(&self) -> u8 {
         compute_width(self.document_count - 1)
     }
 
@@ -154,7 +173,8 @@ pub struct TextPart {
     pub dictionary: Dictionary,
     /// The positions, unless they are absent or in another file.
     pub positions: Option<PositionBytes>,
-    rows: Bytes,
+    pub rows: Bytes,
+    pub length_remainders: Bytes,
     /// `None` if the keys are consecutive.
     pub keys: Option<KeyColumn>,
     pub size_bytes: u64,
@@ -172,10 +192,12 @@ impl TextPart {
             }),
             _ => None,
         };
+        let [rows, length_remainders] = header.list_length_sections();
         let owned_bytes = header.norms.size_bytes() + header.addresses.size_bytes();
         Ok(Self {
             size_bytes: (container.content.len() + size_of::<Self>()) as u64 + owned_bytes,
-            rows: container.get_section(&sections.rows)?,
+            rows: container.get_section(&rows)?,
+            length_remainders: container.get_section(&length_remainders)?,
             keys: match &sections.keys {
                 KeysLocation::Section(section) => {
                     Some(header.addresses.open_keys(container, section)?)

@@ -12,6 +12,7 @@ use super::byte_coding::ByteWriter;
 use super::container::ContainerWriter;
 use super::dictionary::encode_group_index;
 use super::frequency_table::{TermCount, compute_min_listed_frequency};
+use super::lengths::LengthRemainders;
 use super::norms::NormRuns;
 use super::part::{
     BLOCK_BYTES, KeysLocation, PART_MAGIC, PartFooter, PartSections, PositionsLocation,
@@ -28,6 +29,8 @@ pub struct PartRows {
     pub keys: KeyColumn,
     /// A norm for each row and column.
     pub row_norms: Vec<u8>,
+    /// The result of [`LengthRemainders::encode_section`].
+    pub length_remainders: Option<(Vec<u8>, u8)>,
     /// The row of each document.
     pub rows: Vec<u32>,
     pub token_counts: Vec<u64>,
@@ -144,7 +147,17 @@ impl PartWriter {
                 records,
                 group_index: container.add_section(group_index),
                 positions: location,
-                rows: container.add_section(pack_rows(rows.rows)),
+                rows: container.add_section(pack_array(
+                    rows.rows,
+                    compute_width(self.document_count - 1),
+                )),
+                length_remainders: rows
+                    .length_remainders
+                    .map(|(content, width)| LengthRemainders {
+                        section: container.add_section(content),
+                        width,
+                    })
+                    .unwrap_or_default(),
                 keys,
                 frequent_terms: container.add_section(self.frequent_terms.into_bytes()),
             },
@@ -171,12 +184,13 @@ fn encode_blocks(records: &[u8]) -> Vec<u8> {
     blocks.into_bytes()
 }
 
-fn pack_rows(mut rows: Vec<u32>) -> Vec<u8> {
-    let (row_count, width) = (rows.len(), compute_width(rows.len() as u32 - 1));
-    rows.reserve_exact(LANE_COUNT);
-    rows.extend([0; LANE_COUNT]);
-    let mut packed = vec![0; compute_packed_bytes(row_count as u32, width) + SCRATCH_BYTES];
-    let length = pack_values(&rows, row_count, width, &mut packed);
+/// Returns `values` packed at `width`, and padding.
+pub fn pack_array(mut values: Vec<u32>, width: u8) -> Vec<u8> {
+    let value_count = values.len();
+    values.reserve_exact(LANE_COUNT);
+    values.extend([0; LANE_COUNT]);
+    let mut packed = vec![0; compute_packed_bytes(value_count as u32, width) + SCRATCH_BYTES];
+    let length = pack_values(&values, value_count, width, &mut packed);
     packed.truncate(length + PADDING_BYTES);
     packed
 }

@@ -24,7 +24,7 @@ mod step;
 mod stored_part;
 mod window_sums;
 
-pub use self::deleted_rows::{DeletedRows, DocumentLengths};
+pub use self::deleted_rows::DeletedRows;
 pub use self::merge::{TextOutcome, merge_text_results};
 pub use self::query::{MatchMode, TextQuery};
 pub use self::request::{

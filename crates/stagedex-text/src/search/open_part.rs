@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
 
+use super::deleted_rows::DeletedRows;
 use super::request::TextSegment;
 use crate::format::part::{
     FileKind, PartHeader, PositionsLocation, TextPart, create_postings_error,
@@ -25,6 +26,12 @@ impl<'a> PartLocation<'a> {
 
     pub fn files(&self) -> &'a dyn FileSource {
         self.segment.context.files()
+    }
+
+    /// Returns the segment's deleted rows with their key for this part, unless it has none of them.
+    pub fn find_deleted_rows(&self, header: &PartHeader) -> Option<(&'a dyn DeletedRows, u128)> {
+        let rows = self.segment.deleted_rows?;
+        Some((rows, rows.compute_key(&header.fragment_ordinals)?))
     }
 
     /// Whether one request can read from both parts.

@@ -36,10 +36,12 @@ pub struct TextSegment<'a> {
     pub filter: &'a dyn RowFilter,
     /// Provides the files of `segment`.
     pub context: &'a dyn SearchContext,
-    /// Whether this call adds the segment to the statistics. Exactly one call of a request must.
+    /// Whether this call adds the segment to the statistics. Exactly one call of a request must
+    /// count each live row.
     pub is_counted: bool,
-    /// Rows that the statistics omit. `filter` must reject them.
-    pub deleted_rows: Option<&'a DeletedRows>,
+    /// Rows that the statistics omit. `filter` must reject them. It must be `None` for a segment of
+    /// format 1, and unless `is_counted`.
+    pub deleted_rows: Option<&'a dyn DeletedRows>,
 }
 
 /// The relation of a call's segments to the table version.

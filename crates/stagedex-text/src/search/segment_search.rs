@@ -7,6 +7,7 @@ use stagedex_core::{FileRef, Result, split_by_bytes};
 use stagedex_index::SearchContext;
 
 use super::bm25::Weights;
+use super::deleted_rows::DeletedDocuments;
 use super::merge::choose_hit_count;
 use super::open_part::{OpenPart, PartLocation};
 use super::part_search::PartSearch;
@@ -24,7 +25,8 @@ use crate::format::term_group::Payload;
 /// The most bytes of parts that are not loaded that a search holds at once.
 const MAX_EXCERPT_BYTES: u64 = 32 << 20;
 
-/// Searches `segments`. `context` provides the replicated files and the cancellation signal.
+/// Searches `segments`. `context` provides the replicated files, the cache of deleted documents and
+/// the cancellation signal.
 pub fn search_text(
     request: &TextRequest,
     segments: &[TextSegment<'_>],
@@ -38,14 +40,8 @@ pub fn search_text(
     let parts = PartSet::open(query, segments)?;
     let payloads = find_loaded_payloads(&parts.loaded, query);
     let loaded_parts = open_loaded_parts(&parts.loaded, &payloads, query);
-    let mut sums = parts.count_terms(&loaded_parts)?;
-    for segment in segments {
-        if let Some(rows) = segment.deleted_rows {
-            context.check_cancellation()?;
-            sums[usize::from(!segment.is_counted)] -= &rows.compute_statistics(query)?;
-        }
-    }
-    let [counts, mut statistics] = sums;
+    let [mut counts, mut statistics] = parts.count_terms(&loaded_parts)?;
+    counts -= &parts.count_deleted_terms(&loaded_parts, context)?;
     statistics += &counts;
     let (mut match_counts, mut hit_count) = (None, None);
     if let Some(exact) = &request.statistics {
@@ -62,7 +58,9 @@ pub fn search_text(
     let mut search = PartSearch::new(request, &weights, hit_count, context);
     search.search_parts(&loaded_parts)?;
     parts.visit_converted_parts(|parts| search.search_parts(parts))?;
-    parts.visit_stored_parts(|parts| search.search_parts(parts))?;
+    parts.visit_stored_parts(&Vec::from_iter(&parts.stored), |parts| {
+        search.search_parts(parts)
+    })?;
     // This also reports a failed test of a filter.
     context.check_cancellation()?;
     let (hits, max_omitted_score) = search.finish_search();
@@ -208,6 +206,45 @@ impl<'a> PartSet<'a> {
         Ok(sums)
     }
 
+    /// Returns the statistics of the segments' `deleted_rows`.
+    fn count_deleted_terms(
+        &self,
+        loaded_parts: &[OpenPart<'_>],
+        cache: &dyn SearchContext,
+    ) -> Result<TextStatistics> {
+        let (query, mut sum) = (self.query, TextStatistics::new(self.query));
+        for part in loaded_parts {
+            let source = (part.location, part.header, part.loaded);
+            if let [Some(documents)] = &DeletedDocuments::load_all(&[source], cache)?[..] {
+                documents.add_statistics(query, part, &mut sum)?;
+            }
+        }
+        let count_bytes = |part: &StoredPart<'_>| {
+            let sections = part.footer.header.list_length_sections();
+            sections.iter().map(|range| range.end - range.start).sum()
+        };
+        let groups = self
+            .stored
+            .chunk_by(|left, right| left.location.shares_context(&right.location));
+        for group in groups.flat_map(|parts| split_by_bytes(parts, MAX_EXCERPT_BYTES, count_bytes))
+        {
+            let sources = group
+                .iter()
+                .map(|part| (part.location, &part.footer.header, None));
+            let documents = DeletedDocuments::load_all(&Vec::from_iter(sources), cache)?;
+            let parts = group.iter().zip(&documents);
+            let parts = parts.filter_map(|(part, documents)| documents.is_some().then_some(part));
+            let mut documents = documents.iter().flatten();
+            self.visit_stored_parts(&Vec::from_iter(parts), |parts| {
+                let mut pairs = parts.iter().zip(&mut documents);
+                pairs.try_for_each(|(part, documents)| {
+                    documents.add_statistics(query, part, &mut sum)
+                })
+            })?;
+        }
+        Ok(sum)
+    }
+
     fn read_excerpt(&self, location: PartLocation<'a>) -> Result<Excerpt<'a>> {
         location.segment.context.check_cancellation()?;
         let (terms, columns) = (&self.query.terms, &self.query.columns);
@@ -235,13 +272,14 @@ impl<'a> PartSet<'a> {
 
     fn visit_stored_parts(
         &self,
+        parts: &[&StoredPart<'a>],
         mut visit: impl FnMut(&[OpenPart<'_>]) -> Result<()>,
     ) -> Result<()> {
-        let groups = self
-            .stored
-            .chunk_by(|left, right| left.location.shares_context(&right.location));
+        let groups = parts.chunk_by(|left, right| left.location.shares_context(&right.location));
         for parts in groups.flat_map(|parts| {
-            split_by_bytes(parts, MAX_EXCERPT_BYTES, StoredPart::compute_excerpt_bytes)
+            split_by_bytes(parts, MAX_EXCERPT_BYTES, |part| {
+                part.compute_excerpt_bytes()
+            })
         }) {
             let excerpts = StoredPart::read_excerpts(parts, self.query)?;
             let payloads = parts.iter().zip(&excerpts).flat_map(|(part, excerpt)| {

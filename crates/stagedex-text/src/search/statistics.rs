@@ -143,12 +143,12 @@ impl AddAssign<&Self> for TextStatistics {
     }
 }
 
-/// `other` must describe a subset of the rows.
+/// `other` must describe a subset of the rows. Only an invalid part saturates a count.
 impl SubAssign<&Self> for TextStatistics {
     fn sub_assign(&mut self, other: &Self) {
         let subtract_counts = |sums: &mut [u64], counts: &[u64]| {
             for (sum, count) in sums.iter_mut().zip(counts) {
-                *sum -= count;
+                *sum = sum.saturating_sub(*count);
             }
         };
         self.document_count -= other.document_count;

@@ -177,7 +177,7 @@ impl<'a> StoredPart<'a> {
     }
 
     /// `parts` is not empty, and has one context.
-    pub fn read_excerpts(parts: &[Self], query: &TextQuery) -> Result<Vec<PartExcerpt>> {
+    pub fn read_excerpts(parts: &[&Self], query: &TextQuery) -> Result<Vec<PartExcerpt>> {
         let mut requests = Vec::new();
         for part in parts {
             for term in &part.terms {
@@ -212,7 +212,7 @@ impl<'a> StoredPart<'a> {
                 positions,
             }
         };
-        Ok(parts.iter().map(create_excerpt).collect())
+        Ok(parts.iter().copied().map(create_excerpt).collect())
     }
 }
 
