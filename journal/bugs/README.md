@@ -107,6 +107,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A41 | One damaged listing omits a table from `GET /tables` | Fixed | [1](a41-damaged-listing-omits-a-table.md) |
 | A42 | Low recall near small topics that are spread over clusters | Open | [1](a42-spread-topics.md) |
 | A43 | Low recall near families that are appended, or a minority | Open | [1](a43-minority-families.md) |
+| A44 | One attached symbol changes an n-gram ranking | Fixed | [1](a44-symbol-changes-ngram-ranking.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -125,6 +126,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M16 | Column names have no length limit | Fixed | [1](m16-long-column-names.md) |
 | M17 | A node record of another build stops every query node | Fixed | [1](m17-node-record-of-another-build.md) |
 | M18 | A damaged row address sizes an allocation | Fixed | [1](m18-offset-sizes-an-allocation.md) |
+| M19 | The n-grams of a long row exceed a worker's memory limit | Fixed | [1](m19-memory-of-ngram-rows.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md) |
@@ -170,6 +172,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H50 | One damaged ETag disables a table on a node, or stalls its writes | Fixed | [1](h50-damaged-etag.md) |
 | H51 | One damaged status fails a build or a write | Fixed | [1](h51-damaged-status.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
+| H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

@@ -28,15 +28,15 @@ Tests: `phrase_matches_exactly_the_rows_with_its_characters`, `test_lao_phrase_t
 
 ## N-grams across a symbol
 
-That test also found that with n-grams, `footnote here` missed `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions, so such a value is indexed a second time without the symbols, like another element of a list. That doubles its tokens, and both copies count in its score. A phrase must have the symbols of all its words, or of none.
+That test also found that with n-grams, `footnote here` missed `footnote¹ here`, because the symbol adds an n-gram. A word cannot have two lengths in one sequence of positions.
+
+**Tried and failed.** Such a value was indexed a second time without its symbols, like another element of a list. That [changed rankings](a44-symbol-changes-ngram-ranking.md), [exceeded a worker's memory limit](m19-memory-of-ngram-rows.md), and still missed a phrase with the symbols of only some words. It was undone before any release.
 
 Rejected: a second copy of the word's n-grams, aligned with its end, still misses `see footnote here`. Giving the symbol no position makes `footnote1 here` miss instead. An optional gap in the phrase matches `footnotes here`.
 
-Tests: `ngram_phrase_matches_across_attached_symbols`, `test_ngram_phrase_matches_across_an_attached_symbol`.
-
 ## What remains
 
-With n-grams, `alpha¹ beta gamma` misses `alpha¹ beta² gamma`, because neither copy has only the first symbol. The other tokenizers match it, as the docs promise. `test_phrase_matches_with_the_symbols_of_only_some_words` is expected to fail.
+With n-grams, `footnote here` misses `footnote¹ here`, and `alpha¹ beta gamma` misses `alpha¹ beta² gamma`. The other tokenizers match both, as the docs promise. `ngram_phrase_matches_across_attached_symbols`, `test_ngram_phrase_matches_across_an_attached_symbol` and `test_phrase_matches_with_the_symbols_of_only_some_words` are expected to fail.
 
 Three fixes were worked through and not built. A copy for each combination doubles with each such word. Also searching for the phrase without its symbols matches `alpha² beta gamma`. Alternatives of different lengths at one position need a token graph in the format and in the position matcher.
 

@@ -8,8 +8,8 @@ Found by an independent test by a model.
 
 **Fix.** A query has a phrase for each combination. Indexes are unchanged.
 
-Combinations double with each such word, so there are at most 64, with at most 2,048 tokens in all. The first fix let all further words share one choice, and still missed rows. Now each further word accepts either stem: it is left out of the intersection and the bounds, and is checked in the positions of each candidate.
+Combinations double with each such word, so there are at most 4 (64 caused [H53](h53-long-folded-phrase.md)), with at most 2,048 tokens in all. The first fix let all further words share one choice, and still missed rows. Now each further word accepts either stem: it is left out of the intersection and the bounds, and is checked in the positions of each candidate.
 
 **Test.** `test_folded_phrase_matches_a_row_that_mixes_both_kinds_of_stem`, with up to 800 words, and `long_folded_phrase_needs_one_stem_of_each_word`.
 
-**Cost.** A phrase with k words of two stems has up to 2^k clauses instead of 2, and reads the same lists; not measured. Clauses add up, so a row with the phrase's own accents gains more over an unaccented one than before. Positions of the further words that are not in memory are read for one candidate at a time.
+**Cost.** A phrase has up to 4 clauses instead of 2; H53 has the measurements. Clauses add up, so a row with the phrase's own accents gains more over an unaccented one than before.

@@ -212,6 +212,7 @@ def test_chinese_name_does_not_match_another_with_the_same_start(table):
     assert list_keys(table.search("李小福")) == [1]
 
 
+@mark_known_issue("A13: the n-grams of a symbol separate its word from the next", strict=True)
 def test_ngram_phrase_matches_across_an_attached_symbol(table):
     index_titles(table, ["see footnote¹ here"], "ngram3")
     assert list_keys(table.search().phrase("footnote here")) == [0]
@@ -223,7 +224,7 @@ def test_ngram_phrase_matches_across_an_attached_symbol(table):
         "default",
         pytest.param(
             "ngram3",
-            marks=mark_known_issue("A13: a value is indexed with all symbols or none", strict=True),
+            marks=mark_known_issue("A13: an omitted symbol shifts the later n-grams", strict=True),
         ),
     ],
 )

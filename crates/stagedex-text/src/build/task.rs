@@ -22,6 +22,8 @@ const STEP_ROW_COUNT: usize = 1024;
 
 /// The memory for each byte of the worst text: short words that are all different.
 const MAX_MEMORY_PER_TEXT_BYTE: usize = 16;
+/// The same for n-grams: what [`estimate_row_memory`] gives if each byte starts a distinct 5-gram.
+const MAX_MEMORY_PER_NGRAM_TEXT_BYTE: usize = 51;
 
 /// The part of a task's memory that holds the runs that it merges, unless that exceeds a quarter.
 const INPUT_MEMORY_BYTES: usize = 24 << 20;
@@ -148,12 +150,17 @@ impl<'a> TaskRunner<'a> {
         let columns = std::iter::once(&task.schema.key).chain(text_columns);
         let columns: Vec<&str> = columns.map(String::as_str).collect();
         let mut tokenizer = self.definition.tokenizer.clone();
+        let max_memory_per_byte = if tokenizer.emits_ngrams() {
+            MAX_MEMORY_PER_NGRAM_TEXT_BYTE
+        } else {
+            MAX_MEMORY_PER_TEXT_BYTE
+        };
         let rows = self.context.rows();
         rows.scan_rows(&task.slices, &columns, &mut |batch| {
             let mut start = 0;
             while start < batch.addresses.len() {
                 let (end, text_bytes) = find_step_end(&batch, start);
-                let max_bytes = text_bytes * MAX_MEMORY_PER_TEXT_BYTE;
+                let max_bytes = text_bytes * max_memory_per_byte;
                 // Most text needs far less than the worst case.
                 if self.context.check_memory(max_bytes as u64).is_err() {
                     self.flush_buffer()?;

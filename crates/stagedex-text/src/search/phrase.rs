@@ -50,6 +50,18 @@ impl PhraseMatcher {
         self.candidates.clear();
         self.candidates
             .extend((0..documents.len()).map(|index| (index, 0..0)));
+        let groups =
+            alternatives.chunk_by(|left, right| left.token.position == right.token.position);
+        for group in groups.clone() {
+            self.candidates.retain(|&(index, _)| {
+                group
+                    .iter()
+                    .any(|term| contains_document(term, documents[index]))
+            });
+            if self.candidates.is_empty() {
+                return Ok(());
+            }
+        }
         for (rank, term) in terms.iter().enumerate() {
             let loaded = part.find_positions(term.token.term_index);
             self.locate_spans(term, documents);
@@ -96,56 +108,64 @@ impl PhraseMatcher {
             }
         }
         if !alternatives.is_empty() {
-            let alternatives = (alternatives, terms[0].token.position);
-            for (index, starts) in std::mem::take(&mut self.candidates) {
-                visit(
-                    index,
-                    self.count_alternative_matches(part, alternatives, documents[index], starts)?,
-                );
+            for group in groups {
+                let distance =
+                    i64::from(group[0].token.position) - i64::from(terms[0].token.position);
+                self.retain_alternative_matches(part, group, distance, documents)?;
+            }
+            for (index, starts) in &self.candidates {
+                visit(*index, starts.len() as u32);
             }
         }
         Ok(())
     }
 
-    /// Counts those of `starts` at which `document` has one of `alternatives` at each of their positions.
-    fn count_alternative_matches(
+    /// Keeps the starts that one of `terms` follows at `distance`, and the candidates that have any.
+    fn retain_alternative_matches(
         &mut self,
         part: &OpenPart<'_>,
-        (alternatives, first_position): (&[ClauseTerm<'_>], u32),
-        document: u32,
-        mut starts: Range<usize>,
-    ) -> Result<u32> {
-        let mut all_positions = Vec::new();
-        for terms in
-            alternatives.chunk_by(|left, right| left.token.position == right.token.position)
-        {
-            all_positions.clear();
-            for ClauseTerm { postings, token } in terms {
-                if !postings.documents.locate_document(document).1 {
-                    continue;
-                }
-                let occurrences = postings.find_occurrences(postings.find_ranks(document));
-                let content = if let Some(content) = part.find_positions(token.term_index) {
-                    content.clone()
-                } else {
-                    self.ranges.clear();
-                    self.ranges
-                        .push(find_position_range(postings, &occurrences));
-                    self.read_ranges(part)?.remove(0)
-                };
-                let result = content.decode_positions(postings, occurrences, &mut self.positions);
-                result.ok_or_else(|| part.location.create_error())?;
-                all_positions.extend_from_slice(&self.positions);
+        terms: &[ClauseTerm<'_>],
+        distance: i64,
+        documents: &[u32],
+    ) -> Result<()> {
+        let candidates = std::mem::take(&mut self.candidates);
+        let (mut matches, mut term_starts) = (Vec::new(), Vec::new());
+        for term in terms {
+            self.candidates.clone_from(&candidates);
+            self.candidates
+                .retain(|&(index, _)| contains_document(term, documents[index]));
+            if self.candidates.is_empty() {
+                continue;
             }
-            all_positions.sort_unstable();
-            let distance = i64::from(terms[0].token.position) - i64::from(first_position);
-            starts.end = starts.start
-                + retain_starts(&mut self.starts[starts.clone()], &all_positions, distance);
-            if starts.is_empty() {
-                break;
+            let loaded = part.find_positions(term.token.term_index);
+            self.locate_spans(term, documents);
+            let contents = if loaded.is_some() {
+                Vec::new()
+            } else {
+                self.read_ranges(part)?
+            };
+            for ((index, starts), span) in self.candidates.iter().zip(&self.spans) {
+                let content = loaded.unwrap_or_else(|| &contents[span.range_index]);
+                let occurrences = span.occurrences.clone();
+                let result =
+                    content.decode_positions(&term.postings, occurrences, &mut self.positions);
+                result.ok_or_else(|| part.location.create_error())?;
+                self.starts[starts.clone()].clone_into(&mut term_starts);
+                let count = retain_starts(&mut term_starts, &self.positions, distance);
+                matches.extend(term_starts[..count].iter().map(|&start| (*index, start)));
             }
         }
-        Ok(starts.len() as u32)
+        matches.sort();
+        matches.dedup();
+        self.starts.clear();
+        self.candidates.clear();
+        for group in matches.chunk_by(|left, right| left.0 == right.0) {
+            let offset = self.starts.len();
+            self.starts.extend(group.iter().map(|&(_, start)| start));
+            self.candidates
+                .push((group[0].0, offset..self.starts.len()));
+        }
+        Ok(())
     }
 
     /// Sets `spans` and `ranges` for `term` in the candidates.
@@ -199,6 +219,10 @@ impl PhraseMatcher {
             })
             .collect())
     }
+}
+
+fn contains_document(term: &ClauseTerm<'_>, document: u32) -> bool {
+    term.postings.documents.locate_document(document).1
 }
 
 /// Moves those of `starts` that one of `positions` follows at `distance` to the front, and returns

@@ -7,8 +7,9 @@ use crate::definition::{TextDefinition, check_column_list};
 use crate::tokenizer::{ELEMENT_GAP, TextRole, Tokenizer};
 
 const MAX_QUERY_TOKEN_COUNT: usize = 1024;
-/// Each combination of alternative stems is a phrase of its own. These bound their number and tokens.
-const MAX_COMBINATION_COUNT: usize = 64;
+/// Each combination of alternative stems is a phrase of its own, which decodes all its positions again.
+/// These bound their number and tokens.
+const MAX_COMBINATION_COUNT: usize = 4;
 const MAX_COMBINED_TOKEN_COUNT: usize = 2 * MAX_QUERY_TOKEN_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,7 +71,6 @@ impl Tokenizer {
         let sink = &mut TokenSink {
             role,
             position: 0,
-            has_symbol_ngrams: false,
             visit,
         };
         if matches!(self.base, BaseTokenizer::Whitespace) {
@@ -91,21 +90,7 @@ impl Tokenizer {
                 Span::Text(text) => self.split_unicode_text(text, sink),
             });
         }
-        if sink.has_symbol_ngrams {
-            self.emit_text_without_symbols(text, sink);
-        }
         sink.position
-    }
-
-    /// A word cannot have two numbers of n-grams in one sequence of positions. So the text follows
-    /// again, like another element of a list, without the symbols at the ends of its words.
-    fn emit_text_without_symbols(&mut self, text: &str, sink: &mut TokenSink<'_>) {
-        sink.position += ELEMENT_GAP;
-        visit_runs_version_3(&normalize_text(text, false, true), |class, run| {
-            let has_symbols = class == RunClass::Word && run.contains(PART_SEPARATORS);
-            let part = has_symbols.then(|| strip_symbols(run)).flatten();
-            self.emit_run_with_parts(class, part.unwrap_or(run), sink);
-        });
     }
 
     /// Returns the other phrases whose tokens a document has if it contains `phrase`.
@@ -115,6 +100,10 @@ impl Tokenizer {
         } else {
             Vec::new()
         }
+    }
+
+    pub fn emits_ngrams(&self) -> bool {
+        matches!(self.base, BaseTokenizer::Ngram { .. })
     }
 
     fn is_turkic(&self) -> bool {
@@ -149,17 +138,11 @@ impl Tokenizer {
         let mut buffer = TokenSink {
             role: sink.role,
             position: 0,
-            has_symbol_ngrams: false,
             visit: &mut |token| {
                 tokens.insert((token.position, token.term.to_owned()));
             },
         };
         if let Some(part) = strip_symbols(run) {
-            if let BaseTokenizer::Ngram { length } = self.base {
-                let count_characters = |word| self.rules.fold_word(word).chars().count();
-                sink.has_symbol_ngrams |=
-                    count_characters(&joined) > count_characters(part).max(length);
-            }
             // The n-grams of a longer part are among those of the word.
             if !matches!(self.base, BaseTokenizer::Ngram { length }
                 if self.rules.fold_word(part).chars().count() >= length)

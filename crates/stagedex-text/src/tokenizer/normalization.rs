@@ -40,10 +40,19 @@ pub fn complete_digraphs(phrase: &str) -> Vec<String> {
         visit_runs_version_3(&normalize_character(character), |_, _| has_run = true);
         !has_run
     };
-    // A mark that starts no run still continues one.
-    let phrase = phrase
-        .trim_start_matches(is_separator)
-        .trim_end_matches(|it| is_separator(it) && !normalize_character(it).starts_with(is_mark));
+    let phrase = phrase.trim_start_matches(is_separator);
+    // A mark that starts no run still continues the last one, unless a separator precedes it.
+    let mut end = phrase.trim_end_matches(is_separator).len();
+    let suffix_start = end;
+    for (offset, character) in phrase[suffix_start..].char_indices() {
+        let normalized = normalize_character(character);
+        if normalized.starts_with(is_mark) {
+            end = suffix_start + offset + character.len_utf8();
+        } else if !normalized.is_empty() {
+            break;
+        }
+    }
+    let phrase = &phrase[..end];
     let mut spellings = vec![phrase.to_owned()];
     if phrase.ends_with(LAO_HO_SUNG) {
         spellings.extend(LAO_DIGRAPH_ENDS.map(|end| format!("{phrase}{end}")));

@@ -28,8 +28,6 @@ pub struct TokenSink<'a> {
     pub role: TextRole,
     /// The position of the current run.
     pub position: u32,
-    /// Whether a word has more n-grams than without the symbols at its ends.
-    pub has_symbol_ngrams: bool,
     pub visit: &'a mut dyn FnMut(TextToken<'_>),
 }
 
