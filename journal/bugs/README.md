@@ -203,6 +203,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P28 | A restore accepts a damaged chunk that is cached | Fixed | [1](p28-restore-of-a-cached-damaged-chunk.md) |
 | P29 | A result with nanosecond times cannot be written back | Fixed | [1](p29-nanosecond-times-written-back.md) |
 | P30 | A JSON result with a large `Float32` cannot be written back | Fixed | [1](p30-large-float32-in-json.md) |
+| P31 | Concurrent additions of columns exceed the limits | Partly fixed | [1](p31-racing-column-additions.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
+/// The limit on the top-level columns of a table.
+pub const MAX_COLUMN_COUNT: usize = 1024;
+
 /// The type in which fragments store the elements of a vector column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VectorElementType {

@@ -8,7 +8,6 @@ use stagedex_index::get_arrow_type;
 
 use crate::leaves::map_leaf_types;
 
-pub(crate) const MAX_COLUMN_COUNT: usize = 1024;
 pub(crate) const MAX_NESTING_DEPTH: usize = 16;
 pub(crate) const MAX_DIMENSION: usize = 65_536;
 

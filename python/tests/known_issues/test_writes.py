@@ -364,3 +364,19 @@ def test_restore_removes_a_column_that_a_part_with_another_added_column_lacks(no
     node.send_post(f"{path}/parts/1", [{"id": 1, "price": 2}]).require_success()
     node.send_post("restore", {"version": 2}).require_success()
     assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 200
+
+
+@mark_known_issue("P31")
+def test_racing_column_additions_keep_the_limit_of_nested_fields(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    coordinator.create_table([{"id": 1}])
+    coordinator.store_proxy.delay_requests(1, "PUT", f"/heads/{TABLE}")
+    fields = ", ".join(f'"f{index}": Int8' for index in range(3000))
+
+    def add_column(index):
+        column = {"name": f"c{index}", "type": f"Struct({fields})"}
+        return coordinator.send_post(f"/v1/tables/{TABLE}/columns", column).status
+
+    statuses = run_concurrently(add_column, range(8))
+    require_condition(200 in statuses, "an added column")
+    assert statuses.count(200) * 3000 < 16_384

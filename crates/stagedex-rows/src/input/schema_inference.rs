@@ -7,7 +7,7 @@ use arrow_array::types::Float64Type;
 use arrow_array::{Array, new_empty_array};
 use arrow_schema::{DataType, Field, FieldRef, Fields};
 use parquet::arrow::ArrowSchemaConverter;
-use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
+use stagedex_core::{ColumnType, Error, MAX_COLUMN_COUNT, Result, Schema, VectorElementType};
 use stagedex_index::get_arrow_type;
 
 use super::RawBatches;
@@ -17,7 +17,7 @@ use super::json_times::TimeParts;
 use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
 use super::widening::has_int64_leaf;
-use crate::column_type::{MAX_COLUMN_COUNT, canonicalize_type, get_item_type};
+use crate::column_type::{canonicalize_type, get_item_type};
 use crate::leaves::{count_leaves, map_leaf_types, visit_leaves};
 use crate::{convert_to_json, format_column_type};
 

@@ -20,7 +20,8 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use stagedex_core::{
-    Column, ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, Result, Schema, Segment,
+    Column, ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, MAX_COLUMN_COUNT,
+    Result, Schema, Segment,
 };
 
 use super::row_segments::shift_segment;
@@ -201,6 +202,11 @@ impl<'a> Rebase<'a> {
         }
         if schema.find_column(name).is_ok() {
             return Err(Error::conflict(format!("column {name:?} already exists")));
+        }
+        if position >= MAX_COLUMN_COUNT {
+            return Err(Error::invalid_input(format!(
+                "the table already has {position} columns; the limit is {MAX_COLUMN_COUNT}"
+            )));
         }
         schema.add_column(name, column_type.clone());
         schema.columns[position].is_optional = true;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::cluster::{Cluster, TABLE, create_body};
 use rand::prelude::*;
 use serde_json::json;
-use stagedex_core::ErrorKind;
+use stagedex_core::{ColumnType, ErrorKind};
 use stagedex_table::ReadTarget::{Exact, Strong};
 use stagedex_writer::{WriteResult, Writer};
 
@@ -240,4 +240,25 @@ async fn a_burst_of_deletes_opens_few_transactions_at_once() {
     };
     assert_eq!(results.iter().map(|it| it.row_count).sum::<u64>(), 3);
     assert!((1..=16).contains(&max_open_count), "{max_open_count}");
+}
+
+#[tokio::test]
+async fn racing_column_additions_keep_the_column_limit() {
+    let cluster = Cluster::new().await;
+    let columns = (0..1023).map(|index| (format!("c{index}"), ColumnType::Text));
+    let schema = stagedex_rows::declare_schema("c0", columns.collect()).unwrap();
+    let creation = cluster
+        .client
+        .create_table_with_schema("wide", schema, false, None);
+    creation.await.unwrap();
+    let add_column = async |writer: Writer, name: &str| {
+        writer
+            .add_column("wide", name.into(), ColumnType::Text, None)
+            .await
+    };
+    let held = cluster
+        .hold_commit(async move |w| add_column(w, "held").await)
+        .await;
+    assert_eq!(add_column(cluster.create_writer(), "last").await, Ok(2));
+    assert_eq!(held.await.unwrap_err().kind, ErrorKind::InvalidInput);
 }
