@@ -65,6 +65,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L60 | A repeated commit gets 400 although it takes effect | Fixed | [1](l60-repeat-of-a-commit-refused.md) |
 | L61 | A numpy array without dimensions is iterated | Fixed | [1](l61-zero-dimensional-array.md) |
 | L62 | A level of objects overwrites the next level of a pandas index | Fixed | [1](l62-object-level-after-a-range.md) |
+| L63 | A write is refused although a repeat with its key has committed | Fixed | [1](l63-refusal-after-a-committed-repeat.md) |
 | L67 | Local times follow outdated rules of their zone | Fixed | [1](l67-outdated-zone-rules.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](l2-address-is-not-a-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use stagedex_core::{Error, Result, Schema, SharedEnvironment, codec};
+use stagedex_core::{Error, ErrorKind, Result, Schema, SharedEnvironment, codec};
 
 use crate::{
     Change, CommitRequest, CommitResponse, Committed, Fingerprint, MAX_STALENESS, OpenRequest,
@@ -124,6 +124,30 @@ impl TransactionClient {
         match self.send(table, command).await? {
             TableResponse::Abort(outcome) => Ok(outcome),
             response => Err(create_protocol_error(response)),
+        }
+    }
+
+    /// Returns the result of the commit that has `idempotency_key`, or `refusal` if there is none.
+    /// Another attempt of a request may have committed since the refused one opened its transaction.
+    pub async fn confirm_refusal(
+        &self,
+        table: &str,
+        operation: Operation,
+        idempotency_key: Option<&str>,
+        fingerprint: Fingerprint,
+        refusal: Error,
+    ) -> Result<Committed> {
+        let Some(key) = idempotency_key.filter(|_| !refusal.is_retryable()) else {
+            return Err(refusal);
+        };
+        let command = TableCommand::FindOutcome {
+            operation,
+            idempotency_key: key.into(),
+        };
+        match self.request_status(table, command).await {
+            Ok(TransactionStatus::Closed(first)) => first.replay_result(fingerprint),
+            Err(error) if error.is_retryable() || error.kind == ErrorKind::Internal => Err(error),
+            _ => Err(refusal),
         }
     }
 
@@ -254,7 +278,13 @@ impl TransactionClient {
                     ..CommitRequest::new(open.transaction.id, change)
                 };
                 prepare(open).await?;
-                self.commit_and_close(table, request).await?.to_result()
+                let outcome = self.commit_and_close(table, request).await?;
+                let Err(rejection @ Rejection::Aborted(_)) = &outcome.result else {
+                    return outcome.to_result();
+                };
+                let refusal = rejection.to_error();
+                self.confirm_refusal(table, operation, idempotency_key, fingerprint, refusal)
+                    .await
             }
         }
     }

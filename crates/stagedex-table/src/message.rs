@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, Schema};
 
 use crate::{
-    CommitRequest, CommitResponse, OpenRequest, Outcome, Rejection, Transaction, TransactionId,
-    TransactionState, VersionId,
+    CommitRequest, CommitResponse, OpenRequest, Operation, Outcome, Rejection, Transaction,
+    TransactionId, TransactionState, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,11 +35,16 @@ pub enum TableCommand {
     },
     /// Pins those of the versions that are retained. The sender takes its leases from the head.
     Pin(Vec<VersionId>),
+    /// Returns the outcome that an `Open` would replay, or fails with `NotFound`. Opens nothing.
+    FindOutcome {
+        operation: Operation,
+        idempotency_key: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TableResponse {
-    /// The response to `Open` and `KeepAlive`.
+    /// The response to `Open`, `KeepAlive` and `FindOutcome`.
     Status(TransactionStatus),
     Commit(CommitResponse),
     Abort(Outcome),

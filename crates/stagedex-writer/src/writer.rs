@@ -256,7 +256,7 @@ impl Writer {
             }
         };
         let mut is_first_attempt = true;
-        loop {
+        let refusal = loop {
             let request = OpenRequest::new(operation, idempotency_key);
             let (status, guard) = self.open_transaction(table, request).await?;
             let open = match status {
@@ -266,7 +266,14 @@ impl Writer {
                 }
             };
             let transaction = WriteTransaction::new(self, table, open);
-            let outcome = transaction.run_change(change, fingerprint, guard).await?;
+            let outcome = match transaction.run_change(change, fingerprint, guard).await {
+                Ok(outcome) => outcome,
+                Err(error) => break error,
+            };
+            // With any other outcome, the commit has looked up the key.
+            if let Err(rejection @ Rejection::Aborted(_)) = &outcome.result {
+                break rejection.to_error();
+            }
             // If another append fixed other types meanwhile, or a restore removed an added column,
             // this input may fit the new schema too.
             let Some(schema) = &transaction.open.schema else {
@@ -283,7 +290,11 @@ impl Writer {
             if !(may_have_lost_race && std::mem::take(&mut is_first_attempt)) {
                 return Ok(outcome.to_result()?.into());
             }
-        }
+        };
+        let result =
+            self.client
+                .confirm_refusal(table, operation, idempotency_key, fingerprint, refusal);
+        Ok(result.await?.into())
     }
 }
 

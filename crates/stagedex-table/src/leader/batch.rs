@@ -163,6 +163,15 @@ impl<'a> Batch<'a> {
                 }
                 Ok(TableResponse::Pin)
             }
+            TableCommand::FindOutcome {
+                operation,
+                idempotency_key,
+            } => {
+                let outcome =
+                    self.head
+                        .find_outcome_by_key(self.archived, *operation, idempotency_key)?;
+                Ok(self.create_status(TransactionState::Closed(outcome)))
+            }
         }
     }
 

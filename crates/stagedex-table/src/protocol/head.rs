@@ -241,6 +241,22 @@ impl Head {
         Ok(TransactionState::Open(transaction))
     }
 
+    /// Returns the outcome that [`Self::open`] would replay for `idempotency_key`.
+    pub(crate) fn find_outcome_by_key(
+        &self,
+        archived: &ArchivedOutcomes,
+        operation: Operation,
+        idempotency_key: &str,
+    ) -> Result<Outcome> {
+        let key = operation.qualify_key(Fingerprint::compute(idempotency_key.as_bytes()));
+        let Some(TransactionState::Closed(first)) = self.find_by_key(archived, key) else {
+            return Err(Error::not_found("the Idempotency-Key has no outcome"));
+        };
+        self.check_replay(&first, "the Idempotency-Key")?;
+        first.transaction.check_repeat(operation, None)?;
+        Ok(first)
+    }
+
     /// Closes the transaction unless it is already closed, and returns whichever outcome won.
     pub fn abort(
         &mut self,

@@ -1,13 +1,20 @@
 //! Concurrent writers give the result of running them one at a time, in order of version.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
-use crate::cluster::{Cluster, TABLE, create_body};
+use crate::cluster::{Cluster, TABLE, create_body, create_object_body};
+use async_trait::async_trait;
 use rand::prelude::*;
 use serde_json::json;
-use stagedex_core::{ColumnType, ErrorKind};
+use stagedex_core::{ColumnType, ErrorKind, Result};
 use stagedex_table::ReadTarget::{Exact, Strong};
-use stagedex_writer::{WriteResult, Writer};
+use stagedex_table::{
+    Leader, Rejection, TableClient, TableRequest, TableResponse, TransactionClient, TransactionId,
+    TransactionStatus,
+};
+use stagedex_writer::{WriteResult, Writer, WriterOptions};
+use tokio::sync::oneshot;
 
 async fn create_cluster() -> (Cluster, Writer) {
     let cluster = Cluster::new().await;
@@ -261,4 +268,109 @@ async fn racing_column_additions_keep_the_column_limit() {
         .await;
     assert_eq!(add_column(cluster.create_writer(), "last").await, Ok(2));
     assert_eq!(held.await.unwrap_err().kind, ErrorKind::InvalidInput);
+}
+
+/// Holds the response to its first open.
+struct OpenHoldingClient {
+    leader: Leader,
+    channels: Mutex<Option<(oneshot::Sender<TransactionId>, oneshot::Receiver<()>)>>,
+}
+
+#[async_trait]
+impl TableClient for OpenHoldingClient {
+    async fn send_request(&self, request: TableRequest) -> Result<TableResponse> {
+        let response = self.leader.send_request(request).await;
+        let channels = self.channels.lock().unwrap().take();
+        if let Some((arrival, release)) = channels
+            && let Ok(TableResponse::Status(TransactionStatus::Open(open))) = &response
+        {
+            arrival.send(open.transaction.id).unwrap();
+            release.await.unwrap();
+        }
+        response
+    }
+}
+
+/// Runs `interleaved` between the open of `write` and its next step, and returns both outputs.
+async fn run_after_open<T, U>(
+    cluster: &Cluster,
+    write: impl AsyncFnOnce(Arc<dyn TableClient>) -> T,
+    interleaved: impl AsyncFnOnce(TransactionId) -> U,
+) -> (T, U) {
+    let ((arrival_sender, arrival), (release_sender, release)) =
+        (oneshot::channel(), oneshot::channel());
+    let client = OpenHoldingClient {
+        leader: cluster.leader.clone(),
+        channels: Mutex::new(Some((arrival_sender, release))),
+    };
+    tokio::join!(write(Arc::new(client)), async {
+        let output = interleaved(arrival.await.unwrap()).await;
+        release_sender.send(()).unwrap();
+        output
+    })
+}
+
+async fn abort_orphan(cluster: &Cluster, table: &str, id: TransactionId) {
+    let rejection = Rejection::Aborted("its writer was unresponsive".into());
+    cluster
+        .client
+        .abort(table, id, rejection, Default::default())
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_refused_attempt_returns_the_result_of_its_committed_repeat() {
+    for (is_aborted, has_repeat) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (cluster, writer) = create_cluster().await;
+        // An upsert may omit `value` only for a new row, and row 1 exists at the first open.
+        let rows = json!([{"id": if is_aborted { 9 } else { 1 }}]);
+        let upsert_rows = async |writer: &Writer| {
+            writer
+                .upsert(TABLE, create_object_body(rows.clone()), Some("key"))
+                .await
+        };
+        let run_attempt = async |client| {
+            upsert_rows(&Writer::new(
+                cluster.store.clone(),
+                client,
+                WriterOptions::default(),
+            ))
+            .await
+        };
+        let run_repeat = async |id| {
+            writer.delete(TABLE, "id = 1", None).await.unwrap();
+            if is_aborted {
+                abort_orphan(&cluster, TABLE, id).await;
+            }
+            match (has_repeat, is_aborted) {
+                (true, _) => Ok(upsert_rows(&writer).await.unwrap()),
+                (false, true) => Err(ErrorKind::Conflict),
+                (false, false) => Err(ErrorKind::InvalidInput),
+            }
+        };
+        let (result, expected) = run_after_open(&cluster, run_attempt, run_repeat).await;
+        assert_eq!(result.map_err(|error| error.kind), expected);
+        let state = cluster.leader.fence_table(TABLE).await.unwrap();
+        assert!(state.head.transactions.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn an_aborted_creation_returns_the_result_of_its_committed_repeat() {
+    let cluster = Cluster::new().await;
+    let run_attempt = async |client| {
+        let client = TransactionClient::new(client, cluster.store.environment().clone());
+        client.create_table("new", "id", false, Some("key")).await
+    };
+    let run_repeat = async |id| {
+        abort_orphan(&cluster, "new", id).await;
+        cluster
+            .client
+            .create_table("new", "id", false, Some("key"))
+            .await
+            .unwrap()
+    };
+    let (result, expected) = run_after_open(&cluster, run_attempt, run_repeat).await;
+    assert_eq!(result, Ok(expected));
 }
