@@ -52,10 +52,13 @@ impl Cost {
             .max_by_key(|view| view.fragments.row_count());
         let view = view.expect("a version has a shard");
         let mut cost = Self::default();
-        cost.add_rows(
-            view.live_row_count.min(plan.candidate_count as u64),
-            HIT_NANOSECONDS,
-        );
+        let hit_count = view.live_row_count.min(plan.candidate_count as u64);
+        cost.add_rows(hit_count, HIT_NANOSECONDS);
+        let schema = snapshot.schema();
+        let key_bytes = sum_column_bytes(schema, &view.column_bytes, &[&schema.key]);
+        let mean_key_bytes = key_bytes / view.fragments.row_count().max(1);
+        // `HIT_BYTES` covers a short key in its hit and in the response.
+        cost.memory_bytes += hit_count * (2 * mean_key_bytes).saturating_sub(HIT_BYTES);
         cost.result_bytes = cost.memory_bytes * u64::from(snapshot.shard_count());
         // This bounds the deleted offsets, at one bit a row.
         cost.store_memory_bytes += view.fragments.row_count() / 8;
@@ -70,9 +73,7 @@ impl Cost {
             cost.add_text_search(snapshot, view, text);
         }
         if plan.vector.is_none() && plan.text.is_none() {
-            let schema = snapshot.schema();
-            cost.store_memory_bytes +=
-                SCAN_BUFFER_BYTES.min(sum_column_bytes(schema, &view.column_bytes, &[&schema.key]));
+            cost.store_memory_bytes += SCAN_BUFFER_BYTES.min(key_bytes);
         }
         cost.add_filter(snapshot, view, plan);
         // A task that has all shards also reads the columns.

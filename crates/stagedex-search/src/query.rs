@@ -10,11 +10,13 @@ use stagedex_index::Hit;
 
 use crate::api::QueryRequest;
 use crate::cost::Cost;
-use crate::output::{EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary};
+use crate::output::{
+    EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary, count_escape_bytes,
+};
 use crate::plan::Plan;
 use crate::profile::{PlanProfile, QueryProfile, StepProfile};
 use crate::ranking::{Ranking, list_sorted_addresses};
-use crate::result_limit::{ResultReservation, check_column_bytes};
+use crate::result_limit::{ResultReservation, check_column_bytes, count_key_bytes};
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
 use crate::task::{Operation, ShardOutput, ShardResult, ShardTask};
@@ -174,10 +176,11 @@ impl Query {
     }
 
     fn create_column_step(&mut self, plan: &Plan, hits: Vec<Hit>) -> Result<Step> {
+        let key_bytes = count_key_bytes(&hits);
         let addresses = list_sorted_addresses(self.hits.insert(hits));
         let cost = Cost::for_columns(&self.snapshot, &plan.columns, &addresses)?;
         self.reservation
-            .reserve_copies(self.format, cost.result_bytes)?;
+            .reserve_copies(self.format, cost.result_bytes, key_bytes)?;
         let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
         let shard_indexes: BTreeSet<_> = groups
             .filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()))
@@ -206,8 +209,12 @@ impl Query {
     fn finish_query(&mut self, plan: &Plan, hits: &[Hit], parts: &[EncodedRows]) -> Result<Step> {
         check_column_bytes(parts.iter().map(|part| part.column_bytes).sum(), hits.len())?;
         let encoded_bytes = parts.iter().map(|part| part.content.len() as u64).sum();
+        let mut key_bytes = count_key_bytes(hits);
+        if self.format == OutputFormat::Json {
+            key_bytes += count_escape_bytes(hits);
+        }
         self.reservation
-            .reserve_copies(self.format, encoded_bytes)?;
+            .reserve_copies(self.format, encoded_bytes, key_bytes)?;
         self.encode_response(&ResponseRows {
             hits,
             value_field: plan.get_value_field(),

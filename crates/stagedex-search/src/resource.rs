@@ -17,6 +17,14 @@ use stagedex_vector::RowPositions;
 
 use crate::context::{CachedRows, JobState, read_deletions, read_footers};
 use crate::local_segment::LocalSegment;
+use crate::snapshot::sum_column_bytes;
+
+/// Computing a [`KeyOrder`] holds the whole key column. One that exceeds both this mean size of a key
+/// and this total size is computed under [`LONG_KEYS_LOCK`].
+const MAX_SHORT_KEY_BYTES: u64 = 256;
+const MAX_CONCURRENT_KEY_COLUMN_BYTES: u64 = 8 << 20;
+
+static LONG_KEYS_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ResourceKind {
@@ -136,6 +144,10 @@ impl Resource {
                 return Ok(pins);
             }
             Content::KeyOrder(schema, fragment) => pin_object(&mut |_| {
+                let key_bytes = sum_column_bytes(schema, &fragment.column_bytes, &[&schema.key]);
+                let has_long_keys = key_bytes > MAX_CONCURRENT_KEY_COLUMN_BYTES
+                    && key_bytes > MAX_SHORT_KEY_BYTES * u64::from(fragment.row_count);
+                let _guard = has_long_keys.then(|| LONG_KEYS_LOCK.lock());
                 let order =
                     KeyOrder::compute(fragment, &schema.key, &CachedRows { context, schema })?;
                 let size_bytes = order.count_bytes();

@@ -7,7 +7,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stagedex_cache::Cache;
-use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_core::{Error, ErrorKind, Key, Result};
+use stagedex_index::Hit;
 
 use crate::output::OutputFormat;
 
@@ -61,14 +62,28 @@ impl ResultLimit {
 }
 
 impl ResultReservation {
-    /// Grows to the copies of `encoded_bytes`.
-    pub(crate) fn reserve_copies(&self, format: OutputFormat, encoded_bytes: u64) -> Result<()> {
-        // The shards' parts and the response. Arrow also decodes the parts.
+    /// Grows to the copies of the encoded `column_bytes` and of `key_bytes`.
+    pub(crate) fn reserve_copies(
+        &self,
+        format: OutputFormat,
+        column_bytes: u64,
+        key_bytes: u64,
+    ) -> Result<()> {
+        // The shards' parts and the response. Arrow also copies one batch, and misaligned parts.
         let copy_count = match format {
             OutputFormat::Json => 2,
             OutputFormat::Arrow => 3,
         };
-        let (limit, size_bytes) = (&self.limit, copy_count * encoded_bytes);
+        // Keys are in the hits and in the response.
+        self.reserve_bytes(
+            copy_count * column_bytes + 2 * key_bytes,
+            column_bytes + key_bytes,
+        )
+    }
+
+    /// Grows to `size_bytes`, for a result of which one copy has `encoded_bytes`.
+    pub(crate) fn reserve_bytes(&self, size_bytes: u64, encoded_bytes: u64) -> Result<()> {
+        let limit = &self.limit;
         if !limit.make_room(size_bytes) {
             let message = format!(
                 "a response of {encoded_bytes} bytes or more does not fit in the query node's \
@@ -128,6 +143,15 @@ impl Drop for ResultReservation {
     fn drop(&mut self) {
         self.shrink_to(0);
     }
+}
+
+/// Returns the total length of the string keys of `hits`.
+pub(crate) fn count_key_bytes<'a>(hits: impl IntoIterator<Item = &'a Hit>) -> u64 {
+    let lengths = hits.into_iter().map(|hit| match &hit.key {
+        Key::Text(key) => key.len() as u64,
+        Key::Signed(_) | Key::Unsigned(_) => 0,
+    });
+    lengths.sum()
 }
 
 pub(crate) fn check_column_bytes(column_bytes: u64, row_count: usize) -> Result<()> {

@@ -271,6 +271,47 @@ def test_query_of_400_mib_stays_within_the_limit(testbed, small_node):
     assert response.status in (200, 413)
 
 
+@pytest.mark.parametrize(("row_count", "length"), [(2000, 140_000), (70_000, 4000)])
+def test_arrow_response_of_267_mib_stays_within_the_limit(testbed, row_count, length):
+    table = testbed.start_coordinator().create_table()
+    rows = pa.table({"id": range(row_count), "body": create_strings(row_count, length)})
+    for index in range(10):
+        table.add(rows.take(np.arange(index, row_count, 10)))
+    node = testbed.start_query_node(cache_size="64MiB", memory_limit_mib=1088)
+    query = {"limit": row_count, "columns": ["body"], "consistency": "strong", "timeout_ms": 60_000}
+    response = node.send_post("query", query, headers=ACCEPT_ARROW)
+    assert_within_memory_limit(node)
+    assert pa.ipc.open_stream(response.require_success()).read_all().equals(rows)
+
+
+def create_long_keys(testbed, row_count, length):
+    table = testbed.coordinator.create_table()
+    for seed in range(row_count // 5000):
+        keys = create_strings(5000, length, seed)
+        table.add(pa.table({"id": keys, "batch": [seed] * 5000, "title": ["item"] * 5000}))
+
+
+@pytest.mark.parametrize("headers", [{}, ACCEPT_ARROW], ids=["json", "arrow"])
+def test_list_of_long_keys_stays_within_the_limit(testbed, small_node, headers):
+    create_long_keys(testbed, 70_000, 8000)
+    query = {"limit": 100_000, "columns": [], "consistency": "strong", "timeout_ms": 60_000}
+    statuses = [
+        small_node.send_post("query", query | fields, headers=headers).status
+        for fields in ({}, {"filter": "batch = 3"})
+    ]
+    assert_within_memory_limit(small_node)
+    assert statuses == [413, 200]
+
+
+@mark_known_issue("M21: a search holds the keys of its candidates before they are reserved")
+def test_search_of_long_keys_stays_within_the_limit(testbed, small_node):
+    create_long_keys(testbed, 70_000, 8000)
+    query = {"text": "item", "limit": 100_000, "columns": [], "timeout_ms": 60_000}
+    response = small_node.send_query(**query, consistency="strong")
+    assert_within_memory_limit(small_node)
+    assert response.status == 413
+
+
 def test_upsert_of_20_million_keys_stays_within_the_limit(small_node):
     small_node.create_table([{"id": 0}])
     rows = pa.table({"id": np.arange(20_000_000)})

@@ -6,20 +6,22 @@ use std::sync::Arc;
 use arrow_array::{
     Array, ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, UInt64Array,
 };
-use arrow_ipc::reader::StreamReader;
+use arrow_ipc::reader::StreamDecoder;
 use arrow_ipc::writer::StreamWriter;
 use arrow_schema::{ArrowError, DataType, Field, SchemaRef};
 use arrow_select::interleave::interleave;
 use bytes::Bytes;
-use stagedex_core::{Error, Key, Result, Schema};
+use stagedex_core::{Error, Key, Result, Schema, split_by_bytes};
 use stagedex_index::{Hit, get_arrow_type};
 use stagedex_rows::replace_view_types;
 
 use super::rows::{ResponseRows, Summary, ValueField};
+use crate::result_limit::count_key_bytes;
 
 /// The key of the schema metadata that holds the other fields of the response, as JSON.
 const METADATA_KEY: &str = "stagedex";
 const BATCH_ROW_COUNT: usize = 2048;
+const BATCH_BYTES: u64 = 8 << 20;
 
 /// Returns the `content` of [`super::EncodedRows`].
 pub(super) fn encode_columns(names: &[String], arrays: Vec<ArrayRef>) -> Result<Bytes> {
@@ -35,7 +37,13 @@ pub(super) fn encode_columns(names: &[String], arrays: Vec<ArrayRef>) -> Result<
         writer.write(&batch)?;
         writer.into_inner()
     };
-    write_stream().map(Bytes::from).map_err(Error::internal)
+    let stream = write_stream().map_err(Error::internal)?;
+    // A buffer that has doubled would keep its spare capacity resident until the response exists.
+    Ok(if stream.capacity() - stream.len() > stream.len() / 8 {
+        Bytes::copy_from_slice(&stream)
+    } else {
+        stream.into()
+    })
 }
 
 pub(super) fn encode_response(
@@ -71,20 +79,26 @@ fn write_batches(
     rows: &ResponseRows<'_>,
     locations: &[(usize, usize)],
 ) -> Result<Bytes, ArrowError> {
-    let (mut parts, mut capacity) = (Vec::new(), 16 * rows.hits.len());
+    let mut parts = Vec::new();
     for part in rows.parts {
-        parts.extend(
-            StreamReader::try_new(&part.content[..], None)?
-                .next()
-                .transpose()?,
-        );
-        capacity += part.content.len();
+        // The arrays share `content`, apart from buffers that a peer's message has misaligned.
+        parts.extend(StreamDecoder::new().decode(&mut part.content.clone().into())?);
     }
-    let mut writer = StreamWriter::try_new(Vec::with_capacity(capacity), schema)?;
-    for (start, hits) in (0..)
-        .step_by(BATCH_ROW_COUNT)
-        .zip(rows.hits.chunks(BATCH_ROW_COUNT))
-    {
+    let mut row_sizes = Vec::from_iter(rows.hits.iter().map(|hit| 16 + count_key_bytes([hit])));
+    for (row_bytes, &(index, _)) in row_sizes.iter_mut().zip(locations) {
+        let part = &rows.parts[index];
+        *row_bytes += part.content.len().div_ceil(part.addresses.len()) as u64;
+    }
+    let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
+    // The spare capacity is for the headers of the batches.
+    let size_bytes = row_sizes.iter().sum::<u64>() as usize;
+    writer.get_mut().reserve(size_bytes + size_bytes / 64);
+    let batches = row_sizes
+        .chunks(BATCH_ROW_COUNT)
+        .flat_map(|sizes| split_by_bytes(sizes, BATCH_BYTES, |&row_bytes| row_bytes));
+    let mut start = 0;
+    for batch in batches {
+        let hits = &rows.hits[start..start + batch.len()];
         let mut columns = vec![create_key_array(hits, schema.field(0).data_type())?];
         if rows.value_field.is_some() {
             let values = Float64Array::from_iter_values(hits.iter().map(|hit| hit.value));
@@ -95,6 +109,7 @@ fn write_batches(
             columns.push(interleave(&arrays, &locations[start..start + hits.len()])?);
         }
         writer.write(&RecordBatch::try_new(schema.clone(), columns)?)?;
+        start += hits.len();
     }
     Ok(writer.into_inner()?.into())
 }

@@ -5,9 +5,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use stagedex_core::{Error, Key, Result};
+use stagedex_index::Hit;
 use stagedex_rows::JsonColumn;
 
 use super::rows::{ResponseRows, ValueField};
+use crate::result_limit::count_key_bytes;
 
 /// Returns the `content` and the `offsets` of [`super::EncodedRows`].
 pub(super) fn encode_fields(
@@ -39,7 +41,8 @@ pub(super) fn encode_objects(key_name: &str, rows: &ResponseRows<'_>) -> Result<
         .value_field
         .map(|field| (field, format_label(b',', field.get_name())));
     let column_bytes: usize = rows.parts.iter().map(|part| part.content.len()).sum();
-    let mut text = Vec::with_capacity(column_bytes + 64 * rows.hits.len());
+    let key_bytes = (count_key_bytes(rows.hits) + count_escape_bytes(rows.hits)) as usize;
+    let mut text = Vec::with_capacity(column_bytes + key_bytes + 64 * rows.hits.len());
     let mut locations = rows.locate_hits()?.into_iter();
     text.push(b'[');
     for hit in rows.hits {
@@ -66,6 +69,20 @@ pub(super) fn encode_objects(key_name: &str, rows: &ResponseRows<'_>) -> Result<
     text.push(b']');
     RawValue::from_string(String::from_utf8(text).map_err(Error::internal)?)
         .map_err(Error::internal)
+}
+
+/// Returns the number of bytes that escape sequences add to the keys of `hits`.
+pub(crate) fn count_escape_bytes(hits: &[Hit]) -> u64 {
+    let count_added_bytes = |byte| match byte {
+        b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 1,
+        0..0x20 => 5,
+        _ => 0,
+    };
+    let sizes = hits.iter().map(|hit| match &hit.key {
+        Key::Text(key) => key.bytes().map(count_added_bytes).sum::<u64>(),
+        Key::Signed(_) | Key::Unsigned(_) => 0,
+    });
+    sizes.sum()
 }
 
 fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {

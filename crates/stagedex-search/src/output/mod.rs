@@ -9,6 +9,7 @@ use arrow_array::ArrayRef;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, RowAddress, Schema};
 
+pub(crate) use self::json::count_escape_bytes;
 pub(crate) use self::rows::{EncodedRows, ResponseRows, Summary, ValueField};
 use crate::api::{ArrowQueryResponse, QueryResponse};
 

@@ -18,12 +18,14 @@ const VALUE_OVERHEAD_BYTES: u64 = 512;
 const NANOSECONDS_PER_BYTE: f64 = 3.0;
 
 /// Returns the columns of those of the ascending `addresses` that are in the task's shards.
+/// `reservation` also covers `key_bytes`, which the caller holds.
 pub(super) fn read_columns(
     context: &TaskContext<'_>,
     columns: &[String],
     addresses: &[RowAddress],
     format: OutputFormat,
     reservation: &ResultReservation,
+    key_bytes: u64,
 ) -> Result<Vec<EncodedRows>> {
     let (step, snapshot) = (context.start_step(), context.snapshot);
     let (mut rows, mut fragments) = (Vec::new(), Vec::new());
@@ -60,7 +62,8 @@ pub(super) fn read_columns(
         )?;
         let part = format.encode_rows(&addresses, columns, arrays)?;
         check_column_bytes(add_bytes(&column_bytes, part.column_bytes), rows.len())?;
-        reservation.reserve_copies(format, add_bytes(&encoded_bytes, part.content.len() as u64))?;
+        let total_bytes = add_bytes(&encoded_bytes, part.content.len() as u64);
+        reservation.reserve_copies(format, total_bytes, key_bytes)?;
         Ok(part)
     };
     let estimate = |_: &_| CHUNK_BYTES as f64 * NANOSECONDS_PER_BYTE;

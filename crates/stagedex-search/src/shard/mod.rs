@@ -22,7 +22,7 @@ use crate::cost::Cost;
 use crate::output::OutputFormat;
 use crate::plan::Plan;
 use crate::ranking::{Candidates, Ranking, RepeatedRequest, list_sorted_addresses};
-use crate::result_limit::ResultReservation;
+use crate::result_limit::{ResultReservation, count_key_bytes};
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -39,12 +39,17 @@ pub(crate) fn run_task(
         Operation::Search(plan) if context.has_all_shards() => {
             complete_query(&context, plan, task.format, &reservation)?
         }
-        Operation::Search(plan) => ShardOutput::Candidates(find_candidates(&context, plan, None)?),
-        Operation::Repeat(plan, request) => {
-            ShardOutput::Candidates(find_candidates(&context, plan, Some(request))?)
+        Operation::Search(plan) => {
+            ShardOutput::Candidates(find_candidates(&context, plan, None, &reservation)?)
         }
+        Operation::Repeat(plan, request) => ShardOutput::Candidates(find_candidates(
+            &context,
+            plan,
+            Some(request),
+            &reservation,
+        )?),
         Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
-            columns::read_columns(&context, columns, addresses, task.format, &reservation)?,
+            columns::read_columns(&context, columns, addresses, task.format, &reservation, 0)?,
         ),
     };
     let steps = context.into_steps();
@@ -64,7 +69,12 @@ fn complete_query(
 ) -> Result<ShardOutput> {
     let mut ranking = Ranking::default();
     let hits = loop {
-        let candidates = find_candidates(context, plan, ranking.repeated_request.as_ref())?;
+        let candidates = find_candidates(
+            context,
+            plan,
+            ranking.repeated_request.as_ref(),
+            reservation,
+        )?;
         if let Some(hits) = ranking.merge_candidates(plan, vec![candidates])? {
             break hits;
         }
@@ -74,7 +84,14 @@ fn complete_query(
     }
     let addresses = list_sorted_addresses(&hits);
     Cost::for_columns(context.snapshot, &plan.columns, &addresses)?;
-    let parts = columns::read_columns(context, &plan.columns, &addresses, format, reservation)?;
+    let parts = columns::read_columns(
+        context,
+        &plan.columns,
+        &addresses,
+        format,
+        reservation,
+        count_key_bytes(&hits),
+    )?;
     Ok(ShardOutput::Complete(hits, parts))
 }
 
@@ -83,6 +100,7 @@ fn find_candidates(
     context: &TaskContext<'_>,
     plan: &Plan,
     repeated_request: Option<&RepeatedRequest>,
+    reservation: &ResultReservation,
 ) -> Result<Candidates> {
     let all_rows = Filter::default();
     let shards = &select_rows(context, plan.filter.as_ref(), &all_rows)?;
@@ -103,7 +121,7 @@ fn find_candidates(
         candidates.text_results = text::search_shards(context, shards, text, request)?;
     }
     if plan.vector.is_none() && plan.text.is_none() {
-        candidates.hits = key_order::list_smallest_keys(context, shards, plan.candidate_count)?;
+        candidates.hits = key_order::list_smallest_keys(context, shards, plan, reservation)?;
     }
     // A filter that failed has rejected rows which may match.
     context.cache.check_cancellation()?;

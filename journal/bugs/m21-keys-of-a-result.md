@@ -1,0 +1,17 @@
+# M21: the keys of a result were not reserved
+
+Found by an independent test by a model.
+
+**Symptom.** One query for 100,000 string keys of 4,000 bytes took a node to 943 MiB with a `--memory-limit` of 576 MiB. 0.3.0 does the same.
+
+**Cause.** A result's reservation counted only its columns, and admission took 256 bytes for any hit.
+
+**Fix.** Two copies of the string keys are reserved before a response is encoded. A query that ranks nothing also reserves them while it scans. Admission uses the mean size of a key. The mean refuses nothing, since a query with a high `limit` may match few rows.
+
+**Test.** `test_list_of_long_keys_stays_within_the_limit`.
+
+**Cost.** Such a query gets 413, or 429 beside other large responses. Speed was not measured.
+
+## Still open
+
+Text and vector searches collect their candidates' keys inside the index crates, which have no access to the reservation. The receiving node also holds the candidates of all shards before it merges them. These keys are counted only afterwards, so hundreds of MiB of them can pass the limit. No fix was tried. `test_search_of_long_keys_stays_within_the_limit` is expected to fail.
