@@ -128,6 +128,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M17 | A node record of another build stops every query node | Fixed | [1](m17-node-record-of-another-build.md) |
 | M18 | A damaged row address sizes an allocation | Fixed | [1](m18-offset-sizes-an-allocation.md) |
 | M19 | The n-grams of a long row exceed a worker's memory limit | Fixed | [1](m19-memory-of-ngram-rows.md) |
+| M20 | One Arrow response exceeds `--memory-limit` | Fixed | [1](m20-copies-of-an-arrow-response.md) |
+| M21 | Long keys are outside a query node's budgets | Partly fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md) |

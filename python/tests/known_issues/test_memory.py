@@ -312,6 +312,15 @@ def test_search_of_long_keys_stays_within_the_limit(testbed, small_node):
     assert response.status == 413
 
 
+@mark_known_issue("M21: a response that barely fits leaves too little room for the process")
+def test_response_that_barely_fits_stays_within_the_limit(testbed, small_node):
+    create_long_keys(testbed, 100_000, 2000)
+    query = {"limit": 100_000, "columns": [], "consistency": "strong", "timeout_ms": 60_000}
+    response = small_node.send_query(**query)
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 413)
+
+
 def test_upsert_of_20_million_keys_stays_within_the_limit(small_node):
     small_node.create_table([{"id": 0}])
     rows = pa.table({"id": np.arange(20_000_000)})
