@@ -106,8 +106,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A39 | A lost poll of an idle table lets an answer be a minute stale | Fixed | [1](a39-lost-poll-of-an-idle-table.md) |
 | A40 | `to_pandas` drops the zone of timestamps in a list | Fixed | [1](a40-zone-of-list-items.md) |
 | A41 | One damaged listing omits a table from `GET /tables` | Fixed | [1](a41-damaged-listing-omits-a-table.md) |
-| A42 | Low recall near small topics that are spread over clusters | Open | [1](a42-spread-topics.md) |
-| A43 | Low recall near families that are appended, or a minority | Open | [1](a43-minority-families.md) |
+| A42 | Low recall near small topics that are spread over clusters | Fixed | [1](a42-spread-topics.md) |
+| A43 | Low recall near families that are appended, or a minority | Partly fixed | [1](a43-minority-families.md) |
 | A44 | One attached symbol changes an n-gram ranking | Fixed | [1](a44-symbol-changes-ngram-ranking.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |

@@ -6,7 +6,7 @@ Found by an independent test by a model. Release 0.3.0 has it too.
 
 **Cause.** Probing stops at the cosine with the query that the residuals of ordinary neighbors reach, about 0.3. A row of the query's topic has no centroid of its own, and a cosine of about 0.9. The fix of [A24](a24-small-appended-topics.md) had no test for a remote query under `dot`.
 
-**Fix.** A query is remote if its product with the best centroid or with its last hit is under half of the held-out rows' median. It then also scans up to 128 partitions' worth of the lists whose radius reaches a multiple of the query that would be a hit, and all sublists of the probed lists. This acts at search time, so it applies to existing indexes of format 2; those of earlier releases have only the first test.
+**Fix.** A query is remote if its product with the best centroid or with its last hit is under half of the held-out rows' median. It then also scans up to 128 partitions' worth of the lists whose radius reaches a multiple of the query that would be a hit, and all sublists of the probed lists. This acts at search time, so it applies to existing indexes of format 2; those of earlier releases have only the first test. Format 1 has neither median, which a later independent test found (recall 0.15 to 0.89), so each of its queries counts as remote. Ordinary queries of the test then scan 4 to 10% more rows, and compare the centroids twice. Doing so only for queries far from a centroid gave 0.42 to 0.91.
 
 **What failed.** The minimum ranks of A24 and all sublists, without those lists, left the first case at 0.744. Treating queries under two thirds of the median as remote cost ordinary ones up to twice the rows.
 

@@ -4,8 +4,25 @@ Found by an independent test by a model. Release 0.3.0 has it too.
 
 **Symptom.** 40,000 rows of 768 dimensions have the families of [A35](a35-small-dense-families.md), but only in 5% of the rows, or only in 8,000 appended rows. Queries near the families have a recall@10 of 0.82 to 0.93.
 
-**Cause.** A build stores the error from aligned tails only if over 2% of its held-out rows show it, and a small append has no held-out rows. The second pass needs a row of the family to pass the first.
+**Cause.** A build stored the error from aligned tails only if over 2% of its held-out rows showed it, and a small append had no held-out rows. A search also added too little of that error, above all under `dot`. The second pass needs a row of the family to pass the first.
 
-**Fix.** None yet.
+**Partial fix.** Two held-out rows suffice. A projected segment of at least 1,024 rows that inherits its calibration measures the error with 48 of its rows. A bound adds 0.8 of the error instead of 0.6, up to 30% of the bound or, under `dot`, all of it. An existing index needs a rebuild.
 
-**Tests.** `test_minority_families_reach_the_target_recall`.
+| Data | Recall@10 before, after | Rows scanned before, after | Refine codes before, after |
+| --- | --- | --- | --- |
+| Appended families, `l2` | 0.82, 0.960 | not measured | not measured |
+| The same, `dot` | 0.87, 0.971 | not measured | not measured |
+| 5% in families, `l2` | 0.927, 0.958 | 22,564, 25,597 | 5,480, 9,949 |
+| The same, `dot` | 0.843, 0.954 | 6,826, 12,186 | 182, 4,192 |
+| 1.5% in families, `l2` | 0.844, 0.962 | 27,309, 25,330 | 3,125, 10,161 |
+| The same, `dot` | 0.839, 0.864 | 7,059, 8,619 | 198, 1,827 |
+| Other queries of such a table, `l2` | 0.987, 0.989 | 13,927, 24,694 | 158, 9,737 |
+| 40k x 768, a mixture, `l2` | 0.989, 0.990 | 1,119, 1,195 | 38, 45 |
+| 40k of WordNet, MiniLM, questions, `l2` | 0.968, 0.968 | 12,738, 12,745 | 32, 32 |
+| The same, `dot` | 0.979, 0.987 | 13,128, 16,283 | 25, 60 |
+
+**Still open.** The codes hold nothing of a tail's direction, so families that the held-out rows do not show stay unknown, as do those of a smaller segment. A second pass with the whole error gave only 0.86 for 1.5% under `dot`, and 0.90 with all partitions.
+
+**Tests.** `test_minority_families_reach_the_target_recall`; `test_rare_families_reach_the_target_recall` is expected to fail.
+
+**Cost.** In the table, from `measure_index`, with [the fix of A42](a42-spread-topics.md). A query cannot tell whether it has a family, so the other queries of such a table take about 20 times as long. An append of at least 1,024 projected rows also samples and rescores, whose time was not measured.

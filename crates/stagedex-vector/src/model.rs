@@ -109,6 +109,7 @@ pub struct VectorModel {
     scan_group_centroids: OnceLock<Vec<f32>>,
     /// The norm of each centroid, and the largest.
     centroid_norms: OnceLock<(Vec<f32>, f32)>,
+    uncentered_norms: OnceLock<Vec<f32>>,
 }
 
 impl VectorModel {
@@ -174,6 +175,7 @@ impl VectorModel {
             group_matrices: (0..group_count).map(|_| OnceLock::new()).collect(),
             scan_group_centroids: OnceLock::new(),
             centroid_norms: OnceLock::new(),
+            uncentered_norms: OnceLock::new(),
         })
     }
 
@@ -256,6 +258,17 @@ impl VectorModel {
             let norms: Vec<_> = (0..self.partition_count()).map(compute_norm).collect();
             let max_norm = norms.iter().copied().fold(0.0, f32::max);
             (norms, max_norm)
+        })
+    }
+
+    /// Returns the distance of each centroid from the image of the zero vector.
+    pub(crate) fn get_uncentered_norms(&self) -> &[f32] {
+        self.uncentered_norms.get_or_init(|| {
+            let compute_norm = |it| {
+                self.compute_centroid_distance(&self.refine_origin, it)
+                    .sqrt()
+            };
+            (0..self.partition_count()).map(compute_norm).collect()
         })
     }
 

@@ -102,6 +102,11 @@ impl Quantizer {
             && self.subspace_dimension == shape.get_subspace_dimension()
     }
 
+    /// Returns about the norm of an encoded residual, divided by the scale of its code.
+    pub fn estimate_norm_per_scale(&self) -> f32 {
+        1.0 - Grid::new(self.codewords.len(), self.subspace_dimension).get_distortion()
+    }
+
     pub fn create_encoder(&self) -> Encoder {
         let (codewords, subspace_dimension) = (&self.codewords, self.subspace_dimension);
         match self.kind {

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stagedex_core::Metric;
 use stagedex_index::AllRows;
-use stagedex_vector::VectorQuery;
+use stagedex_vector::{SegmentMetadata, VectorQuery};
 
 const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
 const QUERY_COUNT: usize = 150;
@@ -373,7 +373,39 @@ fn dot_finds_small_topics_outside_the_subspace_of_the_clusters() {
                 0.05 * noise
             }
         });
-        check_recall(vectors, BuildOptions::new(Metric::Dot));
+        let queries = vectors[..QUERY_COUNT].to_vec();
+        let mut index = check_recall(vectors, BuildOptions::new(Metric::Dot));
+        // A segment of format 1 has neither statistic.
+        let mut metadata = SegmentMetadata::decode(&index.segment).unwrap();
+        metadata.calibration.centroid_distance = 0.0;
+        metadata.query_statistics.hit_distance = 0.0;
+        index.segment.metadata = metadata.encode();
+        index.segments[0].metadata = metadata.encode();
+        index.assert_recall(&queries);
+    }
+}
+
+#[test]
+fn queries_of_a_wide_cluster_do_not_scan_all_wide_clusters() {
+    let centers = generate_isotropic_vectors(150, 64, 1);
+    let noise = generate_isotropic_vectors(100_000, 64, 2);
+    let vectors = map_values(noise, |row, column, noise| {
+        centers[row % 150][column] + noise * if row % 3 == 0 { 0.8 } else { 0.3 }
+    });
+    for metric in METRICS {
+        let index = check_recall(vectors.clone(), BuildOptions::new(metric));
+        let count_scanned_rows = |vector: &Vec<f32>| {
+            index
+                .search(&create_query(vector, 10), &AllRows)
+                .statistics
+                .scanned_row_count
+        };
+        let row_count: u64 = vectors[..QUERY_COUNT].iter().map(count_scanned_rows).sum();
+        let mean_count = row_count / QUERY_COUNT as u64;
+        assert!(
+            mean_count < 2_000,
+            "{metric:?} scanned {mean_count} rows a query"
+        );
     }
 }
 
@@ -392,6 +424,48 @@ fn small_families_with_a_dense_offset_keep_recall() {
                 + f32::from(column < 128) * feature / (column as f32 + 1.0).sqrt()
         });
         check_recall(vectors, BuildOptions::new(metric));
+    }
+}
+
+/// Returns rows of 768 dimensions, of which the first `family_row_count` are in families of six.
+fn generate_family_vectors(row_count: usize, family_row_count: usize) -> Vec<Vec<f32>> {
+    let offsets = generate_isotropic_vectors(row_count, 768, 1);
+    let features = generate_isotropic_vectors(row_count, 768, 2);
+    map_values(features, |row, column, feature| {
+        let family = if row < family_row_count {
+            row % (family_row_count / 6)
+        } else {
+            row
+        };
+        offsets[family][column] * 1.8 / 768f32.sqrt()
+            + f32::from(column < 128) * feature / (column as f32 + 1.0).sqrt()
+    })
+}
+
+#[test]
+fn minority_families_keep_recall() {
+    let vectors = generate_family_vectors(40_000, 2400);
+    for metric in [Metric::Dot, Metric::L2] {
+        check_recall(vectors.clone(), BuildOptions::new(metric));
+    }
+}
+
+#[test]
+fn appended_families_measure_their_tail_error_and_inherit_the_calibration() {
+    let vectors = generate_family_vectors(20_000, 1200);
+    for metric in [Metric::L2, Metric::Dot] {
+        let options = BuildOptions::new(metric);
+        let base = TestIndex::build(create_table(&vectors[2400..], 768), options);
+        for (rows, has_families) in [(0..1200, true), (1200..2400, false)] {
+            let options = BuildOptions {
+                base: Some(&base),
+                ..options
+            };
+            let index = TestIndex::build(create_table(&vectors[rows], 768), options);
+            let metadata = SegmentMetadata::decode(&index.segment).unwrap();
+            assert_eq!(metadata.query_statistics.tail_error > 0.0, has_families);
+            assert_eq!(metadata.calibration.recall, None);
+        }
     }
 }
 

@@ -155,7 +155,6 @@ def test_small_topics_reach_the_target_recall_under_dot(node):
     assert measure_recall(table, vectors, queries, "dot") >= 0.94
 
 
-@mark_known_issue("A42: probing stops before the partitions of the topic's other rows")
 @pytest.mark.parametrize(("metric", "topic_scale"), [("dot", 1.1), ("cosine", 1.1), ("l2", 1.5)])
 def test_topics_spread_over_clusters_reach_the_target_recall(node, metric, topic_scale):
     random, dimension, rank = np.random.default_rng(0), 128, 24
@@ -171,10 +170,7 @@ def test_topics_spread_over_clusters_reach_the_target_recall(node, metric, topic
     assert measure_recall(table, vectors, queries, metric) >= 0.95
 
 
-@mark_known_issue("A43: the estimates ignore that the tails of a family are aligned")
-@pytest.mark.parametrize("metric", ["l2", "dot"])
-@pytest.mark.parametrize(("family_row_count", "built_count"), [(2000, 40_000), (8000, 32_000)])
-def test_minority_families_reach_the_target_recall(node, metric, family_row_count, built_count):
+def measure_family_recall(node, metric, family_row_count, built_count):
     random, row_count, dimension = np.random.default_rng(0), 40_000, 768
     families = random.standard_normal((family_row_count // 6, dimension), "f4")
     others = random.standard_normal((row_count - family_row_count, dimension), "f4")
@@ -186,7 +182,25 @@ def test_minority_families_reach_the_target_recall(node, metric, family_row_coun
     table = node.create_table(create_rows(0, vectors[:built_count]), index)
     if built_count < row_count:
         table.add(create_rows(built_count, vectors[built_count:]))
-    assert measure_recall(table, vectors, queries, metric) >= 0.95
+    return measure_recall(table, vectors, queries, metric)
+
+
+@pytest.mark.parametrize(
+    ("metric", "family_row_count", "built_count"),
+    [("l2", 2000, 40_000), ("l2", 8000, 32_000), ("dot", 8000, 32_000)],
+)
+def test_minority_families_reach_the_target_recall(node, metric, family_row_count, built_count):
+    assert measure_family_recall(node, metric, family_row_count, built_count) >= 0.95
+
+
+@mark_known_issue("A43: too few held-out rows show that the tails of a family are aligned")
+@pytest.mark.parametrize(
+    ("metric", "family_row_count", "built_count"),
+    [("dot", 2000, 40_000), ("dot", 300, 40_000), ("l2", 600, 39_400)],
+)
+def test_rare_families_reach_the_target_recall(node, metric, family_row_count, built_count):
+    # The first case has a recall of 0.950, so another sample of held-out rows can fail it.
+    assert measure_family_recall(node, metric, family_row_count, built_count) >= 0.95
 
 
 @mark_known_issue("A4: up to five rows with equal codes tie if the query is far from them")

@@ -30,6 +30,10 @@ const MAX_MODEL_GROWTH: u64 = 4;
 /// cost far more than building it: each query is compared with each list of each shard.
 const MIN_CALIBRATED_LIST_LENGTH: u64 = 32;
 pub const QUERY_COUNT: usize = 512;
+/// A projected segment of this many rows measures its tail error even if it inherits its calibration,
+const MIN_TAIL_MEASURED_ROW_COUNT: u64 = 1024;
+/// with this many held-out rows, which are too few for `calibrate_segment`.
+pub const TAIL_QUERY_COUNT: u64 = 48;
 
 const MIB: u64 = 1 << 20;
 /// The limit on the memory of an opened model. It does not depend on the workers, because the
@@ -234,6 +238,8 @@ impl Plan {
             top_level_row_count,
             held_out_row_count: if is_calibrated {
                 (row_count / 8).min(2 * QUERY_COUNT as u64)
+            } else if shape.is_projected && row_count >= MIN_TAIL_MEASURED_ROW_COUNT {
+                TAIL_QUERY_COUNT
             } else {
                 0
             },

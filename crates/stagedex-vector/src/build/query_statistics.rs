@@ -15,7 +15,8 @@ use crate::search::{
 /// If fewer queries need the original vectors, those are not worth their room in a node's cache.
 const MIN_UNDECIDED_FRACTION: f32 = 0.01;
 /// A survey finds only some of the hits with aligned tails, so a few queries stand for many.
-const MIN_ALIGNED_FRACTION: f32 = 0.02;
+/// Independent tails give one such query in about 40 builds.
+const MIN_ALIGNED_QUERY_COUNT: usize = 2;
 
 pub fn measure_queries(
     step: Step<'_>,
@@ -52,7 +53,7 @@ pub fn measure_queries(
     }
     hit_distances.sort_by(f32::total_cmp);
     tail_errors.sort_by(f32::total_cmp);
-    let is_aligned = tail_errors.len() as f32 > MIN_ALIGNED_FRACTION * queries.len() as f32;
+    let is_aligned = tail_errors.len() >= MIN_ALIGNED_QUERY_COUNT;
     Ok(QueryStatistics {
         hit_distance: hit_distances
             .get(hit_distances.len() / 2)

@@ -6,7 +6,7 @@
 use stagedex_core::{Metric, Result, TaskOutput};
 
 use super::calibrate::calibrate_segment;
-use super::plan::Plan;
+use super::plan::{Plan, TAIL_QUERY_COUNT};
 use super::query_statistics::measure_queries;
 use super::report::{Report, ReportedFile};
 use super::rescore::apply_rescored_distances;
@@ -77,7 +77,10 @@ fn create_shared_metadata(step: Step<'_>, report: &Report) -> Result<SegmentMeta
         ..create_metadata(step.plan, Some(&model))
     });
     let statistics = measure_queries(step, &model, &report.queries)?;
-    metadata.query_statistics.has_undecided_queries |= statistics.has_undecided_queries;
+    // Fewer queries cannot tell whether 1% of them are undecided.
+    if step.plan.held_out_row_count > TAIL_QUERY_COUNT {
+        metadata.query_statistics.has_undecided_queries |= statistics.has_undecided_queries;
+    }
     metadata.query_statistics.tail_error = statistics
         .tail_error
         .max(metadata.query_statistics.tail_error);

@@ -76,6 +76,13 @@ pub fn write_block_row(blocks: &mut [u8], row: usize, code: &[u8], row_factors: 
     factors.as_chunks_mut().0[row] = row_factors.0.to_le_bytes();
 }
 
+/// Returns the factors of row `row` of `blocks`, whose codes have `code_bytes`.
+pub fn read_block_factors(blocks: &[u8], row: usize, code_bytes: usize) -> ScanFactors {
+    let block = &blocks[row / BLOCK_ROW_COUNT * get_block_bytes(code_bytes)..];
+    let factors = block[code_bytes * BLOCK_ROW_COUNT..].as_chunks().0;
+    ScanFactors(u32::from_le_bytes(factors[row % BLOCK_ROW_COUNT]))
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
     pub list: u32,

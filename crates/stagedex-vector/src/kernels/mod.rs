@@ -23,7 +23,7 @@ pub use extension_code::{
 };
 pub use fast_scan::{
     BLOCK_ROW_COUNT, Candidate, ScanBlock, ScanFactors, get_block_bytes, get_block_range,
-    truncate_scale, write_block_row,
+    read_block_factors, truncate_scale, write_block_row,
 };
 pub use grid_code::Grid;
 pub use product_code::{CodeProducts, EncodingTable, LookupTable};

@@ -72,13 +72,21 @@ const DENSE_BOUND_DEVIATION_COUNT: f32 = 3.0;
 /// estimate too far. Calibration misses that if all neighbors of its queries have the same bias.
 const MIN_PROJECTED_SCAN_DEVIATIONS: f32 = 2.3;
 /// The share of the error from aligned tails that a bound adds. The deviations cover the rest.
-const TAIL_SLACK_SHARE: f32 = 0.6;
+const TAIL_SLACK_SHARE: f32 = 0.8;
+/// Aligned tails can make up all of a hit's inner product.
+const MAX_DOT_SLACK_RATIO: f32 = 1.0;
 /// The centroids say less about the neighbors of a drifted query, so its probing widens.
 const SCORE_PER_DRIFT: f32 = 2.0;
 /// The neighbors of a remote query are at the edges of many clusters. A few outliers in its first
 /// partitions would hide that, so it probes this many before the ranks of its hits count.
 const MIN_REMOTE_PARTITION_COUNT: f32 = 128.0;
 const MIN_REMOTE_SUBLIST_COUNT: f32 = 512.0;
+/// A query is an outlier if its residual is this many times as long as the median row's.
+const OUTLIER_QUERY_RATIO: f32 = 1.6;
+/// A row that shares the residual of such a query has at least this fraction of its length.
+const OUTLIER_LIST_RATIO: f32 = 0.8;
+/// Under dot a query's length is arbitrary, so that limit is this multiple of the lists' mean radius.
+const DOT_OUTLIER_LIST_RATIO: f32 = 1.25;
 
 struct GroupSearch<'a, 'b> {
     request: &'a VectorQuery,
@@ -193,6 +201,9 @@ fn create_scanner<'a>(
     let mut scanner = Scanner::new(query, ranking.limit, bound, context);
     scanner.is_repeatable = request.is_repeatable;
     scanner.pool.slack = TAIL_SLACK_SHARE * tail_error;
+    if query.is_dot {
+        scanner.pool.max_slack_ratio = MAX_DOT_SLACK_RATIO;
+    }
     scanner
 }
 
@@ -429,7 +440,40 @@ impl GroupSearch<'_, '_> {
             partition_count = (ROUND_GROWTH * partition_count).min(MAX_ROUND_PARTITION_COUNT);
         }
         self.scanner.statistics.scanned_bytes += router.count_compared_bytes() as u64;
+        if nprobes.is_none()
+            && let Some(min_radius) = self.find_outlier_radius(&router)?
+        {
+            let lists = router.route_outlier_lists(min_radius, self.scanner.pool.bound);
+            self.open_lists(&lists, None)?;
+            self.scanner.scan_queued_rows()?;
+        }
         Ok(true)
+    }
+
+    /// If the query is an outlier, returns the radius beyond which a row may share its residual.
+    /// Calibration saw no such pairs, and they need not have near centroids.
+    fn find_outlier_radius(&self, router: &Router<'_>) -> Result<Option<f32>> {
+        let (segment, query_radius) = (&self.segments[0], router.get_query_radius());
+        let max_usual_radius = query_radius / OUTLIER_QUERY_RATIO;
+        let (is_outlier, min_radius) = if self.query.is_dot {
+            (
+                query_radius > router.mean_list_radius,
+                DOT_OUTLIER_LIST_RATIO * router.mean_list_radius,
+            )
+        } else {
+            let usual_radius = segment.metadata.calibration.centroid_distance.sqrt();
+            (
+                usual_radius < max_usual_radius,
+                OUTLIER_LIST_RATIO * query_radius,
+            )
+        };
+        // A row of a wide cluster is far from its centroid too, but so are the other rows there. A
+        // list of under half the mean length may consist of outliers.
+        let min_row_count =
+            segment.directory.row_count / (2 * self.query.model.partition_count() as u64);
+        let is_outlier =
+            is_outlier && self.scanner.estimate_median_radius(min_row_count)? < max_usual_radius;
+        Ok(is_outlier.then_some(min_radius))
     }
 
     fn is_remote(&mut self, router: &Router<'_>) -> bool {
@@ -440,7 +484,9 @@ impl GroupSearch<'_, '_> {
         let nearest_distance = router.get_nearest_distance();
         let calibration = &metadata.calibration;
         if self.query.is_dot {
+            // Format 1 stores no products to compare with, so any query may be remote.
             calibration.is_remote_under_dot(nearest_distance, bound, usual_distance)
+                || calibration.centroid_distance == 0.0 && calibration.recall.is_some()
         } else {
             calibration.is_remote(nearest_distance, bound, usual_distance)
         }
@@ -528,10 +574,10 @@ impl GroupSearch<'_, '_> {
         }
         self.set_thresholds(thresholds);
         let Scanner { pool, lists, .. } = &mut self.scanner;
-        let slack = pool.slack;
+        let (slack, max_slack_ratio) = (pool.slack, pool.max_slack_ratio);
         let (is_dot, (hits, bound)) = (self.query.is_dot, pool.select_first_hits(hit_count));
         // Rows are assigned to clusters by their projections, which are up to `slack` farther.
-        let bound = add_slack(bound, slack);
+        let bound = add_slack(bound, slack, max_slack_ratio);
         let remote_factor = f32::from(is_remote);
         let hits = hits.iter();
         let get_list = |hit: &Neighbor| &lists[hit.candidate.list as usize];

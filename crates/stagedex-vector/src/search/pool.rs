@@ -14,7 +14,7 @@ const MAX_EXTRA_ROW_COUNT: usize = 1 << 18;
 /// can change places with it, so that their number varies little by chance.
 pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
 /// Limits the slack relative to the bound, because it may have been measured among far longer rows.
-const MAX_SLACK_RATIO: f32 = 0.25;
+const MAX_SLACK_RATIO: f32 = 0.3;
 
 /// A row that passed the filter.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,8 @@ pub struct Pool {
     pub bound_deviation_count: f32,
     /// How much nearer than its estimates any row may be, beyond their deviations.
     pub slack: f32,
+    /// The largest `slack` that applies, relative to the bound.
+    pub max_slack_ratio: f32,
     /// The most rows that are kept.
     pub max_row_count: usize,
     /// The smallest distance that a row which was dropped because of that may have.
@@ -49,8 +51,8 @@ pub struct Pool {
 
 /// Returns `bound` widened by [`Pool::slack`].
 #[inline]
-pub fn add_slack(bound: f32, slack: f32) -> f32 {
-    bound + slack.min(MAX_SLACK_RATIO * bound.abs())
+pub fn add_slack(bound: f32, slack: f32, max_ratio: f32) -> f32 {
+    bound + slack.min(max_ratio * bound.abs())
 }
 
 impl Pool {
@@ -60,6 +62,7 @@ impl Pool {
             deviation_count: CROWDING_DEVIATION_COUNT,
             bound_deviation_count: 1.0,
             slack: 0.0,
+            max_slack_ratio: MAX_SLACK_RATIO,
             max_row_count: 2 * limit + MAX_EXTRA_ROW_COUNT,
             min_dropped_distance: f32::INFINITY,
             neighbors: Vec::new(),
@@ -72,7 +75,8 @@ impl Pool {
 
     #[inline]
     pub fn admits(&self, neighbor: &Neighbor) -> bool {
-        neighbor.distance.add_deviations(-self.deviation_count) <= add_slack(self.bound, self.slack)
+        neighbor.distance.add_deviations(-self.deviation_count)
+            <= add_slack(self.bound, self.slack, self.max_slack_ratio)
     }
 
     pub fn push(&mut self, neighbor: Neighbor) {
@@ -108,11 +112,15 @@ impl Pool {
     pub fn get_scan_bound(&mut self) -> f32 {
         while let Some(item) = self.overestimates.peek() {
             if f32::from_bits(item.id()) <= self.bound {
-                return item.priority().max(add_slack(self.bound, self.slack));
+                return item.priority().max(add_slack(
+                    self.bound,
+                    self.slack,
+                    self.max_slack_ratio,
+                ));
             }
             self.overestimates.pop();
         }
-        add_slack(self.bound, self.slack)
+        add_slack(self.bound, self.slack, self.max_slack_ratio)
     }
 
     /// Returns the nearest `limit` rows, in no particular order.

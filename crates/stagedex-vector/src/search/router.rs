@@ -38,8 +38,13 @@ pub struct Router<'a> {
     pending: Option<RankedPartition>,
     /// It holds clusters only under dot. Their identifiers count the lists of all directories.
     frontier: Frontier,
-    /// The identifiers that `frontier` has admitted.
+    /// The probed partitions or, under dot, the identifiers of the probed lists.
     probed_ids: Vec<u32>,
+    /// Under dot, the length of the query's residual from the centroid at the smallest angle to it,
+    /// if the query is scaled so that the residual is orthogonal to that centroid.
+    scaled_query_radius: f32,
+    /// Under dot, the mean radius of the lists, by their weights.
+    pub mean_list_radius: f32,
 }
 
 impl<'a> Router<'a> {
@@ -60,6 +65,8 @@ impl<'a> Router<'a> {
             pending: None,
             frontier: Frontier::default(),
             probed_ids: Vec::new(),
+            scaled_query_radius: f32::INFINITY,
+            mean_list_radius: 0.0,
         };
         if query.is_dot {
             router.push_all_lists();
@@ -91,6 +98,7 @@ impl<'a> Router<'a> {
                 let Some(partition) = self.pending.take_if(is_admitted) else {
                     break;
                 };
+                self.probed_ids.push(partition.partition);
                 self.probe_partition(partition, lists);
             }
         }
@@ -130,7 +138,41 @@ impl<'a> Router<'a> {
         }
         ids.sort_unstable();
         self.frontier.mark_probed(&ids);
+        self.probed_ids.extend(&ids);
         lists.extend(ids.into_iter().map(|id| self.locate_list(id)));
+    }
+
+    /// Returns the lists that were not probed, and whose radius exceeds `min_radius` and allows a
+    /// row within `bound`.
+    pub fn route_outlier_lists(mut self, min_radius: f32, bound: f32) -> Vec<RoutedList> {
+        self.probed_ids.sort_unstable();
+        let (query, mut lists) = (self.query, Vec::new());
+        for (list, id) in self.directories.iter().flat_map(|it| &it.lists).zip(0..) {
+            let probed_id = if query.is_dot { id } else { list.partition };
+            if list.max_radius <= min_radius || self.probed_ids.binary_search(&probed_id).is_ok() {
+                continue;
+            }
+            let distance = query.compute_centroid_distance(list.partition);
+            let radius = RADIUS_MARGIN * list.max_radius;
+            let min_distance = if query.is_dot {
+                distance - radius
+            } else {
+                (distance.sqrt() - radius).max(0.0).powi(2)
+            };
+            if min_distance <= bound {
+                lists.push(self.locate_list(id));
+            }
+        }
+        lists
+    }
+
+    /// Returns the Euclidean length of the query's residual from its nearest centroid.
+    pub fn get_query_radius(&self) -> f32 {
+        if self.query.is_dot {
+            self.scaled_query_radius
+        } else {
+            self.frontier.nearest_distance.max(0.0).sqrt()
+        }
     }
 
     /// Returns the distance of the nearest centroid so far.
@@ -189,12 +231,31 @@ impl<'a> Router<'a> {
     }
 
     fn push_all_lists(&mut self) {
-        let mut id = 0;
-        visit_wide_lists(self.query, &self.directories, |_, cluster, weight| {
-            self.frontier.nearest_distance = self.frontier.nearest_distance.min(cluster.distance);
-            self.frontier.push_wide_cluster(cluster, weight, id);
-            id += 1;
-        });
+        let (model, origin) = (self.query.model, &self.query.model.refine_origin);
+        let origin_product = model.kernels.compute_dot(&self.query.vector, origin);
+        let norms = model.get_uncentered_norms();
+        let (mut id, mut max_cosine, mut radius_sum, mut total_weight) = (0, 0.0, 0.0, 0.0);
+        visit_wide_lists(
+            self.query,
+            &self.directories,
+            |partition, cluster, weight| {
+                let (product, norm) = (
+                    -(cluster.distance + origin_product),
+                    norms[partition as usize],
+                );
+                if norm > 0.0 && product > max_cosine * norm {
+                    max_cosine = product / norm;
+                    self.scaled_query_radius = norm * (max_cosine.powi(-2) - 1.0).max(0.0).sqrt();
+                }
+                radius_sum += weight * cluster.radius;
+                total_weight += weight;
+                self.frontier.nearest_distance =
+                    self.frontier.nearest_distance.min(cluster.distance);
+                self.frontier.push_wide_cluster(cluster, weight, id);
+                id += 1;
+            },
+        );
+        self.mean_list_radius = radius_sum / total_weight;
     }
 
     fn locate_list(&self, id: u32) -> RoutedList {

@@ -21,7 +21,7 @@ use crate::calibration::Thresholds;
 use crate::directory::List;
 use crate::kernels::{
     BLOCK_ROW_COUNT, Candidate, EXTENSION_DEVIATION, ExtensionQuery, LookupTable, ScanBlock,
-    get_block_bytes,
+    get_block_bytes, read_block_factors,
 };
 use crate::layout::Layout;
 use crate::quantizer::CodeShape;
@@ -358,6 +358,34 @@ impl<'a> Scanner<'a> {
         let reachable_distance =
             RADIUS_MARGIN * (bound.max(0.0).sqrt() + cluster.radius.min(f32::MAX));
         self.query.is_dot || cluster.distance.min(f32::MAX) <= reachable_distance.powi(2)
+    }
+
+    /// Estimates the median radius of the first rows of the first open list that has `min_row_count`
+    /// rows. It is zero without such a list.
+    pub fn estimate_median_radius(&self, min_row_count: u64) -> Result<f32> {
+        let is_long = |it: &&OpenList<'_>| u64::from(it.list.row_count) >= min_row_count;
+        let Some(OpenList { file, list, .. }) = self.lists.iter().find(is_long) else {
+            return Ok(0.0);
+        };
+        let (model, start) = (self.query.model, list.first_row as usize);
+        let row_count = BLOCK_ROW_COUNT.min(list.row_count as usize);
+        let range = file.layout.find_blocks(&(start..start + row_count));
+        let requests = std::iter::once((*file, range.clone()));
+        let batch = RangeBatch::read(self.context.files(), requests, |_, range| range)?;
+        let blocks = batch.create_cursor().take_range(file, range);
+        let read_scale = |index| {
+            let row = start % BLOCK_ROW_COUNT + index;
+            read_block_factors(blocks, row, model.shape.get_scan_bytes()).get_scale()
+        };
+        let mut scales: Vec<_> = (0..row_count).map(read_scale).collect();
+        let scale = *scales
+            .select_nth_unstable_by(row_count / 2, f32::total_cmp)
+            .1;
+        Ok(scale
+            * model
+                .quantizer()
+                .estimate_norm_per_scale()
+                .hypot(self.tail_ratio))
     }
 
     /// Returns the distance of a candidate of the latest scan, according to its short code.
