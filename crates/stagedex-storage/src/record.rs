@@ -306,7 +306,13 @@ impl Store {
                 .await
             {
                 // The ETag may have been damaged in transit, and a store may refuse a malformed one.
-                Err(Failure::Permanent(_)) if options.if_none_match.is_some() => {
+                // The status may be damaged too.
+                Err(
+                    Failure::Permanent(_)
+                    | Failure::ConditionFailed
+                    | Failure::NotFound
+                    | Failure::RangeNotSatisfiable,
+                ) if options.if_none_match.is_some() => {
                     options.if_none_match = None;
                 }
                 response => break response,
@@ -378,11 +384,7 @@ impl Store {
                         generation: result.version,
                     }));
                 }
-                Err(
-                    failure @ (Failure::ConditionFailed
-                    | Failure::Permanent(_)
-                    | Failure::RangeNotSatisfiable),
-                ) => {
+                Err(failure @ (Failure::ConditionFailed | Failure::Permanent(_))) => {
                     // Only for this read-back: an unchanged record shows that the attempt was not applied.
                     let may_be_applied =
                         may_be_applied || !matches!(failure, Failure::ConditionFailed);

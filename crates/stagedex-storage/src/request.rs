@@ -34,6 +34,11 @@ impl Store {
             Err(Failure::Permanent(_)) if options.head => {
                 send_request(options.with_head(false)).await
             }
+            Err(failure @ (Failure::NotModified | Failure::ConditionFailed))
+                if options.if_match.is_none() && options.if_none_match.is_none() =>
+            {
+                Err(Failure::Permanent(failure.to_string()))
+            }
             result => result,
         }
     }
@@ -87,10 +92,17 @@ impl Store {
         self.counters.put_count.add(1);
         self.counters.written_bytes.add(length);
         let timeout = timeout.mul_f64(1.0 + length as f64 / UPLOAD_BYTES_PER_TIMEOUT);
+        let is_conditional = mode != PutMode::Overwrite;
         let request = location
             .client
             .put_opts(&location.key, payload, mode.into());
-        self.await_response(timeout, request).await
+        let response = self.await_response(timeout, request).await;
+        response.map_err(|failure| match failure {
+            Failure::ConditionFailed if is_conditional => failure,
+            _ if failure.is_transient() => failure,
+            // Includes statuses that this PUT cannot get, so that they are confirmed like a refusal.
+            _ => Failure::Permanent(failure.to_string()),
+        })
     }
 
     /// Rewrites an object for the sake of its timestamp. If the store throttles the write and the

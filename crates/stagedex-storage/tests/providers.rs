@@ -498,6 +498,60 @@ async fn writer_recovers_from_a_damaged_version() {
 }
 
 #[tokio::test]
+async fn status_304_is_checked_against_its_etag() {
+    for url in ["s3://bucket", "gs://bucket", "az://bucket"] {
+        for etag_format in ["\"#\"", "W/\"#\"", "0x#"] {
+            let (endpoint, state) = start_versioned_mock(etag_format).await;
+            let options = StoreOptions::for_endpoint(url, &endpoint, "id", "secret");
+            let store = match url {
+                "s3://bucket" => Store::open(&options, Arc::new(SystemEnvironment))
+                    .await
+                    .unwrap(),
+                _ => open_gcs_or_azure_store(url, endpoint).await,
+            };
+            _ = store.create_record("head", &0_u32).await.unwrap();
+            let record = store.read_payload("head").await.unwrap().unwrap();
+            for (replacement, expected, read_count) in [
+                (("", ""), RecordChange::Unchanged, 1),
+                (("\"", ""), RecordChange::Unchanged, 1),
+                (("W/", ""), RecordChange::Unchanged, 1),
+                (("etag: \"", "etag: W/\""), RecordChange::Unchanged, 1),
+                (("etag: ", "dtag: "), RecordChange::Unchanged, 1),
+                (
+                    ("etag: ", "etag: x"),
+                    RecordChange::Changed(record.clone()),
+                    2,
+                ),
+            ] {
+                state.lock().header_replacement = Some(replacement);
+                let get_count = store.get_counters().get_count;
+                let change = store.read_payload_if_changed("head", &record.version).await;
+                assert_eq!(change, Ok(expected), "{url} {etag_format} {replacement:?}");
+                assert_eq!(store.get_counters().get_count, get_count + read_count);
+            }
+            _ = store.update_record("head", &1_u32, &record.version).await;
+            state.lock().damaged_status = Some(304);
+            let change = store.read_payload_if_changed("head", &record.version).await;
+            assert!(matches!(change, Ok(RecordChange::Changed(_))), "{url}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "H51")]
+async fn replaced_write_with_a_damaged_412_is_not_refused() {
+    let (endpoint, state) = start_versioned_mock("\"#\"").await;
+    let store = create_s3_store(endpoint);
+    _ = store.create_record("head", &0_u32).await.unwrap();
+    let version = store.read_payload("head").await.unwrap().unwrap().version;
+    let other_content = state.lock().objects["/bucket/head"].1.clone();
+    state.lock().next_content = Some(other_content);
+    state.lock().damaged_status = Some(412);
+    let outcome = store.update_record("head", &1_u32, &version).await;
+    assert_ne!(outcome, Ok(WriteOutcome::Refused), "H51");
+}
+
+#[tokio::test]
 async fn damaged_status_gives_no_wrong_outcome() {
     let (endpoint, state) = start_versioned_mock("\"#\"").await;
     let store = create_s3_store(endpoint);

@@ -10,6 +10,7 @@ import time
 import pyarrow as pa
 import pytest
 
+from . import mark_known_issue
 from .harness import (
     IMPORT_PREFIX,
     TABLE,
@@ -199,8 +200,11 @@ def damage_etag_quote(reply):
     reply.headers["etag"] = reply.headers["etag"][:-1] + "2"
 
 
-def damage_status(reply):
-    reply.status = 300
+def replace_status(status):
+    def damage_reply(reply):
+        reply.status, reply.body = status, b""
+
+    return damage_reply
 
 
 @pytest.mark.parametrize("method", ["PUT", "GET"])
@@ -219,8 +223,29 @@ def test_malformed_etag_disables_no_table(testbed, method):
     assert is_damaged.is_set()
 
 
+@pytest.mark.parametrize("status", [304, 404, 409, 412, 416])
+def test_damaged_status_changes_no_strong_query(testbed, status):
+    coordinator, node = testbed.start_coordinator(), testbed.start_query_node(store_proxy=True)
+    table = coordinator.create_table([{"id": 0}])
+    node.send_query(consistency="strong").require_success()
+
+    def damage_conditional_read(request):
+        reply = request.forward()
+        if reply.status == 200 and request.headers["If-None-Match"]:
+            replace_status(status)(reply)
+        return reply
+
+    # A background refresh could consume a single damaged response.
+    node.store_proxy.intercept_requests("GET", f"/heads/{TABLE}", damage_conditional_read)
+    for key in range(1, 4):
+        table.add([{"id": key}])
+        assert len(node.send_query(consistency="strong").require_success()["rows"]) == key + 1
+
+
+@pytest.mark.parametrize("status", [300, 304, 404, 412, 416])
 @pytest.mark.parametrize("path_part", ["/log", "/metadata/", f"/heads/{TABLE}"])
-def test_damaged_status_fails_no_build(testbed, path_part):
+def test_damaged_status_fails_no_build(testbed, path_part, status):
+    damage_status = replace_status(status)
     coordinator = testbed.start_coordinator(store_proxy=True)
     testbed.start_worker()
     coordinator.create_table([{"id": key} for key in range(100)])
@@ -233,3 +258,19 @@ def test_damaged_status_fails_no_build(testbed, path_part):
         build = coordinator.get_body(f"{path}/{build['build_id']}?wait_ms=1000")
     assert build["state"] == "committed"
     assert is_damaged.is_set()
+
+
+@pytest.mark.parametrize(
+    "status",
+    [304, 412, pytest.param(404, marks=mark_known_issue("H51: one 404 of a read is trusted"))],
+)
+def test_damaged_status_fails_no_first_query(testbed, status):
+    coordinator, node = testbed.start_coordinator(), testbed.start_query_node(store_proxy=True)
+    is_damaged = damage_one_reply(
+        node.store_proxy, "GET", f"/heads/{TABLE}", replace_status(status)
+    )
+    coordinator.create_table([{"id": 0}])
+    response = node.send_query(consistency="strong")
+    assert is_damaged.is_set()
+    assert response.status == 200, response.body
+    assert len(response.body["rows"]) == 1
