@@ -131,6 +131,9 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M19 | The n-grams of a long row exceed a worker's memory limit | Fixed | [1](m19-memory-of-ngram-rows.md) |
 | M20 | One Arrow response exceeds `--memory-limit` | Fixed | [1](m20-copies-of-an-arrow-response.md) |
 | M21 | Long keys are outside a query node's budgets | Partly fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md) |
+| M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
+| M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
+| M24 | Han text without separators exceeds a worker's memory limit | Open | [1](m24-chinese-without-separators.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md) |
@@ -177,6 +180,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H51 | One damaged status fails a build or a write | Partly fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
+| H54 | A build refuses an n-gram row that fits its worker | Open | [1](h54-fitting-ngram-row-is-refused.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

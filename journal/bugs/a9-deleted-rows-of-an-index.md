@@ -31,6 +31,7 @@ The checker and the differential test now have the exact rule alone. The interva
 | Fix | 10% | 0.29 to 0.32 | 1.8 to 2.0 | 8 to 11 | 9 to 11 |
 | Fix | 50% | 0.37 to 0.40 | 1.6 to 2.8 | 20 to 29 | 13 to 37 |
 
+- An independent test by a model saw queries of common words go from 5 ms to about 90 ms on 2 million rows with 49% deleted.
 - The index grew by 0.35%, and a build reserves 4 more bytes for each value.
 - The bitmaps count towards `--cache-size`. Without room for them, every query costs as much as the first. A query's estimated cost omits this work.
 - A cold query reads all deletion files of its shards, not only those of its candidates. For unloaded parts with deleted rows, it reads their row numbers and remainders, and requests their lists twice: up to two more round trips.

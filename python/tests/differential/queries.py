@@ -156,6 +156,8 @@ class QueryCheck:
         is_match = self.is_match & (scores > 0)
         serials, costs = self.run_query(ranking, "_score", is_match)
         self.check_page(ranking, serials)
+        rows = self.fetch_ranking(ranking, MAX_LIMIT)
+        results.check_membership(rows["serial"].to_numpy(), is_match, MAX_LIMIT)
         errors = scores * SCORE_TOLERANCE
         results.check_costs(costs, -scores[serials], errors[serials])
         assert results.compute_recall(serials, is_match, -scores, errors) == 1

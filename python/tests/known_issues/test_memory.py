@@ -434,6 +434,24 @@ def test_text_index_of_a_row_of_30_mib_stays_within_the_limit(testbed, small_wor
     assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
 
 
+@mark_known_issue("M24: `chinese` segments a long run before its memory is checked")
+def test_chinese_row_without_separators_stays_within_the_limit(testbed, small_worker):
+    code_points = np.random.default_rng(0).integers(0x4E00, 0x4E00 + 3000, (10 << 20) // 3, "<u4")
+    body = code_points.tobytes().decode("utf-32-le")
+    table = testbed.coordinator.create_table([{"id": 1, "body": body}])
+    job = table.create_index(TextIndex("body", tokenizer="chinese"))
+    assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
+
+
+@mark_known_issue("H54: the memory estimate refuses an n-gram row that fits")
+def test_ngram_row_that_fits_its_worker_is_indexed(testbed, small_worker):
+    letters = np.random.default_rng(0).integers(97, 123, 10 << 20, np.uint8)
+    letters[::40] = ord(" ")
+    table = testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
+    job = table.create_index(TextIndex("body", tokenizer="ngram4"))
+    assert_job_ends_within_memory_limit(job, small_worker)
+
+
 def test_long_row_with_few_terms_is_indexed_on_a_small_worker(testbed, small_worker):
     table = testbed.coordinator.create_table([{"id": 1, "body": "repeated words " * (1 << 20)}])
     assert_job_ends_within_memory_limit(table.create_index(TextIndex("body")), small_worker)

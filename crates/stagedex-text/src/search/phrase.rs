@@ -129,7 +129,9 @@ impl PhraseMatcher {
         documents: &[u32],
     ) -> Result<()> {
         let candidates = std::mem::take(&mut self.candidates);
-        let (mut matches, mut term_starts) = (Vec::new(), Vec::new());
+        // One bit for each of `self.starts`.
+        let mut match_bitmap = vec![0u8; self.starts.len().div_ceil(8)];
+        let mut term_starts = Vec::new();
         for term in terms {
             self.candidates.clone_from(&candidates);
             self.candidates
@@ -144,7 +146,7 @@ impl PhraseMatcher {
             } else {
                 self.read_ranges(part)?
             };
-            for ((index, starts), span) in self.candidates.iter().zip(&self.spans) {
+            for ((_, starts), span) in self.candidates.iter().zip(&self.spans) {
                 let content = loaded.unwrap_or_else(|| &contents[span.range_index]);
                 let occurrences = span.occurrences.clone();
                 let result =
@@ -152,19 +154,23 @@ impl PhraseMatcher {
                 result.ok_or_else(|| part.location.create_error())?;
                 self.starts[starts.clone()].clone_into(&mut term_starts);
                 let count = retain_starts(&mut term_starts, &self.positions, distance);
-                matches.extend(term_starts[..count].iter().map(|&start| (*index, start)));
+                let mut matches = term_starts[..count].iter().peekable();
+                for offset in starts.clone() {
+                    let is_match = matches.next_if_eq(&&self.starts[offset]).is_some();
+                    match_bitmap[offset / 8] |= u8::from(is_match) << (offset % 8);
+                }
             }
         }
-        matches.sort();
-        matches.dedup();
-        self.starts.clear();
-        self.candidates.clear();
-        for group in matches.chunk_by(|left, right| left.0 == right.0) {
-            let offset = self.starts.len();
-            self.starts.extend(group.iter().map(|&(_, start)| start));
-            self.candidates
-                .push((group[0].0, offset..self.starts.len()));
+        self.candidates = candidates;
+        for (_, starts) in &mut self.candidates {
+            let mut end = starts.start;
+            for offset in starts.clone() {
+                self.starts[end] = self.starts[offset];
+                end += usize::from((match_bitmap[offset / 8] >> (offset % 8)) & 1);
+            }
+            starts.end = end;
         }
+        self.candidates.retain(|(_, starts)| !starts.is_empty());
         Ok(())
     }
 

@@ -148,11 +148,25 @@ impl Tokenizer {
                 if self.rules.fold_word(part).chars().count() >= length)
             {
                 self.emit_run(class, part, &mut buffer);
-                buffer.position = 0;
             }
         }
-        self.emit_run(class, &joined, &mut buffer);
-        let position_count = buffer.position;
+        // Only the terms of the first position need sorting. A word can have millions of n-grams.
+        let mut joined_sink = TokenSink {
+            role: sink.role,
+            position: 0,
+            visit: &mut |token| {
+                if token.position == 0 {
+                    tokens.insert((0, token.term.to_owned()));
+                    return;
+                }
+                while let Some((offset, term)) = tokens.pop_first() {
+                    sink.emit_term(&term, offset as usize);
+                }
+                sink.emit_term(token.term, token.position as usize);
+            },
+        };
+        self.emit_run(class, &joined, &mut joined_sink);
+        let position_count = joined_sink.position;
         for (offset, term) in tokens {
             sink.emit_term(&term, offset as usize);
         }
