@@ -55,6 +55,8 @@ def _format_literal(value: object) -> str:
             return "NULL"
         case bool():
             return str(value).upper()
+        case _ if (numpy := get_imported_module("numpy")) and isinstance(value, numpy.bool_):
+            return _format_literal(bool(value))
         case str():
             return "'" + value.replace("'", "''") + "'"
         # These have no literal, although they pass for a number or a collection.

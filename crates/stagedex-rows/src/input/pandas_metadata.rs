@@ -1,9 +1,12 @@
 //! What the metadata of pandas says about the index of an input's frame.
 
+use std::sync::LazyLock;
+
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use arrow_schema::{DataType, Schema};
+use regex::{Captures, Regex};
 use serde::Deserialize;
 use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result};
@@ -19,9 +22,25 @@ struct PandasMetadata {
     index_columns: Vec<Value>,
 }
 
+/// Replaces the `NaN` and `Infinity` that Python writes for `DataFrame.attrs`, and JSON lacks, with null.
+fn replace_non_finite_numbers(text: &str) -> String {
+    static STRING_OR_NON_FINITE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"("(?:[^"\\]|\\.)*")|NaN|-?Infinity"#).expect("the pattern is valid")
+    });
+    let replace_token = |token: &Captures| {
+        token
+            .get(1)
+            .map_or("null", |string| string.as_str())
+            .to_owned()
+    };
+    STRING_OR_NON_FINITE.replace_all(text, replace_token).into()
+}
+
 fn list_index_levels(schema: &Schema) -> Vec<Value> {
     let text = schema.metadata().get("pandas");
-    let metadata = text.and_then(|text| serde_json::from_str::<PandasMetadata>(text).ok());
+    let parse = |text: &str| serde_json::from_str::<PandasMetadata>(text).ok();
+    let metadata =
+        text.and_then(|text| parse(text).or_else(|| parse(&replace_non_finite_numbers(text))));
     metadata.map_or_else(Vec::new, |metadata| metadata.index_columns)
 }
 

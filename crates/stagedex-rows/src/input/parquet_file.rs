@@ -3,11 +3,15 @@
 use std::fmt::Display;
 use std::ops::Range;
 
-use arrow_schema::{DataType, FieldRef, Fields, SchemaRef, TimeUnit};
+use arrow_array::timezone::Tz;
+use arrow_cast::base64::{BASE64_STANDARD, Engine};
+use arrow_schema::{DataType, FieldRef, Fields, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups,
 };
-use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::arrow::{
+    ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels,
+};
 use parquet::basic::Type as PhysicalType;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::ParquetError;
@@ -23,7 +27,7 @@ use super::parquet_schema::read_schema;
 use super::source::Source;
 use super::{InputPart, RawBatch, RawBatches};
 use crate::column_type::{canonicalize_type, get_item_type};
-use crate::leaves::map_leaf_types;
+use crate::leaves::{count_leaves, map_leaf_types};
 
 const BATCH_BYTES: u64 = 4 << 20;
 
@@ -40,8 +44,60 @@ fn read_metadata(source: &Source) -> Result<(ArrowReaderMetadata, u64)> {
     Ok((metadata, footer_bytes))
 }
 
+/// Returns the Arrow schema that the file's writer stored in the footer.
+fn decode_writer_schema(metadata: &ParquetMetaData) -> Option<Schema> {
+    let mut entries = metadata.file_metadata().key_value_metadata()?.iter();
+    let entry = entries.rfind(|entry| entry.key == ARROW_SCHEMA_META_KEY)?;
+    let bytes = BASE64_STANDARD.decode(entry.value.as_ref()?).ok()?;
+    // A continuation marker and a length may precede the message.
+    let offset = if bytes.starts_with(&[0xff; 4]) { 8 } else { 0 };
+    let message = arrow_ipc::root_as_message(bytes.get(offset..)?).ok()?;
+    arrow_ipc::convert::try_fb_to_schema(message.header_as_schema()?).ok()
+}
+
+/// Returns the file's fields with the time zones of the writer's schema. The parquet crate reports
+/// UTC for a timestamp that was written in another unit than that schema has.
+fn restore_time_zones(metadata: &ArrowReaderMetadata) -> Fields {
+    let fields = metadata.schema().fields();
+    match decode_writer_schema(metadata.metadata()) {
+        Some(schema) if schema.fields().len() == fields.len() => fields
+            .iter()
+            .zip(schema.fields())
+            .map(|(field, writer_field)| restore_field_zones(field, writer_field.data_type()))
+            .collect(),
+        _ => fields.clone(),
+    }
+}
+
+fn restore_field_zones(field: &FieldRef, writer_type: &DataType) -> FieldRef {
+    let mut zones = Vec::new();
+    map_leaf_types(writer_type, &mut |leaf| {
+        zones.push(match canonicalize_type(leaf, &DataType::Null) {
+            Ok(DataType::Timestamp(_, zone)) => zone.filter(|zone| zone.parse::<Tz>().is_ok()),
+            _ => None,
+        });
+        leaf.clone()
+    });
+    if zones.len() != count_leaves(field.data_type()) {
+        return field.clone();
+    }
+    let mut zones = zones.into_iter();
+    let data_type = map_leaf_types(field.data_type(), &mut |leaf| match (
+        leaf,
+        zones.next().flatten(),
+    ) {
+        (DataType::Timestamp(unit, Some(_)), Some(zone)) => DataType::Timestamp(*unit, Some(zone)),
+        _ => leaf.clone(),
+    });
+    field.as_ref().clone().with_data_type(data_type).into()
+}
+
 pub(super) fn read_arrow_schema(source: &Source) -> Result<SchemaRef> {
-    Ok(read_metadata(source)?.0.schema().clone())
+    let (metadata, _) = read_metadata(source)?;
+    let schema = Schema::new(restore_time_zones(&metadata));
+    Ok(schema
+        .with_metadata(metadata.schema().metadata().clone())
+        .into())
 }
 
 pub(super) fn split_parts(source: &Source, part_bytes: u64) -> Result<Vec<InputPart>> {
@@ -86,7 +142,7 @@ pub(super) fn read_batches(
     }
     let all_row_groups = 0..metadata.metadata().num_row_groups();
     let row_groups = part.map_or(all_row_groups, |part| part.row_groups.clone());
-    let fields = metadata.schema().fields();
+    let fields = restore_time_zones(&metadata);
     let roots = (0..fields.len())
         .filter(|&root| column_names.is_none_or(|names| names.contains(fields[root].name())));
     let projection = ProjectionMask::roots(metadata.parquet_schema(), roots.clone());

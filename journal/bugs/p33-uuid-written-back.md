@@ -1,0 +1,11 @@
+# P33: a result with a UUID cannot be written back
+
+Found by an independent test by a model.
+
+**How it showed.** An upsert refused the rows of `to_list`, `to_pandas` and `to_polars`.
+
+**Cause.** A UUID is stored as `FixedSizeBinary(16)` and returned as `bytes`, which `is_convertible` does not accept for that type.
+
+**Fix.** None was tried, for lack of time. The write is refused, and changes no value.
+
+**Test.** `test_result_with_a_uuid_can_be_upserted` is expected to fail.

@@ -1,0 +1,108 @@
+"""Values and metadata that pandas, pyarrow and query results produce."""
+
+import datetime
+import math
+import uuid
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+import stagedex
+
+from . import mark_known_issue
+from .harness import IMPORT_PREFIX, TABLE, encode_parquet
+
+
+def mark_refused_write(reason):
+    return mark_known_issue(reason, strict=True, raises=stagedex.InvalidInputError)
+
+
+def read_column(table, name):
+    return [row[name] for row in table.search().select(name).to_list()]
+
+
+@pytest.mark.parametrize("fill_value", [math.nan, math.inf, -math.inf])
+def test_update_ignores_row_numbers_with_non_finite_attrs(table, fill_value):
+    table.add(pd.DataFrame({"id": [1, 2, 3], "price": 0}, index=[700, 300, 900]))
+    frame = pd.DataFrame({"id": [1, 2, 3], "price": 5}, index=[2, 0, 1])
+    frame.attrs = {"note": '"NaN\\', "fill_value": fill_value}
+    table.update(frame)
+    assert read_column(table, "__index_level_0__") == [700, 300, 900]
+
+
+def test_numpy_boolean_is_bound_to_a_placeholder(table):
+    table.add([{"id": 1, "is_active": True}, {"id": 2, "is_active": False}])
+    for predicate, value in (("is_active = ?", np.False_), ("is_active IN ?", np.array([False]))):
+        assert [row["id"] for row in table.search().where(predicate, value).to_list()] == [2]
+
+
+@mark_refused_write("P33: bytes do not convert to FixedSizeBinary")
+def test_result_with_a_uuid_can_be_upserted(table):
+    table.add(pa.table({"id": [1], "owner": pa.array([uuid.UUID(int=5).bytes], pa.binary(16))}))
+    table.upsert(table.search().select("owner").to_list())
+    assert read_column(table, "owner") == [uuid.UUID(int=5).bytes]
+
+
+@mark_refused_write("P34: the struct fields of a frame are matched by position")
+@pytest.mark.parametrize("size", [{"height": 4, "width": 1}, {"height": 4}])
+def test_dict_in_a_frame_is_matched_by_name(table, size):
+    sizes = pa.StructArray.from_arrays([[1], [2]], ["width", "height"])
+    table.add(pa.table({"id": [1], "size": sizes}))
+    table.update(pd.DataFrame([{"id": 1, "size": size}]))
+    assert read_column(table, "size") == [{"width": 1, "height": 4}]
+
+
+@mark_refused_write("P35: a string in a dict converts only to a date or a timestamp")
+@pytest.mark.parametrize(
+    ("data_type", "text", "value"),
+    [
+        (pa.time64("us"), "09:30:00", datetime.time(9, 30)),
+        (pa.decimal128(9, 2), "2.00", 2),
+        (pa.duration("us"), "PT5S", datetime.timedelta(seconds=5)),
+    ],
+)
+def test_string_in_a_dict_converts_to_its_column(table, data_type, text, value):
+    table.add(pa.table({"id": [1], "value": pa.array([value], data_type)}))
+    table.add([{"id": 2, "value": text}])
+    assert read_column(table, "value") == [value, value]
+
+
+@mark_refused_write("P36: no Python object converts to a map")
+def test_result_with_a_map_can_be_upserted(table):
+    tags = pa.array([[("color", "red")]], pa.map_(pa.string(), pa.string()))
+    table.add(pa.table({"id": [1], "tags": tags}))
+    table.upsert(table.search().select("tags").to_list())
+    assert read_column(table, "tags") == [[("color", "red")]]
+
+
+@pytest.mark.parametrize(
+    ("unit", "options"),
+    [("s", {}), ("us", {"coerce_timestamps": "ms"}), ("ns", {"version": "2.4"})],
+)
+def test_parquet_with_a_coerced_unit_keeps_its_time_zone(testbed, node, unit, options):
+    def create_rows(zone):
+        # 20:00 on January 1, and 08:00 on January 2, in Tokyo.
+        values = [datetime.datetime(2024, 1, 1, hour, tzinfo=datetime.UTC) for hour in (11, 23)]
+        times = pa.array(values, pa.timestamp(unit, zone))
+        events = pa.StructArray.from_arrays([[1, 2], times], ["code", "at"])
+        return pa.table(
+            {"id": [1, 2], "created": times, "events": pa.ListArray.from_arrays([0, 1, 2], events)}
+        )
+
+    body = encode_parquet(create_rows("Asia/Tokyo"), **options)
+    testbed.write_object("incoming/a.parquet", body)
+    appended, imported, utc_table = map(node.connect().create_table, (TABLE, "imported", "utc"))
+    assert node.send_post("append", body).status == 200
+    imported.import_parquet(IMPORT_PREFIX).wait()
+    for table in (appended, imported):
+        table.delete("created < '2024-01-02'")
+        rows = table.search().select("created", "events").to_arrow()
+        assert rows["id"].to_pylist() == [2]
+        assert rows["events"].type.value_type["at"].type.tz == "Asia/Tokyo"
+
+    # Release 0.3.0 made UTC columns from such a file.
+    utc_table.add(create_rows("UTC").set_column(0, "id", pa.array([3, 4])))
+    utc_table.import_parquet(IMPORT_PREFIX).wait()
+    for name in ("created", "events"):
+        assert read_column(utc_table, name) == create_rows("UTC")[name].to_pylist() * 2
