@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use arrow_array::timezone::Tz;
 use arrow_cast::parse::string_to_datetime;
-use jiff::Timestamp;
+use jiff::SignedDuration;
 use jiff::tz::{AmbiguousOffset, AmbiguousTimestamp, TimeZone};
 
 pub const DATE_LENGTH: usize = "2024-01-31".len();
@@ -37,11 +37,27 @@ pub fn get_zone(text: &str) -> &str {
         .trim_start()
 }
 
-/// Returns `text` in UTC if it is a local time of a named zone, its own or else `default_zone`, and
+/// Returns `text` with an offset if it is a local time of a named zone, its own or else `default_zone`, and
 /// otherwise unchanged. Arrow's parser would apply older rules. Of two instants, both take the later.
 pub fn resolve_local_time<'a>(text: &'a str, default_zone: &str) -> Cow<'a, str> {
-    let instant = parse_local_time(text, default_zone).and_then(|time| time.later().ok());
-    instant.map_or(text.into(), |instant| instant.to_string().into())
+    let resolved = parse_local_time(text, default_zone).and_then(format_with_offset);
+    resolved.map_or(text.into(), Cow::Owned)
+}
+
+/// An instant of `jiff` cannot hold the last day of 9999, and an offset of Arrow has no seconds.
+fn format_with_offset(time: AmbiguousTimestamp) -> Option<String> {
+    let (AmbiguousOffset::Unambiguous { offset }
+    | AmbiguousOffset::Gap { before: offset, .. }
+    | AmbiguousOffset::Fold { after: offset, .. }) = time.offset();
+    let seconds = SignedDuration::from_secs((offset.seconds() % 60).into());
+    let local_time = time.datetime().checked_sub(seconds).ok()?;
+    let sign = if offset.is_negative() { '-' } else { '+' };
+    let minutes = offset.seconds().abs() / 60;
+    Some(format!(
+        "{local_time}{sign}{:02}:{:02}",
+        minutes / 60,
+        minutes % 60
+    ))
 }
 
 /// Whether `text` is a local time that its zone, or else `default_zone`, skips.
@@ -64,6 +80,10 @@ fn parse_local_time(text: &str, default_zone: &str) -> Option<AmbiguousTimestamp
     // Arrow decides which names are valid. Unlike `jiff`, it requires their case.
     zone.parse::<Tz>().ok()?;
     let local_time = parse_instant(text[..text.len() - text_zone.len()].trim_end())?;
-    let local_time = TimeZone::UTC.to_datetime(Timestamp::from_nanosecond(local_time).ok()?);
+    let local_time = SignedDuration::try_from_nanos_i128(local_time)?;
+    let local_time = jiff::civil::date(1970, 1, 1)
+        .at(0, 0, 0, 0)
+        .checked_add(local_time)
+        .ok()?;
     Some(TimeZone::get(zone).ok()?.to_ambiguous_timestamp(local_time))
 }

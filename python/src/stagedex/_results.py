@@ -66,12 +66,15 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
             or any(map(_has_null_float_item, column.chunks))
             or _has_items_unknown_to_numpy(column.type)
         ):
-            object_columns[name] = column.to_pylist()
+            try:
+                object_columns[name] = column.to_pylist()
+            except OverflowError:
+                object_columns[name] = list(map(_convert_scalar, column))
             table = table.set_column(index, name, pa.nulls(len(column)))
     # By default, integers beside a null become floats, which round them.
     frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
     for name, column in zip(table.column_names, table.columns, strict=True):
-        if name in object_columns:
+        if object_columns.get(name):
             frame[name] = object_columns[name]
         elif pa.types.is_integer(column.type) and column.null_count:
             prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
@@ -134,7 +137,11 @@ def _convert_scalar(scalar: pa.Scalar) -> Any:
         return NanosecondTime.from_nanoseconds(scalar.value)
     if pa.types.is_date64(scalar.type) and scalar.value % _MILLISECONDS_PER_DAY:
         return datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=scalar.value)
-    return scalar.as_py()
+    try:
+        return scalar.as_py()
+    except OverflowError:
+        # Only numpy holds a time outside the years 1 to 9999.
+        return pa.array([scalar]).to_numpy(zero_copy_only=False)[0]
 
 
 def _has_nanosecond_field(data_type: pa.DataType) -> bool:

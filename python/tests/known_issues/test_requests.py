@@ -185,10 +185,10 @@ def test_route_without_parameters_refuses_a_query_string(node):
 
 def test_json_result_with_large_float32_values_is_written_back(testbed):
     node = testbed.start_cluster()
-    values = pa.array([123456792.0, -(2.0**63), 0.1, 3e38], pa.float32())
-    table = node.create_table(pa.table({"id": [1, 2, 3, 4], "value": values}))
+    values = pa.array([123456792.0, -(2.0**63), 0.1, 3e38, 2.0**87, 2.0**-96], pa.float32())
+    table = node.create_table(pa.table({"id": range(6), "value": values}))
     hits = node.send_query(columns=["value"]).require_success()["rows"]
     rows = [{"id": hit["id"], "value": hit["value"]} for hit in hits]
     assert node.send_post("upsert", rows).status == 200
-    assert [row["value"] for row in rows] == [123456792, -(2**63), 0.1, 3e38]
+    assert [row["value"] for row in rows[:4]] == [123456792, -(2**63), 0.1, 3e38]
     assert table.search().select("value").to_arrow()["value"].combine_chunks() == values

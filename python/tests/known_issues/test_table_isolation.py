@@ -1,10 +1,12 @@
 """A fault of one table's objects does not reach the cleanup of another table."""
 
+import random
 import threading
 import time
 
 import pytest
 
+from . import mark_known_issue
 from .harness import TABLE, poll_until, wait_for
 from .proxies import create_store_error
 
@@ -37,3 +39,30 @@ def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed
     time.sleep(2)
     table.add([{"id": 1}])
     assert poll_until(lambda: len(table.list_versions()) == 1, 15)
+
+
+@mark_known_issue("H55: one lock orders the loads of long keys of all tables")
+def test_stalled_load_of_long_keys_blocks_no_other_table(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    generator = random.Random(0)
+    rows = [{"id": generator.randbytes(250).hex()} for _ in range(20_000)]
+    for name in ("first", "second"):
+        testbed.coordinator.create_table([{"id": "key"}], name=name)
+        node.send_post(f"/v1/tables/{name}/query", {"consistency": "strong"}).require_success()
+    loading_tables, is_released = set(), threading.Event()
+
+    def hold_key_read(request):
+        reply = request.forward()
+        if len(reply.body) > 512 << 10:
+            loading_tables.add(request.path.split("/tables/")[1].split("/")[0])
+            is_released.wait()
+        return reply
+
+    node.store_proxy.intercept_requests("GET", "/tables/", hold_key_read)
+    try:
+        testbed.start_thread(testbed.coordinator.send_post, "/v1/tables/first/append", rows)
+        wait_for("a stalled read", lambda: "first" in loading_tables)
+        testbed.start_thread(testbed.coordinator.send_post, "/v1/tables/second/append", rows)
+        assert poll_until(lambda: "second" in loading_tables, 4)
+    finally:
+        is_released.set()

@@ -114,3 +114,12 @@ def test_pandas_result_keeps_the_zone_and_the_decimals_of_list_items(table, item
     table.add(pa.table({"id": [1, 2], "items": lists}))
     frame = table.search().select("items").to_pandas()
     assert frame["items"].tolist() == lists.to_pylist()
+
+
+def test_pandas_result_has_a_list_item_whose_local_time_exceeds_the_year_9999(table):
+    instant = datetime.datetime(9999, 12, 31, 23, 59, 59)
+    lists = pa.array([[instant, 0]], pa.list_(pa.timestamp("us", "Europe/Berlin")))
+    table.add(pa.table({"id": [1], "items": lists}))
+    query = table.search().select("items")
+    assert query.to_pandas()["items"][0] == [instant, lists[0][1].as_py()]
+    assert query.where("id = 0").to_pandas()["items"].dtype == object

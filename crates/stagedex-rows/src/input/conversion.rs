@@ -263,7 +263,8 @@ pub(super) fn keeps_digits(original: f64, rounded: f64) -> bool {
         .filter(u8::is_ascii_digit)
         .count()
         .saturating_sub(1);
-    format!("{rounded:.precision$e}") == shortest
+    // The shortest text of a power of two is not always the nearest one of its length.
+    format!("{rounded:.precision$e}") == shortest || format!("{:e}", rounded as f32) == shortest
 }
 
 /// Casting a slice of a list would cast all elements of the list that it was cut from.

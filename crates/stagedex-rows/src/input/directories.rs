@@ -6,7 +6,6 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
-use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{DataType, Field};
 use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result, Schema};
@@ -14,6 +13,7 @@ use stagedex_index::get_arrow_type;
 
 use super::json_numbers::keeps_integer;
 use super::json_values::{check_value, report_unexpected};
+use super::local_times::cast_strictly;
 use super::normalizer::MissingColumns;
 use super::schema_inference::check_schema;
 use super::survey::{find_columns, has_values};
@@ -240,15 +240,11 @@ fn find_column_ignoring_case<'a>(schema: &'a Schema, name: &str) -> Option<&'a s
 fn parse_value(text: &str, column_type: &ColumnType) -> Result<ArrayRef> {
     let text = urlencoding::decode(text).map_err(Error::invalid_input)?;
     let value = StringViewArray::from(vec![(text != NULL_PARTITION).then_some(&*text)]);
-    let strict = CastOptions {
-        safe: false,
-        ..CastOptions::default()
-    };
     let data_type = get_arrow_type(column_type)?;
     if text != NULL_PARTITION {
         check_text(&text, &data_type)?;
     }
-    cast_with_options(&value, &data_type, &strict).map_err(Error::invalid_input)
+    cast_strictly(&arrow_array::make_array(value.into()), &data_type).map_err(Error::invalid_input)
 }
 
 /// Applies the rules of JSON where a cast would round a number, truncate a time or invent a list.
