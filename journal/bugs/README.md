@@ -183,6 +183,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Open | [1](h54-fitting-ngram-row-is-refused.md) |
+| H55 | A stalled load of long keys delays the commits of other tables | Open | [1](h55-one-lock-for-long-keys.md) |
+| H56 | A restarted query node is ready before it has loaded a new table | Open | [1](h56-ready-under-an-outdated-assignment.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
@@ -226,5 +228,5 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open | [1](k21-scale-not-reached.md) |
 | K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md) |
 | K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |
-| K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Open | [1](k24-long-runs-of-format-1.md) |
+| K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Partly fixed | [1](k24-long-runs-of-format-1.md) |
 | K25 | The suite has not run with the clock far ahead | Fixed | [1](k25-clock-far-ahead.md) |

@@ -6,7 +6,7 @@ Found by an independent test by a model.
 
 **Cause.** pyarrow converts a list to a numpy array, which has neither zones nor those decimals.
 
-**Fix.** Such a column holds Python lists, as in `to_list`.
+**Fix.** Such a column holds Python lists, as in `to_list`. An item beyond the years of Python stays a numpy time in UTC. The first fix raised `OverflowError` for it, which a further independent test by a model found: `test_pandas_result_has_a_list_item_whose_local_time_exceeds_the_year_9999`.
 
 **Test.** All five cases of `test_pandas_result_keeps_the_zone_and_the_decimals_of_list_items` failed without the fix.
 

@@ -10,7 +10,7 @@ Found by a further independent test by a model, as a regression of [the fix for 
 
 **Tried and undone.** The node ranked by the codes once a read of one byte took over 1 s (8abf013). That [gave wrong answers](a25-fallback-on-a-slow-store.md). No fallback can be right: a copy and a near-duplicate have the same code, and different distances.
 
-**Left.** The store is still needed for duplicates that are rare, or were appended since the last build, or are in an index of an earlier release, and on a node without room. Loading every vector column would take four times the room of the codes on all tables.
+**Left.** The store is still needed for duplicates that are rare, or were appended since the last build, or are in an index of an earlier release, and on a node without room. An independent test by a model also saw 3 of 1,500 queries fail on 40,000 independent vectors of 512 dimensions, probably for chance near-ties. Loading every vector column would take four times the room of the codes on all tables.
 
 **Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_loads_no_vectors_that_the_codes_rank`, `test_near_duplicates_are_found_during_a_store_outage`. `test_appended_copies_are_found_during_a_store_outage` is expected to fail, and so is `test_indexed_copies_are_found_during_a_store_outage` for rare copies and for a small cache.
 

@@ -369,6 +369,12 @@ class Testbed:
 
         self.start_thread(run_loop)
 
+    def wait_for_assignment(self, node):
+        """Query `TABLE`, and wait until the stored assignment of shards has it."""
+        node.send_query(limit=1, columns=["id"], consistency="strong").require_success()
+        (key,) = [key for key in self.list_objects("data/query-tier") if "assignment" in key]
+        wait_for("an assignment", lambda: b'"is_queried":true' in self.read_object(key))
+
     def open_bucket(self):
         store = pyarrow.fs.S3FileSystem(
             access_key=self.environment["AWS_ACCESS_KEY_ID"],

@@ -49,20 +49,20 @@ def test_stalled_load_of_long_keys_blocks_no_other_table(testbed):
     for name in ("first", "second"):
         testbed.coordinator.create_table([{"id": "key"}], name=name)
         node.send_post(f"/v1/tables/{name}/query", {"consistency": "strong"}).require_success()
-    loading_tables, is_released = set(), threading.Event()
+    has_stalled, is_released = threading.Event(), threading.Event()
 
     def hold_key_read(request):
         reply = request.forward()
         if len(reply.body) > 512 << 10:
-            loading_tables.add(request.path.split("/tables/")[1].split("/")[0])
+            has_stalled.set()
             is_released.wait()
         return reply
 
-    node.store_proxy.intercept_requests("GET", "/tables/", hold_key_read)
+    node.store_proxy.intercept_requests("GET", "/tables/first/", hold_key_read)
+    send_post = testbed.coordinator.send_post
     try:
-        testbed.start_thread(testbed.coordinator.send_post, "/v1/tables/first/append", rows)
-        wait_for("a stalled read", lambda: "first" in loading_tables)
-        testbed.start_thread(testbed.coordinator.send_post, "/v1/tables/second/append", rows)
-        assert poll_until(lambda: "second" in loading_tables, 4)
+        testbed.start_thread(send_post, "/v1/tables/first/append", rows)
+        wait_for("a stalled read", has_stalled.is_set)
+        assert poll_until(testbed.start_thread(send_post, "/v1/tables/second/append", rows).done, 5)
     finally:
         is_released.set()

@@ -1,12 +1,14 @@
 """Vector queries whose ranking would read the table's own vectors, while the store is slow or paused."""
 
+import threading
+
 import numpy as np
 import pyarrow as pa
 import pytest
 from stagedex import ScalarIndex, TextIndex, VectorIndex
 
 from . import mark_known_issue
-from .harness import run_concurrently
+from .harness import poll_until, run_concurrently, wait_for
 
 DIMENSION, GROUP_COUNT, GROUP_LENGTH = 64, 1500, 10
 
@@ -23,6 +25,7 @@ def test_near_duplicates_are_found_during_a_store_outage(testbed, node, shard_co
         table.add(pa.table({"id": keys, "embedding": embeddings}))
     table.create_index(VectorIndex("embedding"), shard_count=shard_count).wait()
     # A restarted node is ready once it has loaded its share, and no query has cached a vector.
+    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
     query_keys = range(len(vectors) - 1, len(vectors) - GROUP_COUNT, -50)
@@ -50,6 +53,7 @@ def test_appended_copies_are_found_during_a_store_outage(testbed, node):
 
     table = node.create_table(create_rows(0, vectors), VectorIndex("embedding"))
     table.add(create_rows(len(vectors), vectors[:10]))
+    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
     testbed.store.pause()
@@ -91,6 +95,7 @@ def test_slow_store_does_not_lower_the_recall_near_distant_rows(testbed):
 
 def list_outage_statuses(testbed, node, queries):
     """Restart `node`, and return the statuses of `queries` while the store is paused."""
+    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(filter="id = 0", columns=["id"], consistency="strong").require_success()
     testbed.store.pause()
@@ -176,3 +181,37 @@ def test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage
     options = {"columns": ["id"], "filter": "shop = 0", "limit": 20, "timeout_ms": 10_000}
     queries = [{"vector": query.tolist()} | options for query in queries]
     assert set(list_outage_statuses(testbed, node, queries)) == {200}
+
+
+@pytest.mark.parametrize(
+    "is_assigned",
+    [True, pytest.param(False, marks=mark_known_issue("H56: an outdated assignment is trusted"))],
+)
+def test_restarted_node_is_not_ready_before_its_columns_have_loaded(testbed, is_assigned):
+    node = testbed.start_cluster(store_proxy=True)
+    if not is_assigned:
+        node.stop()
+    vectors = 20 * np.random.default_rng(0).standard_normal((15_000, DIMENSION), "f4")
+    testbed.coordinator.create_table(
+        create_shop_rows(vectors), VectorIndex("embedding", metric="dot")
+    )
+    if is_assigned:
+        testbed.wait_for_assignment(node)
+        node.stop()
+    has_stalled, is_released = threading.Event(), threading.Event()
+
+    def hold_column_read(request):
+        reply = request.forward()
+        if len(reply.body) > 512 << 10:
+            has_stalled.set()
+            is_released.wait()
+        return reply
+
+    node.store_proxy.intercept_requests("GET", ".parquet", hold_column_read)
+    try:
+        node.start()
+        wait_for("a read of the vector column", has_stalled.is_set)
+        assert not poll_until(node.is_ready, 2)
+    finally:
+        is_released.set()
+    node.wait_until_ready()
