@@ -113,7 +113,11 @@ fn catch_up_of_short_lists_is_not_calibrated_or_else_uses_the_whole_fleet() {
         };
         let graph = plan_graph(4_000_000, 16, metric, Some(&base_segment));
         let counts = count_tasks_by_stage(&graph);
-        assert_eq!(counts.contains_key("sample"), metric == Metric::Dot);
+        // Without a calibration, only the few rows that measure the tail error are held out.
+        let plan: Plan = codec::decode(&graph.parameters).unwrap();
+        let expected_row_count = if metric == Metric::Dot { 1024 } else { 48 };
+        assert_eq!(plan.held_out_row_count, expected_row_count);
+        assert!(counts.contains_key("sample"));
         assert!(counts["shuffle"] >= WORKER_COUNT);
         assert_eq!(counts["partition"] >= WORKER_COUNT, metric == Metric::Dot);
     }
