@@ -8,7 +8,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | --- | --- | --- | --- |
 | L1 | A re-created table answers its predecessor's idempotency keys | Fixed | [1](l1-keys-of-dropped-table.md) |
 | L2 | A cluster on a copy of the store uses the original's leader | Fixed | [1](l2-address-is-not-a-cluster.md) |
-| L3 | A drop reaches another cluster at the former leader's address | Fixed | [1](l2-address-is-not-a-cluster.md) |
+| L3 | A drop reaches another cluster at the former leader's address | Fixed | [1](l3-drop-reaches-another-cluster.md) |
 | L4 | `retry` commits to a reused name, or imports twice | Fixed | [1](l4-retry-of-dropped-or-retried-build.md) |
 | L5 | A part that overlaps its commit is dropped | Fixed | [1](l5-part-that-overlaps-its-commit.md) |
 | L6 | A repeated key with another partition is dropped | Fixed | [1](l6-partitions-in-the-fingerprint.md) |
@@ -22,19 +22,19 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L14 | A filter evaluates a comment, or compares a key as a time | Fixed | [1](l14-executable-comments.md), [2](l14-key-compared-as-time.md) |
 | L15 | The Python client changes values | Fixed | [1](l15-python-inference.md) |
 | L16 | `to_pandas` rounds integers beside a null | Fixed | [1](l16-to-pandas-integers.md) |
-| L17 | Invalid values are stored as other values | Fixed | [1](l17-decimal-precision.md), [2](l17-float-to-decimal.md), [3](l17-lenient-parsers.md), [4](l17-pandas-period.md) |
+| L17 | Invalid values are stored as other values | Fixed | [1](l17-decimal-precision.md), [2](l23-float-to-decimal.md), [3](l17-lenient-parsers.md), [4](l17-pandas-period.md) |
 | L18 | Inference rounds doubles, or makes `""` null | Fixed | [1](l18-doubles-rounded-by-inference.md), [2](l18-empty-string-inferred-as-null.md), [3](l18-last-part-decides-schema.md), [4](l18-later-parts-rounded.md) |
 | L19 | A partition value or a pandas index is dropped | Partly fixed | [1](l19-dropped-partition.md), [2](l19-named-range-index.md), [3](l19-partition-in-another-case.md), [4](l19-unnamed-index-of-ids.md) |
 | L20 | A directory's name overwrites values | Fixed | [1](l20-directory-overwrites-update.md), [2](l20-partition-replaces-nulls.md) |
 | L21 | The wrong input is loaded | Fixed | [1](l21-empty-compressed-file.md), [2](l21-object-and-prefix.md), [3](l21-part-of-delta-table.md) |
 | L22 | A reader's batch of another schema is reinterpreted | Fixed | [1](l22-reader-batches-reinterpreted.md) |
-| L23 | A float for a decimal column gains digits | Fixed | [1](l17-float-to-decimal.md) |
-| L24 | `NaT` as a `?` value deletes every row | Fixed | [1](l12-bound-values.md) |
+| L23 | A float for a decimal column gains digits | Fixed | [1](l23-float-to-decimal.md) |
+| L24 | `NaT` as a `?` value deletes every row | Fixed | [1](l24-missing-time-as-a-value.md) |
 | L25 | Widening makes an infinite date unreadable | Fixed | [1](l25-infinite-date-widened.md) |
 | L26 | Widening makes null lists unreadable | Fixed | [1](l26-null-lists-widened.md) |
 | L27 | A compaction commits a lost deletion file | Fixed | [1](l27-unchecked-carried-deletions.md) |
 | L28 | Digits for a time column become another time | Fixed | [1](l28-digits-as-time-units.md) |
-| L29 | `to_pandas` rounds nested integers | Fixed | [1](l16-to-pandas-integers.md) |
+| L29 | `to_pandas` rounds nested integers | Fixed | [1](l29-nested-integers-in-pandas.md) |
 | L30 | Further Python values are changed | Fixed | [1](l30-nested-nan-and-time-multiples.md) |
 | L31 | A partition comes from an unresolved or non-UTF-8 path | Fixed | [1](l31-unresolved-partition-path.md) |
 | L32 | Leap seconds and skipped local times are changed | Fixed | [1](l32-nonexistent-times.md) |
@@ -69,7 +69,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L64 | NaN in `DataFrame.attrs` disables the checks of a pandas index | Fixed | [1](l64-non-finite-attrs.md) |
 | L66 | Parquet with a coerced unit loses its time zone | Fixed | [1](l66-parquet-with-a-coerced-unit.md) |
 | L67 | Local times follow outdated rules of their zone | Fixed | [1](l67-outdated-zone-rules.md) |
-| A1 | Queries are answered from another cluster | Fixed | [1](l2-address-is-not-a-cluster.md) |
+| A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
 | A4 | Near-duplicates get the distance 0 | Partly fixed | [1](a4-copy-in-another-segment.md), [2](a4-near-duplicates.md) |
@@ -90,7 +90,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A19 | Korean letters match wrongly | Fixed | [1](a19-korean-letters.md) |
 | A20 | A connection reads a version before one that it named | Fixed | [1](a20-explicit-version-not-recorded.md) |
 | A21 | A restore attaches refine files of another dimension | Fixed | [1](a21-refine-files-of-another-dimension.md) |
-| A22 | `verify` omits a partition file behind a damaged directory | Fixed | [1](a15-verify-omits-damaged-files.md) |
+| A22 | `verify` omits a partition file behind a damaged directory | Fixed | [1](a22-verify-behind-a-damaged-directory.md) |
 | A23 | Low recall for TF-IDF vectors | Fixed | [1](a23-sparse-vectors.md) |
 | A24 | Low recall near a small appended topic | Fixed | [1](a24-small-appended-topics.md) |
 | A25 | A slow store lowers the recall | Fixed | [1](a25-fallback-on-a-slow-store.md) |
@@ -115,7 +115,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
-| M4 | A declared type overflows the stack | Fixed | [1](m4-quoted-type-name.md), [2](m4-subquery-in-filter.md) |
+| M4 | A declared type overflows the stack | Fixed | [1](m4-quoted-type-name.md), [2](m15-subquery-in-filter.md) |
 | M5 | Clients without a key exhaust memory | Fixed | [1](m5-clients-without-a-key.md) |
 | M6 | Stalled or chunked bodies block other requests | Fixed | [1](m6-bodies-charged-in-advance.md) |
 | M7 | Loading exceeds `--memory-limit` | Fixed | [1](m7-cancelled-loads-kept-their-threads.md), [2](m7-huge-pages-of-thread-heaps.md), [3](m7-thread-for-each-short-load.md) |
@@ -125,8 +125,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M11 | Workers exceed `--memory-limit` | Partly fixed | [1](m11-calibration-of-many-shards.md), [2](m11-rows-too-large-for-a-worker.md), [3](m11-tasks-planned-for-a-larger-worker.md) |
 | M12 | A zoned timestamp panics JSON output | Fixed | [1](m12-local-time-beyond-calendar.md) |
 | M13 | Errors print control characters | Fixed | [1](m13-control-characters.md) |
-| M14 | A numpy integer after a time crashes Python | Fixed | [1](l30-nested-nan-and-time-multiples.md) |
-| M15 | A subquery in a filter aborts the node | Fixed | [1](m4-subquery-in-filter.md) |
+| M14 | A numpy integer after a time crashes Python | Fixed | [1](m14-numpy-integer-after-a-time.md) |
+| M15 | A subquery in a filter aborts the node | Fixed | [1](m15-subquery-in-filter.md) |
 | M16 | Column names have no length limit | Fixed | [1](m16-long-column-names.md) |
 | M17 | A node record of another build stops every query node | Fixed | [1](m17-node-record-of-another-build.md) |
 | M18 | A damaged row address sizes an allocation | Fixed | [1](m18-offset-sizes-an-allocation.md) |
@@ -196,7 +196,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P9 | Start-up accepts a store that cannot work | Fixed | [1](p9-probe-ignores-results.md), [2](p9-worker-without-write-permission.md) |
 | P10 | An exit status, ignored fields, a label, and garbage collection after a fork | Fixed | [1](p10-conflict-hides-invalid-part.md), [2](p10-fork-without-collector.md), [3](p10-label-escaped-twice.md), [4](p10-unknown-column-fields.md) |
 | P11 | The first concurrent Python calls raise `AttributeError` | Fixed | [1](p11-partly-imported-pandas.md) |
-| P12 | An upsert of a null struct is refused | Fixed | [1](l15-python-inference.md) |
+| P12 | An upsert of a null struct is refused | Fixed | [1](p12-upsert-of-a-null-struct.md) |
 | P13 | `to_polars` fails on some offsets and decimals | Fixed | [1](p13-types-that-polars-lacks.md) |
 | P14 | A lost old manifest stops expiry | Fixed | [1](p14-lost-manifest-stops-expiry.md) |
 | P15 | One table's slow cleanup delays the others' | Fixed | [1](h25-one-table-stops-all.md), [2](p15-many-slow-tables.md) |

@@ -1,4 +1,4 @@
-# A15, A22: `verify` omitted damaged files
+# A15: `verify` omitted damaged files
 
 Found by an independent test by a model.
 

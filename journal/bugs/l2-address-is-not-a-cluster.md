@@ -1,4 +1,4 @@
-# L2, L3, A1: a node used another cluster's node
+# L2: a node used another cluster's node
 
 Found by independent tests by a model.
 

@@ -2,7 +2,7 @@
 
 Found by an independent test by a model.
 
-**Symptom.** A file whose `owner` is null, appended as `/home/owner=sales/work/export/rows.parquet`, was stored with `sales`. A first append from below `lr=0.1/outputs/` got a column `lr`.
+**Symptom.** A file whose `owner` is null, appended as `/data/owner=sales/work/export/rows.parquet`, was stored with `sales`. A first append from below `lr=0.1/outputs/` got a column `lr`.
 
 **Cause.** The fix of [L39](l39-partition-above-an-ordinary-directory.md) made every directory of an argument a partition again, as in 0.3.0. No rule can tell `owner=sales/export` from `day=7/data`.
 

@@ -79,7 +79,7 @@ struct Partition<'a> {
     /// Whether it is in the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
     /// a table that has a schema need not have its column.
     is_root: bool,
-    /// Whether an ordinary directory of the root is below it, as in `/home/owner=sales/export`. Its
+    /// Whether an ordinary directory of the root is below it, as in `/data/owner=sales/export`. Its
     /// name may then be unrelated to the rows.
     is_distant: bool,
 }

@@ -1,4 +1,4 @@
-# M4: A filter overflowed the stack
+# M15: A filter overflowed the stack
 
 Found by a model while it fixed a related bug.
 

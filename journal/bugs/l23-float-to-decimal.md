@@ -1,4 +1,4 @@
-# L17: A float gained digits in a decimal column
+# L23: A float gained digits in a decimal column
 
 Found by a model while it fixed a related bug.
 
