@@ -81,7 +81,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A10 | A dropped table is served after its name is reused | Fixed | [1](a10-dropped-table-served-after-reuse.md) |
 | A11 | Answers are staler than promised | Partly fixed | [1](a11-staleness-beyond-its-limit.md) |
 | A12 | A Python connection misses its own writes | Fixed | [1](a12-own-schema-change.md) |
-| A13 | Text search matches or misses wrongly | Partly fixed | [1](a13-text-matches.md) |
+| A13 | Text search matches or misses wrongly | Fixed | [1](a13-text-matches.md) |
 | A14 | A restore commits an index of another column type | Fixed | [1](a14-restored-index-of-another-type.md) |
 | A15 | `verify` omits damaged files and the archive | Fixed | [1](a15-verify-omits-damaged-files.md), [2](a15-verify-skips-the-archive.md) |
 | A16 | The DuckDB example returns other values than queries | Fixed | [1](a16-duckdb-example.md) |

@@ -34,11 +34,13 @@ That test also found that with n-grams, `footnote here` missed `footnote¹ here`
 
 Rejected: a second copy of the word's n-grams, aligned with its end, still misses `see footnote here`. Giving the symbol no position makes `footnote1 here` miss instead. An optional gap in the phrase matches `footnotes here`.
 
-## What remains
+Also rejected: a copy for each combination of symbols doubles with each such word. Also searching for the phrase without its symbols matches `alpha² beta gamma`. Letting a symbol's n-grams share their neighbor's position, in rows and in phrases, makes `footnote1 here` miss, because a phrase does not show which digit stands for a symbol.
 
-With n-grams, `footnote here` misses `footnote¹ here`, and `alpha¹ beta gamma` misses `alpha¹ beta² gamma`. The other tokenizers match both, as the docs promise. `ngram_phrase_matches_across_attached_symbols`, `test_ngram_phrase_matches_across_an_attached_symbol` and `test_phrase_matches_with_the_symbols_of_only_some_words` are expected to fail.
+**Fix.** The n-grams keep their positions, and two [skip terms](../../docs/format/text.md#positions) record those that a word's outer symbols add. If a batch of rows has either, the matcher follows the phrase term by term, and may skip those n-grams between two words. A word that is too short for an n-gram without its symbols moves from offset 0 to 1; otherwise `a12 b` would take its skip and match `a¹²³ b`. A longer word also matches with the symbols of only one end.
 
-Three fixes were worked through and not built. A copy for each combination doubles with each such word. Also searching for the phrase without its symbols matches `alpha² beta gamma`. Alternatives of different lengths at one position need a token graph in the format and in the position matcher.
+**Tests.** `phrase_matches_and_scores_equal_those_of_a_string_search` compares the rows, frequencies and lengths of 1,500 seeded phrases with a search of strings, for five tokenizers, loaded and not. Also `ngram_phrase_matches_across_attached_symbols`, `test_ngram_phrase_matches_across_an_attached_symbol` and `test_phrase_matches_with_the_symbols_of_only_some_words`.
+
+**Cost.** Up to four positions for each such word, which no score counts. An n-gram phrase looks up two more terms in each part. In a batch with a skip, it reads positions in the phrase's order instead of the rarest first, and a partial match takes 8 bytes instead of 4. Not measured.
 
 ## Intended
 

@@ -6,8 +6,8 @@ Found by an independent test by a model, as a regression of a fix for [A13](a13-
 
 **Cause.** Such a value was indexed twice, with and without its symbols, which doubled each term frequency.
 
-**Fix.** The second copy is removed, which reopens that case of A13.
+**Fix.** The second copy is removed, which reopened that case of A13.
 
 **Test.** `test_attached_symbol_does_not_change_an_ngram_ranking`.
 
-**Cost.** With n-grams, `footnote here` misses `footnote¹ here`, as in 0.3.0.
+**Cost.** None, since A13 has another fix.

@@ -286,9 +286,7 @@ fn ngram_phrase_matches_word_boundaries_exactly() {
     );
 }
 
-/// Known issue A13: the n-grams of a symbol separate its word from the next.
 #[test]
-#[should_panic(expected = "see footnote here")]
 fn ngram_phrase_matches_across_attached_symbols() {
     let texts = ["see ²footnote¹ here", "see footnotes here"];
     for tokenizer in ["ngram2", "ngram3", "ngram5"] {

@@ -213,22 +213,12 @@ def test_chinese_name_does_not_match_another_with_the_same_start(table):
     assert list_keys(table.search("李小福")) == [1]
 
 
-@mark_known_issue("A13: the n-grams of a symbol separate its word from the next", strict=True)
 def test_ngram_phrase_matches_across_an_attached_symbol(table):
     index_titles(table, ["see footnote¹ here"], "ngram3")
     assert list_keys(table.search().phrase("footnote here")) == [0]
 
 
-@pytest.mark.parametrize(
-    "tokenizer",
-    [
-        "default",
-        pytest.param(
-            "ngram3",
-            marks=mark_known_issue("A13: an omitted symbol shifts the later n-grams", strict=True),
-        ),
-    ],
-)
+@pytest.mark.parametrize("tokenizer", ["default", "ngram3"])
 def test_phrase_matches_with_the_symbols_of_only_some_words(table, tokenizer):
     index_titles(table, ["alpha¹ beta² gamma"], tokenizer)
     assert list_keys(table.search().phrase("alpha¹ beta gamma")) == [0]

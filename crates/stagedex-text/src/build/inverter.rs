@@ -17,6 +17,7 @@ use crate::format::part_writer::{PartContent, PartRows, PartWriter};
 use crate::format::postings_encoder::MAX_POSITION;
 use crate::instruction_set::run_kernel;
 use crate::memory::{allocate_zeroed, prefetch_bytes, prefetch_offset, prefetch_value};
+use crate::tokenizer::find_skip_term;
 
 /// The sort prefetches the tokens of the row that is this far ahead.
 const ROW_PREFETCH_DISTANCE: usize = 24;
@@ -130,13 +131,22 @@ impl Inverter<'_> {
             }
             self.report_progress()?;
         }
+        // An absent term keeps the id of the gaps. A value with one of these terms also has gaps.
+        let mut skip_term_ids = [0; 2];
+        for (term, term_id) in split_terms(&stream.terms.bytes).zip(1..) {
+            if let Some(index) = find_skip_term(term) {
+                skip_term_ids[index] = term_id;
+            }
+        }
         let mut token_counts = vec![0; stream.column_count];
         let columns = (0..stream.column_count).cycle();
         let lengths = (0..stream.count_values())
             .zip(columns)
             .map(|(index, column)| {
                 let tokens = stream.get_value(index);
-                let is_gap = |&&token: &&Token| token <= ELEMENT_END_TOKEN;
+                let is_gap = |&&token: &&Token| {
+                    token <= ELEMENT_END_TOKEN || skip_term_ids.contains(&(token >> 1))
+                };
                 let length = tokens.len()
                     - if term_counts[0] == 0 {
                         0

@@ -4,6 +4,7 @@ use super::document_list::DocumentList;
 use super::part::{KeysLocation, TextPart};
 use super::positions::PositionBytes;
 use super::postings::{PayloadReader, Postings};
+use crate::tokenizer::find_skip_term;
 
 /// Returns `None` if `part` or its `positions` are invalid.
 pub fn verify_part(part: &TextPart, positions: Option<&PositionBytes>) -> Option<()> {
@@ -19,13 +20,13 @@ pub fn verify_part(part: &TextPart, positions: Option<&PositionBytes>) -> Option
     let mut token_counts = vec![0; part.header.token_counts.len()];
     let (mut reader, mut columns, mut buffers) =
         (PayloadReader::default(), Vec::new(), Default::default());
-    part.dictionary.visit_terms(|_, payload| {
+    part.dictionary.visit_terms(|term, payload| {
         reader.visit_postings(payload, document_count, |postings| columns.push(postings))?;
         for postings in columns.drain(..) {
             verify_postings(&postings, document_count, &mut buffers)?;
             let header = postings.header;
             *token_counts.get_mut(header.column_index as usize)? +=
-                u64::from(header.occurrence_count);
+                u64::from(header.occurrence_count) * u64::from(find_skip_term(term).is_none());
             // Any bits are a valid position, so it is enough to read the last.
             if header.last_width > 0 {
                 positions?.decode_positions(

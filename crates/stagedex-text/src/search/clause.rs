@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::open_part::OpenPart;
 use super::query::{PhraseToken, TextQuery};
 use crate::format::postings::{PayloadReader, Postings};
+use crate::tokenizer::SKIP_TERMS;
 
 /// Covers most lists, and the first window of the others.
 const LIST_PREFETCH_BYTES: usize = 2048;
@@ -22,6 +23,7 @@ pub struct Clause {
     pub column_index: usize,
     terms: Range<usize>,
     alternatives: Range<usize>,
+    skip_terms: [Option<usize>; 2],
 }
 
 /// The clauses whose terms all occur in one part. The buffers are reused for the next part.
@@ -56,6 +58,12 @@ impl<'a> PartClauses<'a> {
         &self.terms[clause.alternatives.clone()]
     }
 
+    /// Returns each of [`SKIP_TERMS`] that the column of a phrase has.
+    #[inline(always)]
+    pub fn get_skip_terms(&self, clause: &Clause) -> [Option<&ClauseTerm<'a>>; 2] {
+        clause.skip_terms.map(|index| Some(&self.terms[index?]))
+    }
+
     /// Replaces the clauses with those of `part`, and starts the cache misses of their lists.
     /// Returns `None` if the part is invalid.
     #[inline(always)]
@@ -82,6 +90,7 @@ impl<'a> PartClauses<'a> {
                         column_index: query.columns[column],
                         terms: self.terms.len()..self.terms.len() + 1,
                         alternatives: 0..0,
+                        skip_terms: [None; 2],
                     });
                     self.terms.push(ClauseTerm {
                         postings,
@@ -108,6 +117,10 @@ impl<'a> PartClauses<'a> {
             self.term_indexes[clause.clause_index] = Some(clause.terms.start);
         }
         for (column, term_indexes) in self.term_indexes.chunks(query.terms.len()).enumerate() {
+            let skip_terms = SKIP_TERMS.map(|term| {
+                let index = query.terms.binary_search_by_key(&term, String::as_str);
+                term_indexes[index.ok()?]
+            });
             for (phrase_index, tokens) in query.phrases.iter().enumerate() {
                 let start = self.terms.len();
                 let (mut end, mut has_all_tokens) = (start, true);
@@ -133,6 +146,7 @@ impl<'a> PartClauses<'a> {
                         column_index: query.columns[column],
                         terms: start..end,
                         alternatives: end..self.terms.len(),
+                        skip_terms,
                     });
                 }
             }

@@ -9,6 +9,7 @@ use super::open_part::OpenPart;
 use crate::format::positions::{PositionBytes, find_position_range};
 use crate::format::postings::DocumentRanks;
 use crate::memory::{prefetch_offset, reserve_values};
+use crate::tokenizer::NGRAM_DISTANCE;
 
 /// Ranges of positions that are at most this far apart are read together.
 const MAX_GAP_BYTES: u64 = 4096;
@@ -43,9 +44,15 @@ impl PhraseMatcher {
         part: &OpenPart<'_>,
         terms: &[ClauseTerm<'_>],
         alternatives: &[ClauseTerm<'_>],
+        skip_terms: [Option<&ClauseTerm<'_>>; 2],
         documents: &[u32],
         mut visit: impl FnMut(usize, u32),
     ) -> Result<()> {
+        let has_document = |term| documents.iter().any(|&it| contains_document(term, it));
+        // Only n-grams have skips, and only stems have alternatives.
+        if skip_terms.into_iter().flatten().any(has_document) {
+            return self.count_matches_with_skips(part, terms, skip_terms, documents, &mut visit);
+        }
         self.starts.clear();
         self.candidates.clear();
         self.candidates
@@ -116,6 +123,76 @@ impl PhraseMatcher {
             for (index, starts) in &self.candidates {
                 visit(*index, starts.len() as u32);
             }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::count_matches`], but a match may skip the outer symbols of the documents' words.
+    /// The distance of a term from the first then varies, so each is matched after its predecessor.
+    fn count_matches_with_skips(
+        &mut self,
+        part: &OpenPart<'_>,
+        terms: &[ClauseTerm<'_>],
+        skip_terms: [Option<&ClauseTerm<'_>>; 2],
+        documents: &[u32],
+        visit: &mut dyn FnMut(usize, u32),
+    ) -> Result<()> {
+        let all_candidates = (0..documents.len()).map(|index| (index, 0..0));
+        let mut skips = vec![[Vec::new(), Vec::new()]; documents.len()];
+        for (side, term) in skip_terms.into_iter().enumerate() {
+            let Some(term) = term else { continue };
+            self.candidates = all_candidates.clone().collect();
+            self.candidates
+                .retain(|&(index, _)| contains_document(term, documents[index]));
+            self.visit_positions(part, term, documents, |index, positions| {
+                skips[index][side] = positions.to_vec();
+            })?;
+        }
+        let mut terms = Vec::from_iter(terms);
+        terms.sort_by_key(|term| term.token.position);
+        // For each document, the ascending positions of the latest and of the first term of a match.
+        let mut matches = vec![Vec::new(); documents.len()];
+        self.candidates = all_candidates.collect();
+        self.visit_positions(part, terms[0], documents, |index, positions| {
+            matches[index].extend(positions.iter().map(|&position| (position, position)));
+        })?;
+        for [previous, term] in terms.array_windows() {
+            let distance = term.token.position - previous.token.position;
+            self.visit_positions(part, term, documents, |index, positions| {
+                matches[index] =
+                    extend_matches(&matches[index], positions, distance, &skips[index]);
+            })?;
+            self.candidates
+                .retain(|&(index, _)| !matches[index].is_empty());
+        }
+        for &(index, _) in &self.candidates {
+            matches[index].dedup_by_key(|&mut (_, start)| start);
+            visit(index, matches[index].len() as u32);
+        }
+        Ok(())
+    }
+
+    /// Passes the index of each candidate, which must have `term`, and its positions to `visit`.
+    fn visit_positions(
+        &mut self,
+        part: &OpenPart<'_>,
+        term: &ClauseTerm<'_>,
+        documents: &[u32],
+        mut visit: impl FnMut(usize, &[u32]),
+    ) -> Result<()> {
+        let loaded = part.find_positions(term.token.term_index);
+        self.locate_spans(term, documents);
+        let contents = if loaded.is_some() || self.candidates.is_empty() {
+            Vec::new()
+        } else {
+            self.read_ranges(part)?
+        };
+        for (&(index, _), span) in self.candidates.iter().zip(&self.spans) {
+            let content = loaded.unwrap_or_else(|| &contents[span.range_index]);
+            let occurrences = span.occurrences.clone();
+            let result = content.decode_positions(&term.postings, occurrences, &mut self.positions);
+            result.ok_or_else(|| part.location.create_error())?;
+            visit(index, &self.positions);
         }
         Ok(())
     }
@@ -229,6 +306,37 @@ impl PhraseMatcher {
 
 fn contains_document(term: &ClauseTerm<'_>, document: u32) -> bool {
     term.postings.documents.locate_document(document).1
+}
+
+/// Advances each of `matches` to those of `positions` that follow it at `distance`, directly or after
+/// the skips of the leading and the trailing symbols.
+fn extend_matches(
+    matches: &[(u32, u32)],
+    positions: &[u32],
+    distance: u32,
+    [leading_skips, trailing_skips]: &[Vec<u32>; 2],
+) -> Vec<(u32, u32)> {
+    let find_skip_end = |skips: &[u32], position: u32| {
+        let (pairs, _) = skips.as_chunks::<2>();
+        let index = pairs.binary_search_by_key(&position, |pair| pair[0]).ok()?;
+        Some(pairs[index][1])
+    };
+    let mut extended = Vec::new();
+    for &(position, start) in matches {
+        // The phrase omits the trailing symbols exactly if its word ends before them.
+        let end = find_skip_end(trailing_skips, position).filter(|_| distance != NGRAM_DISTANCE);
+        let expected = end.unwrap_or(position).saturating_add(distance);
+        let choices = [Some(expected), find_skip_end(leading_skips, expected)];
+        for choice in choices.into_iter().flatten() {
+            if positions.binary_search(&choice).is_ok() {
+                extended.push((choice, start));
+            }
+        }
+    }
+    // Two starts in one word are one match once they reach the same position.
+    extended.sort_unstable();
+    extended.dedup_by_key(|&mut (position, _)| position);
+    extended
 }
 
 /// Moves those of `starts` that one of `positions` follows at `distance` to the front, and returns

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, IndexKind, Result};
 
 use crate::definition::{TextDefinition, check_column_list};
-use crate::tokenizer::{ELEMENT_GAP, TextRole, Tokenizer};
+use crate::tokenizer::{ELEMENT_GAP, SKIP_TERMS, TextRole, Tokenizer};
 
 const MAX_QUERY_TOKEN_COUNT: usize = 1024;
 /// Each combination of alternative stems is a phrase of its own, which decodes all its positions again.
@@ -103,9 +103,12 @@ impl TextQuery {
             .flat_map(|(term, _, alternative)| alternative.iter().chain([term]))
             .cloned()
             .collect();
+        let is_phrase = mode == MatchMode::Phrase && variants[0].len() > 1;
+        if is_phrase && tokenizer.emits_skip_terms() {
+            terms.extend(SKIP_TERMS.map(String::from));
+        }
         terms.sort_unstable();
         terms.dedup();
-        let is_phrase = mode == MatchMode::Phrase && variants[0].len() > 1;
         let token_count = if is_phrase {
             variants[0].len()
         } else {

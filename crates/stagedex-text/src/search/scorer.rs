@@ -64,6 +64,7 @@ impl BatchScorer {
                     part,
                     terms,
                     alternatives,
+                    clauses.get_skip_terms(clause),
                     documents,
                     add_match,
                 )?;

@@ -24,7 +24,9 @@ use self::normalization::{
 use self::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
 pub use self::short_term::ShortTerm;
 use self::token::TokenSink;
-pub use self::token::{ELEMENT_GAP, MAX_TERM_BYTES, TextRole, TextToken};
+pub use self::token::{
+    ELEMENT_GAP, MAX_TERM_BYTES, NGRAM_DISTANCE, SKIP_TERMS, TextRole, TextToken, find_skip_term,
+};
 use self::unspaced::Clusters;
 use self::word_filters::{LanguageFilters, fold_to_ascii};
 
@@ -106,6 +108,11 @@ impl Tokenizer {
         matches!(self.base, BaseTokenizer::Ngram { .. })
     }
 
+    /// Whether a document may have [`SKIP_TERMS`].
+    pub fn emits_skip_terms(&self) -> bool {
+        self.emits_ngrams() && self.rules.has_version_3_rules
+    }
+
     fn is_turkic(&self) -> bool {
         matches!(&self.base, BaseTokenizer::Language(filters) if filters.language == Language::Turkish)
     }
@@ -134,42 +141,49 @@ impl Tokenizer {
         if class != RunClass::Word || sink.role != TextRole::Document {
             return self.emit_run(class, &joined, sink);
         }
-        let mut tokens = BTreeSet::new();
+        let part = strip_symbols(run);
+        if let BaseTokenizer::Ngram { length } = self.base {
+            let tokens = part.map(|part| self.rules.list_skip_tokens(run, part, length));
+            return self.emit_word_with_tokens(&joined, tokens.unwrap_or_default(), sink);
+        }
+        let mut terms = BTreeSet::new();
         let mut buffer = TokenSink {
             role: sink.role,
             position: 0,
             visit: &mut |token| {
-                tokens.insert((token.position, token.term.to_owned()));
+                terms.insert(token.term.to_owned());
             },
         };
-        if let Some(part) = strip_symbols(run) {
-            // The n-grams of a longer part are among those of the word.
-            if !matches!(self.base, BaseTokenizer::Ngram { length }
-                if self.rules.fold_word(part).chars().count() >= length)
-            {
-                self.emit_run(class, part, &mut buffer);
-            }
+        for word in part.into_iter().chain([&*joined]) {
+            self.emit_run(class, word, &mut buffer);
         }
-        // Only the terms of the first position need sorting. A word can have millions of n-grams.
-        let mut joined_sink = TokenSink {
+        for term in terms {
+            sink.emit_term(&term, 0);
+        }
+        sink.position += 1;
+    }
+
+    /// Merges `tokens`, which ascend, into those of `word`. It may have millions, so none is buffered.
+    fn emit_word_with_tokens(
+        &mut self,
+        word: &str,
+        tokens: Vec<(usize, String)>,
+        sink: &mut TokenSink<'_>,
+    ) {
+        let mut tokens = tokens.into_iter().peekable();
+        let mut word_sink = TokenSink {
             role: sink.role,
             position: 0,
             visit: &mut |token| {
-                if token.position == 0 {
-                    tokens.insert((0, token.term.to_owned()));
-                    return;
+                let position = token.position as usize;
+                while let Some((offset, term)) = tokens.next_if(|it| it.0 <= position) {
+                    sink.emit_term(&term, offset);
                 }
-                while let Some((offset, term)) = tokens.pop_first() {
-                    sink.emit_term(&term, offset as usize);
-                }
-                sink.emit_term(token.term, token.position as usize);
+                sink.emit_term(token.term, position);
             },
         };
-        self.emit_run(class, &joined, &mut joined_sink);
-        let position_count = joined_sink.position;
-        for (offset, term) in tokens {
-            sink.emit_term(&term, offset as usize);
-        }
+        self.emit_run(RunClass::Word, word, &mut word_sink);
+        let position_count = word_sink.position;
         sink.position += position_count;
     }
 
@@ -281,6 +295,38 @@ impl WordRules {
             sink.emit_term(&self.fold_word(&word[start..end]), 0);
             sink.position += 1 + u32::from(self.has_version_3_rules);
         }
+    }
+
+    /// Returns the ascending offsets and the terms by which a phrase matches `part`, the slice of
+    /// `run` without its outer symbols, as a whole word among the n-grams of `run`.
+    fn list_skip_tokens(self, run: &str, part: &str, length: usize) -> Vec<(usize, String)> {
+        let count_characters = |text: &str| {
+            let joined = text.replace(PART_SEPARATORS, "");
+            self.fold_word(&joined).chars().count()
+        };
+        let part_offset = part.as_ptr().addr() - run.as_ptr().addr();
+        let [part_start, part_end, word_end] = [part_offset, part_offset + part.len(), run.len()]
+            .map(|offset| count_characters(&run[..offset]));
+        let distance = NGRAM_DISTANCE as usize;
+        let last_offset = word_end.saturating_sub(length) * distance;
+        let mut tokens = Vec::new();
+        let (start, end) = if part_end >= part_start + length {
+            (part_start * distance, (part_end - length) * distance)
+        } else {
+            // A short `part` is a term. Between two n-grams, it shares no skip with either.
+            let offset = last_offset.min(1);
+            if (part_start, part_end) != (0, word_end) {
+                tokens.push((offset, self.fold_word(&self.fold_word(part)).into_owned()));
+            }
+            (offset, offset)
+        };
+        for (term, offsets) in SKIP_TERMS.into_iter().zip([[0, start], [end, last_offset]]) {
+            if offsets[0] < offsets[1] {
+                tokens.extend(offsets.map(|offset| (offset, term.to_owned())));
+            }
+        }
+        tokens.sort_unstable();
+        tokens
     }
 
     /// Folding first makes a word equal to its unaccented spelling, but hides accented suffixes

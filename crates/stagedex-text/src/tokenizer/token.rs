@@ -6,6 +6,20 @@ pub const MAX_TERM_BYTES: usize = 255;
 /// The number of unused positions between two elements of a list. No phrase has a gap this long.
 pub const ELEMENT_GAP: u32 = 64;
 
+/// The distance between two n-grams of one word, from version 3.
+pub const NGRAM_DISTANCE: u32 = 2;
+
+/// Terms whose positions are pairs: the start and the end of the n-grams that a phrase may skip. The
+/// first is for the leading symbols of words, and the second for the trailing ones. No other term
+/// starts with a space. Neither counts toward the length of a value.
+pub const SKIP_TERMS: [&str; 2] = [" <", " >"];
+
+/// Returns the index of `term` in [`SKIP_TERMS`].
+#[inline]
+pub fn find_skip_term(term: &[u8]) -> Option<usize> {
+    SKIP_TERMS.iter().position(|it| it.as_bytes() == term)
+}
+
 /// What a text is. A document may have more tokens than a query with the same text.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TextRole {
