@@ -183,8 +183,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Open | [1](h54-fitting-ngram-row-is-refused.md) |
-| H55 | A stalled load of long keys delays the commits of other tables | Open | [1](h55-one-lock-for-long-keys.md) |
-| H56 | A restarted query node is ready before it has loaded a new table | Open | [1](h56-ready-under-an-outdated-assignment.md) |
+| H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
+| H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
@@ -215,7 +215,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P28 | A restore accepts a damaged chunk that is cached | Fixed | [1](p28-restore-of-a-cached-damaged-chunk.md) |
 | P29 | A result with nanosecond times cannot be written back | Fixed | [1](p29-nanosecond-times-written-back.md) |
 | P30 | A JSON result with a large `Float32` cannot be written back | Fixed | [1](p30-large-float32-in-json.md) |
-| P31 | Concurrent additions of columns exceed the limits | Partly fixed | [1](p31-racing-column-additions.md) |
+| P31 | Concurrent additions of columns exceed the limits | Fixed | [1](p31-racing-column-additions.md) |
 | P32 | `numpy.bool_` is refused as a `?` value | Fixed | [1](p32-numpy-boolean-parameter.md) |
 | P33 | A result with a UUID cannot be written back | Open | [1](p33-uuid-written-back.md) |
 | P34 | Dicts in a frame need all fields, in order | Open | [1](p34-dicts-in-frames-by-position.md) |

@@ -1,11 +1,21 @@
 # H56: a restarted query node is ready before it has loaded a new table
 
-Found by `test_filtered_dot_query_is_answered_during_a_store_outage`, which failed in 8 of 204 runs on overloaded cores. It is open.
+Found by `test_filtered_dot_query_is_answered_during_a_store_outage`, which failed in 8 of 204 runs on overloaded cores.
 
 **How it shows.** The node logged that it was ready about 15 ms after its restart, and still had bytes to load when the store was paused.
 
-**Cause.** A node adopts the stored assignment of shards, which names its URL, before it has listed the tables. If that assignment lacks a table, the node has nothing to wait for. It lacks one that was first indexed while no node ran. An independent test by a model showed that it also lacks one whose first index is committed about 1 s after the node starts, as in the test: a ready node had loaded nothing 6 s later in 12 of 12 runs, and in none if the build came 5 s later. The leader, which lists the query nodes every 2 s, probably does not know the node yet.
+**Causes.**
 
-No fix was built. The node could wait until a live node has written the assignment, but must still become ready if it cannot write.
+1. A node adopted the stored assignment of shards, which names its URL, before it had listed the tables. If that assignment lacked a table, such as one that was first indexed while no node ran, the node had nothing to wait for.
+2. A leader without query nodes lists them every 2 s, so it announced a first index to nobody if the node had just started. An independent test by a model found that such a node had loaded nothing 6 s later in 12 of 12 runs.
 
-**Test.** `test_restarted_node_is_not_ready_before_its_columns_have_loaded` is expected to fail for a table that the assignment lacks. The tests of store outages now wait, before the restart, until the stored assignment has their table. What they require after the restart is unchanged, but they now query the table first, so none restarts a node on a table that was never queried.
+**Fix.**
+
+1. A starting node lists the tables, and is not ready until the assignment has each one with an index. A ready peer with the same assignment ends this check, so rolling restarts are unchanged. So do a failed listing and a timeout of 25 s, for an unreadable table or an unwritable assignment.
+2. Before it commits a build or a restore, a process that knows no available node lists the nodes again.
+
+Waiting for a newly written assignment was rejected: a node that returns without most of its peers may not write for two lease timeouts.
+
+**Tests.** `test_restarted_node_is_not_ready_before_its_columns_have_loaded`, and in the tier's simulation `first_index_is_loaded_by_a_node_that_has_just_started`, `restarted_nodes_are_ready_only_with_a_table_that_was_indexed_while_they_were_down` and `restarted_node_becomes_ready_although_it_cannot_write_the_assignment`. The tests of store outages no longer query the table or wait for the assignment before the restart.
+
+**Cost.** A node that starts without a ready peer reads the head and manifest of every table, and polls those without an index for 10 minutes. Only the assignment's writer did that before. A table whose reads keep failing delays such a node by up to 25 s, now also if it has no index. A build's commit without query nodes takes one more listing.

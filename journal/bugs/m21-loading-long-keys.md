@@ -6,7 +6,7 @@ Found by a model, while it tested the fix for [the keys of a result](m21-keys-of
 
 **Cause.** Computing a file's `KeyOrder` holds its whole key column, while the budget of loads assumes 8 MiB for each load.
 
-**Fix.** A node computes one such order at a time if the column has over 8 MiB and over 256 bytes a key. Shorter keys load as before.
+**Fix.** A node computes one such order of a table at a time, within [a budget for all tables](h55-one-lock-for-long-keys.md), if the column has over 8 MiB and over 256 bytes a key. Shorter keys load as before.
 
 **Test.** `test_list_of_long_keys_stays_within_the_limit`.
 

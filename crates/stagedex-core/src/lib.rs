@@ -29,7 +29,9 @@ pub use index::{
 };
 pub use prefetch::{prefetch_offset, prefetch_value};
 pub use row::{Key, RowAddress, RowChecksum};
-pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, Schema, VectorElementType, WideningLimits};
+pub use schema::{
+    Column, ColumnType, MAX_COLUMN_COUNT, MAX_LEAF_COUNT, Schema, VectorElementType, WideningLimits,
+};
 pub use task::{PlanRequest, Stage, TaskAssignment, TaskGraph, TaskOutput, TaskSpec};
 
 /// The version of this release, which all crates share.

@@ -6,6 +6,8 @@ use crate::{Error, Result};
 
 /// The limit on the top-level columns of a table.
 pub const MAX_COLUMN_COUNT: usize = 1024;
+/// Each leaf is a Parquet column, for which the encoder of every fragment holds buffers.
+pub const MAX_LEAF_COUNT: usize = 16_384;
 
 /// The type in which fragments store the elements of a vector column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,6 +38,18 @@ impl ColumnType {
             dimension,
             element_type: VectorElementType::Float32,
         }
+    }
+
+    /// Each field of a struct after its first adds a leaf, and is spelled `, "name":`.
+    fn count_leaves(&self) -> usize {
+        let Self::Arrow(notation) = self else {
+            return 1;
+        };
+        // Without escapes, every other quotation mark ends a field's name or a time zone.
+        let notation = notation.replace(r"\\", "").replace(r#"\""#, "");
+        let unquoted = Vec::from_iter(notation.split('"').step_by(2));
+        let is_later_field = |pair: &&[&str]| pair[0].ends_with(", ") && pair[1].starts_with(':');
+        1 + unquoted.windows(2).filter(is_later_field).count()
     }
 }
 
@@ -235,6 +249,12 @@ impl Schema {
             }
         }
         Ok(merged)
+    }
+
+    /// Returns the number of Parquet columns, which [`MAX_LEAF_COUNT`] limits.
+    pub fn count_leaves(&self) -> usize {
+        let types = self.columns.iter().map(|column| &column.column_type);
+        types.map(ColumnType::count_leaves).sum()
     }
 
     /// Iterates over the columns whose id another column has too.

@@ -33,9 +33,12 @@ impl SearchBackend {
         pools: ThreadPools,
         scan_thread_count: usize,
         max_result_memory_bytes: u64,
+        load_memory_bytes: u64,
     ) -> Self {
         Self {
-            searcher: Searcher::new(cache.clone()).with_result_memory(max_result_memory_bytes),
+            searcher: Searcher::new(cache.clone())
+                .with_result_memory(max_result_memory_bytes)
+                .with_key_memory(load_memory_bytes),
             cache,
             pools,
             scan_threads: Arc::new(Semaphore::new(scan_thread_count)),

@@ -67,6 +67,7 @@ impl QueryEngine {
             pools,
             scan_thread_count,
             options.max_result_memory_bytes,
+            options.load_memory_bytes,
         ));
         tokio::spawn(run_evictions(Arc::downgrade(&backend)));
         let reader = TableReader::new(store.clone());

@@ -84,3 +84,41 @@ pub(crate) fn visit_leaves(
         visit_leaves(child, child_type, first_index, visit);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow_schema::TimeUnit;
+    use stagedex_core::{ColumnType, Schema};
+
+    use super::*;
+
+    #[test]
+    fn notation_has_the_leaf_count_of_its_type() {
+        let create_struct = |child: &DataType| {
+            let names = ["a", "", ": ", "\\", "\"", "\\\"", r#", "b": "#, "é\n'"];
+            let fields = names.map(|name| Field::new(name, child.clone(), true));
+            DataType::Struct(fields.into_iter().collect())
+        };
+        let create_map = |child: &DataType| {
+            let fields = ["key", "value"].map(|it| Field::new(it, child.clone(), it == "value"));
+            let entries = Field::new_struct("entries", fields.to_vec(), false);
+            DataType::Map(entries.into(), false)
+        };
+        let mut types = vec![
+            DataType::Int8,
+            DataType::Decimal128(10, 2),
+            DataType::Timestamp(TimeUnit::Microsecond, Some("+01:00".into())),
+        ];
+        for _ in 0..3 {
+            for child in types.clone() {
+                types.extend([create_struct(&child), create_map(&child)]);
+                types.push(DataType::new_list(child, true));
+            }
+        }
+        for data_type in types {
+            let column = ("a", ColumnType::Arrow(data_type.to_string()));
+            let leaf_count = Schema::new("id").with_columns([column]).count_leaves();
+            assert_eq!(leaf_count, count_leaves(&data_type), "{data_type}");
+        }
+    }
+}

@@ -13,6 +13,7 @@ pub mod api;
 mod context;
 mod cost;
 mod describe;
+mod key_budget;
 mod local_segment;
 mod output;
 mod plan;

@@ -16,15 +16,14 @@ use stagedex_scalar::{KeyOrder, RowBuckets, SegmentColumn};
 use stagedex_vector::RowPositions;
 
 use crate::context::{CachedRows, JobState, read_deletions, read_footers};
+use crate::key_budget::KeyBudget;
 use crate::local_segment::LocalSegment;
 use crate::snapshot::sum_column_bytes;
 
 /// Computing a [`KeyOrder`] holds the whole key column. One that exceeds both this mean size of a key
-/// and this total size is computed under [`LONG_KEYS_LOCK`].
+/// and this total size is computed under a permit of the [`KeyBudget`].
 const MAX_SHORT_KEY_BYTES: u64 = 256;
 const MAX_CONCURRENT_KEY_COLUMN_BYTES: u64 = 8 << 20;
-
-static LONG_KEYS_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ResourceKind {
@@ -56,7 +55,8 @@ pub(crate) enum Content {
     Deletions(DeletionFile),
     /// A fragment's footer and one of the schema's columns, or all of its file.
     Fragment(Arc<Fragment>, Option<(Arc<Schema>, usize)>),
-    KeyOrder(Arc<Schema>, Arc<Fragment>),
+    /// With the table's name.
+    KeyOrder(Arc<Schema>, Arc<Fragment>, Arc<str>),
     LocalSegment(Arc<IndexSpec>, Arc<Schema>, Arc<Fragment>),
     RowPositions(Arc<Segment>),
     RowBuckets(Arc<BucketSource>),
@@ -106,6 +106,7 @@ impl Resource {
     pub(crate) fn pin_content(
         &self,
         cache: &Cache,
+        key_budget: &KeyBudget,
         medium: Medium,
         cancellation: &Cancellation,
     ) -> Result<Vec<Pin>> {
@@ -143,11 +144,13 @@ impl Resource {
                 }
                 return Ok(pins);
             }
-            Content::KeyOrder(schema, fragment) => pin_object(&mut |_| {
+            Content::KeyOrder(schema, fragment, table) => pin_object(&mut |_| {
                 let key_bytes = sum_column_bytes(schema, &fragment.column_bytes, &[&schema.key]);
                 let has_long_keys = key_bytes > MAX_CONCURRENT_KEY_COLUMN_BYTES
                     && key_bytes > MAX_SHORT_KEY_BYTES * u64::from(fragment.row_count);
-                let _guard = has_long_keys.then(|| LONG_KEYS_LOCK.lock());
+                let _permit = has_long_keys
+                    .then(|| key_budget.acquire_permit(table, key_bytes, cancellation))
+                    .transpose()?;
                 let order =
                     KeyOrder::compute(fragment, &schema.key, &CachedRows { context, schema })?;
                 let size_bytes = order.count_bytes();

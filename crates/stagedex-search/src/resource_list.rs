@@ -208,7 +208,11 @@ impl ResourceList<'_> {
             self.add_whole_file(ResourceKind::Rows, &derived.file);
         }
         let schema = self.snapshot.schema();
-        let content = Content::KeyOrder(schema.clone(), fragment.clone());
+        let content = Content::KeyOrder(
+            schema.clone(),
+            fragment.clone(),
+            self.snapshot.table.clone(),
+        );
         self.add_object(
             KeyOrder::get_key(fragment),
             ResourceKind::Rows,

@@ -8,6 +8,7 @@ use stagedex_core::{Cancellation, Result};
 
 use crate::api::QueryRequest;
 use crate::context::JobState;
+use crate::key_budget::KeyBudget;
 use crate::output::OutputFormat;
 use crate::query::Query;
 use crate::resource::Resource;
@@ -21,6 +22,7 @@ use crate::{resource_list, shard};
 pub struct Searcher {
     cache: Cache,
     result_limit: ResultLimit,
+    key_budget: Arc<KeyBudget>,
 }
 
 impl Searcher {
@@ -34,6 +36,7 @@ impl Searcher {
         Self {
             cache,
             result_limit,
+            key_budget: Arc::default(),
         }
     }
 
@@ -41,6 +44,13 @@ impl Searcher {
     #[must_use]
     pub fn with_result_memory(mut self, memory_bytes: u64) -> Self {
         self.result_limit.memory_bytes = memory_bytes;
+        self
+    }
+
+    /// Lets loads hold `memory_bytes` of long keys, besides the largest column of such keys.
+    #[must_use]
+    pub fn with_key_memory(mut self, memory_bytes: u64) -> Self {
+        self.key_budget = Arc::new(KeyBudget::new(memory_bytes));
         self
     }
 
@@ -68,7 +78,7 @@ impl Searcher {
         medium: Medium,
         cancellation: &Cancellation,
     ) -> Result<Vec<Pin>> {
-        resource.pin_content(&self.cache, medium, cancellation)
+        resource.pin_content(&self.cache, &self.key_budget, medium, cancellation)
     }
 
     pub fn start_query(

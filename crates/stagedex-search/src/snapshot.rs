@@ -15,7 +15,7 @@ use stagedex_vector::{SegmentMetadata, VectorIndex};
 
 /// One version of a table, or a preview of one.
 pub struct Snapshot {
-    table: String,
+    pub(crate) table: Arc<str>,
     manifest: Arc<Manifest>,
     shards: Vec<Shard>,
     pub(crate) views: Vec<Arc<ShardView>>,

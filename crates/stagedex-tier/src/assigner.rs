@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result};
@@ -11,7 +12,7 @@ use stagedex_storage::{ObjectVersion, WriteOutcome};
 use crate::assignment::{AssignedShard, AssignedTable, Assignment, ShardSize};
 use crate::backend::{Backend, ResourceKind};
 use crate::catalog::{TableViews, View};
-use crate::node::Node;
+use crate::node::{MIN_HEALTHY_DURATION, Node};
 use crate::ownership::TierView;
 use crate::peer::Health;
 use crate::peers::POLL_DURATION;
@@ -38,6 +39,58 @@ pub(crate) async fn run_assignment_fetches<B: Backend>(node: Arc<Node<B>>) {
             }
         }
         node.environment().timeout(POLL_DURATION, changed).await;
+    }
+}
+
+/// Delays readiness while the assignment may lack a table, such as one that was first indexed while
+/// no node ran. The timeout covers an unreadable table, and an assignment that no node can write.
+pub(crate) async fn check_first_assignment<B: Backend>(node: Arc<Node<B>>) {
+    let has_ready_peer = |view: &TierView<B>| {
+        let mut statuses = view.statuses.values();
+        statuses.any(|it| it.is_ready && it.assignment_epoch <= view.assignment.epoch)
+    };
+    tokio::select! {
+        biased;
+        // A ready node has made this check, and has received the later commits.
+        () = wait_for_view(&node, has_ready_peer) => {}
+        result = wait_for_indexed_tables(&node) => {
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot list the tables to check the assignment of shards");
+            }
+        }
+        () = node.environment().sleep(MIN_HEALTHY_DURATION) => {
+            tracing::warn!("the assignment of shards may lack a table; it loads at its first query");
+        }
+    }
+    node.is_assignment_checked.store(true, Release);
+    node.catalog.changed.notify_waiters();
+}
+
+/// Returns once the assignment has each listed table that has an index.
+async fn wait_for_indexed_tables<B: Backend>(node: &Node<B>) -> Result<()> {
+    let names = node.catalog.reader.list_tables().await?;
+    for name in &names {
+        node.catalog.get_table(name);
+    }
+    let has_tables = |view: &TierView<B>| {
+        names.iter().all(|name| {
+            view.assignment.find_table(name).is_some()
+                || view.tables.get(&**name).is_some_and(|views| {
+                    views.is_resolved && views.committed.iter().all(|it| !it.is_needed(false))
+                })
+        })
+    };
+    wait_for_view(node, has_tables).await;
+    Ok(())
+}
+
+async fn wait_for_view<B: Backend>(node: &Node<B>, predicate: impl Fn(&TierView<B>) -> bool) {
+    loop {
+        let (reconciled, view) = (node.reconciled.notified(), node.view.read().clone());
+        if view.is_some_and(|view| predicate(&view)) {
+            return;
+        }
+        reconciled.await;
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Acquire;
 use std::time::Duration;
 
 use futures::future::select_all;
@@ -39,6 +41,8 @@ pub(crate) struct Node<B: Backend> {
     pub status_lock: Mutex<()>,
     pub status_changed: Notify,
     pub assignment: RwLock<Arc<Assignment>>,
+    /// Whether [`crate::assigner::check_first_assignment`] has ended.
+    pub is_assignment_checked: AtomicBool,
     /// The result of the last reconciliation.
     pub view: RwLock<Option<Arc<TierView<B>>>>,
     pub reconciled: Notify,
@@ -92,6 +96,8 @@ impl<B: Backend> Node<B> {
     }
 
     fn reconcile_state(&self, ownership: &mut Ownership) {
+        // Read first, so that `assignment` is at least as new as the checked one.
+        let is_assignment_checked = self.is_assignment_checked.load(Acquire);
         let (assignment, peers) = (self.get_assignment(), self.peers.list_live_peers());
         let statuses = collect_statuses(&peers);
         for name in statuses.values().flat_map(|it| &it.queried_tables) {
@@ -121,7 +127,7 @@ impl<B: Backend> Node<B> {
             status.served_shards = served_shards;
         });
         view.statuses.insert(view.own_key, self.get_status());
-        if !self.get_status().is_ready && view.is_ready() {
+        if !self.get_status().is_ready && is_assignment_checked && view.is_ready() {
             tracing::info!("the query node is ready");
             self.update_status(|status| status.is_ready = true);
         }

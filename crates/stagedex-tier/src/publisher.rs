@@ -319,9 +319,19 @@ impl Announcement {
     }
 
     /// Returns why the wait ended. Backpressure delays the commit until `backpressure_deadline` at most.
-    async fn wait_until_ready(&self, backpressure_deadline: Duration) -> Result<&'static str> {
+    async fn wait_until_ready(
+        &self,
+        backpressure_deadline: Duration,
+        may_add_index: bool,
+    ) -> Result<&'static str> {
         let (peers, environment) = (&self.peers, self.peers.environment());
-        let discovery = peers.discover_if_unlisted();
+        // A node that has just started learns of a table's first index only from its announcement.
+        let discovery = async {
+            if may_add_index {
+                peers.discover_if_isolated().await?;
+            }
+            peers.discover_if_unlisted().await
+        };
         let lease_timeout = peers.get_settings().lease_timeout;
         let is_listed = environment.timeout(lease_timeout, discovery).await == Some(Ok(()));
         if !is_listed && peers.list_live_peers().is_empty() {
@@ -404,7 +414,13 @@ impl Publication for TierPublication {
         {
             backpressure_deadline += peers.get_settings().lease_timeout;
         }
-        let wait = self.announcement.wait_until_ready(backpressure_deadline);
+        let may_add_index = !matches!(
+            change,
+            Change::Append(_) | Change::Update(_) | Change::AutoIndex(_)
+        );
+        let wait = self
+            .announcement
+            .wait_until_ready(backpressure_deadline, may_add_index);
         let timeout = peers.get_settings().max_publish_wait;
         let outcome = environment.timeout(timeout, wait).await.transpose()?;
         if outcome.is_none() {

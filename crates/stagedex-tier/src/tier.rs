@@ -1,5 +1,6 @@
 //! A query node's membership of the tier.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use stagedex_table::{TableReader, VersionLease};
 use tokio::sync::Notify;
 
 use crate::admission::Admission;
-use crate::assigner::{run_assigner, run_assignment_fetches};
+use crate::assigner::{check_first_assignment, run_assigner, run_assignment_fetches};
 use crate::backend::Backend;
 use crate::catalog::Catalog;
 use crate::hedging::HedgePolicy;
@@ -84,6 +85,7 @@ impl<B: Backend> Tier<B> {
             spawn(Box::pin(run_reconciliations(node.clone()))),
             spawn(Box::pin(run_assignment_fetches(node.clone()))),
             spawn(Box::pin(run_assigner(node.clone()))),
+            spawn(Box::pin(check_first_assignment(node.clone()))),
             spawn(Box::pin(run_pacing(node.clone()))),
         ]);
         Ok(tier)
@@ -195,6 +197,7 @@ fn create_node<B: Backend>(
         status_lock: Mutex::default(),
         status_changed: Notify::new(),
         assignment: RwLock::default(),
+        is_assignment_checked: AtomicBool::new(false),
         view: RwLock::default(),
         reconciled: Notify::new(),
         store_recovery_time: Mutex::default(),

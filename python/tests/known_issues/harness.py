@@ -369,21 +369,6 @@ class Testbed:
 
         self.start_thread(run_loop)
 
-    def wait_for_assignment(self, node):
-        """Query `TABLE`, and wait until the stored assignment of shards has it."""
-        node.send_query(limit=1, columns=["id"], consistency="strong").require_success()
-        (key,) = [key for key in self.list_objects("data/query-tier") if "assignment" in key]
-
-        def has_table():
-            # The record may be replaced between the reads of its size and its content.
-            with contextlib.suppress(OSError):
-                record = self.read_object(key)
-                size = int.from_bytes(record[22:26], "little")
-                content = pa.decompress(record[26:-8], size, "lz4_raw", asbytes=True)
-                return TABLE.encode() + b"\xaais_queried\xc3" in content
-
-        wait_for("an assignment", has_table)
-
     def open_bucket(self):
         store = pyarrow.fs.S3FileSystem(
             access_key=self.environment["AWS_ACCESS_KEY_ID"],

@@ -303,6 +303,24 @@ def test_list_of_long_keys_stays_within_the_limit(testbed, small_node, headers):
     assert statuses == [413, 200]
 
 
+def test_long_keys_of_many_tables_load_within_the_limit(testbed, small_node):
+    rows, names = pa.table({"id": create_strings(5000, 4000)}), [f"t{i}" for i in range(28)]
+    for name in names:
+        testbed.coordinator.create_table(rows, name=name)
+
+    def send_query(name):
+        query = {"filter": "id = ''", "consistency": "strong"}
+        small_node.send_post(f"/v1/tables/{name}/query", query)
+
+    def has_loaded():
+        metrics = small_node.send_request("GET", "/metrics")
+        return metrics.status != 200 or metrics.body.count(b'state="loading"} 0') == len(names)
+
+    run_concurrently(send_query, names)
+    wait_for("the end of the loads", has_loaded, 120)
+    assert_within_memory_limit(small_node)
+
+
 @mark_known_issue("M21: a search holds the keys of its candidates before they are reserved")
 def test_search_of_long_keys_stays_within_the_limit(testbed, small_node):
     create_long_keys(testbed, 70_000, 8000)

@@ -41,11 +41,17 @@ def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed
     assert poll_until(lambda: len(table.list_versions()) == 1, 15)
 
 
-@mark_known_issue("H55: one lock orders the loads of long keys of all tables")
-def test_stalled_load_of_long_keys_blocks_no_other_table(testbed):
-    node = testbed.start_cluster(store_proxy=True)
+@pytest.mark.parametrize(
+    ("key_length", "memory_limit_mib"),
+    [
+        (500, 1280),
+        pytest.param(1500, 768, marks=mark_known_issue("H55: both files exceed the budget")),
+    ],
+)
+def test_stalled_load_of_long_keys_blocks_no_other_table(testbed, key_length, memory_limit_mib):
+    node = testbed.start_cluster(store_proxy=True, memory_limit_mib=memory_limit_mib)
     generator = random.Random(0)
-    rows = [{"id": generator.randbytes(250).hex()} for _ in range(20_000)]
+    rows = [{"id": generator.randbytes(key_length // 2).hex()} for _ in range(20_000)]
     for name in ("first", "second"):
         testbed.coordinator.create_table([{"id": "key"}], name=name)
         node.send_post(f"/v1/tables/{name}/query", {"consistency": "strong"}).require_success()

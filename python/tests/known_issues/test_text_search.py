@@ -162,7 +162,6 @@ def test_scores_of_a_large_part_with_deleted_rows_need_no_store(testbed, node):
     expected_rows = reference.search(text).limit(10).to_list()
     node.create_table(create_products(keys), TextIndex("title")).delete("stock < 3")
     # A restarted node is ready once it has loaded its share, and has run no text query.
-    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(limit=1, consistency="strong").require_success()
     testbed.store.pause()

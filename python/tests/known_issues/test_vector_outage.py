@@ -25,7 +25,6 @@ def test_near_duplicates_are_found_during_a_store_outage(testbed, node, shard_co
         table.add(pa.table({"id": keys, "embedding": embeddings}))
     table.create_index(VectorIndex("embedding"), shard_count=shard_count).wait()
     # A restarted node is ready once it has loaded its share, and no query has cached a vector.
-    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
     query_keys = range(len(vectors) - 1, len(vectors) - GROUP_COUNT, -50)
@@ -53,7 +52,6 @@ def test_appended_copies_are_found_during_a_store_outage(testbed, node):
 
     table = node.create_table(create_rows(0, vectors), VectorIndex("embedding"))
     table.add(create_rows(len(vectors), vectors[:10]))
-    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
     testbed.store.pause()
@@ -95,7 +93,6 @@ def test_slow_store_does_not_lower_the_recall_near_distant_rows(testbed):
 
 def list_outage_statuses(testbed, node, queries):
     """Restart `node`, and return the statuses of `queries` while the store is paused."""
-    testbed.wait_for_assignment(node)
     node.restart()
     node.send_query(filter="id = 0", columns=["id"], consistency="strong").require_success()
     testbed.store.pause()
@@ -183,10 +180,7 @@ def test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage
     assert set(list_outage_statuses(testbed, node, queries)) == {200}
 
 
-@pytest.mark.parametrize(
-    "is_assigned",
-    [True, pytest.param(False, marks=mark_known_issue("H56: an outdated assignment is trusted"))],
-)
+@pytest.mark.parametrize("is_assigned", [True, False])
 def test_restarted_node_is_not_ready_before_its_columns_have_loaded(testbed, is_assigned):
     node = testbed.start_cluster(store_proxy=True)
     if not is_assigned:
@@ -196,7 +190,6 @@ def test_restarted_node_is_not_ready_before_its_columns_have_loaded(testbed, is_
         create_shop_rows(vectors), VectorIndex("embedding", metric="dot")
     )
     if is_assigned:
-        testbed.wait_for_assignment(node)
         node.stop()
     has_stalled, is_released = threading.Event(), threading.Event()
 

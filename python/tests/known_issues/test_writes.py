@@ -366,7 +366,6 @@ def test_restore_removes_a_column_that_a_part_with_another_added_column_lacks(no
     assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 200
 
 
-@mark_known_issue("P31")
 def test_racing_column_additions_keep_the_limit_of_nested_fields(testbed):
     coordinator = testbed.start_coordinator(store_proxy=True)
     coordinator.create_table([{"id": 1}])
@@ -379,4 +378,15 @@ def test_racing_column_additions_keep_the_limit_of_nested_fields(testbed):
 
     statuses = run_concurrently(add_column, range(8))
     require_condition(200 in statuses, "an added column")
-    assert statuses.count(200) * 3000 < 16_384
+    assert sorted(statuses) == [200] * 5 + [400] * 3
+
+
+def test_racing_widenings_keep_the_limit_of_nested_fields(testbed):
+    coordinator = testbed.start_coordinator()
+    table = coordinator.create_table()
+    coordinator.send_post("append", [{"id": 0, "a": None, "b": None}]).require_success()
+    fields = ", ".join(f'"f{index}": Int8' for index in range(16_380))
+    table.add_column("wide", f"Struct({fields})")
+    paths = [coordinator.open_append([{"id": 1, name: {"x": 1, "y": 2}}]) for name in "ab"]
+    responses = [coordinator.send_post(f"{path}/commit", {"part_count": 1}) for path in paths]
+    assert [response.status for response in responses] == [200, 400]

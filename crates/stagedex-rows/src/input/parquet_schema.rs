@@ -8,14 +8,13 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaDataReader};
 use parquet::schema::types::SchemaDescPtr;
 
-use super::schema_inference::MAX_LEAF_COUNT;
 use super::source::Source;
 use super::thrift_cursor::{I32_TYPE, I64_TYPE, LIST_TYPE, ThriftCursor};
 use crate::column_type::MAX_NESTING_DEPTH;
 
 /// A list or a map takes two levels of a Parquet schema.
 const MAX_SCHEMA_DEPTH: usize = 2 * MAX_NESTING_DEPTH + 2;
-const MAX_ELEMENT_COUNT: u64 = MAX_LEAF_COUNT as u64;
+const MAX_ELEMENT_COUNT: u64 = stagedex_core::MAX_LEAF_COUNT as u64;
 const MAX_FOOTER_BYTES: usize = 256 << 20;
 /// A lower bound on what the footer stores for one column of a row group.
 const MIN_CHUNK_FOOTER_BYTES: u64 = 16;

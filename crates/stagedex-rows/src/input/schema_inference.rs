@@ -7,7 +7,9 @@ use arrow_array::types::Float64Type;
 use arrow_array::{Array, new_empty_array};
 use arrow_schema::{DataType, Field, FieldRef, Fields};
 use parquet::arrow::ArrowSchemaConverter;
-use stagedex_core::{ColumnType, Error, MAX_COLUMN_COUNT, Result, Schema, VectorElementType};
+use stagedex_core::{
+    ColumnType, Error, MAX_COLUMN_COUNT, MAX_LEAF_COUNT, Result, Schema, VectorElementType,
+};
 use stagedex_index::get_arrow_type;
 
 use super::RawBatches;
@@ -26,8 +28,6 @@ const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
 pub(super) const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 /// Every manifest holds the names, and a leader caches many manifests.
 const MAX_NAME_BYTES: usize = 4096;
-/// Each leaf is a Parquet column, for which the encoder of every fragment holds buffers.
-pub(super) const MAX_LEAF_COUNT: usize = 16_384;
 
 /// Whether `field` is pandas' unnamed integer index, which only filtered or shuffled frames have
 /// unless it holds data. The first append stores it. In later ones it is optional, and it is taken

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use stagedex_core::{
     Column, ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, MAX_COLUMN_COUNT,
-    Result, Schema, Segment,
+    MAX_LEAF_COUNT, Result, Schema, Segment,
 };
 
 use super::row_segments::shift_segment;
@@ -52,6 +52,18 @@ pub(super) fn check_build_conflict<'a>(
         ))),
         None => Ok(()),
     }
+}
+
+/// Fails if `next` adds leaves beyond the limit, which `latest` may predate.
+fn check_added_leaves(latest: &Schema, next: &Schema) -> Result<()> {
+    let leaf_count = next.count_leaves();
+    if leaf_count > MAX_LEAF_COUNT && leaf_count > latest.count_leaves() {
+        return Err(Error::invalid_input(format!(
+            "the table would have {leaf_count} columns and nested fields; the limit is \
+             {MAX_LEAF_COUNT}"
+        )));
+    }
+    Ok(())
 }
 
 /// The successor of `latest` while one transaction's change is applied to it.
@@ -210,6 +222,7 @@ impl<'a> Rebase<'a> {
         }
         schema.add_column(name, column_type.clone());
         schema.columns[position].is_optional = true;
+        check_added_leaves(&self.latest.schema, schema)?;
         for fragment in &mut self.next.fragments {
             Arc::make_mut(fragment).column_bytes.push(0);
         }
@@ -313,7 +326,9 @@ impl<'a> Rebase<'a> {
             self.next.schema = Arc::new(schema);
         }
         if *self.next.schema != rows.schema {
-            self.next.schema = Arc::new(self.next.schema.merge_types(&rows.schema)?);
+            let merged = self.next.schema.merge_types(&rows.schema)?;
+            check_added_leaves(&self.next.schema, &merged)?;
+            self.next.schema = Arc::new(merged);
         }
         let first_id = self.next.next_fragment_id;
         for fragment in rows.create_fragments(&self.next.schema, first_id)? {

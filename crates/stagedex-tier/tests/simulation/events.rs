@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use stagedex_core::ErrorKind;
-use stagedex_simulation::{Fault, Operation, StoreFaults};
+use stagedex_simulation::{Fault, Operation, Simulation, StoreFaults, run_seeds};
 use stagedex_table::{Change, Publisher, Settings};
 
 use crate::backend::LOAD_BYTES_PER_SECOND;
 use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, SECOND};
 use crate::traffic::run_traffic;
-use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE, create_file, run_scenario};
+use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE, Writer, create_file, run_scenario};
 
 /// A first query also reads the head and the manifest.
 const FIRST_LATENCY: Duration = Duration::from_millis(150);
@@ -188,6 +188,62 @@ fn restarted_tier_is_warm_once_it_is_ready_without_a_coordinator() {
             let report = run_traffic(cluster, &[TABLE], |_| true, cluster.start_nodes(indexes));
             report.await.assert_undisturbed(FIRST_LATENCY);
         }
+    });
+}
+
+/// Runs `scenario` on one node that has just become ready, without tables.
+fn run_on_new_node(scenario: impl AsyncFn(&Cluster, &Writer) + Sync) {
+    run_seeds(0..3, |seed| {
+        let simulation = Simulation::new(seed);
+        let cluster = Cluster::new(simulation.handle());
+        simulation.block_on(async {
+            let writer = Writer::new(&cluster);
+            // The writer lists the nodes every 2 s, and has just found none.
+            cluster.simulation.sleep(100 * MILLISECOND).await;
+            cluster.start_nodes(0..1).await;
+            scenario(&cluster, &writer).await;
+        });
+    });
+}
+
+#[test]
+fn first_index_is_loaded_by_a_node_that_has_just_started() {
+    run_on_new_node(async |cluster, writer| {
+        writer.create_table(TABLE, 1).await;
+        assert!(count_read_bytes(cluster) >= SHARD_BYTES);
+    });
+}
+
+#[test]
+fn restarted_nodes_are_ready_only_with_a_table_that_was_indexed_while_they_were_down() {
+    for node_count in [1, 3] {
+        run_on_new_node(async |cluster, writer| {
+            cluster.start_nodes(1..node_count).await;
+            (0..node_count).for_each(|index| cluster.kill_node(index));
+            writer.create_table(TABLE, 1).await;
+            join_all((0..node_count).map(|index| cluster.start_node(index))).await;
+            for _ in 0..1000 {
+                for node in cluster.list_nodes() {
+                    let file_count = node.backend.count_loaded_files();
+                    assert!(!node.tier.is_ready() || file_count >= SHARD_FILE_COUNT);
+                }
+                cluster.simulation.sleep(20 * MILLISECOND).await;
+            }
+            assert!(cluster.list_nodes().iter().all(|it| it.tier.is_ready()));
+        });
+    }
+}
+
+#[test]
+fn restarted_node_becomes_ready_although_it_cannot_write_the_assignment() {
+    run_on_new_node(async |cluster, writer| {
+        cluster.kill_node(0);
+        writer.create_table(TABLE, 1).await;
+        let store = cluster.simulation.object_store();
+        store.add_persistent_rule(Fault::Fail, |request| {
+            request.operation != Operation::Get && request.paths[0].ends_with("/assignment")
+        });
+        cluster.start_nodes(0..1).await;
     });
 }
 
