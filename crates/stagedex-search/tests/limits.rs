@@ -1,5 +1,5 @@
 //! The memory and the cancellation of expensive tasks. The allocator counts the whole process, so
-//! this target has one test.
+//! each test holds `ALLOCATOR_LOCK`.
 //!
 //! With `--nocapture` it prints each task's estimated and measured CPU time, and the longest time
 //! between two checks for cancellation. Those are not asserted.
@@ -17,6 +17,7 @@ use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, Strin
 use arrow_schema::{DataType, Field};
 use common::*;
 use fixture::*;
+use parking_lot::Mutex;
 use peak_alloc::PeakAlloc;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -25,6 +26,7 @@ use stagedex_search::OutputFormat;
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
+static ALLOCATOR_LOCK: Mutex<()> = Mutex::new(());
 
 /// Memory that no estimate includes: small lists, and the encoded messages of the test itself.
 const SLACK_BYTES: u64 = 1 << 20;
@@ -147,11 +149,10 @@ fn check_cancellation(node: &mut TestNode, name: &str, request: &Value, check_co
     }
 }
 
-/// The codes do not tell the rows of a dense append apart, so all of them may be hits.
-fn check_dense_append_memory() {
+/// Returns a loaded node and a request near a dense append. The codes do not tell its rows apart, so
+/// all of them may be hits.
+fn create_dense_append(dense_row_count: usize, key_bytes: usize) -> (TestNode, Value) {
     const DISTANCE: f32 = 100.0;
-    const KEY_BYTES: usize = 1000;
-    const DENSE_ROW_COUNT: usize = 50_000;
     let mut table = TestTable::new(Schema::new("id").with_columns([
         ("id", ColumnType::Arrow("Utf8View".into())),
         ("embedding", ColumnType::new_vector(16)),
@@ -162,7 +163,7 @@ fn check_dense_append_memory() {
     let mut append_rows = |table: &mut TestTable, ids: std::ops::Range<usize>, distance: f32| {
         let draw_value = |index: usize| distance * direction[index % 16] + random.random::<f32>();
         let values = (0..16 * ids.len()).map(draw_value);
-        let keys = ids.map(|id| format!("{id:0KEY_BYTES$}"));
+        let keys = ids.map(|id| format!("{id:0key_bytes$}"));
         let columns: Vec<ArrayRef> = vec![
             Arc::new(StringViewArray::from_iter_values(keys)),
             Arc::new(FixedSizeListArray::new(
@@ -177,11 +178,18 @@ fn check_dense_append_memory() {
     };
     append_rows(&mut table, 0..60_000, 0.0);
     table.build_indexes(&[create_vector_spec("vectors", "embedding", Metric::L2)], 1);
-    append_rows(&mut table, 60_000..60_000 + DENSE_ROW_COUNT, DISTANCE);
+    append_rows(&mut table, 60_000..60_000 + dense_row_count, DISTANCE);
     table.index_last_fragment(0);
     let mut node = TestNode::create_warm(&table);
     node.may_read_store = true;
     let request = json!({"vector": direction.map(|value| DISTANCE * value + 0.5)});
+    (node, request)
+}
+
+fn check_dense_append_memory() {
+    const KEY_BYTES: usize = 1000;
+    const DENSE_ROW_COUNT: usize = 50_000;
+    let (node, request) = create_dense_append(DENSE_ROW_COUNT, KEY_BYTES);
     ALLOCATOR.reset_peak_usage();
     let start_bytes = ALLOCATOR.current_usage();
     node.run_query(&request);
@@ -191,7 +199,21 @@ fn check_dense_append_memory() {
 }
 
 #[test]
+#[should_panic(expected = "M10: a query near the append exceeds")]
+fn query_near_a_large_dense_append_stays_within_its_memory() {
+    let _guard = ALLOCATOR_LOCK.lock();
+    // An append of over four times the 60,000 indexed rows would get a model of its own.
+    let (mut node, request) = create_dense_append(70_000, 6);
+    let distant_request = json!({"vector": vec![0.5; 16]});
+    check_memory(&mut node, "a query far from the append", &distant_request);
+    // The first run fills the cache, which has its own budget.
+    node.run_query(&request);
+    check_memory(&mut node, "M10: a query near the append", &request);
+}
+
+#[test]
 fn expensive_tasks_stay_within_their_memory_and_stop_when_cancelled() {
+    let _guard = ALLOCATOR_LOCK.lock();
     check_dense_append_memory();
     let mut fixture = Fixture::new();
     fixture.append_rows(&generate_rows(0..100_000), 50_000);

@@ -540,13 +540,23 @@ async fn status_304_is_checked_against_its_etag() {
 #[tokio::test]
 #[should_panic(expected = "H51")]
 async fn replaced_write_with_a_damaged_412_is_not_refused() {
+    check_replaced_write(412).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "H51")]
+async fn replaced_write_with_a_damaged_409_is_not_refused() {
+    check_replaced_write(409).await;
+}
+
+async fn check_replaced_write(damaged_status: u16) {
     let (endpoint, state) = start_versioned_mock("\"#\"").await;
     let store = create_s3_store(endpoint);
     _ = store.create_record("head", &0_u32).await.unwrap();
     let version = store.read_payload("head").await.unwrap().unwrap().version;
     let other_content = state.lock().objects["/bucket/head"].1.clone();
     state.lock().next_content = Some(other_content);
-    state.lock().damaged_status = Some(412);
+    state.lock().damaged_status = Some(damaged_status);
     let outcome = store.update_record("head", &1_u32, &version).await;
     assert_ne!(outcome, Ok(WriteOutcome::Refused), "H51");
 }

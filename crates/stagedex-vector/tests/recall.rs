@@ -306,6 +306,16 @@ fn copies_of_one_vector_are_compared_once() {
     assert!(index.measure_recall(&[query], &filter) >= 0.9);
 }
 
+/// The original assertion of `copies_of_one_vector_are_compared_once`.
+#[test]
+#[should_panic(expected = "K23")]
+fn filtered_query_near_copies_finds_all_neighbors_at_the_defaults() {
+    let (index, original) = build_index_with_copies(generate_vectors(40_000, 32, 14));
+    let query: Vec<_> = original.iter().map(|value| value + 0.01).collect();
+    let filter = RowPredicate(0.5, |row| row % 2 == 1 || row > 39_990);
+    assert_eq!(index.measure_recall(&[query], &filter), 1.0, "K23");
+}
+
 /// Returns 50 clusters with equal variance in every dimension.
 fn generate_spherical_clusters(row_count: usize, dimension: usize, seed: u64) -> Vec<Vec<f32>> {
     let mut random = SmallRng::seed_from_u64(seed);

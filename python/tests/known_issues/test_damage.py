@@ -136,6 +136,13 @@ def test_damaged_table_can_be_dropped(damaged_node):
     assert damaged_node.send_request("DELETE", "").status == 204
 
 
+@mark_known_issue("H12: a read of any version needs the head", strict=True)
+@pytest.mark.parametrize("damaged_node", ["head"], indirect=True)
+def test_intact_version_is_readable_despite_a_damaged_head(damaged_node):
+    response = damaged_node.send_query(version=2)
+    assert response.status == 200, response
+
+
 @with_damaged_manifest
 @pytest.mark.parametrize("route", ["query", "restore"])
 def test_version_before_a_damaged_manifest_is_usable(damaged_node, route):

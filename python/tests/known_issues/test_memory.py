@@ -1,5 +1,6 @@
 """`--memory-limit` and the limit of responses. The watchdog kills a process above its limit."""
 
+import contextlib
 import random
 import time
 from functools import partial
@@ -225,11 +226,11 @@ def assert_concurrent_queries_stay_within_the_limit(testbed, node, query):
     assert_within_memory_limit(node, 15)
 
 
-def create_long_rows(testbed, row_count):
+def create_long_rows(testbed, row_count, length=4200):
     table = testbed.coordinator.create_table()
     for first_key in range(0, row_count, 10_000):
         keys = range(first_key, first_key + 10_000)
-        table.add(pa.table({"id": keys, "body": create_strings(10_000, 4200, first_key)}))
+        table.add(pa.table({"id": keys, "body": create_strings(10_000, length, first_key)}))
 
 
 def test_concurrent_oversized_responses_stay_within_the_limit(testbed, small_node):
@@ -284,11 +285,14 @@ def test_arrow_response_of_267_mib_stays_within_the_limit(testbed, row_count, le
     assert pa.ipc.open_stream(response.require_success()).read_all().equals(rows)
 
 
-def create_long_keys(testbed, row_count, length):
+def create_long_keys(testbed, row_count, length, **columns):
     table = testbed.coordinator.create_table()
     for seed in range(row_count // 5000):
         keys = create_strings(5000, length, seed)
-        table.add(pa.table({"id": keys, "batch": [seed] * 5000, "title": ["item"] * 5000}))
+        table.add(
+            pa.table({"id": keys, "batch": [seed] * 5000, "title": ["item"] * 5000} | columns)
+        )
+    return table
 
 
 @pytest.mark.parametrize("headers", [{}, ACCEPT_ARROW], ids=["json", "arrow"])
@@ -328,6 +332,43 @@ def test_search_of_long_keys_stays_within_the_limit(testbed, small_node):
     response = small_node.send_query(**query, consistency="strong")
     assert_within_memory_limit(small_node)
     assert response.status == 413
+
+
+@mark_known_issue("M21: a vector search holds the keys of its candidates before they are reserved")
+def test_vector_search_of_long_keys_stays_within_the_limit(testbed, small_node):
+    create_long_keys(testbed, 70_000, 8000, embedding=create_vectors(5000, 8))
+    query = {"vector": [0.0] * 8, "limit": 100_000, "columns": [], "timeout_ms": 60_000}
+    response = small_node.send_query(**query, consistency="strong")
+    assert_within_memory_limit(small_node)
+    assert response.status == 413
+
+
+@mark_known_issue("M21: a node holds the keys of all shards before they are reserved")
+def test_list_of_long_keys_of_several_shards_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    testbed.start_worker()
+    create_long_keys(testbed, 70_000, 8000).create_index(TextIndex("title"), shard_count=7).wait()
+    node, *_ = [
+        testbed.start_query_node(memory_limit_mib=limit)
+        for limit in [MIN_NODE_MEMORY_MIB, 1280, 1280, 1280]
+    ]
+    query = {"columns": [], "consistency": "strong", "timeout_ms": 60_000}
+    node.send_query(**query).require_success()
+    response = node.send_query(**query, limit=100_000)
+    assert_within_memory_limit(node)
+    assert response.status == 413, response
+
+
+@mark_known_issue("M21: a JSON response that barely fits leaves too little room for the process")
+def test_json_response_that_barely_fits_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    create_long_rows(testbed, 100_000, 4600)
+    node = testbed.start_query_node()
+    query = {"limit": 100_000, "columns": ["body"], "consistency": "strong", "timeout_ms": 60_000}
+    # A kill by the watchdog closes the connection.
+    with contextlib.suppress(ConnectionError), node.start_post("query", query) as connection:
+        assert connection.getresponse().status in (200, 413)
+    assert_within_memory_limit(node)
 
 
 @mark_known_issue("M21: a response that barely fits leaves too little room for the process")

@@ -229,6 +229,33 @@ def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(test
     assert [row["id"] for row in response.body["rows"]] == list(range(limit))
 
 
+@mark_known_issue("H33: an expensive cached query waits behind an uncached one of its class")
+def test_cached_query_with_columns_does_not_wait_for_an_uncached_one(testbed):
+    node, coordinator = testbed.start_cluster(store_proxy=True), testbed.coordinator
+    coordinator.create_table(create_products(0, 8000), INDEXES[1])
+    is_read_stalled = threading.Event()
+
+    def stall_file_read(request):
+        if "/files/" not in request.path:
+            return request.forward()
+        is_read_stalled.set()
+        time.sleep(1)
+        return None
+
+    node.store_proxy.intercept_requests("GET", "/archive/", stall_file_read)
+    bodies = [random.Random(key).randbytes(8000).hex() for key in range(3000)]
+    coordinator.create_table(pa.table({"id": range(3000), "body": bodies}), name="archive")
+    query = {"columns": ["title"], "limit": 500, "timeout_ms": 4000}
+    node.send_query(**query, consistency="strong").require_success()
+    export = {"columns": ["body"], "limit": 3000, "timeout_ms": 60_000}
+    testbed.start_thread(node.send_request, "POST", "/v1/tables/archive/query", export)
+    wait_for("a stalled read", is_read_stalled.is_set)
+    time.sleep(1)
+    node.send_query(**query | {"limit": 10}).require_success()
+    response = node.send_query(**query)
+    assert response.status == 200, response
+
+
 def test_node_with_many_tables_answers_while_the_store_stalls(testbed, node):
     for name in [TABLE, *map(str, range(63))]:
         node.create_table(create_products(0, 2), INDEXES[1], name=name).search("word1").execute()

@@ -165,6 +165,16 @@ def test_indexed_copies_are_found_during_a_store_outage(testbed, copy_count, cac
     assert set(list_outage_statuses(testbed, node, queries)) == {200}
 
 
+@mark_known_issue("H31: hits that nearly tie by chance are ranked by vectors that no node loads")
+def test_independent_vectors_are_searched_during_a_store_outage(testbed, node):
+    vectors = np.random.default_rng(0).standard_normal((17_000, DIMENSION), "f4")
+    vectors, queries = np.split(vectors, [15_000])
+    node.create_table(create_shop_rows(vectors), VectorIndex("embedding"))
+    options = {"columns": ["id"], "timeout_ms": 3_000}
+    queries = [{"vector": query.tolist()} | options for query in queries]
+    assert list_outage_statuses(testbed, node, queries).count(200) == len(queries)
+
+
 @pytest.mark.parametrize(
     "norm", [1, pytest.param(20, marks=mark_known_issue("H46: only the index fits the cache"))]
 )

@@ -8,6 +8,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 use stagedex_core::{ColumnType, ErrorKind, Metric, Schema};
 use stagedex_rows::create_arrow_schema;
+use stagedex_vector::SegmentMetadata;
 
 use crate::common::*;
 
@@ -582,6 +583,33 @@ fn node_loads_the_vectors_of_a_dot_index_only_if_they_are_long() {
         let result = TestNode::create_warm(&table).try_query(&request);
         assert_eq!(result.err().map(|it| it.kind), expected, "norm {norm}");
     }
+}
+
+#[test]
+#[should_panic(expected = "H46")]
+fn dot_index_of_an_earlier_release_answers_filtered_queries_without_the_store() {
+    let rows = draw_vectors(&mut StdRng::seed_from_u64(1), 5040, 64);
+    let mut rows = Vec::from_iter(rows.iter().map(|row| scale_vector(row, 2.5)));
+    let (queries, mut table) = (rows.split_off(5000), create_table(64));
+    append_vectors(&mut table, &rows);
+    build_index(&mut table, Metric::Dot, 1);
+    let count_uncached_queries = |table: &TestTable| {
+        let node = TestNode::create_warm(table);
+        let errors = queries.iter().filter_map(|query| {
+            let request = json!({"vector": query, "filter": "id < 20", "limit": 20});
+            node.try_query(&request).err()
+        });
+        errors.filter(|it| it.kind == ErrorKind::NotCached).count()
+    };
+    assert_eq!(count_uncached_queries(&table), 0);
+    // Releases before 0.4.0 stored no `query_statistics`.
+    for entry in &mut table.manifest.indexes[0].segments {
+        let segment = Arc::make_mut(&mut entry.segment);
+        let mut metadata = SegmentMetadata::decode(segment).unwrap();
+        metadata.query_statistics = Default::default();
+        segment.metadata = metadata.encode();
+    }
+    assert_eq!(count_uncached_queries(&table), 0, "H46");
 }
 
 #[test]

@@ -175,6 +175,30 @@ fn lost_poll_of_an_idle_table_does_not_excuse_the_time_before_it() {
 }
 
 #[test]
+#[should_panic(expected = "A11")]
+fn first_read_after_ten_idle_minutes_does_not_wait_for_a_slow_store() {
+    // `run_scenario` replaces the message of a panic.
+    static HAS_WAITED: AtomicBool = AtomicBool::new(false);
+    run_scenario(async |cluster| {
+        let (node, reader) = cluster.start_reader();
+        let _follower = reader.follow_table(TABLE);
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        objects.add_persistent_rule(Fault::Delay(SECOND * 2), move |it| it.node == id);
+        resolve_number(&reader, ReadTarget::Strong).await;
+        let measure_wait_time = async |idle_duration| {
+            cluster.simulation.sleep(idle_duration).await;
+            let start_time = cluster.simulation.now();
+            resolve_number(&reader, ReadTarget::Bounded).await;
+            cluster.simulation.now() - start_time
+        };
+        assert!(measure_wait_time(SECOND * 20).await.is_zero());
+        let wait_time = measure_wait_time(MINUTE * 11 + SECOND * 20).await;
+        HAS_WAITED.fetch_or(wait_time > SECOND, Relaxed);
+    });
+    assert!(!HAS_WAITED.load(Relaxed), "A11: the read waited");
+}
+
+#[test]
 fn outage_of_an_idle_table_does_not_excuse_the_time_after_it() {
     for is_paused in [false, true] {
         run_scenario(async move |cluster| {
