@@ -34,4 +34,4 @@ A silent store still blocks no query of a table in use, since the limit grows wi
 
 ## Two promises conflict on a node without pushes
 
-Such a node learns of a commit by up to three reads, each of which needs the previous one: the head, the manifest, and a new chunk. At a latency of L, its version is then up to 3L + 250 ms old. The limit is 1 s, or 1 s + 2L above 500 ms, so that exceeds it for L from 250 to 500 ms and above 750 ms. A query in that interval must either wait, against guarantee 5, or be too stale. It waits. Keeping both needs a format in which the head holds the latest change. `test_node_without_pushes_does_not_wait_for_a_slow_store` is expected to fail. So are `test_first_query_after_a_pause_does_not_wait_for_a_slow_store` and `test_first_query_of_an_idle_table_does_not_wait_for_a_slow_store`.
+Such a node learns of a commit by up to three reads, each of which needs the previous one: the head, the manifest, and a new chunk. At a latency of L, its version is then up to 3L + 250 ms old. The limit is 1 s, or 1 s + 2L above 500 ms, so that exceeds it for L from 250 to 500 ms and above 750 ms. A query in that interval must either wait, against guarantee 5, or be too stale. It waits. Keeping both needs a format in which the head holds the latest change. `test_node_without_pushes_does_not_wait_for_a_slow_store` is expected to fail. So are `test_first_query_after_a_pause_does_not_wait_for_a_slow_store` and `test_first_query_of_an_idle_table_does_not_wait_for_a_slow_store`, and `first_read_after_ten_idle_minutes_does_not_wait_for_a_slow_store` in the table's simulation.

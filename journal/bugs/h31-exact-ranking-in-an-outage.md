@@ -12,6 +12,6 @@ Found by a further independent test by a model, as a regression of [the fix for 
 
 **Left.** The store is still needed for duplicates that are rare, or were appended since the last build, or are in an index of an earlier release, and on a node without room. An independent test by a model also saw 3 of 1,500 queries fail on 40,000 independent vectors of 512 dimensions, probably for chance near-ties. Loading every vector column would take four times the room of the codes on all tables.
 
-**Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_loads_no_vectors_that_the_codes_rank`, `test_near_duplicates_are_found_during_a_store_outage`. `test_appended_copies_are_found_during_a_store_outage` is expected to fail, and so is `test_indexed_copies_are_found_during_a_store_outage` for rare copies and for a small cache.
+**Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_loads_no_vectors_that_the_codes_rank`, `test_near_duplicates_are_found_during_a_store_outage`. `test_appended_copies_are_found_during_a_store_outage` is expected to fail, and so is `test_indexed_copies_are_found_during_a_store_outage` for rare copies and for a small cache. So is `test_independent_vectors_are_searched_during_a_store_outage`: the same 2 of its 2,000 queries fail in each run, and each has four rows within 0.2% of one another at its tenth hit.
 
 **Cost.** For a marked table, 4 bytes a dimension and row of spare cache, which a restart and a commit also wait for. WordNet and eight mixtures had at most 2 such rows of 512, and are not marked. The segment's metadata has a new optional field.

@@ -12,4 +12,4 @@ Found by an independent test by a model. Release 0.3.0 has it too.
 
 **Cost.** One more read if a cached head no longer exists.
 
-**Open.** The 404 of an unconditional read is trusted, since confirming it would double every check for a missing object. So is the 409 or 412 of a conditional write whose record is replaced before the read-back, since ordinary conflicts would otherwise have an unknown outcome. On S3, `object_store` reports the 404 of an update and the 304 of a create as such conflicts too. `test_damaged_status_fails_no_first_query[404]` and `replaced_write_with_a_damaged_412_is_not_refused`, in the tests of `stagedex-storage`, are expected to fail.
+**Open.** The 404 of an unconditional read is trusted, since confirming it would double every check for a missing object. So is the 409 or 412 of a conditional write whose record is replaced before the read-back, since ordinary conflicts would otherwise have an unknown outcome. On S3, `object_store` reports the 404 of an update and the 304 of a create as such conflicts too. `test_damaged_status_fails_no_first_query[404]` and `replaced_write_with_a_damaged_412_is_not_refused` with its counterpart for 409, in the tests of `stagedex-storage`, are expected to fail.

@@ -8,4 +8,4 @@ Found by an independent test by a model.
 
 **State.** No fix was tried. The leader would have to know each upsert's keys and write the united deletion files itself.
 
-**Test.** Expected to fail: `test_concurrent_upserts_of_distinct_keys_share_writes_of_the_head`.
+**Test.** Expected to fail: `test_concurrent_upserts_of_distinct_keys_share_writes_of_the_head`, and the same for updates and deletes.

@@ -57,6 +57,31 @@ Another model that wrote none of the changes accepted the limits of H5, H6, H8, 
 | `copies_of_one_vector_are_compared_once` | 9 of 10 hits instead of 10 | **Still looser**, for [the same reason](k23-loosened-tests.md). |
 | The timeout of `verify` on many machines | 30 s instead of 7 | **Still looser.** That check has not run again. |
 
+## A third review, of fe7befd to 9ff0834
+
+A third model that wrote none of the changes read the changed and removed test lines of that range, also commit by commit, and the removals since 1f884f6 in the files of the first seven rows. It did not run the tests without their fixes. It found nothing to restore.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `writer/requests.rs` | An invalid part no longer ends its append | Rightly replaced: it asserted [P4](p4-live-append-was-aborted.md). The abort's case is unchanged. |
+| `test_input_types.py` | `""` beside a first timestamp is refused; exact embeddings; no value in an import's error | Rightly replaced: it asserted L18 and M2. |
+| `inference.rs` | Four cases | Rightly replaced. Each old input is still asserted, as a list or a refusal. |
+| `system/builders.rs` | A build's status may be `NotFound` | Only after its table's name is reused; otherwise as strict. |
+| `builds/damage.rs` | A third case | Stricter. |
+| `common/bucket.rs` | A shared helper | As strict. |
+| `graph_tests.rs` | An uncalibrated catch-up has a `sample` stage | As strict: it requires exactly 48 held-out rows, which are too few for a calibration. |
+| `ordering.rs`, `providers.rs`, `races.rs`, `recall.rs`, `lost_records.rs`, `test_name_reuse.py`, paths with `v3` | Shared helpers, imports and further cases | As strict. |
+| `slow_store.rs`, `test_recovery.py` | Expected failures must pass; a restore must succeed | Stricter. |
+| `differential/queries.py`, `brute_force.rs`, the checker's BM25 model, `test_index_restore_counts_each_row_once` | Exact scores also after deletes | Stricter. |
+| `test_nanosecond_time_is_never_truncated_silently` | The refusal moved to a column of microseconds | Rightly replaced: it asserted P29. |
+| `test_throttled_keep_alive_counts_after_a_leader_change` | Its 13 s include the restart | As strict: the commit is still 26 s into a timeout of 20 s. |
+| `test_near_duplicates_are_found_during_a_store_outage` | Waits for the assignment before the restart | The same assertions. The case that it now avoids is [H56](h56-ready-under-an-outdated-assignment.md), which has its own test. |
+
+K23 stays partly fixed, for two tests:
+
+- `copies_of_one_vector_are_compared_once` still finds 9 of 10. Its original assertion is back as `filtered_query_near_copies_finds_all_neighbors_at_the_defaults`, which is expected to fail.
+- `stagedex-check` still gives `verify` 30 s instead of 7. The check on many machines has not run again.
+
 ## Tests seen to fail without their fix
 
 One build reverted all four fixes.

@@ -10,6 +10,6 @@ Found by a further independent test by a model. [The larger pool](a2-dense-and-d
 
 **Left.** The pool itself is still outside admission: tens of bytes a row, for up to twice 262,144 rows in each running query. No test shows a node above its limit for that: 64 clients near 250,000 dense rows took a node with 32 threads to 371 of 576 MiB.
 
-**Test.** `check_dense_append_memory` in `limits.rs`: one query peaks at 5 MB instead of 64 MB.
+**Test.** `check_dense_append_memory` in `limits.rs`: one query peaks at 5 MB instead of 64 MB. `query_near_a_large_dense_append_stays_within_its_memory` is expected to fail: near 70,000 dense rows, a task allocates 19 MB and admission charges 3.3 MB. Near 230,000, the figures are 32 and 5.9 MB. A query far from the append takes under 0.5 MB.
 
 **Cost.** A scan with that many undecided rows reads their original vectors even if another segment has nearer rows. Not measured.

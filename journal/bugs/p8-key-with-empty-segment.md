@@ -8,4 +8,4 @@ Found by an independent test by a model. It is open.
 
 **Not tried.** A fix needs a listing of our own for each provider, or one request for each directory of the source. No data is lost.
 
-**Test,** expected to fail. `test_import_skips_a_key_with_a_double_slash_in_a_skipped_directory`.
+**Test,** expected to fail. `test_import_skips_a_key_with_a_double_slash_in_a_skipped_directory`, and the same with a control character.
