@@ -16,6 +16,6 @@ Found by `test_filtered_dot_query_is_answered_during_a_store_outage`, which fail
 
 Waiting for a newly written assignment was rejected: a node that returns without most of its peers may not write for two lease timeouts.
 
-**Tests.** `test_restarted_node_is_not_ready_before_its_columns_have_loaded`, and in the tier's simulation `first_index_is_loaded_by_a_node_that_has_just_started`, `restarted_nodes_are_ready_only_with_a_table_that_was_indexed_while_they_were_down` and `restarted_node_becomes_ready_although_it_cannot_write_the_assignment`. The tests of store outages no longer query the table or wait for the assignment before the restart.
+**Tests.** `test_restarted_node_is_not_ready_before_its_columns_have_loaded`, and in the tier's simulation `first_index_is_loaded_by_a_node_that_has_just_started`, `restarted_nodes_are_ready_only_with_a_table_that_was_indexed_while_they_were_down` and `restarted_node_becomes_ready_although_it_cannot_write_the_assignment`. The tests of store outages no longer query the table or wait for the assignment before the restart. Without that wait, with 24 concurrent runs on 8 cores, the test that found the bug failed in 1, 1 and 9 of 204 runs before the fix, and in none of 612 after it.
 
 **Cost.** A node that starts without a ready peer reads the head and manifest of every table, and polls those without an index for 10 minutes. Only the assignment's writer did that before. A table whose reads keep failing delays such a node by up to 25 s, now also if it has no index. A build's commit without query nodes takes one more listing.
