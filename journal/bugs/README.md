@@ -69,6 +69,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L64 | NaN in `DataFrame.attrs` disables the checks of a pandas index | Fixed | [1](l64-non-finite-attrs.md) |
 | L66 | Parquet with a coerced unit loses its time zone | Fixed | [1](l66-parquet-with-a-coerced-unit.md) |
 | L67 | Local times follow outdated rules of their zone | Fixed | [1](l67-outdated-zone-rules.md) |
+| L68 | Parquet of fastparquet loses its time zone | Fixed | [1](l68-time-zone-of-fastparquet.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -217,10 +218,13 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P30 | A JSON result with a large `Float32` cannot be written back | Fixed | [1](p30-large-float32-in-json.md) |
 | P31 | Concurrent additions of columns exceed the limits | Fixed | [1](p31-racing-column-additions.md) |
 | P32 | `numpy.bool_` is refused as a `?` value | Fixed | [1](p32-numpy-boolean-parameter.md) |
-| P33 | A result with a UUID cannot be written back | Open | [1](p33-uuid-written-back.md) |
-| P34 | Dicts in a frame need all fields, in order | Open | [1](p34-dicts-in-frames-by-position.md) |
-| P35 | Time, decimal and duration columns refuse strings in dicts | Open | [1](p35-strings-in-dicts.md) |
-| P36 | A result with a map cannot be written back | Open | [1](p36-map-written-back.md) |
+| P33 | A result with a UUID cannot be written back | Fixed | [1](p33-uuid-written-back.md) |
+| P34 | Dicts in a frame need all fields, in order | Fixed | [1](p34-dicts-in-frames-by-position.md) |
+| P35 | Time, decimal and duration columns refuse strings in dicts | Fixed | [1](p35-strings-in-dicts.md) |
+| P36 | A result with a map cannot be written back | Fixed | [1](p36-map-written-back.md) |
+| P37 | An offset of over 59 minutes is accepted | Fixed | [1](p37-offset-of-over-59-minutes.md) |
+| P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
+| P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -6,6 +6,8 @@ Found by an independent test by a model.
 
 **Cause.** A UUID is stored as `FixedSizeBinary(16)` and returned as `bytes`, which `is_convertible` does not accept for that type.
 
-**Fix.** None was tried, for lack of time. The write is refused, and changes no value.
+**Fix.** `apply_extra_casts` converts binary values of exactly that length, at any depth.
 
-**Test.** `test_result_with_a_uuid_can_be_upserted` is expected to fail.
+**Test.** `test_result_with_a_uuid_can_be_upserted` and `test_object_is_converted_or_refused`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@ Found by an independent test by a model.
 
 **Cause.** `is_convertible` accepts text only for dates and timestamps.
 
-**Fix.** None was tried, for lack of time. The write is refused, and changes no value.
+**Fix.** Text in any format converts to these types, under the checks of JSON. A duration must have the spelling of results, such as `PT5S`; digits alone have no unit.
 
-**Test.** `test_string_in_a_dict_converts_to_its_column` is expected to fail.
+**Test.** `test_string_in_a_dict_converts_to_its_column` and `test_object_is_converted_or_refused`.
+
+**Cost.** None.

@@ -11,8 +11,20 @@ pub const DATE_LENGTH: usize = "2024-01-31".len();
 
 /// Returns the nanoseconds since the Unix epoch of any spelling of a time. No zone means UTC.
 pub fn parse_instant(text: &str) -> Option<i128> {
+    if has_invalid_offset(text) {
+        return None;
+    }
     let time = string_to_datetime(&"+00:00".parse::<Tz>().ok()?, text).ok()?;
     Some(i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos()))
+}
+
+/// Whether `text` ends with an offset from UTC of over 59 minutes, which Arrow would carry into its hours.
+pub fn has_invalid_offset(text: &str) -> bool {
+    let (_, offset) = text.trim_end().rsplit_once(['+', '-']).unwrap_or_default();
+    matches!(
+        offset.as_bytes(),
+        [b'0'..=b'9', _, b':', b'6'..=b'9', _] | [b'0'..=b'9', _, b'6'..=b'9', _]
+    )
 }
 
 /// Like [`parse_instant`], but only for the spellings that cannot be ordinary text.

@@ -156,12 +156,13 @@ def _has_nanosecond_field(data_type: pa.DataType) -> bool:
 
 
 def _has_items_unknown_to_numpy(data_type: pa.DataType) -> bool:
-    """Whether pyarrow would drop the zone of a list's items, or refuse their decimal type."""
+    """Whether pyarrow would drop the zone of a list's items, or refuse their type."""
     child_types = [data_type.field(index).type for index in range(data_type.num_fields)]
     if pa.types.is_list(data_type):
         item_type = data_type.value_type
         is_narrow_decimal = pa.types.is_decimal(item_type) and item_type.bit_width < 128
-        if is_narrow_decimal or getattr(item_type, "tz", None):
+        is_fixed_size = pa.types.is_fixed_size_binary(item_type)
+        if is_narrow_decimal or is_fixed_size or getattr(item_type, "tz", None):
             return True
     return any(map(_has_items_unknown_to_numpy, child_types))
 

@@ -1,6 +1,7 @@
 """Conversion of the caller's rows to Arrow IPC streams."""
 
 import contextlib
+import functools
 import itertools
 import json
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -9,6 +10,7 @@ from typing import Any, Protocol
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from ._map_paths import ValuePath, list_map_paths
 from ._modules import get_imported_module
 from ._results import RESULT_ATTRIBUTE
 from ._values import convert_values
@@ -19,6 +21,8 @@ from .responses import ColumnDescription
 _BATCH_BYTES = 4 << 20
 # Makes the service type the values of a field as it does those of JSON Lines.
 _INFERRED_TYPE_METADATA = {"stagedex:inferred": "true"}
+# Lets the structs of a field lack any of the table's fields, as dicts may.
+_OBJECTS_METADATA = {"stagedex:objects": "true"}
 # Marks a Boolean field that is true in the rows that omit the column named by the value.
 _OMISSION_METADATA_KEY = "stagedex:omits"
 # Makes such a marker apply to a field of a struct column, given as a JSON array of names.
@@ -37,6 +41,7 @@ class ArrowStream(Protocol):
 Rows = ArrowStream | Iterable[Mapping[str, Any]]
 # The objects of some columns and their array, by the index of the column.
 _ObjectColumns = dict[int, tuple[list[Any], pa.Array]]
+_ColumnGetter = Callable[[], list[ColumnDescription]]
 
 
 def read_batches(
@@ -46,7 +51,7 @@ def read_batches(
 
     With `is_repeatable`, the bytes depend on `rows` alone, as the caller's idempotency key needs.
     """
-    reader = _convert_to_arrow(rows, get_columns, is_repeatable)
+    reader = _convert_to_arrow(rows, functools.cache(get_columns), is_repeatable)
     # The C stream interface passes only the buffers of a batch, and would hide its own schema.
     if not isinstance(reader, pa.RecordBatchReader):
         reader = pa.RecordBatchReader.from_stream(reader)
@@ -162,9 +167,9 @@ def _convert_to_arrow(
 ) -> Any:
     try:
         if _is_instance(rows, "pandas", "DataFrame"):
-            return _convert_pandas(_reset_named_index(rows))
+            return _convert_pandas(_reset_named_index(rows), get_columns)
         if _is_instance(rows, "polars", "DataFrame"):
-            return _convert_polars(rows)
+            return _convert_polars(rows, get_columns)
     except (pa.ArrowException, OverflowError, ValueError) as error:
         raise InvalidInputError("; ".join(map(str, error.args))) from error
     if hasattr(rows, "__arrow_c_stream__") and not _has_objects(rows):
@@ -183,7 +188,7 @@ def _has_objects(values: Any) -> bool:
     return False
 
 
-def _convert_pandas(frame: Any) -> pa.Table:
+def _convert_pandas(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
     columns = [values for _, values in frame.items()]
     typed_frame = frame.copy(deep=False)
     # pyarrow would send it, and so change the fingerprint of a repeated request.
@@ -192,7 +197,7 @@ def _convert_pandas(frame: Any) -> pa.Table:
         if _has_objects(values):
             typed_frame.isetitem(index, False)
     columns += _list_sent_levels(frame)
-    object_columns = _convert_object_columns(columns, is_nan_null=True)
+    object_columns = _convert_object_columns(columns, get_columns, is_nan_null=True)
     # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
     return _replace_columns(pa.Table.from_pandas(typed_frame), object_columns)
 
@@ -203,26 +208,43 @@ def _list_sent_levels(frame: Any) -> list[Any]:
     return [level for level in levels if not _is_instance(level, "pandas", "RangeIndex")]
 
 
-def _convert_polars(frame: Any) -> pa.Table:
+def _convert_polars(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
     # `to_arrow` gives the addresses of objects.
-    object_columns = _convert_object_columns(frame.get_columns(), is_nan_null=False)
+    object_columns = _convert_object_columns(frame.get_columns(), get_columns, is_nan_null=False)
     return _replace_columns(frame.to_arrow(), object_columns)
 
 
-def _convert_object_columns(columns: list[Any], *, is_nan_null: bool) -> _ObjectColumns:
+def _is_map(get_columns: _ColumnGetter, column_name: object, path: ValuePath) -> bool:
+    types = (column["type"] for column in get_columns() if column["name"] == str(column_name))
+    return path in list_map_paths(next(types, ""))
+
+
+def _convert_object_columns(
+    columns: list[Any], get_columns: _ColumnGetter, *, is_nan_null: bool
+) -> _ObjectColumns:
     converted = {}
     for index, column in enumerate(columns):
         if _has_objects(column):
             values = column.to_list()
-            converted[index] = values, convert_values(column.name, values, is_nan_null=is_nan_null)
+            is_map = functools.partial(_is_map, get_columns, column.name)
+            array = convert_values(column.name, values, is_map, is_nan_null=is_nan_null)
+            converted[index] = values, array
     return converted
 
 
 def _replace_columns(table: pa.Table, object_columns: _ObjectColumns) -> pa.Table:
     for index, (values, array) in object_columns.items():
         name = table.field(index).name
-        table = _add_field_markers(table.set_column(index, name, array), name, values, array.type)
+        metadata = _OBJECTS_METADATA if _has_struct(array.type) else None
+        table = table.set_column(index, pa.field(name, array.type, metadata=metadata), array)
+        table = _add_field_markers(table, name, values, array.type)
     return table
+
+
+def _has_struct(data_type: pa.DataType) -> bool:
+    if pa.types.is_list(data_type):
+        return _has_struct(data_type.value_type)
+    return bool(pa.types.is_struct(data_type))
 
 
 def _reset_named_index(frame: Any) -> Any:
@@ -250,7 +272,8 @@ def _convert_dicts(
     arrays = {}
     for name in dict.fromkeys(itertools.chain(itertools.chain.from_iterable(rows), column_types)):
         values = [row.get(name) for row in rows]
-        array = convert_values(name, values, is_nan_null=False)
+        is_map = functools.partial(_is_map, get_columns, name)
+        array = convert_values(name, values, is_map, is_nan_null=False)
         # The service stores vectors as float32, so wider elements would only lengthen the upload.
         if column_types.get(name) == "vector" and array.type == pa.list_(pa.float64()):
             array = array.cast(pa.list_(pa.float32()), safe=False)

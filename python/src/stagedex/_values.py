@@ -11,13 +11,14 @@ import itertools
 import numbers
 from array import ArrayType
 from collections import UserList, deque
-from collections.abc import Mapping, ValuesView
+from collections.abc import Callable, Mapping, ValuesView
 from types import NoneType
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from ._map_paths import ValuePath
 from ._modules import get_imported_module
 from .errors import InvalidInputError
 from .times import NanosecondTime
@@ -35,15 +36,20 @@ _KINDS: list[tuple[Any, type]] = [
     (Mapping, dict),
     (list | tuple | set | ValuesView | ArrayType | deque | UserList, list),
 ]
+_ENTRY_NAMES = ["key", "value"]
+# Whether the table has a map at a path below some values. A call may send a request.
+_MapPredicate = Callable[[ValuePath], bool]
 
 
-def convert_values(column_name: object, values: list[Any], *, is_nan_null: bool) -> pa.Array:
+def convert_values(
+    column_name: object, values: list[Any], is_map: _MapPredicate, *, is_nan_null: bool
+) -> pa.Array:
     """Return `values` as an array, or raise `InvalidInputError` if no type keeps all of them.
 
     `is_nan_null` does not apply among the numbers of a list or a field.
     """
     try:
-        return _convert_level(values, is_nan_null, is_nested=False)
+        return _convert_level(values, is_map, is_nan_null, is_nested=False)
     except (pa.ArrowException, ArithmeticError, RecursionError, TypeError, ValueError) as error:
         raise InvalidInputError(f"column {column_name!r}: {error}") from error
 
@@ -70,7 +76,13 @@ def _create_change_error(value: object, reason: str) -> ValueError:
     )
 
 
-def _convert_level(values: list[Any], is_nan_null: bool, *, is_nested: bool = True) -> pa.Array:
+def _bind_path(is_map: _MapPredicate, *prefix: str | None) -> _MapPredicate:
+    return lambda path: is_map((*prefix, *path))
+
+
+def _convert_level(
+    values: list[Any], is_map: _MapPredicate, is_nan_null: bool, *, is_nested: bool = True
+) -> pa.Array:
     value_types = set(map(type, values))
     pandas = get_imported_module("pandas")
     null_types = value_types & {type(pandas.NaT), type(pandas.NA)} if pandas else set()
@@ -93,15 +105,17 @@ def _convert_level(values: list[Any], is_nan_null: bool, *, is_nested: bool = Tr
     value_types.discard(NoneType)
     if not value_types:
         return pa.nulls(len(values))
+    if all(map(_is_map_candidate, values)) and is_map(()):
+        return _convert_maps(values, is_map, is_nan_null)
     first_value = next(value for value in values if value is not None)
     kind = _get_kind(type(first_value))
     if other_types := {each for each in value_types if _get_kind(each) is not kind}:
         other_value = next(value for value in values if type(value) in other_types)
         raise _create_change_error(other_value, f"beside {first_value!r:.80}")
     if kind is list:
-        return _convert_lists(values, value_types, is_nan_null)
+        return _convert_lists(values, value_types, is_map, is_nan_null)
     if kind is dict:
-        return _convert_structs(values, is_nan_null)
+        return _convert_structs(values, is_map, is_nan_null)
     if kind is numbers.Number:
         return _convert_numbers(values, value_types)
     if kind.__name__ in ("datetime64", "timedelta64"):
@@ -136,7 +150,30 @@ def _create_null_mask(values: list[Any]) -> pa.Array:
     return pa.array([value is None for value in values], pa.bool_())
 
 
-def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool) -> pa.Array:
+def _is_map_candidate(value: Any) -> bool:
+    if isinstance(value, list | tuple):
+        return all(
+            isinstance(pair, list | tuple) and len(pair) == len(_ENTRY_NAMES) for pair in value
+        )
+    return value is None or isinstance(value, Mapping)
+
+
+def _convert_maps(values: list[Any], is_map: _MapPredicate, is_nan_null: bool) -> pa.Array:
+    """Return a list of entries for each dict or list of pairs. The service checks their keys."""
+    maps = [value.items() if isinstance(value, Mapping) else value or () for value in values]
+    pairs = list(itertools.chain.from_iterable(maps))
+    fields = [
+        _convert_level([pair[index] for pair in pairs], _bind_path(is_map, None, name), is_nan_null)
+        for index, name in enumerate(_ENTRY_NAMES)
+    ]
+    entries = pa.StructArray.from_arrays(fields, _ENTRY_NAMES)
+    offsets = pa.array([0, *itertools.accumulate(map(len, maps))], pa.int32())
+    return pa.ListArray.from_arrays(offsets, entries, mask=_create_null_mask(values))
+
+
+def _convert_lists(
+    values: list[Any], value_types: set[type], is_map: _MapPredicate, is_nan_null: bool
+) -> pa.Array:
     numpy = get_imported_module("numpy")
     if numpy and all(issubclass(each, numpy.ndarray) for each in value_types):
         dtypes = {value.dtype for value in values if value is not None}
@@ -160,7 +197,9 @@ def _convert_lists(values: list[Any], value_types: set[type], is_nan_null: bool)
     if any(issubclass(each, set) for each in value_types):
         values = [_sort_set(value) if isinstance(value, set) else value for value in values]
     lists = [() if value is None else value for value in values]
-    items = _convert_level(list(itertools.chain.from_iterable(lists)), is_nan_null)
+    items = _convert_level(
+        list(itertools.chain.from_iterable(lists)), _bind_path(is_map, None), is_nan_null
+    )
     offsets = pa.array([0, *itertools.accumulate(map(len, lists))], pa.int32())
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
 
@@ -174,7 +213,7 @@ def _sort_set(values: set[Any]) -> list[Any]:
     return items
 
 
-def _convert_structs(values: list[Any], is_nan_null: bool) -> pa.Array:
+def _convert_structs(values: list[Any], is_map: _MapPredicate, is_nan_null: bool) -> pa.Array:
     dicts: list[Any] = [{} if value is None else value for value in values]
     keys = dict.fromkeys(itertools.chain.from_iterable(dicts))
     for key in keys:
@@ -184,7 +223,10 @@ def _convert_structs(values: list[Any], is_nan_null: bool) -> pa.Array:
         return pa.array([None if value is None else {} for value in values])
     # The fields have the order that they have in a table that pyarrow converted.
     names = [field.name for field in pa.infer_type([keys])]
-    fields = [_convert_level([entry.get(name) for entry in dicts], is_nan_null) for name in names]
+    fields = [
+        _convert_level([entry.get(name) for entry in dicts], _bind_path(is_map, name), is_nan_null)
+        for name in names
+    ]
     return pa.StructArray.from_arrays(fields, names, mask=_create_null_mask(values))
 
 

@@ -7,15 +7,10 @@ import uuid
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-import stagedex
 
-from . import mark_known_issue
 from .harness import IMPORT_PREFIX, TABLE, encode_parquet
-
-
-def mark_refused_write(reason):
-    return mark_known_issue(reason, strict=True, raises=stagedex.InvalidInputError)
 
 
 def read_column(table, name):
@@ -37,14 +32,12 @@ def test_numpy_boolean_is_bound_to_a_placeholder(table):
         assert [row["id"] for row in table.search().where(predicate, value).to_list()] == [2]
 
 
-@mark_refused_write("P33: bytes do not convert to FixedSizeBinary")
 def test_result_with_a_uuid_can_be_upserted(table):
     table.add(pa.table({"id": [1], "owner": pa.array([uuid.UUID(int=5).bytes], pa.binary(16))}))
     table.upsert(table.search().select("owner").to_list())
     assert read_column(table, "owner") == [uuid.UUID(int=5).bytes]
 
 
-@mark_refused_write("P34: the struct fields of a frame are matched by position")
 @pytest.mark.parametrize("size", [{"height": 4, "width": 1}, {"height": 4}])
 def test_dict_in_a_frame_is_matched_by_name(table, size):
     sizes = pa.StructArray.from_arrays([[1], [2]], ["width", "height"])
@@ -53,7 +46,6 @@ def test_dict_in_a_frame_is_matched_by_name(table, size):
     assert read_column(table, "size") == [{"width": 1, "height": 4}]
 
 
-@mark_refused_write("P35: a string in a dict converts only to a date or a timestamp")
 @pytest.mark.parametrize(
     ("data_type", "text", "value"),
     [
@@ -68,7 +60,6 @@ def test_string_in_a_dict_converts_to_its_column(table, data_type, text, value):
     assert read_column(table, "value") == [value, value]
 
 
-@mark_refused_write("P36: no Python object converts to a map")
 def test_result_with_a_map_can_be_upserted(table):
     tags = pa.array([[("color", "red")]], pa.map_(pa.string(), pa.string()))
     table.add(pa.table({"id": [1], "tags": tags}))
@@ -106,3 +97,25 @@ def test_parquet_with_a_coerced_unit_keeps_its_time_zone(testbed, node, unit, op
     utc_table.import_parquet(IMPORT_PREFIX).wait()
     for name in ("created", "events"):
         assert read_column(utc_table, name) == create_rows("UTC")[name].to_pylist() * 2
+
+
+@pytest.mark.parametrize("is_int96", [False, True])
+def test_parquet_without_an_arrow_schema_keeps_the_zone_of_pandas(testbed, node, is_int96):
+    times = pd.to_datetime(["2024-01-01 20:00", "2024-01-02 08:00"])
+    columns = {"id": [1, 2], "size": [{"width": 1, "height": 2}] * 2, "local": times}
+    frame = pd.DataFrame({**columns, "created": times.tz_localize("Asia/Tokyo")})
+    frame.attrs = {"fill_value": math.nan}
+    rows, sink = pa.Table.from_pandas(frame), pa.BufferOutputStream()
+    # This is the metadata that fastparquet writes.
+    options = {"store_schema": False, "use_deprecated_int96_timestamps": is_int96}
+    with pq.ParquetWriter(sink, rows.schema, **options) as writer:
+        writer.write_table(rows)
+        writer.add_key_value_metadata(rows.schema.metadata)
+    body = sink.getvalue().to_pybytes()
+    testbed.write_object("incoming/a.parquet", body)
+    appended, imported = map(node.connect().create_table, (TABLE, "imported"))
+    assert node.send_post("append", body).status == 200
+    imported.import_parquet(IMPORT_PREFIX).wait()
+    for table in (appended, imported):
+        table.delete("created < '2024-01-02'")
+        assert table.search().select(rows.column_names).to_list() == rows.to_pylist()[1:]

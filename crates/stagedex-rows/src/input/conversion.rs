@@ -16,6 +16,7 @@ use bigdecimal::BigDecimal;
 use serde_json::Value;
 
 use super::ValueError;
+use super::extra_casts::{apply_extra_casts, check_unique_keys};
 use super::json_values::{count_nanosecond_digits, is_valid_text};
 use super::local_times::cast_strictly;
 use super::vectors::convert_vectors;
@@ -33,6 +34,9 @@ pub(super) fn is_convertible(source: &DataType, target: &DataType) -> bool {
         | (Map(source, _), Map(target, _)) => {
             is_convertible(source.data_type(), target.data_type())
         }
+        (List(source), Map(target, _)) => {
+            !source.data_type().is_null() && is_convertible(source.data_type(), target.data_type())
+        }
         (Struct(source), Struct(target)) => {
             source.len() == target.len()
                 && source.iter().zip(target).all(|(source, target)| {
@@ -44,8 +48,11 @@ pub(super) fn is_convertible(source: &DataType, target: &DataType) -> bool {
         (Date32, Timestamp(_, zone)) => matches!(zone.as_deref(), None | Some("UTC")),
         (Utf8View, Timestamp(..))
         | (Utf8View | Date32 | Date64, Date32 | Date64)
-        | (Time32(_) | Time64(_), Time32(_) | Time64(_))
-        | (Duration(_), Duration(_)) => true,
+        | (Timestamp(_, None), Date64)
+        | (Utf8View | Time32(_) | Time64(_), Time32(_) | Time64(_))
+        | (Utf8View | Duration(_), Duration(_))
+        | (BinaryView, FixedSizeBinary(_)) => true,
+        (Utf8View, _) if target.is_decimal() => true,
         _ => source == target || (source.is_numeric() && target.is_numeric()),
     }
 }
@@ -170,6 +177,7 @@ pub(crate) fn convert_exactly(
             .map(|text| text.filter(|text| !text.is_empty()));
         canonical = Arc::new(StringViewArray::from_iter(texts));
     }
+    let canonical = apply_extra_casts(&canonical, target)?;
     let converted = cast_strictly(&canonical, &choose_text_leaves(&canonical, target))?;
     let converted = cast_strictly(&converted, target)?;
     let (mut leaves, mut is_exact) = (Vec::new(), true);
@@ -182,6 +190,7 @@ pub(crate) fn convert_exactly(
     if !is_exact {
         return Err(ArrowError::CastError("a value would change".into()));
     }
+    check_unique_keys(&converted, canonical_type)?;
     Ok(converted)
 }
 

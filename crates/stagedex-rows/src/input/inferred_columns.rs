@@ -1,20 +1,26 @@
-//! Applies the rules of JSON Lines to Arrow columns whose types a client inferred from untyped values.
+//! Applies the rules of JSON Lines to Arrow columns whose types a client inferred from untyped values,
+//! and matches the struct fields of the other columns by name.
 
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, ArrayRef, ListArray, NullArray, RecordBatch, StringArray, StructArray};
-use arrow_buffer::BooleanBuffer;
+use arrow_array::{Array, ArrayRef, NullArray, RecordBatch, StringArray, StructArray};
+use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, Field, Fields};
 use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::extra_casts::{list_children, replace_children};
+use super::normalizer::MissingColumns;
 use super::schema_inference::check_unique_names;
 use super::{FieldPath, Omissions, RawBatch, RawBatches};
-use crate::column_type::is_instant_type;
+use crate::column_type::{canonicalize_type, is_instant_type};
+use crate::leaves::list_child_types;
 
 /// The metadata key of such a column's field. The Python client sets it for dicts.
 const INFERRED_TYPE_KEY: &str = "stagedex:inferred";
+/// The metadata key of a column whose structs were untyped objects, such as the dicts in a data frame.
+const OBJECTS_KEY: &str = "stagedex:objects";
 
 pub(super) fn is_inferred(field: &Field) -> bool {
     field.metadata().contains_key(INFERRED_TYPE_KEY)
@@ -42,7 +48,11 @@ fn align_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
                 get_arrow_type(&column.column_type)?,
                 vec![column.name.clone()],
             );
-            array = align_array(&array, &target, &path, &mut batch.omissions);
+            let rules = AlignmentRules {
+                has_objects: true,
+                allows_omissions: true,
+            };
+            array = align_array(&array, None, &target, &path, rules, &mut batch.omissions)?;
         }
         columns.push((field.name(), array));
     }
@@ -60,56 +70,154 @@ fn align_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
     Ok(batch)
 }
 
+/// Matches the fields of structs to those of `schema` by name, in the columns that are not inferred.
+pub(super) fn align_typed_columns(
+    batches: RawBatches,
+    schema: &Schema,
+    missing_columns: MissingColumns,
+) -> RawBatches {
+    let schema = schema.clone();
+    Box::new(batches.map(move |batch| align_typed_batch(batch?, &schema, missing_columns)))
+}
+
+fn align_typed_batch(
+    mut batch: RawBatch,
+    schema: &Schema,
+    missing_columns: MissingColumns,
+) -> Result<RawBatch> {
+    let mut fields = batch.rows.schema_ref().fields().to_vec();
+    let (mut arrays, mut has_changed) = (batch.rows.columns().to_vec(), false);
+    for (field, array) in fields.iter_mut().zip(&mut arrays) {
+        if has_struct(field.data_type())
+            && let Ok((_, column)) = schema.find_column(field.name())
+            && let target = get_arrow_type(&column.column_type)?
+            && canonicalize_type(field.data_type(), &DataType::Null)
+                .ok()
+                .as_ref()
+                != Some(&target)
+        {
+            let rules = AlignmentRules {
+                has_objects: field.metadata().contains_key(OBJECTS_KEY),
+                allows_omissions: missing_columns == MissingColumns::Allow,
+            };
+            let path = vec![column.name.clone()];
+            *array = align_array(array, None, &target, &path, rules, &mut batch.omissions)?;
+            *field = Arc::new(Field::clone(field).with_data_type(array.data_type().clone()));
+            has_changed = true;
+        }
+    }
+    if has_changed {
+        let arrow_schema = Arc::new(arrow_schema::Schema::new(fields));
+        batch.rows = RecordBatch::try_new(arrow_schema, arrays).map_err(Error::invalid_input)?;
+    }
+    Ok(batch)
+}
+
+fn has_struct(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Struct(_)) || list_child_types(data_type).any(has_struct)
+}
+
+#[derive(Clone, Copy)]
+struct AlignmentRules {
+    /// Whether the values were untyped objects, which may lack any field.
+    has_objects: bool,
+    /// Whether a typed struct may lack a field, which its rows then omit.
+    allows_omissions: bool,
+}
+
 /// Returns `array` itself where it does not fit `target`, so that validation reports that.
+/// `parent_nulls` are those of the enclosing structs.
 fn align_array(
     array: &ArrayRef,
+    parent_nulls: Option<&NullBuffer>,
     target: &DataType,
     path: &FieldPath,
+    rules: AlignmentRules,
     omissions: &mut Omissions,
-) -> ArrayRef {
+) -> Result<ArrayRef> {
+    use DataType::*;
+    // A list or a map is replaced whole, so its items omit nothing.
+    let align_items = |items: &ArrayRef, target: &DataType| {
+        let rules = AlignmentRules {
+            allows_omissions: false,
+            ..rules
+        };
+        align_array(items, None, target, path, rules, &mut Omissions::new())
+    };
+    let may_lack_fields = rules.has_objects || rules.allows_omissions;
     match (array.data_type(), target) {
-        (DataType::Utf8, _) if is_instant_type(target) => {
+        (Utf8, _) if rules.has_objects && is_instant_type(target) => {
             let texts = array.as_string::<i32>().iter();
             let texts = texts.map(|text| text.filter(|text| !text.is_empty()));
-            Arc::new(StringArray::from_iter(texts))
+            Ok(Arc::new(StringArray::from_iter(texts)))
         }
-        (DataType::List(_), DataType::List(item)) => {
-            let (_, offsets, items, nulls) = array.as_list::<i32>().clone().into_parts();
-            // A list is replaced whole, so its items omit nothing.
-            let items = align_array(&items, item.data_type(), path, &mut Omissions::new());
-            let field = Field::new_list_field(items.data_type().clone(), true);
-            Arc::new(ListArray::new(field.into(), offsets, items, nulls))
+        (List(_) | LargeList(_) | FixedSizeList(..), List(item) | Map(item, _)) => {
+            let items = align_items(&list_children(array)[0], item.data_type())?;
+            replace_children(array, &[items]).map_err(Error::invalid_input)
         }
-        (DataType::Struct(source), DataType::Struct(fields))
-            if source
+        (Map(..), Map(entry, _)) => {
+            let entries = array.as_map().entries();
+            let children = entries
+                .columns()
                 .iter()
-                .all(|field| fields.find(field.name()).is_some())
+                .zip(list_child_types(entry.data_type()));
+            let children = children.map(|(child, target)| align_items(child, target));
+            replace_children(entries, &children.collect::<Result<Vec<_>>>()?)
+                .and_then(|entries| replace_children(array, &[entries]))
+                .map_err(Error::invalid_input)
+        }
+        (Struct(source), Struct(fields))
+            if (may_lack_fields || source.len() == fields.len())
+                && source
+                    .iter()
+                    .all(|field| fields.find(field.name()).is_some())
+                && check_unique_names(source).is_ok()
                 && check_unique_names(fields).is_ok() =>
         {
-            Arc::new(align_struct(array.as_struct(), fields, path, omissions))
+            align_struct(
+                array.as_struct(),
+                parent_nulls,
+                fields,
+                path,
+                rules,
+                omissions,
+            )
         }
-        _ => array.clone(),
+        _ => Ok(array.clone()),
     }
 }
 
 fn align_struct(
     array: &StructArray,
+    parent_nulls: Option<&NullBuffer>,
     target_fields: &Fields,
     path: &FieldPath,
+    rules: AlignmentRules,
     omissions: &mut Omissions,
-) -> StructArray {
+) -> Result<ArrayRef> {
+    let nulls = NullBuffer::union(parent_nulls, array.nulls());
+    let is_valid = nulls.clone().map_or_else(
+        || BooleanBuffer::new_set(array.len()),
+        NullBuffer::into_inner,
+    );
     let (mut fields, mut children) = (Vec::new(), Vec::new());
     for field in target_fields {
         let path = [path, std::slice::from_ref(field.name())].concat();
         let child = if let Some(child) = array.column_by_name(field.name()) {
-            align_array(child, field.data_type(), &path, omissions)
+            align_array(
+                child,
+                nulls.as_ref(),
+                field.data_type(),
+                &path,
+                rules,
+                omissions,
+            )?
         } else {
-            let is_valid = BooleanBuffer::collect_bool(array.len(), |row| array.is_valid(row));
-            omissions.insert(path, is_valid);
+            omissions.insert(path, is_valid.clone());
             Arc::new(NullArray::new(array.len()))
         };
         fields.push(Field::new(field.name(), child.data_type().clone(), true));
         children.push(child);
     }
-    StructArray::new(fields.into(), children, array.nulls().cloned())
+    Ok(Arc::new(StructArray::new(fields.into(), children, nulls)))
 }

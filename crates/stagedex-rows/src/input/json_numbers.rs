@@ -113,7 +113,7 @@ pub(super) fn restore_numbers(
 }
 
 /// Parses a duration as results spell it, `PT1.5S`, `-PT2S` or `P0D`, into a number of `unit`.
-fn parse_duration(text: &str, unit: TimeUnit) -> Option<BigDecimal> {
+pub(super) fn parse_duration(text: &str, unit: TimeUnit) -> Option<BigDecimal> {
     let scale = 9 - count_nanosecond_digits(unit);
     let (sign, text) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
     let seconds = match text {

@@ -10,7 +10,7 @@ use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
 use bigdecimal::{BigDecimal, Zero};
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::parse_instant;
+use stagedex_index::time_text::{has_invalid_offset, parse_instant};
 
 use super::ValueError;
 use super::conversion::keeps_digits;
@@ -183,6 +183,7 @@ pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
     match data_type {
         _ if data_type.is_temporal() && exceeds_nanoseconds(text) => false,
         _ if data_type.is_temporal() && is_nonexistent_time(text, data_type) => false,
+        _ if is_instant_type(data_type) && has_invalid_offset(text) => false,
         _ if lacks_zone(data_type) && has_offset(text) => false,
         DataType::Timestamp(unit, _) => has_precision(*unit),
         DataType::Date64 => has_precision(TimeUnit::Millisecond),

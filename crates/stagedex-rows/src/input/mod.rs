@@ -5,6 +5,7 @@ mod declared_schema;
 mod directories;
 mod embeddings;
 mod expansion;
+mod extra_casts;
 mod inferred_columns;
 mod ipc;
 mod ipc_views;
@@ -49,7 +50,7 @@ use stagedex_core::{ColumnType, Error, Result, Schema};
 pub(crate) use conversion::{convert_exactly, is_64_bit_integer};
 pub use declared_schema::{declare_schema, parse_column_type};
 pub use directories::{is_input_path, join_input_path, list_transaction_log_names};
-use inferred_columns::align_inferred_columns;
+use inferred_columns::{align_inferred_columns, align_typed_columns};
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
 pub use process_memory::{DecoderDemand, limit_decoder_memory};
@@ -348,6 +349,7 @@ impl Input {
                 }
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
             };
+            batches = align_typed_columns(batches, schema, missing_columns);
             if !self.keeps_pandas_index {
                 batches = self.remove_pandas_index(batches, schema);
             }

@@ -1,5 +1,6 @@
-//! What the metadata of pandas says about the index of an input's frame.
+//! What the metadata of pandas says about the index and the time zones of an input's frame.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use arrow_array::Array;
@@ -8,6 +9,7 @@ use arrow_array::types::Int64Type;
 use arrow_schema::{DataType, Schema};
 use regex::{Captures, Regex};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result};
 
@@ -20,6 +22,22 @@ const MAX_ROW_NUMBER: i64 = 1 << 40;
 struct PandasMetadata {
     /// For each level, the name of its column, or an object that describes a `RangeIndex`.
     index_columns: Vec<Value>,
+}
+
+#[derive(Deserialize)]
+struct PandasColumns {
+    columns: Vec<PandasColumn>,
+}
+
+#[derive(Deserialize)]
+struct PandasColumn {
+    field_name: Option<String>,
+    metadata: Option<ZoneMetadata>,
+}
+
+#[derive(Deserialize)]
+struct ZoneMetadata {
+    timezone: Option<String>,
 }
 
 /// Replaces the `NaN` and `Infinity` that Python writes for `DataFrame.attrs`, and JSON lacks, with null.
@@ -36,11 +54,21 @@ fn replace_non_finite_numbers(text: &str) -> String {
     STRING_OR_NON_FINITE.replace_all(text, replace_token).into()
 }
 
+fn parse_metadata<T: DeserializeOwned>(schema: &Schema) -> Option<T> {
+    let text = schema.metadata().get("pandas")?;
+    let parse = |text: &str| serde_json::from_str(text).ok();
+    parse(text).or_else(|| parse(&replace_non_finite_numbers(text)))
+}
+
+/// Returns the time zone of each column that has one, by the column's name.
+pub(super) fn read_time_zones(schema: &Schema) -> HashMap<String, String> {
+    let columns = parse_metadata::<PandasColumns>(schema).map_or_else(Vec::new, |it| it.columns);
+    let get_zone = |column: PandasColumn| Some((column.field_name?, column.metadata?.timezone?));
+    columns.into_iter().filter_map(get_zone).collect()
+}
+
 fn list_index_levels(schema: &Schema) -> Vec<Value> {
-    let text = schema.metadata().get("pandas");
-    let parse = |text: &str| serde_json::from_str::<PandasMetadata>(text).ok();
-    let metadata =
-        text.and_then(|text| parse(text).or_else(|| parse(&replace_non_finite_numbers(text))));
+    let metadata = parse_metadata::<PandasMetadata>(schema);
     metadata.map_or_else(Vec::new, |metadata| metadata.index_columns)
 }
 

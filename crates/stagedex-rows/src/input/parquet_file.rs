@@ -18,7 +18,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use stagedex_core::{Error, Result};
 
-use super::pandas_metadata::check_range_index;
+use super::pandas_metadata::{check_range_index, read_time_zones};
 use super::parquet_int96::Int96Survey;
 use super::parquet_pages::{
     BoundedPageReader, DECODED_VALUE_BYTES, MAX_BATCH_ROW_COUNT, PageBudget,
@@ -65,8 +65,28 @@ fn restore_time_zones(metadata: &ArrowReaderMetadata) -> Fields {
             .zip(schema.fields())
             .map(|(field, writer_field)| restore_field_zones(field, writer_field.data_type()))
             .collect(),
-        _ => fields.clone(),
+        _ => restore_pandas_zones(metadata),
     }
+}
+
+/// fastparquet stores no Arrow schema, and has the zones only in the metadata of pandas.
+fn restore_pandas_zones(metadata: &ArrowReaderMetadata) -> Fields {
+    let zones = read_time_zones(metadata.schema());
+    let mut fields = metadata.schema().fields().to_vec();
+    let parquet_schema = metadata.parquet_schema();
+    for (leaf, column) in parquet_schema.columns().iter().enumerate() {
+        if let Some(field) = fields.get_mut(parquet_schema.get_column_root_idx(leaf))
+            && let DataType::Timestamp(unit, file_zone) = field.data_type()
+            // Any other timestamp declares that it holds local times.
+            && (file_zone.is_some() || column.physical_type() == PhysicalType::INT96)
+            && let Some(zone) = zones.get(field.name())
+            && zone.parse::<Tz>().is_ok()
+        {
+            let data_type = DataType::Timestamp(*unit, Some(zone.as_str().into()));
+            *field = field.as_ref().clone().with_data_type(data_type).into();
+        }
+    }
+    fields.into()
 }
 
 fn restore_field_zones(field: &FieldRef, writer_type: &DataType) -> FieldRef {

@@ -11,6 +11,7 @@ use stagedex_core::{
     ColumnType, Error, MAX_COLUMN_COUNT, MAX_LEAF_COUNT, Result, Schema, VectorElementType,
 };
 use stagedex_index::get_arrow_type;
+use stagedex_index::time_text::has_invalid_offset;
 
 use super::RawBatches;
 use super::embeddings::{ListSample, create_vector_type, is_embedding_name};
@@ -20,7 +21,7 @@ use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
 use super::widening::has_int64_leaf;
 use crate::column_type::{canonicalize_type, get_item_type};
-use crate::leaves::{count_leaves, map_leaf_types, visit_leaves};
+use crate::leaves::{count_leaves, list_child_types, map_leaf_types, visit_leaves};
 use crate::{convert_to_json, format_column_type};
 
 /// Query results add these names to a row's columns.
@@ -249,6 +250,7 @@ pub(super) fn create_column_type(name: &str, data_type: &DataType) -> Result<Col
         .parse::<DataType>()
         .is_ok_and(|parsed| parsed == canonical)
         && ArrowSchemaConverter::new().convert(&arrow_schema).is_ok()
+        && !has_invalid_zone(&canonical)
         && convert_to_json(&new_empty_array(&canonical)).is_ok()
     {
         return Ok(ColumnType::Arrow(notation));
@@ -256,6 +258,11 @@ pub(super) fn create_column_type(name: &str, data_type: &DataType) -> Result<Col
     Err(add_name(Error::invalid_input(format!(
         "type {data_type} is not supported"
     ))))
+}
+
+fn has_invalid_zone(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(zone)) if has_invalid_offset(zone))
+        || list_child_types(data_type).any(has_invalid_zone)
 }
 
 pub(super) fn check_column_count(column_count: usize) -> Result<()> {

@@ -9,7 +9,7 @@ use arrow_schema::DataType;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive};
 use sqlparser::ast::{self, Expr, UnaryOperator};
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::resolve_local_time;
+use stagedex_index::time_text::{has_invalid_offset, resolve_local_time};
 
 use super::time_text::format_day;
 use crate::value::{Domain, Value};
@@ -170,6 +170,11 @@ fn parse_float(digits: &str, data_type: &DataType) -> Result<f64> {
 
 /// Returns nanoseconds since the Unix epoch. Text without an offset is in the column's time zone.
 fn parse_instant(text: &str, data_type: &DataType) -> Result<i128> {
+    if has_invalid_offset(text) {
+        return Err(Error::invalid_input(format!(
+            "the offset of the time '{text:.60}' has more than 59 minutes"
+        )));
+    }
     let zone = match data_type {
         DataType::Timestamp(_, Some(zone)) => zone,
         _ => "+00:00",

@@ -1,0 +1,206 @@
+"""A value of another type than its column is converted exactly, or refused."""
+
+import datetime
+import math
+from decimal import Decimal
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+import stagedex
+from stagedex._map_paths import list_map_paths
+
+NOON = datetime.datetime(2026, 1, 2, 12, tzinfo=datetime.UTC)
+SIZE_TYPE = pa.struct({"width": pa.int64(), "height": pa.int64()})
+COUNTS_TYPE = pa.map_(pa.string(), pa.int64())
+# Each item nests a type, and a value of it.
+NESTINGS = {
+    "column": (lambda data_type: data_type, lambda value: value),
+    "list": (pa.list_, lambda value: [value, None]),
+    "struct": (lambda data_type: pa.struct({"Map(": data_type}), lambda value: {"Map(": value}),
+    "map": (lambda data_type: pa.map_(pa.int8(), data_type), lambda value: [(2, value), (1, None)]),
+}
+ROW_FACTORIES = [list, lambda rows: pd.DataFrame(rows, dtype=object)]
+
+
+def read_values(table):
+    return table.search().select("value").limit(100).to_arrow()["value"].to_pylist()
+
+
+def add_values(table, values, data_type):
+    table.add(pa.table({"id": range(len(values)), "value": pa.array(values, data_type)}))
+
+
+@pytest.mark.parametrize("nesting", NESTINGS)
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [
+        (pa.binary(3), b"a\0\0"),
+        (pa.decimal256(60, 10), Decimal("1" * 50 + ".0000000001")),
+        (pa.decimal256(60, 10), Decimal("1E-10")),
+        (pa.date64(), NOON.date()),
+        (COUNTS_TYPE, []),
+        (COUNTS_TYPE, [("b", 2**60 + 1), ("", None)]),
+        (pa.map_(pa.int64(), pa.float32()), [(2**60 + 1, math.nan), (1, None), (2, 0.1)]),
+        (pa.map_(pa.float64(), pa.bool_()), [(math.inf, True), (-math.inf, None)]),
+        (pa.map_(pa.binary(2), SIZE_TYPE), [(b"ab", {"width": 2**60 + 1}), (b"cd", None)]),
+        (pa.map_(pa.timestamp("us", "Asia/Tokyo"), pa.date32()), [(NOON, NOON.date())]),
+        (pa.map_(pa.string(), pa.timestamp("ms", "Asia/Tokyo")), [("a", NOON), ("b", None)]),
+    ],
+    ids=str,
+)
+def test_result_is_written_back_unchanged(table, data_type, value, nesting):
+    nest_type, nest_value = NESTINGS[nesting]
+    add_values(table, [nest_value(value), None, nest_value(None)], nest_type(data_type))
+    query, expected = table.search().select("value"), repr(read_values(table))
+    for rows in (
+        query.to_list(),
+        query.to_pandas(),
+        query.to_polars(),
+        query.to_polars().to_dicts(),
+    ):
+        table.upsert(rows)
+        assert repr(read_values(table)) == expected
+
+
+@pytest.mark.parametrize("nesting", NESTINGS)
+@pytest.mark.parametrize(
+    ("data_type", "conversion", "invalid_values"),
+    [
+        (pa.binary(2), (bytearray(b"ab"), b"ab"), [b"", b"a", b"abc", "ab"]),
+        (
+            pa.time32("s"),
+            ("09:30:00", datetime.time(9, 30)),
+            ["", "0930", "09:30:00.5", "23:59:60", "24:00:00", "09:30:00+01:00"],
+        ),
+        (
+            pa.decimal128(4, 2),
+            ("-1.5e1", Decimal(-15)),
+            ["", "-", "1.005", "100", "1e-3", "NaN", "1,5", "1_0"],
+        ),
+        (
+            pa.duration("ms"),
+            ("-PT1.5S", datetime.timedelta(seconds=-1.5)),
+            ["", "5", "PT0.0001S", "P1M", f"PT{2**63}S"],
+        ),
+        (
+            pa.timestamp("us", "UTC"),
+            ("2026-01-02T17:59:00+05:59", NOON),
+            ["2026-01-02T12:00:00+05:99", "2026-01-02 12:00:00 -0060 "],
+        ),
+        (
+            COUNTS_TYPE,
+            ({"value": None, "key": 1}, [("value", None), ("key", 1)]),
+            [
+                [("a", 1), ("a", 2)],
+                [(None, 1)],
+                [("a", 1), (None, 2)],
+                [{"key": "a", "value": 1}, None],
+                [None],
+                [("a", 1, 2)],
+                ["ab"],
+                {"a": 1.5},
+                {1: 1},
+                [{"key": "a", "value": 1, "other": 2}],
+            ],
+        ),
+        (
+            pa.map_(pa.decimal128(4, 2), SIZE_TYPE),
+            ({"1": {"height": 2}}, [(1, {"width": None, "height": 2})]),
+            [{"1.0": None, "1.00": None}, {"1": {"depth": 1}}],
+        ),
+        (
+            pa.date64(),
+            (datetime.datetime(1969, 1, 2), datetime.date(1969, 1, 2)),
+            [datetime.datetime(1969, 1, 2, microsecond=1), NOON],
+        ),
+        (pa.map_(pa.date32(), pa.int8()), ({}, []), [{"": 1}]),
+    ],
+    ids=str,
+)
+def test_object_is_converted_or_refused(table, data_type, conversion, invalid_values, nesting):
+    nest_type, nest_value = NESTINGS[nesting]
+    value, expected = map(nest_value, conversion)
+    add_values(table, [None], nest_type(data_type))
+    for index, create_rows in enumerate(ROW_FACTORIES):
+        for _ in range(2):
+            table.add(create_rows([{"id": 1, "value": value}]), idempotency_key=str(index))
+        for invalid_value in invalid_values:
+            with pytest.raises(stagedex.InvalidInputError, match=r"column .value."):
+                table.add(create_rows([{"id": 2, "value": nest_value(invalid_value)}]))
+    assert read_values(table) == [None, expected, expected]
+
+
+@pytest.mark.parametrize("nesting", NESTINGS)
+def test_typed_struct_is_matched_by_name(table, nesting):
+    nest_type, nest_value = NESTINGS[nesting]
+    values = [None, nest_value({"width": 1, "height": 2})]
+    add_values(table, values, nest_type(SIZE_TYPE))
+    add_values(table, values, nest_type(pa.struct(SIZE_TYPE.fields[::-1])))
+    for names in (["height"], ["height", "depth"], ["height", "height"], ["height", "width", "x"]):
+        data_type = pa.struct([(name, pa.int64()) for name in names])
+        with pytest.raises(stagedex.InvalidInputError, match="the type is"):
+            add_values(table, values, nest_type(data_type))
+    assert read_values(table) == [None, None, values[1], values[1]]
+
+
+@pytest.mark.parametrize("create_rows", [pd.DataFrame, pl.DataFrame, pa.Table.from_pylist])
+def test_field_that_all_rows_lack_is_omitted(table, create_rows):
+    add_values(table, [{"size": {"width": 1, "height": 2}}] * 4, pa.struct({"size": SIZE_TYPE}))
+    values = [{"size": {"height": 4}}, {"size": {"height": None}}, {"size": None}, None]
+    rows = [{"id": key, "value": value} for key, value in enumerate(values)]
+    with pytest.raises(stagedex.InvalidInputError, match="omits"):
+        table.upsert(create_rows(rows))
+    table.upsert(create_rows([rows[3], {**rows[0], "id": 4}]))
+    table.update(create_rows(rows))
+    assert read_values(table) == [
+        {"size": {"width": 1, "height": 4}},
+        {"size": {"width": 1, "height": None}},
+        *values[2:],
+        {"size": {"width": None, "height": 4}},
+    ]
+
+
+def test_only_dicts_in_a_list_may_lack_a_field(table):
+    add_values(table, [[{"width": 1, "height": 2}]], pa.list_(SIZE_TYPE))
+    rows = [{"id": 0, "value": [{"height": 4}]}]
+    with pytest.raises(stagedex.InvalidInputError, match="the type is"):
+        table.update(pa.Table.from_pylist(rows))
+    table.update(pd.DataFrame(rows))
+    table.add(pd.DataFrame(rows))
+    assert read_values(table) == [[{"width": None, "height": 4}]] * 2
+
+
+def test_maps_of_several_batches_keep_their_rows(table):
+    add_values(table, [None], pa.map_(pa.binary(5), pa.struct({"b": COUNTS_TYPE, "a": pa.int32()})))
+    rows = [
+        {"id": key, "value": [(b"%05d" % key, {"a": key, "b": [("c", key)]})][: key % 3]}
+        for key in range(1, 20_000)
+    ]
+    table.add(pd.DataFrame(rows))
+    assert table.search().select("value").offset(1).limit(len(rows)).to_list() == rows
+
+
+def test_map_paths_have_unescaped_names():
+    map_type = 'Map("entries": non-null Struct("key": non-null Int8, "value": Int8), unsorted)'
+    column_type = rf'Struct("at": Timestamp(s, "UTC"), "\"\\n\n\u{{301}})": List({map_type}))'
+    assert list_map_paths(column_type) == [('"\\n\n\u0301)', None)]
+
+
+@pytest.mark.parametrize("offset", ["+05:99", "-0060"])
+def test_filter_refuses_an_offset_of_over_59_minutes(table, offset):
+    table.add([{"id": 1, "value": NOON}])
+    for prefix in ("", "TIMESTAMP"):
+        with pytest.raises(stagedex.InvalidInputError, match="59 minutes"):
+            table.delete(f"value > {prefix} '2020-01-01T00:00:00{offset}'")
+
+
+def test_type_with_an_offset_of_over_59_minutes_is_refused(table):
+    with pytest.raises(stagedex.InvalidInputError, match="not supported"):
+        add_values(table, [[0]], pa.list_(pa.timestamp("s", "+05:99")))
+
+
+def test_string_with_an_offset_of_over_59_minutes_is_inferred_as_text(table):
+    table.add([{"id": 1, "value": "2026-01-02T12:00:00+05:99"}])
+    assert read_values(table) == ["2026-01-02T12:00:00+05:99"]
