@@ -136,7 +136,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M21 | Long keys are outside a query node's budgets | Partly fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md) |
 | M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
-| M24 | Han text without separators exceeds a worker's memory limit | Open | [1](m24-chinese-without-separators.md) |
+| M24 | Han text without separators exceeds a worker's memory limit | Fixed | [1](m24-chinese-without-separators.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md) |
@@ -183,7 +183,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H51 | One damaged status fails a build or a write | Partly fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
-| H54 | A build refuses an n-gram row that fits its worker | Open | [1](h54-fitting-ngram-row-is-refused.md) |
+| H54 | A build refuses an n-gram row that fits its worker | Fixed | [1](h54-fitting-ngram-row-is-refused.md) |
 | H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
 | H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |

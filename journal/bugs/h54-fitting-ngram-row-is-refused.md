@@ -1,11 +1,24 @@
 # H54: a build refuses an n-gram row that fits its worker
 
-Found by an independent test by a model, as a regression of the fix for [M11](m11-rows-too-large-for-a-worker.md). Open.
+Found by an independent test by a model, as a regression of the fix for [M11](m11-rows-too-large-for-a-worker.md).
 
 **Symptom.** A worker of 256 MiB refuses a row of 10 MiB under `ngram4`, which peaks at 215 MiB on one of 280 MiB. 0.3.0 commits it within 132 MiB.
 
-**Cause.** The fitted constants of `large_rows.rs` overestimate this row.
+**Cause.** Tokenizer version 3 puts a gap after each n-gram, and the inverter kept an occurrence for each gap. The vector of tokens was also copied as it grew. The estimate of `large_rows.rs` had to cover both.
 
-**Fix.** None tried. The same constants underestimate the row that is left of M11, so lower ones would let more rows exceed the limit.
+**Fix.** All gaps share one occurrence, and the tokens of an estimated row are allocated once. An n-gram with its gap then counts as 12 bytes instead of 15, and a distinct one as 3 more than before; without those, a row of `ngram5` reached 474 MiB of 465. The finder's row commits within 175 MiB.
 
-**Test.** `test_ngram_row_that_fits_its_worker_is_indexed` is expected to fail.
+Peaks on the smallest worker that accepts each row, in MiB, from one run of a debug build:
+
+| Row | Before | After |
+| --- | --- | --- |
+| `ngram3`, 30 MiB, one repeated letter | 607 of 576 | 482 of 484 |
+| `ngram5`, 30 MiB, words of 8 letters | 638 of 592 | 572 of 587 |
+| `ngram5`, 12 MiB, words of 39 letters | 472 of 496 | 474 of 484 |
+| `ngram5`, 10 MiB, words of 39 letters | 457 of 443 | 450 of 433 |
+
+The last is what is left of M11.
+
+**Test.** `test_ngram_row_that_fits_its_worker_is_indexed`.
+
+**Cost.** One comparison for each sorted token. Not measured. A task that writes runs keeps the higher estimate, because it also encodes the gaps.

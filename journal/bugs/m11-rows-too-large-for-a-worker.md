@@ -12,6 +12,6 @@ Refusing by the existing estimates would break builds that work: that of text is
 
 **Test.** `test_text_index_of_a_row_of_30_mib_stays_within_the_limit`, `test_long_row_with_few_terms_is_indexed_on_a_small_worker`, `test_import_of_many_row_groups_stays_within_the_limit`, `test_purge_of_rows_of_30_mib_stays_within_the_limit`.
 
-**Cost.** Builds that exceeded the limit now fail, after three lease timeouts. These are estimates, so a task within about a tenth of the limit may be judged either way; [H54](h54-fitting-ngram-row-is-refused.md) is a larger error.
+**Cost.** Builds that exceeded the limit now fail, after three lease timeouts. These are estimates, so a task within about a tenth of the limit may be judged either way; [M24](m24-chinese-without-separators.md) records a larger error.
 
-**Left.** With a limit of 600 MiB, that `ngram5` row is accepted and reaches 634 to 644 MiB, although it takes 570 with a limit of 640. The cause was not found. A higher cost for each term would refuse it, but by the estimate also rows that fit with a fifth to spare. `test_text_row_that_almost_fits_its_worker_stays_within_the_limit` is expected to fail.
+**Left.** With a limit of 433 MiB, a row of 10 MiB under `ngram5` is accepted and reaches 450 MiB. Probably its vocabulary's table has just doubled, while the estimate is linear. A higher cost for each term would refuse it, but also more rows that fit. `test_text_row_whose_vocabulary_has_just_doubled_stays_within_the_limit` is expected to fail. The earlier case, 634 to 644 MiB of 600 in `test_text_row_that_almost_fits_its_worker_stays_within_the_limit`, passes since the fix of [H54](h54-fitting-ngram-row-is-refused.md).

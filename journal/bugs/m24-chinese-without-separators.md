@@ -1,11 +1,13 @@
 # M24: Han text without separators exceeds a worker's memory limit
 
-Found by an independent test by a model. Open.
+Found by an independent test by a model.
 
 **Symptom.** Under `chinese`, a row of 10 MiB of Han characters without a separator takes a worker of 256 MiB to 395 MiB before the build is refused. 0.3.0 reaches 354 MiB. With spaces, the peak is 124 MiB.
 
-**Probable cause.** `estimate_row_memory` tokenizes the row, and the tokenizer holds jieba's state and all token ranges of a run.
+**Cause.** The tokenizer listed all tokens of a run before it emitted one, in every script without spaces. Under `default`, 20 MiB of Han took 340 MiB. Also, as in [M19](m19-memory-of-ngram-rows.md), the worst case of 16 bytes for each byte of text is too low for `chinese`, so a row of 8 MiB was never estimated, and took 322 MiB even with spaces.
 
-**Fix.** None tried. Splitting the run could change the tokens. A check by the longest run, before tokenizing, needs its own fitted estimate.
+**Fix.** A row's run is tokenized in windows of 1,024 clusters, each with the 12 that follow it, which gives the same tokens. A long row that is not ASCII has the worst case of n-grams. The three rows now peak at 118 (refused), 161 (committed) and 111 MiB (refused). `chinese` of versions 1 and 2 keeps whole runs, on which jieba's words depend, until its index is rebuilt.
 
-**Test.** `test_chinese_row_without_separators_stays_within_the_limit` is expected to fail.
+**Tests.** `test_chinese_row_without_separators_stays_within_the_limit`, `windows_have_the_tokens_of_the_whole_run`.
+
+**Cost.** A task reserves more memory for a long row that is not ASCII, and tokenizes more such rows twice. The estimate is high for millions of distinct terms: a worker of 256 MiB now refuses 5 MiB of random Han characters with spaces, which it committed within 210 MiB. By the estimate, they need a limit of 285 MiB.

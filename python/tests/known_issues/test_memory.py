@@ -478,7 +478,6 @@ def create_table_with_long_row(testbed):
     return testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
 
 
-@mark_known_issue("M11: the memory of a very long text row is only estimated")
 def test_text_row_that_almost_fits_its_worker_stays_within_the_limit(testbed):
     testbed.start_coordinator()
     worker = testbed.start_worker(memory_limit_mib=600)
@@ -493,20 +492,36 @@ def test_text_index_of_a_row_of_30_mib_stays_within_the_limit(testbed, small_wor
     assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
 
 
-@mark_known_issue("M24: `chinese` segments a long run before its memory is checked")
-def test_chinese_row_without_separators_stays_within_the_limit(testbed, small_worker):
-    code_points = np.random.default_rng(0).integers(0x4E00, 0x4E00 + 3000, (10 << 20) // 3, "<u4")
+@pytest.mark.parametrize(
+    ("tokenizer", "text_mib"), [("chinese", 10), ("chinese", 8), ("default", 20)]
+)
+def test_chinese_row_without_separators_stays_within_the_limit(
+    testbed, small_worker, tokenizer, text_mib
+):
+    character_count = (text_mib << 20) // 3
+    code_points = np.random.default_rng(0).integers(0x4E00, 0x4E00 + 3000, character_count, "<u4")
     body = code_points.tobytes().decode("utf-32-le")
     table = testbed.coordinator.create_table([{"id": 1, "body": body}])
-    job = table.create_index(TextIndex("body", tokenizer="chinese"))
+    job = table.create_index(TextIndex("body", tokenizer=tokenizer))
     assert_job_ends_within_memory_limit(job, small_worker, may_fail=True)
 
 
-@mark_known_issue("H54: the memory estimate refuses an n-gram row that fits")
-def test_ngram_row_that_fits_its_worker_is_indexed(testbed, small_worker):
+def create_table_with_long_words(testbed):
     letters = np.random.default_rng(0).integers(97, 123, 10 << 20, np.uint8)
     letters[::40] = ord(" ")
-    table = testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
+    return testbed.coordinator.create_table([{"id": 1, "body": letters.tobytes().decode()}])
+
+
+@mark_known_issue("M11: the memory of a very long text row is only estimated")
+def test_text_row_whose_vocabulary_has_just_doubled_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    worker = testbed.start_worker(memory_limit_mib=435)
+    job = create_table_with_long_words(testbed).create_index(TextIndex("body", tokenizer="ngram5"))
+    assert_job_ends_within_memory_limit(job, worker, may_fail=True)
+
+
+def test_ngram_row_that_fits_its_worker_is_indexed(testbed, small_worker):
+    table = create_table_with_long_words(testbed)
     job = table.create_index(TextIndex("body", tokenizer="ngram4"))
     assert_job_ends_within_memory_limit(job, small_worker)
 

@@ -169,9 +169,9 @@ impl Inverter<'_> {
         layout: OccurrenceLayout,
     ) -> Result<PartWriter> {
         let sorted_terms = sort_terms(&stream.terms);
-        // The gaps, whose term id is 0, come first.
+        // The gaps, whose term id is 0, all overwrite the first occurrence.
         let mut ends = Vec::with_capacity(cursors.len());
-        let mut end = std::mem::take(&mut cursors[0]);
+        let mut end = std::mem::take(&mut cursors[0]).min(1);
         ends.push(end);
         for term in &sorted_terms {
             end += std::mem::replace(&mut cursors[term.term_id as usize], end);
@@ -179,13 +179,14 @@ impl Inverter<'_> {
         }
         let occurrences: Vec<T> = run_kernel(
             #[inline(always)]
-            || self.sort_tokens(&stream, cursors, rows, layout),
+            || self.sort_tokens(&stream, cursors, end as usize, rows, layout),
         )?;
         let TokenStream { terms, tokens, .. } = stream;
+        let token_count = tokens.len();
         drop(tokens);
-        let record_bytes = occurrences.len() * 3 / 2 + terms.bytes.len() + sorted_terms.len() * 10;
+        let record_bytes = token_count * 3 / 2 + terms.bytes.len() + sorted_terms.len() * 10;
         let position_bytes =
-            occurrences.len() * layout.position_bits.min(12) as usize / 8 + sorted_terms.len();
+            token_count * layout.position_bits.min(12) as usize / 8 + sorted_terms.len();
         let mut writer = PartWriter::new(rows.len() as u32, record_bytes, position_bytes);
         let mut splitter = OccurrenceSplitter::new(layout, self.has_positions);
         let mut next_report = 0;
@@ -221,10 +222,11 @@ impl Inverter<'_> {
         &self,
         stream: &TokenStream,
         mut cursors: Vec<u32>,
+        occurrence_count: usize,
         rows: &[u32],
         layout: OccurrenceLayout,
     ) -> Result<Vec<T>> {
-        let mut occurrences = allocate_zeroed::<T>(stream.tokens.len());
+        let mut occurrences = allocate_zeroed::<T>(occurrence_count);
         let position_mask = create_mask(layout.position_bits);
         let mut batch = TokenBatch::new(&stream.tokens);
         let mut batch_count = 0usize;

@@ -14,28 +14,55 @@ const BITS_PER_TEXT_BYTE: usize = 2;
 /// measurements; see `journal/bugs/m11-rows-too-large-for-a-worker.md`.
 const TOKEN_BYTES: usize = 15;
 const TERM_BYTES: usize = 24;
+/// The peak memory of an n-gram, and of each gap before it, whose occurrence is not kept.
+const NGRAM_BYTES: usize = 8;
+const GAP_BYTES: usize = 4;
+/// Replaces [`TERM_BYTES`], whose fit left part of a term's memory to [`TOKEN_BYTES`].
+const NGRAM_TERM_BYTES: usize = 27;
 
-/// Returns the peak memory of a buffer with only `rows` of `batch`, which have `text_bytes`.
+#[derive(Default)]
+pub struct RowEstimate {
+    pub memory_bytes: usize,
+    /// An upper bound on the length of the token stream, with its gaps.
+    pub token_count: usize,
+}
+
+/// Returns the peak memory of a buffer with only `rows` of `batch`, which have `text_bytes`. The buffer
+/// must have room for their tokens from the start, because a vector that grows is copied.
 pub fn estimate_row_memory(
     batch: &RowBatch,
     rows: Range<usize>,
     text_bytes: usize,
+    writes_runs: bool,
     tokenizer: &mut Tokenizer,
-) -> usize {
+) -> RowEstimate {
     let mut bitmap = vec![0u8; text_bytes * BITS_PER_TEXT_BYTE / 8 + 1];
-    let mut memory_bytes = 0;
+    let mut estimate = RowEstimate::default();
+    // A run also holds an encoded copy of the n-grams and their gaps.
+    let inverts_ngrams = tokenizer.emits_ngrams() && !writes_runs;
     for column in TextColumn::list_columns(batch) {
         for text in rows.clone().flat_map(|row| column.iterate_strings(row)) {
-            tokenizer.visit_tokens(text, TextRole::Document, &mut |token| {
+            let mut next_position = 0;
+            let position_count = tokenizer.visit_tokens(text, TextRole::Document, &mut |token| {
                 let hash = XxHash3_64::oneshot(token.term.as_bytes()) as usize;
                 let (index, bit) = (hash / 8 % bitmap.len(), 1 << (hash % 8));
-                memory_bytes += TOKEN_BYTES;
+                let gap_count = token.position.saturating_sub(next_position) as usize;
+                next_position = token.position + 1;
+                estimate.token_count += gap_count + 1;
+                let (token_bytes, term_bytes) = if inverts_ngrams && gap_count > 0 {
+                    (NGRAM_BYTES + gap_count * GAP_BYTES, NGRAM_TERM_BYTES)
+                } else {
+                    (TOKEN_BYTES, TERM_BYTES)
+                };
+                estimate.memory_bytes += token_bytes;
                 if bitmap[index] & bit == 0 {
                     bitmap[index] |= bit;
-                    memory_bytes += TERM_BYTES + 2 * (token.term.len() + 1);
+                    estimate.memory_bytes += term_bytes + 2 * (token.term.len() + 1);
                 }
             });
+            // The last gaps, and the end of a list's element.
+            estimate.token_count += position_count.saturating_sub(next_position) as usize + 1;
         }
     }
-    memory_bytes
+    estimate
 }

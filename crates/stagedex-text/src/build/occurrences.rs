@@ -114,7 +114,7 @@ impl<T: Occurrence> TokenBatch<T> {
         position
     }
 
-    /// Moves each occurrence to the cursor of its term id in `sorted`.
+    /// Moves each occurrence to the cursor of its term id in `sorted`. That of the gaps stays.
     #[inline(never)]
     pub fn scatter_tokens(&mut self, cursors: &mut [u32], sorted: &mut [T]) {
         let tokens = &self.tokens[..std::mem::take(&mut self.length)];
@@ -126,7 +126,7 @@ impl<T: Occurrence> TokenBatch<T> {
             }
             let cursor = &mut cursors[token as usize >> 1];
             sorted[*cursor as usize] = occurrence;
-            *cursor += 1;
+            *cursor += u32::from(token > ELEMENT_END_TOKEN);
         }
     }
 }

@@ -150,26 +150,38 @@ impl<'a> TaskRunner<'a> {
         let columns = std::iter::once(&task.schema.key).chain(text_columns);
         let columns: Vec<&str> = columns.map(String::as_str).collect();
         let mut tokenizer = self.definition.tokenizer.clone();
-        let max_memory_per_byte = if tokenizer.emits_ngrams() {
-            MAX_MEMORY_PER_NGRAM_TEXT_BYTE
-        } else {
-            MAX_MEMORY_PER_TEXT_BYTE
-        };
         let rows = self.context.rows();
         rows.scan_rows(&task.slices, &columns, &mut |batch| {
             let mut start = 0;
             while start < batch.addresses.len() {
                 let (end, text_bytes) = find_step_end(&batch, start);
+                // Scripts without spaces have n-grams with any tokenizer. Only a step's last row is long.
+                let max_memory_per_byte = if tokenizer.emits_ngrams()
+                    || text_bytes > 2 * STEP_BYTES && !is_ascii_row(&batch, end - 1)
+                {
+                    MAX_MEMORY_PER_NGRAM_TEXT_BYTE
+                } else {
+                    MAX_MEMORY_PER_TEXT_BYTE
+                };
                 let max_bytes = text_bytes * max_memory_per_byte;
+                let mut token_count = 0;
                 // Most text needs far less than the worst case.
                 if self.context.check_memory(max_bytes as u64).is_err() {
                     self.flush_buffer()?;
-                    let bytes = estimate_row_memory(&batch, start..end, text_bytes, &mut tokenizer);
-                    let result = self.context.check_memory(bytes as u64);
+                    let estimate = estimate_row_memory(
+                        &batch,
+                        start..end,
+                        text_bytes,
+                        self.writes_runs,
+                        &mut tokenizer,
+                    );
+                    token_count = estimate.token_count;
+                    let result = self.context.check_memory(estimate.memory_bytes as u64);
                     let subject = || format!("a row has {text_bytes} bytes of text");
                     result.map_err(|error| error.with_context(subject()))?;
                 }
                 let buffer = self.reserve_buffer(max_bytes)?;
+                buffer.stream.stream.tokens.reserve_exact(token_count);
                 buffer.push_rows(&batch, start..end, &mut tokenizer)?;
                 start = end;
             }
@@ -255,6 +267,13 @@ impl<'a> TaskRunner<'a> {
         }
         Ok(())
     }
+}
+
+fn is_ascii_row(batch: &RowBatch, row: usize) -> bool {
+    let columns = TextColumn::list_columns(batch);
+    columns
+        .iter()
+        .all(|column| column.iterate_strings(row).all(str::is_ascii))
 }
 
 /// Returns the end of the rows of `batch`, from `start`, that make one step, and their size.

@@ -27,7 +27,7 @@ use self::token::TokenSink;
 pub use self::token::{
     ELEMENT_GAP, MAX_TERM_BYTES, NGRAM_DISTANCE, SKIP_TERMS, TextRole, TextToken, find_skip_term,
 };
-use self::unspaced::Clusters;
+use self::unspaced::{Clusters, split_window};
 use self::word_filters::{LanguageFilters, fold_to_ascii};
 
 /// Ends the term of a stop word, which therefore equals no stem.
@@ -203,7 +203,29 @@ impl Tokenizer {
         sink.position += 1;
     }
 
-    fn emit_unspaced_run(&self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
+    /// The lists of a run's tokens take many times its size, so a document's are made by window.
+    fn emit_unspaced_run(&self, class: RunClass, mut run: &str, sink: &mut TokenSink<'_>) {
+        // Jieba's words depend on the whole run.
+        let uses_jieba = !self.rules.has_version_3_rules
+            && matches!((class, &self.base), (RunClass::Han, BaseTokenizer::Chinese));
+        while sink.role == TextRole::Document
+            && !uses_jieba
+            && let Some((window, end)) = split_window(run)
+        {
+            self.emit_unspaced_window(class, window, end, sink);
+            run = &run[end..];
+        }
+        self.emit_unspaced_window(class, run, run.len(), sink);
+    }
+
+    /// Emits the tokens of `run` that start before its byte offset `end`.
+    fn emit_unspaced_window(
+        &self,
+        class: RunClass,
+        run: &str,
+        end: usize,
+        sink: &mut TokenSink<'_>,
+    ) {
         let is_version_1 = self.rules.is_version_1;
         let (has_version_3_rules, role) = (self.rules.has_version_3_rules, sink.role);
         let joins_marks = match class {
@@ -230,10 +252,11 @@ impl Tokenizer {
         };
         let has_gaps = is_version_1 && matches!(self.base, BaseTokenizer::Ngram { .. });
         let stride = 1 + usize::from(has_gaps);
-        for range in ranges {
+        let cluster_count = clusters.count_clusters_before(end);
+        for range in ranges.into_iter().filter(|range| range.0 < cluster_count) {
             sink.emit_term(clusters.get_text(range), range.0 * stride);
         }
-        sink.position += (clusters.cluster_count() * stride) as u32;
+        sink.position += (cluster_count * stride) as u32;
     }
 }
 
@@ -358,6 +381,54 @@ impl WordRules {
             let alternative = self.fold_word(&stem);
             if alternative != term {
                 sink.emit_alternative(&alternative);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use icu_properties::props::Script;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn windows_have_the_tokens_of_the_whole_run() {
+        let cases = [
+            (RunClass::Han, "中华人民共和国 北京大学 猫 的 \u{301}"),
+            (RunClass::Hangul, "서울 대학교 에 \u{302E}"),
+            (
+                RunClass::Dictionary(Script::Thai),
+                "ข้าวผัด มหาวิทยาลัย ที่ ก \u{E49}",
+            ),
+            (RunClass::Syllables, "タワー へ \u{309A}"),
+        ];
+        let random = &mut StdRng::seed_from_u64(1);
+        for (class, words) in cases {
+            let run = String::from_iter((0..10_000).flat_map(|_| words.split(' ').choose(random)));
+            for (name, version) in [
+                ("chinese", 3),
+                ("chinese", 2),
+                ("default", 3),
+                ("ngram2", 1),
+            ] {
+                let tokenizer = Tokenizer::new(Some(name), version).unwrap();
+                let [actual, expected] = [true, false].map(|uses_windows| {
+                    let mut tokens = Vec::new();
+                    let sink = &mut TokenSink {
+                        role: TextRole::Document,
+                        position: 0,
+                        visit: &mut |token| tokens.push((token.term.to_owned(), token.position)),
+                    };
+                    if uses_windows {
+                        tokenizer.emit_unspaced_run(class, &run, sink);
+                    } else {
+                        tokenizer.emit_unspaced_window(class, &run, run.len(), sink);
+                    }
+                    (sink.position, tokens)
+                });
+                assert!(actual == expected, "{name}, version {version}: {words}");
             }
         }
     }

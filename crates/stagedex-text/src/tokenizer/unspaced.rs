@@ -19,12 +19,29 @@ const MAX_WORD_CLUSTER_COUNT: usize = 12;
 /// A `chinese` document has every substring of up to this many characters, as most names have.
 const MAX_SUBSTRING_LENGTH: usize = 3;
 
+/// The number of clusters of a document whose tokens are listed at once.
+const WINDOW_CLUSTER_COUNT: usize = 1024;
+
 static JIEBA: LazyLock<Jieba> = LazyLock::new(Jieba::new);
 static DICTIONARIES: LazyLock<WordSegmenterBorrowed<'static>> =
     LazyLock::new(|| WordSegmenter::new_dictionary(Default::default()));
 
 /// The index of a token's first cluster, and of the cluster after its last.
 pub type ClusterRange = (usize, usize);
+
+/// Returns a prefix of `run` that contains every token that starts in its first window, and the byte
+/// offset of the second window. Returns `None` if `run` is one window.
+pub fn split_window(run: &str) -> Option<(&str, usize)> {
+    if run.len() <= WINDOW_CLUSTER_COUNT {
+        return None;
+    }
+    let mut starts = run
+        .char_indices()
+        .filter(|&(_, character)| !is_mark(character));
+    let (end, _) = starts.nth(WINDOW_CLUSTER_COUNT)?;
+    let (prefix_end, _) = starts.nth(MAX_WORD_CLUSTER_COUNT)?;
+    Some((&run[..prefix_end], end))
+}
 
 pub struct Clusters<'a> {
     run: &'a str,
@@ -47,6 +64,10 @@ impl<'a> Clusters<'a> {
 
     pub fn cluster_count(&self) -> usize {
         self.offsets.len() - 1
+    }
+
+    pub fn count_clusters_before(&self, byte_offset: usize) -> usize {
+        self.offsets.partition_point(|&offset| offset < byte_offset)
     }
 
     pub fn get_text(&self, (start, end): ClusterRange) -> &'a str {
