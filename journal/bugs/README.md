@@ -176,7 +176,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H42 | A table that was created again after a lost head refuses writes; an upgrade step repairs it | Intended | [1](h42-table-created-after-a-lost-head.md) |
 | H45 | A vector column displaces a returned column from the cache | Fixed | [1](h45-vectors-displace-a-column.md) |
 | H46 | Filtered `dot` queries fail during a store outage | Partly fixed | [1](h46-small-products-in-an-outage.md) |
-| H47 | Text queries of an old version of format 1 are slow | Open | [1](h47-old-versions-of-format-1.md) |
+| H47 | Text queries of an old version of format 1 are slow | Fixed | [1](h47-old-versions-of-format-1.md) |
 | H48 | A read of a data file with a wrong layout never returns | Fixed | [1](h48-layout-marks-vectors-as-generic.md) |
 | H49 | A former leader's delayed log record replaces a lost one, and a build mixes task outputs | Fixed | [1](h49-delayed-record-replaces-a-lost-fence.md) |
 | H50 | One damaged ETag disables a table on a node, or stalls its writes | Fixed | [1](h50-damaged-etag.md) |
