@@ -70,6 +70,10 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L66 | Parquet with a coerced unit loses its time zone | Fixed | [1](l66-parquet-with-a-coerced-unit.md) |
 | L67 | Local times follow outdated rules of their zone | Fixed | [1](l67-outdated-zone-rules.md) |
 | L68 | Parquet of fastparquet loses its time zone | Fixed | [1](l68-time-zone-of-fastparquet.md) |
+| L69 | Strings are shifted with pyarrow before 21 | Fixed | [1](l69-shifted-strings-of-old-pyarrow.md) |
+| L70 | A JSON duration is read in another unit | Fixed | [1](l70-json-number-for-a-duration.md) |
+| L71 | A DuckDB relation changes values of four types | Fixed | [1](l71-duckdb-export.md) |
+| L72 | An update stores row numbers of float32 or of a category | Fixed | [1](l72-float-index-in-an-update.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -113,6 +117,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A43 | Low recall near families that are appended, or a minority | Partly fixed | [1](a43-minority-families.md) |
 | A44 | One attached symbol changes an n-gram ranking | Fixed | [1](a44-symbol-changes-ngram-ranking.md) |
 | A46 | A 200 that is damaged into 304 makes a `strong` query stale | Fixed | [1](a46-damaged-304.md) |
+| A47 | A `DATE` literal keeps its time of day | Fixed | [1](a47-date-literal-with-a-time.md) |
+| A48 | `to_polars` wraps huge numbers of seconds | Fixed | [1](a48-seconds-in-polars.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -225,6 +231,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P37 | An offset of over 59 minutes is accepted | Fixed | [1](p37-offset-of-over-59-minutes.md) |
 | P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
 | P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
+| P40 | An import widens a column that has a text index | Open | [1](p40-import-into-text-indexed-dates.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

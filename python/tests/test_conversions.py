@@ -2,8 +2,11 @@
 
 import datetime
 import math
+import subprocess
+import sys
 from decimal import Decimal
 
+import duckdb
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -204,3 +207,52 @@ def test_type_with_an_offset_of_over_59_minutes_is_refused(table):
 def test_string_with_an_offset_of_over_59_minutes_is_inferred_as_text(table):
     table.add([{"id": 1, "value": "2026-01-02T12:00:00+05:99"}])
     assert read_values(table) == ["2026-01-02T12:00:00+05:99"]
+
+
+@pytest.mark.parametrize("time", [NOON.replace(tzinfo=None), NOON.replace(hour=0)])
+def test_date_literal_with_a_time_or_a_zone_is_refused(table, time):
+    add_values(table, [NOON], pa.timestamp("s", "Asia/Tokyo"))
+    with pytest.raises(stagedex.InvalidInputError, match="time of day or a zone"):
+        table.delete("value < DATE ?", time)
+    assert table.delete("value < TIMESTAMP ?", time)["row_count"] == 0
+    assert table.delete("value > DATE ?", datetime.datetime(2026, 1, 2))["row_count"] == 1
+
+
+@pytest.mark.parametrize("template", ["{}", "MAP([1], [struct_pack(a := [array_value({})])])"])
+def test_duckdb_type_that_its_export_changes_is_refused(table, template):
+    with duckdb.connect() as connection:
+
+        def add_value(value):
+            table.add(connection.sql(f"SELECT 1 AS id, {template.format(value)} AS value"))
+
+        for value in ("1::UHUGEINT", "'12:00:00+05'::TIMETZ", "'101'::BIT", "'1'::BIGNUM"):
+            with pytest.raises(stagedex.InvalidInputError, match="DuckDB exports"):
+                add_value(value)
+        add_value("1::HUGEINT")
+        connection.sql("SET arrow_lossless_conversion = true")
+        with pytest.raises(stagedex.InvalidInputError, match="DuckDB exports"):
+            add_value("1::HUGEINT")
+
+
+@pytest.mark.parametrize("nesting", NESTINGS)
+@pytest.mark.parametrize("data_type", [pa.duration("s"), pa.timestamp("s", "+05:30")], ids=str)
+def test_polars_result_does_not_wrap_seconds(table, data_type, nesting):
+    nest_type, nest_value = NESTINGS[nesting]
+    add_values(table, [nest_value(2**63 - 1)], nest_type(data_type))
+    with pytest.raises(ValueError, match="out of bounds"):
+        table.search().select("value").to_polars()
+
+
+def test_split_batch_keeps_strings_whose_first_offset_is_not_zero(table):
+    texts = pa.array([str(key) * 2**20 for key in range(10)])
+    _, offsets, data = texts.buffers()
+    shifted = pa.Array.from_buffers(pa.string(), 9, [None, offsets.slice(4), data])
+    table.add(pa.table({"id": range(9), "value": shifted}))
+    assert pa.array(read_values(table)).equals(texts[1:])
+
+
+def test_pyarrow_that_shifts_such_strings_is_refused():
+    program = "import pyarrow; pyarrow.__version__ = '20.0.0'; import stagedex"
+    command = [sys.executable, "-B", "-c", program]
+    result = subprocess.run(command, capture_output=True, check=False, timeout=120)
+    assert b"needs pyarrow>=21" in result.stderr

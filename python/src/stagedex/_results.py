@@ -202,4 +202,9 @@ def _choose_polars_field(field: pa.Field) -> pa.Field:
         data_type = pa.decimal128(data_type.precision, data_type.scale) if is_narrow else pa.utf8()
     elif getattr(data_type, "tz", None) and not _POLARS_ZONE_PATTERN.fullmatch(data_type.tz):
         data_type = pa.timestamp(data_type.unit, "UTC")
+    # polars has no seconds, and its own cast to milliseconds wraps on overflow.
+    if data_type == pa.duration("s"):
+        data_type = pa.duration("ms")
+    elif pa.types.is_timestamp(data_type) and data_type.unit == "s":
+        data_type = pa.timestamp("ms", data_type.tz)
     return field.with_type(data_type)

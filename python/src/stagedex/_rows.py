@@ -30,6 +30,13 @@ _OMITTED_FIELD_METADATA_KEY = "stagedex:omits_field"
 # A slice of a view array is serialized with the buffers of the whole array.
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 _PANDAS_INDEX_NAME = "__index_level_0__"
+# DuckDB exports the values of these types as other numbers, without their offsets, or as its bytes.
+_LOSSY_DUCKDB_TYPES = {"bignum", "bit", "time with time zone", "uhugeint", "varint"}
+# Earlier IPC writers shift the strings of a slice whose first value offset is not 0.
+_MIN_PYARROW_VERSION = 21
+
+if int(pa.__version__.partition(".")[0]) < _MIN_PYARROW_VERSION:
+    raise ImportError(f"stagedex needs pyarrow>={_MIN_PYARROW_VERSION}, not {pa.__version__}")
 
 
 class ArrowStream(Protocol):
@@ -58,6 +65,8 @@ def read_batches(
     schema = pa.schema(
         field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type)) for field in reader.schema
     ).with_metadata(reader.schema.metadata or {})
+    for field in schema:
+        _check_opaque_type(field.name, field.type)
     is_empty = True
     for batch in reader:
         _check_batch_schema(batch.schema, reader.schema)
@@ -172,9 +181,37 @@ def _convert_to_arrow(
             return _convert_polars(rows, get_columns)
     except (pa.ArrowException, OverflowError, ValueError) as error:
         raise InvalidInputError("; ".join(map(str, error.args))) from error
+    if _is_instance(rows, "duckdb", "DuckDBPyRelation"):
+        for name, data_type in zip(rows.columns, rows.types, strict=True):
+            _check_duckdb_type(name, data_type)
     if hasattr(rows, "__arrow_c_stream__") and not _has_objects(rows):
         return rows
     return _convert_dicts(list(rows), get_columns, is_repeatable)
+
+
+def _create_duckdb_error(column_name: str, type_name: object) -> InvalidInputError:
+    return InvalidInputError(
+        f"column {column_name!r}: DuckDB exports values of type {type_name} as other values; "
+        "cast them to another type, such as VARCHAR"
+    )
+
+
+def _check_duckdb_type(column_name: str, data_type: Any) -> None:
+    if data_type.id in _LOSSY_DUCKDB_TYPES:
+        raise _create_duckdb_error(column_name, data_type)
+    if data_type.id in ("array", "list", "map", "struct"):
+        for _, child in data_type.children:
+            # One child of an array is its size.
+            if not isinstance(child, int):
+                _check_duckdb_type(column_name, child)
+
+
+def _check_opaque_type(column_name: str, data_type: pa.DataType) -> None:
+    """Refuse DuckDB's internal bytes, which `arrow_lossless_conversion` gives for a `HUGEINT`."""
+    if isinstance(data_type, pa.OpaqueType) and data_type.vendor_name == "DuckDB":
+        raise _create_duckdb_error(column_name, data_type.type_name)
+    for index in range(data_type.num_fields):
+        _check_opaque_type(column_name, data_type.field(index).type)
 
 
 def _has_objects(values: Any) -> bool:

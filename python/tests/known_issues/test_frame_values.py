@@ -9,7 +9,9 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import stagedex
 
+from . import mark_known_issue
 from .harness import IMPORT_PREFIX, TABLE, encode_parquet
 
 
@@ -119,3 +121,13 @@ def test_parquet_without_an_arrow_schema_keeps_the_zone_of_pandas(testbed, node,
     for table in (appended, imported):
         table.delete("created < '2024-01-02'")
         assert table.search().select(rows.column_names).to_list() == rows.to_pylist()[1:]
+
+
+@mark_known_issue("P40: an import widens a column that has a text index", strict=True)
+def test_import_keeps_a_text_indexed_column_of_dates(testbed, node):
+    table = node.connect().create_table(TABLE)
+    table.add([{"id": 1, "note": "2024-01-01"}])
+    table.create_index(stagedex.TextIndex("note")).wait()
+    rows = pa.table({"id": [2], "note": ["2024-01-02T10:00:00"]})
+    testbed.write_object("incoming/a.parquet", encode_parquet(rows))
+    assert not node.wait_for_build(table.import_parquet(IMPORT_PREFIX)).get("error")

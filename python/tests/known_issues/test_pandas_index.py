@@ -79,7 +79,16 @@ def test_upsert_refuses_row_numbers_in_a_level_of_a_result(table):
         table.upsert(frame.set_index("id", append=True))
 
 
-@pytest.mark.parametrize("row_numbers", [[1.0, 0.0, float("nan")], [None] * 3])
+@pytest.mark.parametrize(
+    "row_numbers",
+    [
+        [1.0, 0.0, float("nan")],
+        [None] * 3,
+        pd.Index([2, 0, 1], dtype="float32"),
+        pd.CategoricalIndex([2.0, 0.0, 1.0]),
+        pd.CategoricalIndex([None] * 3),
+    ],
+)
 def test_update_ignores_the_row_numbers_of_an_outer_join(table, row_numbers):
     table.add(pd.DataFrame({"id": [1, 2, 3], "price": 0}, index=[100, 50, 70]))
     table.update(pd.DataFrame({"id": [1, 2, 3], "price": 5}, index=row_numbers))

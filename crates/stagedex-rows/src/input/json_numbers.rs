@@ -22,14 +22,14 @@ pub(super) const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 pub(super) type RawEntries<'a> = BTreeMap<String, &'a RawValue>;
 
 /// Whether `value` has a number whose rounding would matter in a column of `data_type`, or a
-/// duration whose number of seconds is in a string.
+/// duration.
 pub(super) fn needs_text(value: &Value, data_type: &DataType) -> bool {
     match (value, data_type) {
         (Value::Number(number), DataType::Float32 | DataType::Float64) => is_large(number),
         // `check_value` refuses every number for a date or a timestamp.
         (Value::Number(_), _) if is_instant_type(data_type) => false,
+        (Value::Number(_) | Value::String(_), DataType::Duration(_)) => true,
         (Value::Number(number), _) => number.is_f64() && is_exact_type(data_type),
-        (Value::String(text), DataType::Duration(_)) => text.contains('P'),
         (Value::Array(items), DataType::List(item)) => items
             .iter()
             .any(|value| needs_text(value, item.data_type())),
@@ -101,6 +101,10 @@ pub(super) fn restore_numbers(
                         data_type.to_string().to_lowercase()
                     ),
                 ),
+                DataType::Duration(_) => (
+                    convert_exactly(text, data_type),
+                    format!(r#"a value of type {data_type}, in a string such as "PT90S""#),
+                ),
                 _ => (
                     convert_exactly(text, data_type),
                     format!("a value of type {data_type}"),
@@ -133,9 +137,8 @@ fn convert_exactly(text: &str, data_type: &DataType) -> Option<Value> {
         return Some(parse_decimal(text, scale)?.to_plain_string().into());
     }
     let number = match data_type {
-        DataType::Duration(unit) if text.starts_with('"') => {
-            parse_duration(text.trim_matches('"'), *unit)
-        }
+        // A number is refused, because its unit is unknown.
+        DataType::Duration(unit) => parse_duration(text.trim_matches('"'), *unit),
         _ => parse_decimal(text, 0),
     };
     Number::from_i128(number?.to_i128()?).map(Value::Number)

@@ -95,11 +95,14 @@ pub(super) fn list_ignored_levels(
     };
     let is_integer = |name: &str| {
         let field = schema.field_with_name(name);
-        field.is_ok_and(|field| match field.data_type() {
-            DataType::Dictionary(_, value_type) => value_type.is_integer(),
+        field.is_ok_and(|field| {
+            let data_type = match field.data_type() {
+                DataType::Dictionary(_, value_type) => value_type,
+                data_type => data_type,
+            };
             // A join makes row numbers floats or nulls if some are missing.
-            DataType::Float64 | DataType::Null => is_stored_as_integer(name),
-            data_type => data_type.is_integer(),
+            data_type.is_integer()
+                || ((data_type.is_floating() || data_type.is_null()) && is_stored_as_integer(name))
         })
     };
     if names.contains(&table_schema.key.as_str()) || !names.iter().any(|name| is_integer(name)) {

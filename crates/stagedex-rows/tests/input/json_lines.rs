@@ -153,7 +153,14 @@ fn durations_of_results_load_again() {
         let value = json!(text);
         assert_eq!(load_value(&milliseconds, &value.to_string()), Ok(value));
     }
-    for text in [r#""PT0.0005S""#, r#""PT1M""#, r#""PT1e9S""#] {
+    for text in [
+        r#""PT0.0005S""#,
+        r#""PT1M""#,
+        r#""PT1e9S""#,
+        "90000",
+        "1e3",
+        r#""5""#,
+    ] {
         assert_refused(load_value(&milliseconds, text), "Duration(ms)");
     }
 }
@@ -209,7 +216,11 @@ fn values_that_their_column_would_change_are_refused() {
         (arrow_type("Int64"), "1.0", "1.00000000000000000001"),
         (arrow_type("Int64"), "-0.0", "1e-400"),
         (arrow_type("UInt64"), "1e19", "18446744073709551616"),
-        (arrow_type("Duration(ms)"), "1e3", "1000.00000000000000001"),
+        (
+            arrow_type("Duration(ms)"),
+            r#""PT1.000S""#,
+            r#""PT1.00000000000000000001S""#,
+        ),
         (
             arrow_type("List(Int64)"),
             "[1, 2.0]",

@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
 use arrow_array::timezone::Tz;
 use arrow_buffer::i256;
 use arrow_cast::parse::{string_to_datetime, string_to_time_nanoseconds};
@@ -9,7 +10,7 @@ use arrow_schema::DataType;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive};
 use sqlparser::ast::{self, Expr, UnaryOperator};
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::{has_invalid_offset, resolve_local_time};
+use stagedex_index::time_text::{self, get_zone, has_invalid_offset, resolve_local_time};
 
 use super::time_text::format_day;
 use crate::value::{Domain, Value};
@@ -55,6 +56,7 @@ impl Literal {
             ast::Value::Boolean(value) => Ok(Self::Boolean(*value)),
             ast::Value::Number(digits, _) => Ok(Self::Number(digits.clone())),
             ast::Value::SingleQuotedString(text) if has_instant_type(expression) => {
+                check_date_literal(expression, text)?;
                 Ok(Self::Instant(text.clone()))
             }
             ast::Value::SingleQuotedString(text) => Ok(Self::Text(text.clone())),
@@ -116,6 +118,19 @@ fn has_instant_type(expression: &Expr) -> bool {
     // The prefixes also cover variants such as `DATETIME` and `TIMESTAMPTZ`.
     let type_name = typed.data_type.to_string().to_ascii_uppercase();
     type_name.starts_with("DATE") || type_name.starts_with("TIMESTAMP")
+}
+
+/// SQL would drop the time of day and the zone of a `DATE`, which a comparison here would use.
+fn check_date_literal(expression: &Expr, text: &str) -> Result<()> {
+    if matches!(expression, Expr::TypedString(typed) if typed.data_type == ast::DataType::Date)
+        && let Some(nanoseconds) = time_text::parse_instant(text.trim())
+        && (nanoseconds % i128::from(NANOSECONDS_IN_DAY) != 0 || !get_zone(text.trim()).is_empty())
+    {
+        return Err(Error::invalid_input(format!(
+            "DATE '{text:.60}' has a time of day or a zone; pass only the date, or use TIMESTAMP"
+        )));
+    }
+    Ok(())
 }
 
 pub(super) fn parse_number(digits: &str) -> Result<BigDecimal> {

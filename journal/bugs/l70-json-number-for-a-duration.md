@@ -1,0 +1,13 @@
+# L70: a JSON duration is read in another unit
+
+Found by an independent test by a model.
+
+**How it showed.** pandas' `to_json` writes milliseconds, so 90 s became 0.09 s in a `Duration(us)` column.
+
+**Cause.** A number, or a string of digits, was taken for a count of the column's unit.
+
+**Fix.** Both are refused, as a number is for a timestamp.
+
+**Test.** `durations_of_results_load_again`. `values_that_their_column_would_change_are_refused` expected such a number to be stored; it now sends the same durations as strings.
+
+**Cost.** Writers that sent the column's unit must send strings such as `PT90S`.
