@@ -74,6 +74,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L70 | A JSON duration is read in another unit | Fixed | [1](l70-json-number-for-a-duration.md) |
 | L71 | A DuckDB relation changes values of four types | Fixed | [1](l71-duckdb-export.md) |
 | L72 | An update stores row numbers of float32 or of a category | Fixed | [1](l72-float-index-in-an-update.md) |
+| L73 | A named pandas index rounds integers beside a null | Fixed | [1](l73-named-index-with-a-null.md) |
+| L74 | Categorical times lose their zone with pyarrow before 25 | Fixed | [1](l74-categorical-times.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |

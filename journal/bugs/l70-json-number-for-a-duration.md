@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** Both are refused, as a number is for a timestamp.
 
-**Test.** `durations_of_results_load_again`. `values_that_their_column_would_change_are_refused` expected such a number to be stored; it now sends the same durations as strings.
+**Test.** `durations_of_results_load_again`. `values_that_their_column_would_change_are_refused` and the differential tests sent such counts; they now send the same durations in seconds, as `PT1.5S`.
 
 **Cost.** Writers that sent the column's unit must send strings such as `PT90S`.

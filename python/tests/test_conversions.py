@@ -13,6 +13,7 @@ import pyarrow as pa
 import pytest
 import stagedex
 from stagedex._map_paths import list_map_paths
+from stagedex._rows import read_batches
 
 NOON = datetime.datetime(2026, 1, 2, 12, tzinfo=datetime.UTC)
 SIZE_TYPE = pa.struct({"width": pa.int64(), "height": pa.int64()})
@@ -256,3 +257,18 @@ def test_pyarrow_that_shifts_such_strings_is_refused():
     command = [sys.executable, "-B", "-c", program]
     result = subprocess.run(command, capture_output=True, check=False, timeout=120)
     assert b"needs pyarrow>=21" in result.stderr
+
+
+@pytest.mark.parametrize("names", [["value"], ["id", "value"], ["value", "id"]])
+def test_named_index_keeps_integers_beside_a_null(table, names):
+    values = [2**60 + 1, None, 2**60 + 1]
+    frame = pd.DataFrame({"id": [1, 2, 3], "value": values}, dtype=object).set_index(names)
+    table.add(frame)
+    assert read_values(table) == values
+
+
+def test_categorical_times_are_sent_with_their_zone():
+    times = pd.CategoricalIndex(pd.to_datetime([NOON, None]).tz_convert("Asia/Tokyo"))
+    (batch,) = read_batches(pd.DataFrame({"value": times}, index=times), list)
+    assert [field.type.tz for field in batch.schema] == ["Asia/Tokyo"] * 2
+    assert [column.to_pylist() for column in batch.columns] == [[NOON, None]] * 2

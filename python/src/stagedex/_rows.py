@@ -235,6 +235,11 @@ def _convert_pandas(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
             typed_frame.isetitem(index, False)
     columns += _list_sent_levels(frame)
     object_columns = _convert_object_columns(columns, get_columns, is_nan_null=True)
+    for index, values in enumerate(columns):
+        categories = getattr(values.dtype, "categories", None)
+        # pyarrow before 25 drops the zone of categories.
+        if getattr(categories, "tz", None) is not None:
+            object_columns[index] = [], pa.array(values.astype(values.dtype.categories.dtype))
     # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
     return _replace_columns(pa.Table.from_pandas(typed_frame), object_columns)
 
@@ -286,11 +291,29 @@ def _has_struct(data_type: pa.DataType) -> bool:
 
 def _reset_named_index(frame: Any) -> Any:
     """Turn each named level of a pandas index into a column, unless an equal column exists."""
+    import pandas
+
+    if isinstance(frame.index, pandas.MultiIndex):
+        for index, level in enumerate(frame.index.levels):
+            is_nullable = pandas.api.types.is_extension_array_dtype(level.dtype)
+            # pandas would make integers beside a missing label floats, which round them.
+            if (
+                level.dtype.kind in "iu"
+                and not is_nullable
+                and (frame.index.codes[index] < 0).any()
+            ):
+                levels = list(frame.index.levels)
+                levels[index] = level.astype(object)
+                frame = frame.set_axis(frame.index.set_levels(levels))
     for name in [name for name in frame.index.names if name is not None]:
         has_column = name in frame.columns
         if has_column and not frame[name].equals(frame.index.to_frame()[name]):
             raise InvalidInputError(f"the index and the column {name!r} have different values")
-        frame = frame.reset_index(name, drop=has_column)
+        labels = frame.index.get_level_values(name)
+        frame = frame.reset_index(name, drop=has_column or labels.dtype == object)
+        # `reset_index` would infer a dtype for objects, such as floats for integers beside `None`.
+        if not has_column and labels.dtype == object:
+            frame.insert(0, name, pandas.Series(labels, frame.index, dtype=object))
     return frame
 
 

@@ -89,6 +89,10 @@ def encode_json_value(value: pa.Scalar) -> str:
         return "{" + ",".join(f'"{key}":{encode_json_value(item)}' for key, item in members) + "}"
     if isinstance(value, pa.ListScalar):
         return "[" + ",".join(map(encode_json_value, value.values)) + "]"
+    if pa.types.is_duration(value.type):
+        exponent = {"s": 0, "ms": -3, "us": -6, "ns": -9}[value.type.unit]
+        sign = "-" if value.value < 0 else ""
+        return f'"{sign}PT{Decimal(abs(value.value)).scaleb(exponent):f}S"'
     if pa.types.is_temporal(value.type):
         return json.dumps(value.cast(pa.string()).as_py())
     item = value.as_py()
