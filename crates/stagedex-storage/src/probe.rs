@@ -31,8 +31,17 @@ impl Store {
             .collect();
         let rounds = paths.iter().map(|path| async {
             let location = self.locate_on(endpoint_index, path)?;
-            let created_version = self.race_writes(&location, None).await?;
-            self.race_writes(&location, Some(&created_version)).await
+            let version =
+                get_only_winner(self.race_writes(&location, None).await?, "If-None-Match")?;
+            let mut versions = self.race_writes(&location, Some(&version)).await?;
+            // An ETag has no checksum, so a second one must confirm that no write can win.
+            if versions.is_empty()
+                && let Some(record) = self.read_payload_at(&location).await?
+                && record.version != version
+            {
+                versions = self.race_writes(&location, Some(&record.version)).await?;
+            }
+            get_only_winner(versions, "If-Match")
         });
         let result = try_join_all(rounds).await;
 
@@ -65,12 +74,12 @@ impl Store {
         )))
     }
 
-    /// Returns the version that the only winner wrote.
+    /// Returns the versions that the winners wrote.
     async fn race_writes(
         &self,
         location: &Location<'_>,
         expected: Option<&ObjectVersion>,
-    ) -> Result<ObjectVersion> {
+    ) -> Result<Vec<ObjectVersion>> {
         let writes = (0..RACER_COUNT)
             .map(|_| self.write_conditionally(location, Payload::encode(&()), expected));
         let mut versions = Vec::new();
@@ -82,14 +91,19 @@ impl Store {
                 WriteOutcome::Unknown(error) => unknown_cause = Some(error),
             }
         }
-        match (versions.len(), unknown_cause) {
-            (1, _) => Ok(versions.remove(0)),
-            (0, Some(error)) => Err(error),
-            (winner_count, _) => Err(Error::invalid_input(format!(
-                "the store applied {winner_count} of {RACER_COUNT} concurrent writes with one {} \
-                 condition, instead of exactly one; Stagedex needs atomic conditional writes",
-                expected.map_or("If-None-Match", |_| "If-Match")
-            ))),
+        match unknown_cause {
+            Some(error) if versions.is_empty() => Err(error),
+            _ => Ok(versions),
         }
+    }
+}
+
+fn get_only_winner(mut versions: Vec<ObjectVersion>, condition: &str) -> Result<ObjectVersion> {
+    match versions.len() {
+        1 => Ok(versions.remove(0)),
+        winner_count => Err(Error::invalid_input(format!(
+            "the store applied {winner_count} of {RACER_COUNT} concurrent writes with one \
+             {condition} condition, instead of exactly one; Stagedex needs atomic conditional writes"
+        ))),
     }
 }

@@ -210,7 +210,8 @@ impl<'a> Retry<'a> {
         // The status of one response may be damaged, so a second one must confirm a refusal.
         let is_unconfirmed = matches!(failure, Failure::Permanent(_))
             && !std::mem::replace(&mut self.has_permanent_failure, true);
-        if !(failure.is_transient() || is_unconfirmed) || self.elapsed >= self.store.retry_timeout {
+        let is_retryable = failure.is_transient() && self.elapsed < self.store.retry_timeout;
+        if !(is_retryable || is_unconfirmed) {
             return Err(failure);
         }
         if matches!(

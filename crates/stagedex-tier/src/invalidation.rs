@@ -30,7 +30,8 @@ impl Peers {
         table: &str,
         timeout: Duration,
     ) -> Result<BTreeSet<String>> {
-        self.discover_peers().await?;
+        // A listing has no checksum, so a damaged one can hide a node.
+        futures::try_join!(self.discover_peers(), self.discover_peers())?;
         let request = &Request::InvalidateTable(table.into());
         let confirmations = self.list_known_peers().into_iter().map(async |peer| {
             let delivery = async {

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -43,6 +43,8 @@ pub struct Peers {
     pub(crate) changed: Notify,
     /// When the last write of this node's record expires. `None` once the node has deregistered.
     pub(crate) registration_deadline: Mutex<Option<Duration>>,
+    /// The suffix of the path of this node's record.
+    pub(crate) record_generation: AtomicU64,
     /// `None` if this process is no query node.
     own_address: Option<NodeAddress>,
     transport: Arc<dyn Transport>,
@@ -71,6 +73,7 @@ impl Peers {
             metrics: TierMetrics::default(),
             changed: Notify::new(),
             registration_deadline: Mutex::new(Some(Duration::ZERO)),
+            record_generation: AtomicU64::new(0),
             own_address,
             transport,
             settings: Mutex::default(),
@@ -221,8 +224,8 @@ impl Peers {
         let directory = format!("{}/nodes", self.directory);
         let mut objects = self.store.list(&directory).await?;
         for &instance_id in self.peers.read().keys() {
-            let path = self.get_record_path(instance_id);
-            objects.retain(|object| object.path != path);
+            let prefix = self.get_record_prefix(instance_id);
+            objects.retain(|object| !object.path.starts_with(&prefix));
         }
         let reads = objects.iter().map(|object| self.read_record(&object.path));
         for record in try_join_all(reads).await?.iter().flatten() {

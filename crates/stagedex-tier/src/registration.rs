@@ -3,12 +3,16 @@
 //! The record is also a lease. A node serves stale versions only within the `validity` of its last
 //! write, and no other process deletes a valid record of a node that may be running. So a listing
 //! has every node that can still serve a dropped table.
+//!
+//! The deletion of an expired record can be delayed, so a node never relies on its path again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{ErrorKind, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 
 use crate::peer::Peer;
 use crate::peers::Peers;
@@ -52,10 +56,19 @@ impl Peers {
     }
 
     pub(crate) async fn write_own_record(&self, record: &NodeRecord) -> Result<()> {
-        let path = self.get_record_path(record.address.instance_id);
+        let is_renewal = self.is_registered();
+        if !is_renewal {
+            self.record_generation.fetch_add(1, Relaxed);
+        }
+        let prefix = self.get_record_prefix(record.address.instance_id);
+        let path = format!("{prefix}-{}", self.record_generation.load(Relaxed));
         let store = self.store.with_min_attempt_timeout(RENEWAL_ATTEMPT_TIMEOUT);
         let start_time = self.environment().now();
         store.put_record(&path, record).await?;
+        if is_renewal && !self.is_registered() {
+            let message = format!("the record {path} expired during its renewal");
+            return Err(Error::unavailable(message));
+        }
         if let Some(deadline) = &mut *self.registration_deadline.lock() {
             *deadline = start_time.saturating_add(record.validity);
         }
@@ -64,12 +77,19 @@ impl Peers {
 
     pub(crate) async fn delete_own_record(&self, address: &NodeAddress) -> Result<()> {
         *self.registration_deadline.lock() = None;
-        self.delete_record(address).await
+        let paths = self.list_record_paths(address).await?;
+        self.store.delete(&paths).await
     }
 
-    async fn delete_record(&self, address: &NodeAddress) -> Result<()> {
-        let path = self.get_record_path(address.instance_id);
-        self.store.delete(&[path]).await
+    /// A listing has no checksum, so this returns the union of two.
+    async fn list_record_paths(&self, address: &NodeAddress) -> Result<Vec<String>> {
+        let directory = format!("{}/nodes", self.directory);
+        let (first, second) =
+            futures::try_join!(self.store.list(&directory), self.store.list(&directory))?;
+        let prefix = self.get_record_prefix(address.instance_id);
+        let paths = first.into_iter().chain(second).map(|object| object.path);
+        let paths = BTreeSet::from_iter(paths.filter(|path| path.starts_with(&prefix)));
+        Ok(Vec::from_iter(paths))
     }
 
     /// Deletes a damaged or undecodable record. If its node is alive, it writes the record again.
@@ -88,19 +108,31 @@ impl Peers {
     /// Returns for how much longer `peer` may serve stale versions, unless it renews its record. That
     /// is zero if it is known to have exited.
     pub(crate) async fn measure_registration(&self, peer: &Peer) -> Result<Duration> {
+        let paths = self.list_record_paths(&peer.address).await?;
+        self.measure_records(peer, &paths).await
+    }
+
+    async fn measure_records(&self, peer: &Peer, paths: &[String]) -> Result<Duration> {
+        let mut duration = Duration::ZERO;
+        for path in paths {
+            duration = duration.max(self.measure_record(peer, path).await?);
+        }
+        Ok(duration)
+    }
+
+    async fn measure_record(&self, peer: &Peer, path: &str) -> Result<Duration> {
         if peer.is_replaced() {
             return Ok(Duration::ZERO);
         }
-        let path = self.get_record_path(peer.address.instance_id);
-        let Some(record) = self.read_record(&path).await? else {
+        let Some(record) = self.read_record(path).await? else {
             return Ok(Duration::ZERO);
         };
         if record.has_loopback_url && peer.probe_vacancy().await {
             return Ok(Duration::ZERO);
         }
         // Timestamps have no checksum, so two readings must show the expiry.
-        match self.measure_validity(&path, &record).await? {
-            Duration::ZERO => self.measure_validity(&path, &record).await,
+        match self.measure_validity(path, &record).await? {
+            Duration::ZERO => self.measure_validity(path, &record).await,
             duration => Ok(duration),
         }
     }
@@ -119,8 +151,8 @@ impl Peers {
     /// Returns once the record of `peer` has been deleted, because it expired or `peer` exited.
     pub(crate) async fn delete_record_when_expired(&self, peer: &Peer) {
         loop {
-            let duration = self.measure_registration(peer).await;
-            if duration == Ok(Duration::ZERO) && self.delete_record(&peer.address).await.is_ok() {
+            let duration = self.delete_records_if_expired(peer).await;
+            if duration == Ok(Duration::ZERO) {
                 return;
             }
             let delay = duration.unwrap_or_default().max(MIN_EXPIRY_CHECK_INTERVAL);
@@ -128,7 +160,17 @@ impl Peers {
         }
     }
 
-    pub(crate) fn get_record_path(&self, instance_id: u64) -> String {
+    /// Returns the remaining validity, which is zero if the records were deleted.
+    async fn delete_records_if_expired(&self, peer: &Peer) -> Result<Duration> {
+        let paths = self.list_record_paths(&peer.address).await?;
+        let duration = self.measure_records(peer, &paths).await?;
+        if duration.is_zero() {
+            self.store.delete(&paths).await?;
+        }
+        Ok(duration)
+    }
+
+    pub(crate) fn get_record_prefix(&self, instance_id: u64) -> String {
         format!("{}/nodes/{instance_id:016x}", self.directory)
     }
 }

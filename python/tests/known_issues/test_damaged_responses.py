@@ -274,3 +274,22 @@ def test_damaged_status_fails_no_first_query(testbed, status):
     assert is_damaged.is_set()
     assert response.status == 200, response.body
     assert len(response.body["rows"]) == 1
+
+
+def test_damaged_status_ends_no_starting_worker(testbed):
+    testbed.start_coordinator()
+    proxy = testbed.create_proxy(testbed.store)
+    is_damaged = damage_one_reply(proxy, "PUT", "/clock", replace_status(300))
+    testbed.start_worker(store_proxy=proxy)
+    assert is_damaged.is_set()
+
+
+def test_damaged_etag_ends_no_starting_coordinator(testbed):
+    def damage_etag(reply):
+        reply.headers["etag"] = '"0' + reply.headers["etag"][1:]
+
+    testbed.start_coordinator()
+    proxy = testbed.create_proxy(testbed.store)
+    is_damaged = damage_one_reply(proxy, "PUT", "/probe/", damage_etag)
+    testbed.start_coordinator(store_proxy=proxy)
+    assert is_damaged.is_set()

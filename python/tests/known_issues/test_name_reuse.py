@@ -1,7 +1,9 @@
 """A table is dropped, and another is created with its name."""
 
 import itertools
+import re
 import signal
+import threading
 import time
 
 import pytest
@@ -170,4 +172,31 @@ def test_one_damaged_timestamp_does_not_end_the_wait_for_a_cut_off_node(testbed,
 
     standby.store_proxy.intercept_requests("HEAD", key, backdate_object)
     create_empty_table(standby).require_success()
+    assert_dropped_rows_are_not_served(node)
+
+
+def test_one_damaged_listing_does_not_hide_a_cut_off_node(testbed):
+    coordinator = testbed.start_coordinator("--pin-ttl=30s", store_proxy=True)
+    coordinator.create_table([{"id": 1}])
+    is_dropped, indexes = threading.Event(), itertools.count()
+
+    def hide_records(request):
+        is_hidden = not is_dropped.is_set() or next(indexes) == 0
+        reply = request.forward()
+        if is_hidden:
+            reply.body = re.sub(rb"/nodes/[0-9a-f]", b"/nodes/x", reply.body)
+        return reply
+
+    # While it knows a live node, the coordinator lists the records only every 30 s.
+    other_node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True)
+    wait_for("a forwarded query", lambda: coordinator.send_query().status == 200)
+    other_node.store_proxy.refuse_requests()
+    other_node.peer_proxy.block_all_processes([coordinator])
+    coordinator.store_proxy.intercept_requests("GET", "%2Fnodes", hide_records)
+    node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True, must_be_ready=False)
+    wait_for("an answer", lambda: node.send_query().status == 200)
+    cut_off_node(node)
+    drop_table(coordinator, "drop-1")
+    is_dropped.set()
+    create_empty_table(coordinator).require_success()
     assert_dropped_rows_are_not_served(node)

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use stagedex_simulation::StoreFaults;
+use stagedex_simulation::{Fault, Operation, StoreFaults};
 use stagedex_table::{Publisher, Settings};
 use stagedex_tier::DEFAULT_TIER_DIRECTORY;
 
@@ -159,6 +159,32 @@ fn record_of_a_cut_off_node_is_deleted_only_after_the_node_counts_it_as_expired(
         assert!(simulation.now() > lease_deadline);
         simulation.sleep(40 * SECOND).await;
         assert_eq!(count_records(), record_count - 1);
+    });
+}
+
+#[test]
+fn delayed_deletion_of_an_expired_record_does_not_hide_a_node_that_registered_again() {
+    run_scenario(async |cluster, _| {
+        let (simulation, cut_off) = (&cluster.simulation, cluster.get_node(0));
+        let store = simulation.object_store();
+        let deletions = store.add_persistent_rule(Fault::HoldRequest, |request| {
+            request.operation == Operation::Delete && request.path().contains("/nodes/")
+        });
+        cut_off.node.set_nodes_reachable(false);
+        cut_off.node.set_store_reachable(false);
+        simulation.sleep(450 * SECOND).await;
+        assert!(deletions.match_count() > 0);
+        cut_off.node.set_store_reachable(true);
+        while !cut_off.tier.peers().is_registered() {
+            simulation.sleep(100 * MILLISECOND).await;
+        }
+        cut_off.node.set_store_reachable(false);
+        deletions.release();
+        simulation.sleep(SECOND).await;
+        let peers = cluster.get_node(1).tier.peers().clone();
+        let unconfirmed_urls = peers.confirm_drop(TABLE, 10 * SECOND).await.unwrap();
+        assert!(cut_off.tier.peers().is_registered());
+        assert_eq!(unconfirmed_urls.len(), 1);
     });
 }
 
