@@ -76,6 +76,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L72 | An update stores row numbers of float32 or of a category | Fixed | [1](l72-float-index-in-an-update.md) |
 | L73 | A named pandas index rounds integers beside a null | Fixed | [1](l73-named-index-with-a-null.md) |
 | L74 | Categorical times lose their zone with pyarrow before 25 | Fixed | [1](l74-categorical-times.md) |
+| L75 | A metadata object with another one's content is trusted | Partly fixed | [1](l75-metadata-object-with-other-content.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -196,6 +197,9 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H54 | A build refuses an n-gram row that fits its worker | Fixed | [1](h54-fitting-ngram-row-is-refused.md) |
 | H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
 | H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md) |
+| H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |
+| H58 | The repair of an older head fails if the table has an archive | Fixed | [1](h58-older-head-with-a-swept-archive.md) |
+| H59 | A damaged object of the archive stops all writes, and has no repair | Partly fixed | [1](h59-damaged-archive-has-no-repair.md) |
 | H65 | One damaged status ends a starting worker | Fixed | [1](h65-damaged-status-ends-a-worker.md) |
 | H66 | One damaged ETag ends a starting coordinator | Fixed | [1](h66-damaged-etag-ends-a-coordinator.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
@@ -238,6 +242,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
 | P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
 | P40 | An import widens a column that has a text index | Open | [1](p40-import-into-text-indexed-dates.md) |
+| P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -6,7 +6,7 @@ Found by an independent test by a model.
 
 **Cause.** It read only the objects of one version. The archive belongs to the head.
 
-**Fix.** It also reads each object of the archive, and reports a damaged one that the head still refers to afterwards. The damage itself has no repair yet (H12).
+**Fix.** It also reads each object of the archive, and reports a damaged one that the head still refers to afterwards. For the repair, see [H59](h59-damaged-archive-has-no-repair.md).
 
 **Test.** `test_table_that_passes_verify_accepts_writes`.
 

@@ -5,6 +5,7 @@ use stagedex_build::Lease;
 use stagedex_core::{Error, Result, RowChecksum, TaskOutput, codec};
 use stagedex_index::RowSource;
 use stagedex_rows::{MAX_ORDINARY_WINDOW_BYTES, create_arrow_schema, measure_array};
+use stagedex_writer::StoredColumns;
 
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::fragment_writer::{
@@ -22,7 +23,8 @@ pub(crate) fn run_compaction_task(lease: &Lease, files: &AttemptFiles) -> Result
     let columns = Vec::from_iter(schema.columns.iter().map(|column| column.name.as_str()));
     let fragment_bytes =
         (files.memory.get_task_bytes() / FRAGMENT_COPY_COUNT).max(MIN_FRAGMENT_BYTES);
-    let mut writer = FragmentWriter::new(lease, files, schema, fragment_bytes);
+    let stored_columns = StoredColumns::new(schema, false);
+    let mut writer = FragmentWriter::new(lease, files, stored_columns, fragment_bytes);
     let mut rows = RowChecksum::default();
     files.resume_computing()?;
     let fragment_files = FragmentFiles(files);

@@ -2,10 +2,10 @@
 
 use arrow_array::RecordBatch;
 use stagedex_build::Lease;
-use stagedex_core::{FileRef, Result, Schema};
+use stagedex_core::{FileRef, Result};
 use stagedex_rows::FragmentEncoder;
 use stagedex_table::NewFragment;
-use stagedex_writer::finish_fragment;
+use stagedex_writer::{StoredColumns, finish_fragment};
 
 use crate::context::AttemptFiles;
 use crate::memory::MIB;
@@ -19,7 +19,7 @@ pub(crate) const MIN_FRAGMENT_BYTES: u64 = 16 * MIB;
 pub(crate) struct FragmentWriter<'a> {
     lease: &'a Lease,
     files: &'a AttemptFiles,
-    schema: &'a Schema,
+    columns: StoredColumns<'a>,
     fragment_bytes: u64,
     encoder: Option<FragmentEncoder>,
     fragments: Vec<NewFragment>,
@@ -30,13 +30,13 @@ impl<'a> FragmentWriter<'a> {
     pub fn new(
         lease: &'a Lease,
         files: &'a AttemptFiles,
-        schema: &'a Schema,
+        columns: StoredColumns<'a>,
         fragment_bytes: u64,
     ) -> Self {
         Self {
             lease,
             files,
-            schema,
+            columns,
             fragment_bytes,
             encoder: None,
             fragments: Vec::new(),
@@ -44,11 +44,16 @@ impl<'a> FragmentWriter<'a> {
     }
 
     pub fn write_batch(&mut self, batch: &RecordBatch) -> Result<()> {
+        if !self.columns.can_store_batch(batch) {
+            self.upload_fragment()?;
+            // An encoder without rows is not uploaded.
+            self.encoder = None;
+        }
         let encoder = match &mut self.encoder {
             Some(encoder) => encoder,
-            None => self.encoder.insert(FragmentEncoder::new(self.schema)?),
+            None => self.encoder.insert(self.columns.create_encoder(batch)?),
         };
-        encoder.push_batch(batch)?;
+        encoder.push_batch(&self.columns.project_batch(batch)?)?;
         if encoder.count_bytes() >= self.fragment_bytes {
             self.upload_fragment()?;
         }
@@ -67,7 +72,8 @@ impl<'a> FragmentWriter<'a> {
         };
         let name = format!("data.{}.parquet", self.fragments.len());
         let path = self.files.get_file_path(self.lease, &name);
-        let (file, fragment) = finish_fragment(encoder, &path)?;
+        let (file, mut fragment) = finish_fragment(encoder, &path)?;
+        self.columns.complete_column_bytes(&mut fragment);
         self.files.upload_file(file)?;
         self.fragments.push(fragment);
         Ok(())

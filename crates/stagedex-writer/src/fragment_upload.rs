@@ -17,6 +17,7 @@ use crate::key_budget::KeyBudget;
 use crate::omitted_values::OmittedValues;
 use crate::row_segments::IndexTargets;
 use crate::slots::Slot;
+use crate::stored_columns::StoredColumns;
 use crate::transaction::WriteTransaction;
 
 /// Returns the target size of an input's parts. A part ends with a whole row group, so a target
@@ -191,6 +192,7 @@ impl WriteTransaction<'_> {
             position,
             fragment_bytes: self.limits.options.fragment_bytes,
             key_budget,
+            omits_null_columns: self.is_multipart_append(),
         }
     }
 
@@ -277,6 +279,8 @@ pub(crate) struct PartEncoder {
     position: usize,
     fragment_bytes: u64,
     key_budget: Option<KeyBudget>,
+    /// See [`StoredColumns`]. A write of one request is instead repeated after a restore.
+    omits_null_columns: bool,
 }
 
 impl PartEncoder {
@@ -296,18 +300,23 @@ impl PartEncoder {
         let cancelled = || Error::new(ErrorKind::Cancelled, "the request has ended");
         let (key_index, _) = self.schema.find_column(&self.schema.key)?;
         let (mut batches, mut fragment_index) = (batches.peekable(), 0);
-        while batches.peek().is_some() {
-            let mut encoder = FragmentEncoder::new(&self.schema)?;
+        let mut columns = StoredColumns::new(&self.schema, self.omits_null_columns);
+        while let Some(first) = batches.peek() {
+            let mut encoder =
+                columns.create_encoder(&first.as_ref().map_err(Error::clone)?.rows)?;
+            let needs_new_encoder = |batch: &PartialRows| !columns.can_store_batch(&batch.rows);
             let mut keys = KeyColumnBuilder::default();
             let mut omitted_values = OmittedValues::default();
             while encoder.count_bytes() < self.fragment_bytes
-                && let Some(PartialRows { rows, omissions }) = batches.next().transpose()?
+                && let Some(PartialRows { rows, omissions }) = batches
+                    .next_if(|batch| !batch.as_ref().is_ok_and(needs_new_encoder))
+                    .transpose()?
             {
                 if outputs.is_closed() {
                     return Err(cancelled());
                 }
                 omitted_values.add_batch(encoder.row_count(), omissions);
-                encoder.push_batch(&rows)?;
+                encoder.push_batch(&columns.project_batch(&rows)?)?;
                 if let Some(budget) = &self.key_budget {
                     budget.charge_keys(rows.column(key_index))?;
                     keys.extend_from_array(rows.column(key_index))?;
@@ -326,7 +335,8 @@ impl PartEncoder {
                 encoded.chunks = Vec::from_iter(content.get(&path));
                 content
             });
-            let (file, fragment) = describe_fragment(encoded, &path);
+            let (file, mut fragment) = describe_fragment(encoded, &path);
+            columns.complete_column_bytes(&mut fragment);
             output.send(PendingFragment {
                 file,
                 fragment,

@@ -23,6 +23,7 @@ mod row_segments;
 mod row_update;
 mod segment_upload;
 mod slots;
+mod stored_columns;
 mod transaction;
 mod writer;
 
@@ -31,6 +32,7 @@ pub use fragment_upload::{compute_part_bytes, finish_fragment};
 pub use key_lookups::plan_build_lookups;
 pub use limits::{FRAGMENT_BYTES, WriterOptions};
 pub use multipart::PartResult;
+pub use stored_columns::StoredColumns;
 pub use writer::{WriteResult, Writer};
 
 use stagedex_core::{Error, Result};

@@ -249,6 +249,10 @@ fn find_committed_part(outcome: &Outcome, part_index: u32) -> Result<PartSummary
 }
 
 impl WriteTransaction<'_> {
+    pub(crate) fn is_multipart_append(&self) -> bool {
+        self.open.transaction.fingerprint == Some(MULTIPART_FINGERPRINT)
+    }
+
     fn get_part_path(&self, part_index: u32) -> String {
         format!("{}/{part_index}", self.get_file_path(PART_DIRECTORY_NAME))
     }

@@ -99,6 +99,56 @@ def test_table_that_passes_verify_accepts_writes(testbed):
     assert not table.verify()["ok"] or node.send_post("append", [{"id": 50}]).status == 200
 
 
+def restart_after_change(testbed, node, change_store):
+    node.stop()
+    testbed.coordinator.stop()
+    change_store()
+    testbed.coordinator.start().wait_until_ready()
+    node.start().wait_until_ready()
+
+
+@mark_known_issue("H59: a drop needs the archive's record and recent outcomes", strict=True)
+@pytest.mark.parametrize("select_by_size", [min, max], ids=["record", "outcomes"])
+def test_table_with_a_damaged_archive_can_be_dropped(testbed, node, select_by_size):
+    table = node.create_table()
+    for key in range(40):
+        table.add([{"id": key}])
+    sizes = testbed.list_objects(f"{TABLE_PREFIX}/metadata")
+    for version in range(1, 42):
+        for path in list_paths(table, "manifest", version):
+            sizes.pop(path, None)
+    # A swap that is repeated leaves further objects, which are garbage.
+    node.send_post("/v1/cleanup", {}).require_success()
+    paths = sizes.keys() & testbed.list_objects(f"{TABLE_PREFIX}/metadata").keys()
+    require_condition(len(paths) == 3, "the archive's record and two chunks")
+    damaged_path = select_by_size(paths, key=sizes.get)
+    restart_after_change(testbed, node, lambda: testbed.damage_object(damaged_path))
+    assert testbed.coordinator.send_request("DELETE", "").status == 204
+
+
+@pytest.mark.parametrize(
+    "is_chunk",
+    [False, pytest.param(True, marks=mark_known_issue("L75: a chunk has no id", strict=True))],
+)
+def test_metadata_object_with_earlier_content_revives_no_row(testbed, node, is_chunk):
+    table = node.create_table(auto_index=False)
+    for key in range(8):
+        table.add([{"id": key}])
+
+    def find_object():
+        sizes = testbed.list_objects(f"{TABLE_PREFIX}/metadata")
+        record_path, chunk_path = sorted(list_paths(table, "manifest"), key=sizes.get)
+        return chunk_path if is_chunk else record_path
+
+    content = testbed.read_object(find_object())
+    table.delete("id = 3")
+    path = find_object()
+    restart_after_change(testbed, node, lambda: testbed.write_object(path, content))
+    response = node.send_query(consistency="strong")
+    assert response.status == 503, response
+    assert response.get_error_code() == "damaged_file"
+
+
 @pytest.fixture(params=["head", "manifest"])
 def damaged_node(request, testbed):
     """A new node of a cluster with an intact table, and one whose version 3 is unreadable."""

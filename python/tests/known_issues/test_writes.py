@@ -10,7 +10,7 @@ from concurrent.futures import wait
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from stagedex import ScalarIndex, TextIndex
+from stagedex import ScalarIndex, TextIndex, VectorIndex
 
 from . import mark_known_issue
 from .harness import (
@@ -269,6 +269,56 @@ def test_restore_removes_a_column_of_the_base_version_before_the_first_part(node
     node.send_post(f"{path}/parts/0", [{"id": 1}]).require_success()
     assert node.send_post(f"{path}/commit", {"part_count": 1}).status == 200
     assert table.search().consistency("strong").to_list() == [{"id": 0}, {"id": 1}]
+    assert table.verify()["errors"] == []
+
+
+@pytest.mark.parametrize("is_import", [False, True])
+@pytest.mark.parametrize("column_type", ["Int64", "string", "vector[4]"])
+def test_restore_removes_a_column_that_uploaded_rows_omit(testbed, node, column_type, is_import):
+    table = node.create_table([{"id": 0}])
+    table.add_column("added", column_type)
+    index_type = {"Int64": ScalarIndex, "string": TextIndex}.get(column_type, VectorIndex)
+    table.create_index(index_type("added")).wait()
+    if is_import:
+        testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [1]})))
+        testbed.worker.pause()
+        job = table.import_parquet(IMPORT_PREFIX)
+    else:
+        path = node.open_append([{"id": 1}])
+    node.send_post("restore", {"version": 2}).require_success()
+    table.add_column("added", "Float64")
+    if is_import:
+        testbed.worker.resume()
+        status = node.wait_for_build(job)
+        assert status["state"] == "committed", status["error"]
+    else:
+        assert node.send_post(f"{path}/commit", {"part_count": 1}).status == 200
+    rows = table.search().select("added").consistency("strong").to_list()
+    assert rows == [{"id": 0, "added": None}, {"id": 1, "added": None}]
+    assert table.verify()["errors"] == []
+
+
+@pytest.mark.parametrize("is_import", [False, True])
+def test_added_columns_keep_values_that_follow_batches_of_nulls(testbed, node, is_import):
+    table = node.create_table(schema={"id": "Int64", "title": "string"})
+    for name in ["late", "absent", "early"]:
+        table.add_column(name, "Int64")
+    table.create_index(ScalarIndex("late")).wait()
+    keys = range(30_000)
+    values = {
+        "id": list(keys),
+        "late": [key if key == 25_000 else None for key in keys],
+        "early": [key if key == 10_000 else None for key in keys],
+    }
+    content = encode_parquet(pa.table({**values, "title": ["a" * 1000] * len(keys)}))
+    if is_import:
+        testbed.write_object("incoming/rows.parquet", content)
+        table.import_parquet(IMPORT_PREFIX).wait()
+    else:
+        node.send_post(f"{node.open_append(content)}/commit", {"part_count": 1}).require_success()
+    query = table.search().select("late", "early").consistency("strong").limit(len(keys))
+    assert query.to_arrow().to_pydict() == values
+    assert len(list_paths(table, "data")) == 3
     assert table.verify()["errors"] == []
 
 

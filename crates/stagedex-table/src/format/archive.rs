@@ -1,6 +1,7 @@
 //! The versions and outcomes that have moved out of the head, so that its size stays flat.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join3;
@@ -17,6 +18,10 @@ const MAX_HEAD_OUTCOME_BYTES: usize = 16 << 10;
 const CHUNK_ENTRY_COUNT: usize = 1024;
 /// Outcomes of builds carry their requests, and so are much larger than the others.
 const BUILD_CHUNK_ENTRY_COUNT: usize = 64;
+
+fn is_damage(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::DamagedFile { .. })
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ArchiveRecord {
@@ -50,7 +55,6 @@ impl ArchiveRecord {
 impl MetadataStore {
     /// Returns the error of each damaged object of the archive, which a leader needs for any commit.
     pub async fn verify_archive(&self) -> Result<Vec<Error>> {
-        let is_damage = |error: &Error| matches!(error.kind, ErrorKind::DamagedFile { .. });
         let record = match ArchiveRecord::read_latest(self).await {
             Err(error) if is_damage(&error) => return Ok(vec![error]),
             result => result?,
@@ -68,7 +72,12 @@ impl MetadataStore {
             }
         }
         if errors.is_empty() {
-            return Ok(Vec::new());
+            // Each object is intact, but one may have the content of another.
+            let read = |stored: StoredHead| async move { list_versions(self, &stored.head).await };
+            return match self.read_with_head(None, read).await {
+                Err(error) if is_damage(&error) => Ok(vec![error]),
+                result => result.map(|_| Vec::new()),
+            };
         }
         // A chunk that the archive has replaced meanwhile may have been swept.
         let latest = ArchiveRecord::read_latest(self).await?;
@@ -91,6 +100,10 @@ pub(crate) async fn find_version(
             record = find(&metadata.read_object::<Vec<_>>(*id).await?);
         }
     }
+    if record.is_none() {
+        // This names the object that lacks the record.
+        list_versions(metadata, head).await?;
+    }
     record.ok_or_else(|| Error::internal(format!("{version:?} is retained, but has no record")))
 }
 
@@ -105,10 +118,11 @@ pub(crate) async fn list_versions(
         versions: ChunkList::default().reload(metadata, ids).await?,
         ..Archive::default()
     };
+    archive.check_serials(metadata, head, &record.versions)?;
     Ok(archive.iterate_versions(head).copied().collect())
 }
 
-/// Non-empty chunks in the order in which they were written.
+/// Chunks in the order in which they were written. Only a damaged one is empty.
 #[derive(Clone)]
 pub(crate) struct ChunkList<T>(Vec<(ObjectId, Arc<Vec<T>>)>);
 
@@ -139,7 +153,7 @@ where
 
     /// Returns the chunks `ids`, reading those that this list lacks.
     async fn reload(&self, metadata: &MetadataStore, ids: Vec<ObjectId>) -> Result<Self> {
-        let cached: &BTreeMap<_, _> = &self.0.iter().cloned().collect();
+        let cached = &self.collect_intact_chunks();
         let reads = ids.into_iter().map(|id| async move {
             match cached.get(&id) {
                 Some(entries) => Ok((id, entries.clone())),
@@ -149,11 +163,43 @@ where
         map_concurrently(reads).await.map(Self)
     }
 
+    /// Like [`Self::reload`], but a damaged chunk is empty. Also returns the errors of those.
+    async fn reload_intact(
+        &self,
+        metadata: &MetadataStore,
+        ids: Vec<ObjectId>,
+    ) -> Result<(Self, BTreeMap<ObjectId, Error>)> {
+        let cached = &self.collect_intact_chunks();
+        let reads = ids.into_iter().map(|id| async move {
+            match cached.get(&id) {
+                Some(entries) => Ok((id, Ok(entries.clone()))),
+                None => match metadata.read_object(id).await {
+                    Err(error) if !is_damage(&error) => Err(error),
+                    result => Ok((id, result.map(Arc::new))),
+                },
+            }
+        });
+        let (mut chunks, mut errors) = (Vec::new(), BTreeMap::new());
+        for (id, result) in map_concurrently(reads).await? {
+            chunks.push((id, result.clone().unwrap_or_default()));
+            errors.extend(result.err().map(|error| (id, error)));
+        }
+        Ok((Self(chunks), errors))
+    }
+
+    fn collect_intact_chunks(&self) -> BTreeMap<ObjectId, Arc<Vec<T>>> {
+        let chunks = self.0.iter().filter(|(_, entries)| !entries.is_empty());
+        chunks.cloned().collect()
+    }
+
     fn append(&mut self, mut entries: Vec<T>, entry_count: usize, objects: &mut NewObjects) {
         if entries.is_empty() {
             return;
         }
-        if let Some((_, last)) = self.0.pop_if(|(_, last)| last.len() < entry_count) {
+        if let Some((_, last)) = self
+            .0
+            .pop_if(|(_, last)| (1..entry_count).contains(&last.len()))
+        {
             entries.splice(..0, last.iter().cloned());
         }
         self.0.push((objects.add(&entries), Arc::new(entries)));
@@ -164,12 +210,27 @@ fn count_bytes(outcomes: &[Outcome]) -> usize {
     outcomes.iter().map(Outcome::count_bytes).sum()
 }
 
+/// Returns the first serial after the chunk `index` of `chunks`, which are [`ArchiveRecord::versions`].
+fn get_end_serial(head: &Head, chunks: &[(u64, ObjectId)], index: usize) -> u64 {
+    let next_chunk = chunks.get(index + 1);
+    next_chunk.map_or(get_first_recent_serial(head), |(serial, _)| *serial)
+}
+
+fn get_first_recent_serial(head: &Head) -> u64 {
+    let first = head.recent_versions.first();
+    first.map_or(head.next_serial, |record| record.id.serial())
+}
+
 /// A whole archive, as the leader keeps it in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Archive {
     versions: ChunkList<VersionRecord>,
     pub build_outcomes: ChunkList<Outcome>,
     pub other_outcomes: ChunkList<Outcome>,
+    /// For each damaged chunk of `versions`, the serials that it may hold, and its error.
+    damaged_versions: BTreeMap<ObjectId, (Range<u64>, Error)>,
+    /// Set if the stored record lists damaged chunks of outcomes that this archive omits.
+    pub outcome_error: Option<Error>,
 }
 
 impl Archive {
@@ -183,11 +244,100 @@ impl Archive {
             self.other_outcomes.reload(metadata, record.other_outcomes),
         )
         .await?;
-        Ok(Self {
+        let archive = Self {
             versions,
             build_outcomes,
             other_outcomes,
-        })
+            ..Self::default()
+        };
+        archive.check_serials(metadata, head, &record.versions)?;
+        Ok(archive)
+    }
+
+    /// Like [`Self::reload`], but tolerates damaged chunks. One of versions stays listed until they
+    /// have expired. One of outcomes is omitted with all earlier ones, in the order of expiry, so a
+    /// result with an `outcome_error` may be used only if all archived outcomes may expire.
+    pub async fn reload_intact(&self, metadata: &MetadataStore, head: &Head) -> Result<Self> {
+        let record = ArchiveRecord::read(metadata, head).await?;
+        let version_ids = record.versions.iter().map(|(_, id)| *id).collect();
+        let ((versions, mut version_errors), builds, others) = try_join3(
+            self.versions.reload_intact(metadata, version_ids),
+            self.build_outcomes
+                .reload_intact(metadata, record.build_outcomes),
+            self.other_outcomes
+                .reload_intact(metadata, record.other_outcomes),
+        )
+        .await?;
+        let mut outcome_error = None;
+        let [build_outcomes, other_outcomes] = [builds, others].map(|(mut list, mut errors)| {
+            if let Some(index) = list.0.iter().rposition(|(id, _)| errors.contains_key(id)) {
+                outcome_error = errors.remove(&list.0[index].0);
+                list.0.drain(..=index);
+            }
+            list
+        });
+        let chunks = record.versions.iter().enumerate();
+        let damaged_versions = chunks.filter_map(|(index, &(serial, id))| {
+            let serials = serial..get_end_serial(head, &record.versions, index);
+            Some((id, (serials, version_errors.remove(&id)?)))
+        });
+        let archive = Self {
+            versions,
+            build_outcomes,
+            other_outcomes,
+            damaged_versions: damaged_versions.collect(),
+            outcome_error,
+        };
+        archive.check_serials(metadata, head, &record.versions)?;
+        Ok(archive)
+    }
+
+    /// Fails if [`Self::iterate_versions`] omits the versions of a damaged chunk.
+    pub fn check_version_chunks(&self) -> Result<()> {
+        let first = self.damaged_versions.values().next();
+        first.map_or(Ok(()), |(_, error)| Err(error.clone()))
+    }
+
+    /// Fails if an intact object lacks a version from `head.expiry_serial` on, and so has the content
+    /// of another. `chunks` are the [`ArchiveRecord::versions`] of this archive.
+    fn check_serials(
+        &self,
+        metadata: &MetadataStore,
+        head: &Head,
+        chunks: &[(u64, ObjectId)],
+    ) -> Result<()> {
+        let Some(record_id) = head.archive else {
+            return Ok(());
+        };
+        let first_serial = chunks
+            .first()
+            .map_or(get_first_recent_serial(head), |(serial, _)| *serial);
+        if head.expiry_serial < first_serial {
+            let cause = format!(
+                "it lists no chunk for the retained serial {}",
+                head.expiry_serial
+            );
+            return Err(metadata.create_damage_error(record_id, cause));
+        }
+        for (index, (id, records)) in self.versions.0.iter().enumerate() {
+            let Some((first, last)) = records.first().zip(records.last()) else {
+                continue;
+            };
+            let actual = first.id.serial()..last.id.serial() + 1;
+            let expected = chunks[index].0..get_end_serial(head, chunks, index);
+            if actual.start != expected.start
+                || actual.end > expected.end
+                || actual.end.max(head.expiry_serial) < expected.end
+            {
+                let cause = format!(
+                    "it has the serials {actual:?}, expected {expected:?}, so it or {} has the \
+                     content of another object",
+                    metadata.layout.get_metadata_path(record_id)
+                );
+                return Err(metadata.create_damage_error(*id, cause));
+            }
+        }
+        Ok(())
     }
 
     /// Iterates over the versions that `head` retains, oldest first.
@@ -238,17 +388,20 @@ impl Archive {
     }
 
     /// Returns the archive without `expired_chunks` and without chunks of only expired versions,
-    /// or `None` if it has none of them.
+    /// or `None` if it has none of them and its stored record lists no omitted chunk.
     pub fn trim(&self, head: &Head, expired_chunks: &[ObjectId]) -> Option<Self> {
         let mut next = self.clone();
         let is_retained = |record: &VersionRecord| head.is_retained(record.id.serial());
+        let damaged = &mut next.damaged_versions;
+        damaged.retain(|_, (serials, _)| serials.clone().any(|serial| head.is_retained(serial)));
         next.versions
             .0
-            .retain(|(_, records)| records.iter().any(is_retained));
+            .retain(|(id, records)| records.iter().any(is_retained) || damaged.contains_key(id));
         for list in [&mut next.build_outcomes, &mut next.other_outcomes] {
             list.0.retain(|(id, _)| !expired_chunks.contains(id));
         }
-        (next.list_chunks() != self.list_chunks()).then_some(next)
+        let omits_chunks = next.outcome_error.take().is_some();
+        (omits_chunks || next.list_chunks() != self.list_chunks()).then_some(next)
     }
 
     /// If `previous` is full, moves its outcomes and the superseded versions from its successor
@@ -274,6 +427,7 @@ impl Archive {
         let version_count = head.recent_versions.len().saturating_sub(1);
         let versions = head.recent_versions.drain(..version_count).collect();
         let mut next = self.clone();
+        next.outcome_error = None;
         next.versions.append(versions, CHUNK_ENTRY_COUNT, objects);
         next.build_outcomes
             .append(builds, BUILD_CHUNK_ENTRY_COUNT, objects);
@@ -287,7 +441,10 @@ impl Archive {
         let versions = self.versions.0.iter();
         let record = ArchiveRecord {
             versions: versions
-                .map(|(id, records)| (records[0].id.serial(), *id))
+                .map(|(id, records)| match self.damaged_versions.get(id) {
+                    Some((serials, _)) => (serials.start, *id),
+                    None => (records[0].id.serial(), *id),
+                })
                 .collect(),
             build_outcomes: self.build_outcomes.list_ids(),
             other_outcomes: self.other_outcomes.list_ids(),

@@ -64,8 +64,11 @@ impl MetadataStore {
             Ok(self.find_foreign_objects(&stored.head, &archive, objects))
         };
         let paths = match self.read_with_head(None, read).await {
-            // `verify_archive` reports it.
-            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Vec::new(),
+            // `verify_archive` reports it. The archive of an older head may have been swept.
+            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
+                let stored = self.read_head(None).await?;
+                self.find_foreign_objects(&stored.head, &Archive::default(), objects)
+            }
             result => result?,
         };
         let create_error = |path| {

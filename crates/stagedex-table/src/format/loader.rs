@@ -45,7 +45,7 @@ impl ManifestLoader {
         table: &str,
         version: &VersionRecord,
     ) -> Result<Arc<Manifest>> {
-        let stored = self.load_stored(table, version.manifest).await?;
+        let stored = self.load_stored(table, version).await?;
         Ok(stored.manifest.clone())
     }
 
@@ -92,14 +92,15 @@ impl ManifestLoader {
     pub(crate) async fn load_stored(
         &self,
         table: &str,
-        id: ObjectId,
+        version: &VersionRecord,
     ) -> Result<Arc<StoredManifest>> {
+        let id = version.manifest;
         let cached = self.find_closest(table, id);
         if let Some(stored) = cached.as_ref().filter(|stored| stored.id == id) {
             return Ok(stored.clone());
         }
         let metadata = MetadataStore::new(self.store.clone(), table);
-        let stored = Arc::new(StoredManifest::load(&metadata, id, cached.as_deref()).await?);
+        let stored = Arc::new(StoredManifest::load(&metadata, version, cached.as_deref()).await?);
         self.insert(table, stored.clone());
         Ok(stored)
     }

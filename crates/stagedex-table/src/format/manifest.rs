@@ -5,11 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
+use stagedex_core::{FileRef, Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
 
 use super::{MetadataStore, NewObjects, map_concurrently};
-use crate::{Index, IndexSegment, Manifest, ObjectId, SegmentId, TransactionId, VersionId};
+use crate::{
+    Index, IndexSegment, Manifest, ObjectId, SegmentId, TransactionId, VersionId, VersionRecord,
+};
 
 /// A chunk holds the fragments of an aligned range of ids, as large as the ids in use fill.
 /// Appends therefore write each entry three times, and a deletion rewrites at most 512 entries.
@@ -38,6 +41,57 @@ pub(crate) struct IndexRecord {
     pub creation_version: u64,
     /// Objects of type `Segment`.
     pub segments: Vec<(SegmentId, ObjectId)>,
+}
+
+/// A checksum does not cover the key, so these reads also check that the content fits the key.
+impl MetadataStore {
+    pub async fn read_manifest_record(
+        &self,
+        id: ObjectId,
+        version: VersionId,
+    ) -> Result<ManifestRecord> {
+        let record: ManifestRecord = self.read_object(id).await?;
+        if record.version != version {
+            let cause = format!(
+                "it is the manifest of {:?}, expected {version:?}",
+                record.version
+            );
+            return Err(self.create_damage_error(id, cause));
+        }
+        self.check_file_paths(
+            id,
+            record
+                .inline_fragments
+                .iter()
+                .flat_map(|f| f.iterate_files()),
+        )?;
+        Ok(record)
+    }
+
+    pub async fn read_fragment_chunk(&self, id: ObjectId) -> Result<Vec<Arc<Fragment>>> {
+        let fragments: Vec<Arc<Fragment>> = self.read_object(id).await?;
+        self.check_file_paths(id, fragments.iter().flat_map(|f| f.iterate_files()))?;
+        Ok(fragments)
+    }
+
+    pub async fn read_segment_chunk(&self, id: ObjectId) -> Result<Segment> {
+        let segment: Segment = self.read_object(id).await?;
+        self.check_file_paths(id, segment.files.iter())?;
+        Ok(segment)
+    }
+
+    fn check_file_paths<'a>(
+        &self,
+        id: ObjectId,
+        mut files: impl Iterator<Item = &'a FileRef>,
+    ) -> Result<()> {
+        let prefix = self.layout.get_prefix() + "/";
+        let Some(file) = files.find(|file| !file.path.starts_with(&prefix)) else {
+            return Ok(());
+        };
+        let cause = format!("it refers to {}, a file of another table", file.path);
+        Err(self.create_damage_error(id, cause))
+    }
 }
 
 impl ManifestRecord {
@@ -136,24 +190,25 @@ impl StoredManifest {
         }
     }
 
-    /// Reads the manifest `id`, except for the chunks that `cached` has.
+    /// Reads the manifest of `version`, except for the chunks that `cached` has.
     pub async fn load(
         metadata: &MetadataStore,
-        id: ObjectId,
+        version: &VersionRecord,
         cached: Option<&Self>,
     ) -> Result<Self> {
-        let record: ManifestRecord = metadata.read_object(id).await?;
+        let id = version.manifest;
+        let record = metadata.read_manifest_record(id, version.id).await?;
         let fragment_reads = record
             .fragment_chunks
             .iter()
             .filter(|&&chunk| cached.and_then(|cached| cached.get_chunk(chunk)).is_none())
-            .map(|&chunk| async move { Ok((chunk, metadata.read_object(chunk).await?)) });
+            .map(|&chunk| async move { Ok((chunk, metadata.read_fragment_chunk(chunk).await?)) });
         let segment_reads = record
             .iterate_segment_chunks()
             .filter(|&(id, _)| cached.and_then(|cached| cached.get_segment(id)).is_none())
-            .map(
-                |(id, chunk)| async move { Ok((id, Arc::new(metadata.read_object(chunk).await?))) },
-            );
+            .map(|(id, chunk)| async move {
+                Ok((id, Arc::new(metadata.read_segment_chunk(chunk).await?)))
+            });
         let reads = try_join(
             map_concurrently(fragment_reads),
             map_concurrently(segment_reads),
@@ -166,7 +221,54 @@ impl StoredManifest {
             fragment_chunks: chunks.into_iter().collect(),
             segments: segments.into_iter().collect(),
         };
-        Ok(Self::apply_delta(&delta, cached).expect("every chunk that `cached` lacks was read"))
+        let stored =
+            Self::apply_delta(&delta, cached).expect("every chunk that `cached` lacks was read");
+        stored.check_chunks(metadata)?;
+        Ok(stored)
+    }
+
+    /// Fails if a chunk violates an invariant of every commit, and so has another chunk's content.
+    fn check_chunks(&self, metadata: &MetadataStore) -> Result<()> {
+        let (fragments, end_id) = (&self.manifest.fragments, self.manifest.next_fragment_id);
+        let create_error = |id, other_id| {
+            let other_path = metadata.layout.get_metadata_path(other_id);
+            let cause = format!(
+                "its fragment ids contradict those of {other_path}, so one of the two has the \
+                 content of another object"
+            );
+            Err(metadata.create_damage_error(id, cause))
+        };
+        let find_chunk_id = |index: usize| {
+            let mut chunks = self.fragment_chunks.iter();
+            let chunk = chunks.find(|(_, range)| range.contains(&index));
+            chunk.map_or(self.id, |(id, _)| *id)
+        };
+        for (index, fragment) in fragments.iter().enumerate() {
+            if fragment.id >= fragments.get(index + 1).map_or(end_id, |next| next.id) {
+                return create_error(find_chunk_id(index), find_chunk_id(index + 1));
+            }
+        }
+        for index in &self.manifest.indexes {
+            let mut coverage = RoaringBitmap::new();
+            for entry in &index.segments {
+                let (id, fragment_ids) = (
+                    self.segment_chunks[&entry.id].0,
+                    &entry.segment.fragment_ids,
+                );
+                if fragment_ids.max() >= Some(end_id) {
+                    return create_error(id, self.id);
+                }
+                let overlaps =
+                    |other: &&IndexSegment| !other.segment.fragment_ids.is_disjoint(fragment_ids);
+                if !coverage.is_disjoint(fragment_ids)
+                    && let Some(other) = index.segments.iter().find(overlaps)
+                {
+                    return create_error(id, self.segment_chunks[&other.id].0);
+                }
+                coverage |= fragment_ids;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the record, and the chunks that `base` lacks.

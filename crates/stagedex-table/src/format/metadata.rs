@@ -214,6 +214,10 @@ impl MetadataStore {
         value.map_err(|error| Error::damaged_file(&path, error))
     }
 
+    pub fn create_damage_error(&self, id: ObjectId, cause: String) -> Error {
+        Error::damaged_file(&self.layout.get_metadata_path(id), cause)
+    }
+
     /// Returns the key in the bucket and the size of the object `id`.
     pub async fn describe_object(&self, id: ObjectId) -> Result<(String, u64)> {
         let path = self.layout.get_metadata_path(id);

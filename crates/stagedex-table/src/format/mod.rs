@@ -10,7 +10,7 @@ mod metadata;
 pub(crate) use archive::{Archive, find_version, list_versions};
 pub use loader::ManifestLoader;
 pub use manifest::ManifestDelta;
-pub(crate) use manifest::{ManifestRecord, StoredManifest};
+pub(crate) use manifest::StoredManifest;
 pub(crate) use metadata::{
     MetadataObject, MetadataStore, NewObjects, StoredHead, list_head_paths, list_table_names,
     map_concurrently, read_listed_head,

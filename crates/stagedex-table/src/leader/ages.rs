@@ -26,6 +26,13 @@ fn has_elapsed(modified_time: Duration, start: Duration, end: Duration, age: Dur
     end.saturating_sub(start + rounding) >= age
 }
 
+/// Whether the object at `path` exists, and is older than `age` on the store's clock.
+pub(super) async fn is_object_older(store: &Store, path: &str, age: Duration) -> Result<bool> {
+    let (object, mut ages) = (store.get_object_info(path).await?, ObjectAges::default());
+    ages.record_listing(object.iter(), Duration::ZERO..Duration::ZERO);
+    ages.is_older(store, path, age).await
+}
+
 /// The objects of the latest listing.
 #[derive(Default)]
 pub(super) struct ObjectAges {

@@ -17,7 +17,7 @@ use crate::protocol::MAX_BUILD_OUTCOME_BYTES;
 use crate::{ArchivedOutcomes, Head, ObjectId, Observation, TableObject, TransactionId, VersionId};
 
 /// Twice the hour for which an idempotency key is promised, as slack for the store's clock.
-const OUTCOME_RETENTION: Duration = Duration::from_hours(2);
+pub(super) const OUTCOME_RETENTION: Duration = Duration::from_hours(2);
 const MIN_BUILD_OUTCOME_RETENTION: Duration = Duration::from_hours(24);
 
 /// Given an open build and the name of one of its files, returns why the file is garbage, or

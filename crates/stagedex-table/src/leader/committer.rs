@@ -18,10 +18,12 @@ use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::WriteOutcome;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::ages::is_object_older;
 use super::batch::{Batch, CleanupPlan, Snapshot};
+use super::cleanup::OUTCOME_RETENTION;
 use super::reservation::Reservation;
 use super::{LeaderContext, LeaderEvent, TableState};
-use crate::format::{MetadataStore, StoredHead, StoredManifest};
+use crate::format::{Archive, MetadataStore, StoredHead, StoredManifest};
 use crate::{
     ArchivedOutcomes, CommitRequest, CommitResponse, Head, TableCommand, TableResponse,
     TransactionId,
@@ -235,7 +237,7 @@ impl Committer {
                 records.find(|record| record.id == version)
             });
             if let Some(record) = record {
-                let source = self.context.loader.load_stored(&head.name, record.manifest);
+                let source = self.context.loader.load_stored(&head.name, record);
                 sources.insert(index, source.await);
             }
         }
@@ -306,12 +308,7 @@ impl Committer {
             (Some(record), Some(latest)) if record.manifest == latest.id => {
                 (Some(latest.clone()), None)
             }
-            (Some(record), _) => match self
-                .context
-                .loader
-                .load_stored(&head.name, record.manifest)
-                .await
-            {
+            (Some(record), _) => match self.context.loader.load_stored(&head.name, &record).await {
                 Err(error)
                     if allows_damage && matches!(error.kind, ErrorKind::DamagedFile { .. }) =>
                 {
@@ -321,8 +318,12 @@ impl Committer {
             },
             (None, _) => (None, None),
         };
-        let archive = if head.archive == cached.stored.head.archive {
+        let archive = if head.archive == cached.stored.head.archive
+            && cached.archive.check_version_chunks().is_ok()
+        {
             cached.archive.clone()
+        } else if allows_damage {
+            Arc::new(self.load_intact_archive(head).await?)
         } else {
             Arc::new(cached.archive.reload(&self.metadata, head).await?)
         };
@@ -332,6 +333,21 @@ impl Committer {
             latest_error,
             archive,
         })
+    }
+
+    /// Fails while a damaged chunk may hold the outcome for an idempotency key that is still promised.
+    async fn load_intact_archive(&self, head: &Head) -> Result<Archive> {
+        let metadata = &self.metadata;
+        let archive = self.snapshot.archive.reload_intact(metadata, head).await?;
+        if let Some((error, id)) = archive.outcome_error.as_ref().zip(head.archive) {
+            // Every archived outcome was published before the record was written.
+            let path = metadata.layout.get_metadata_path(id);
+            if !is_object_older(&metadata.store, &path, OUTCOME_RETENTION).await? {
+                return Err(error.clone());
+            }
+            tracing::warn!(table = %metadata.table, %error, "discarding damaged outcomes");
+        }
+        Ok(archive)
     }
 
     /// A head precedes every other object of its table, and is never deleted. A new head would
@@ -357,7 +373,7 @@ impl Committer {
     fn replace_snapshot(&mut self, next: Snapshot) {
         let previous = std::mem::replace(&mut self.snapshot, next);
         let (head, previous_head) = (&self.snapshot.stored.head, &previous.stored.head);
-        if head.archive != previous_head.archive {
+        if !Arc::ptr_eq(&self.snapshot.archive, &previous.archive) {
             self.snapshot
                 .archive
                 .update_outcomes(&previous.archive, &mut self.archived);

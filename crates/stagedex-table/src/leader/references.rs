@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, Result, Segment};
+use stagedex_core::{Fragment, Result};
 use twox_hash::XxHash3_64;
 
 use super::batch::Snapshot;
-use crate::format::{ManifestRecord, MetadataStore, map_concurrently};
-use crate::{Head, ObjectId, TableObject, VersionRecord};
+use crate::format::{MetadataStore, map_concurrently};
+use crate::{Head, ObjectId, TableObject, VersionId, VersionRecord};
 
 /// Versions are read in groups, so that a pass that fails keeps most of its progress.
 const READ_GROUP_SIZE: usize = 256;
@@ -35,7 +35,7 @@ impl ObjectHash {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ObjectType {
-    Manifest,
+    Manifest(VersionId),
     FragmentChunk,
     SegmentChunk,
 }
@@ -84,6 +84,7 @@ impl ReferenceCache {
         metadata: &MetadataStore,
         snapshot: &Snapshot,
     ) -> Result<LiveSet> {
+        snapshot.archive.check_version_chunks()?;
         let head = &*snapshot.stored.head;
         let iterate_versions = || snapshot.archive.iterate_versions(head);
         // An older copy of the head gives the same serials to other versions.
@@ -127,7 +128,9 @@ impl ReferenceCache {
         versions: &[&VersionRecord],
     ) -> Result<ReferencesById> {
         let mut objects = self.metadata_objects.clone();
-        let manifests = versions.iter().map(|v| (v.manifest, ObjectType::Manifest));
+        let manifests = versions
+            .iter()
+            .map(|v| (v.manifest, ObjectType::Manifest(v.id)));
         read_missing(metadata, manifests.collect(), &mut objects).await?;
         let chunks = versions.iter().flat_map(|v| &objects[&v.manifest].chunks);
         read_missing(metadata, chunks.copied().collect(), &mut objects).await?;
@@ -196,19 +199,17 @@ async fn read_references(
 ) -> Result<References> {
     let mut chunks = Vec::new();
     let mut hashes = match object_type {
-        ObjectType::Manifest => {
-            let record: ManifestRecord = metadata.read_object(id).await?;
+        ObjectType::Manifest(version) => {
+            let record = metadata.read_manifest_record(id, version).await?;
             let fragment_chunks = record.fragment_chunks.iter();
             chunks.extend(fragment_chunks.map(|&id| (id, ObjectType::FragmentChunk)));
             let segment_chunks = record.iterate_segment_chunks();
             chunks.extend(segment_chunks.map(|(_, id)| (id, ObjectType::SegmentChunk)));
             hash_fragment_paths(&record.inline_fragments)
         }
-        ObjectType::FragmentChunk => {
-            hash_fragment_paths(&metadata.read_object::<Vec<_>>(id).await?)
-        }
+        ObjectType::FragmentChunk => hash_fragment_paths(&metadata.read_fragment_chunk(id).await?),
         ObjectType::SegmentChunk => {
-            let segment: Segment = metadata.read_object(id).await?;
+            let segment = metadata.read_segment_chunk(id).await?;
             let files = segment.files.iter();
             files
                 .map(|file| ObjectHash::from_path(&file.path))

@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 
+use super::head::LONG_LEASE_FEATURE;
 use crate::{Head, TableObject, VersionId};
 
 /// What cleanup saw in one read of the head.
@@ -202,6 +203,11 @@ impl Head {
             _ => ranges.push(kept),
         }
         ranges.retain(|range| !range.is_empty());
+        if ranges.is_empty() {
+            self.required_features.remove(LONG_LEASE_FEATURE);
+        } else {
+            self.required_features.insert(LONG_LEASE_FEATURE.into());
+        }
         self.expiry_serial = self.expiry_serial.max(limit);
     }
 

@@ -20,8 +20,10 @@ const MAX_OPEN_DESCRIPTION_BYTES: usize = 8 << 20;
 /// No build opens while the outcomes of a table's builds have this size. Cleanup expires those beyond
 /// half of it early.
 pub(crate) const MAX_BUILD_OUTCOME_BYTES: usize = 64 << 20;
+/// Required while [`Head::long_lease_serials`] is not empty.
+pub(super) const LONG_LEASE_FEATURE: &str = "long_lease_serials";
 /// The names in [`Head::required_features`] that this release implements. Format 2 itself needs none.
-const SUPPORTED_FEATURES: [&str; 0] = [];
+const SUPPORTED_FEATURES: [&str; 1] = [LONG_LEASE_FEATURE];
 
 /// The one mutable object of a table. Every decision that affects safety is a swap of it.
 ///
@@ -50,7 +52,7 @@ pub struct Head {
     /// The serials below `expiry_serial` that a pin or a transaction has kept.
     pub held_serials: BTreeSet<u64>,
     /// Further retained serials below `expiry_serial`, on which only a lease under a higher `pin_ttl`
-    /// may exist. An older node may drop them, since no lease outlasts a change of the protocol.
+    /// may exist. A pin by an older node would drop them, so they require a feature.
     #[serde(default)]
     pub long_lease_serials: Vec<Range<u64>>,
     /// For each recently pinned serial, the sequence number of its last pin.
@@ -64,7 +66,7 @@ pub struct Head {
     pub archive: Option<ObjectId>,
     /// What a node must implement to swap this head or to sweep the table. A decoder drops the fields
     /// that it does not know, so the swap that first stores a field that must survive, or that names
-    /// files, adds a feature. None is ever removed.
+    /// files, adds a feature. It stays for as long as that field has a value.
     pub required_features: BTreeSet<String>,
     /// The version that last dropped each index, while an open build has an earlier base.
     pub dropped_indexes: BTreeMap<String, VersionId>,

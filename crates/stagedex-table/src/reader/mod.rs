@@ -247,7 +247,7 @@ impl TableReader {
             .await?;
         let timeout = watcher.pins.estimate_read_timeout();
         let loader = self.loader.with_min_attempt_timeout(timeout);
-        let stored = loader.load_stored(&head.name, record.manifest).await?;
+        let stored = loader.load_stored(&head.name, &record).await?;
         Ok(VersionLease::new(
             watcher.pins.clone(),
             record,

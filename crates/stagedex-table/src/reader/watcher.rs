@@ -329,7 +329,7 @@ impl HeadWatcher {
                 Some(record) => Some(
                     self.loader
                         .with_min_attempt_timeout(self.pins.estimate_read_timeout())
-                        .load_stored(&self.metadata.table, record.manifest)
+                        .load_stored(&self.metadata.table, &record)
                         .await?,
                 ),
                 None => None,

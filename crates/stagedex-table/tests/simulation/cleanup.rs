@@ -653,6 +653,28 @@ fn versions_under_each_higher_pin_ttl_keep_their_files_while_later_ones_expire()
     });
 }
 
+/// Release 0.3.0 drops the field in a pin, unless the head requires a feature.
+#[test]
+fn head_requires_a_feature_only_while_it_has_long_lease_serials() {
+    run_scenario(async |cluster| {
+        cluster.replace_rows().await;
+        cluster.start_leader(Settings {
+            pin_ttl: SECOND * 10,
+            ..create_settings()
+        });
+        cluster.replace_rows().await;
+        cluster.replace_rows().await;
+        for (delay, expected_count) in [(Duration::ZERO, 0), (MINUTE, 1), (HOUR, 0)] {
+            cluster.simulation.sleep(delay).await;
+            cluster.run_cleanup().await;
+            let head = cluster.get_head();
+            assert_eq!(head.long_lease_serials.len(), expected_count);
+            assert_eq!(head.required_features.len(), expected_count);
+            cluster.check_retained_versions().await;
+        }
+    });
+}
+
 #[test]
 fn raised_retention_keeps_the_versions_that_a_lowered_pin_ttl_left() {
     run_scenario(async |cluster| {

@@ -3,6 +3,7 @@
 mod cleanup;
 mod cluster;
 mod conflicts;
+mod damaged_metadata;
 mod failover;
 mod freshness;
 mod index_restore;

@@ -14,7 +14,7 @@ use stagedex_rows::{
 };
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
 use stagedex_table::{NewFragment, ReadTarget, TableReader};
-use stagedex_writer::{FRAGMENT_BYTES, compute_part_bytes};
+use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes};
 
 use super::object_reader::{MIN_BLOCK_BYTES, ObjectReader, choose_block_bytes};
 use super::{
@@ -205,7 +205,8 @@ impl ImportAttempt<'_> {
             / FRAGMENT_COPY_COUNT)
             .clamp(MIN_FRAGMENT_BYTES, FRAGMENT_BYTES);
         let block_bytes = choose_block_bytes(self.schema.columns.len());
-        let mut writer = FragmentWriter::new(self.lease, &self.files, &self.schema, fragment_bytes);
+        let columns = StoredColumns::new(&self.schema, true);
+        let mut writer = FragmentWriter::new(self.lease, &self.files, columns, fragment_bytes);
         for (object, part) in parts {
             self.decode_object(object, block_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);

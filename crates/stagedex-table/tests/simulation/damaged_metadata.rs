@@ -1,0 +1,248 @@
+//! Metadata objects with the content of others, and damaged objects of the archive.
+
+use serde::Deserialize;
+use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_storage::Payload;
+use stagedex_table::*;
+
+use crate::cluster::*;
+
+#[derive(Deserialize)]
+struct ArchiveRecord {
+    versions: Vec<(u64, ObjectId)>,
+    build_outcomes: Vec<ObjectId>,
+    other_outcomes: Vec<ObjectId>,
+}
+
+#[derive(Deserialize)]
+struct ManifestRecord {
+    fragment_chunks: Vec<ObjectId>,
+    indexes: Vec<IndexRecord>,
+}
+
+#[derive(Deserialize)]
+struct IndexRecord {
+    segments: Vec<(SegmentId, ObjectId)>,
+}
+
+impl Cluster {
+    fn get_metadata<T: serde::de::DeserializeOwned>(&self, id: ObjectId) -> T {
+        let path = self.layout.get_metadata_path(id);
+        self.simulation.object_store().get_record(&path).unwrap()
+    }
+
+    fn get_archive(&self) -> ArchiveRecord {
+        self.get_metadata(self.get_head().archive.unwrap())
+    }
+
+    async fn append_fragments(&self, fragment_count: u32) {
+        for _ in 0..fragment_count {
+            self.append_rows(1).await;
+        }
+    }
+
+    async fn read_metadata(&self, id: ObjectId) -> Payload {
+        let (store, path) = (self.simulation.store(), self.layout.get_metadata_path(id));
+        store.read_payload(&path).await.unwrap().unwrap().value
+    }
+
+    async fn write_metadata(&self, id: ObjectId, content: Payload) {
+        let (store, path) = (self.simulation.store(), self.layout.get_metadata_path(id));
+        store.put_payload(&path, content).await.unwrap();
+    }
+
+    /// Starts a leader without a cache too. Returns the previous content.
+    async fn replace_metadata(&self, id: ObjectId, content: Payload) -> Payload {
+        let previous = self.read_metadata(id).await;
+        self.write_metadata(id, content).await;
+        self.start_leader(create_settings());
+        previous
+    }
+
+    fn assert_damaged<T: std::fmt::Debug>(&self, result: Result<T>, id: ObjectId) {
+        let error = result.unwrap_err();
+        assert!(
+            matches!(error.kind, ErrorKind::DamagedFile { .. }),
+            "{error}"
+        );
+        assert!(
+            error.message.contains(&self.layout.get_metadata_path(id)),
+            "{error}"
+        );
+    }
+
+    async fn assert_cleanup_fails(&self, id: ObjectId) {
+        let paths = self.list_paths();
+        self.assert_damaged(
+            self.get_coordinator().spawn_cleanup(false).await.unwrap(),
+            id,
+        );
+        assert!(self.list_paths().is_superset(&paths));
+    }
+
+    async fn verify_archive(&self) -> Vec<Error> {
+        let (_, reader) = self.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Strong, MINUTE);
+        lease.await.unwrap().verify_archive().await.unwrap()
+    }
+}
+
+#[test]
+fn manifest_of_another_version_is_neither_read_nor_extended_nor_swept() {
+    for number in [4, 5] {
+        run_scenario(async |cluster| {
+            cluster.append_fragments(4).await;
+            let versions = cluster.get_head().recent_versions;
+            let id = versions[number - 1].manifest;
+            let other = cluster.read_metadata(versions[2].manifest).await;
+            let original = cluster.replace_metadata(id, other).await;
+            let (_, reader) = cluster.start_reader();
+            let lease = reader.resolve_version(TABLE, ReadTarget::Exact(number as u64), MINUTE);
+            cluster.assert_damaged(lease.await, id);
+            cluster.assert_cleanup_fails(id).await;
+            if number == versions.len() {
+                let request = OpenRequest::new(Operation::Append, None);
+                cluster.assert_damaged(cluster.client.open(TABLE, request).await, id);
+            }
+            cluster.write_metadata(id, original).await;
+            assert_eq!(cluster.append_rows(1).await.number, 6);
+            cluster.run_cleanup().await;
+        });
+    }
+}
+
+#[test]
+fn chunk_that_contradicts_its_manifest_is_damaged() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(8).await;
+        cluster.build_index("index", &[0]).await;
+        let earlier = cluster.get_head().latest.unwrap();
+        cluster.append_fragments(8).await;
+        let request = cluster.prepare_auto_index("index", &[9]).await;
+        cluster.commit_transaction(request).await.unwrap();
+        let latest = cluster.get_head().latest.unwrap();
+        let record: ManifestRecord = cluster.get_metadata(latest.manifest);
+        let (fragments, segments) = (&record.fragment_chunks, &record.indexes[0].segments);
+        let mut foreign: stagedex_core::Segment = cluster.get_metadata(segments[0].1);
+        foreign.files[0].path = foreign.files[0].path.replace(TABLE, "other").into();
+        for (id, content) in [
+            (fragments[0], cluster.read_metadata(fragments[1]).await),
+            (segments[0].1, cluster.read_metadata(segments[1].1).await),
+            (segments[0].1, Payload::encode(&foreign)),
+        ] {
+            let original = cluster.replace_metadata(id, content).await;
+            for version in [earlier, latest] {
+                let loader = ManifestLoader::new(cluster.simulation.store());
+                cluster.assert_damaged(loader.load_manifest(TABLE, &version).await, id);
+            }
+            cluster.write_metadata(id, original).await;
+        }
+    });
+}
+
+#[test]
+fn archive_object_with_the_content_of_its_predecessor_is_damaged() {
+    run_scenario(async |cluster| {
+        let get_ids = || {
+            [
+                cluster.get_head().archive.unwrap(),
+                cluster.get_archive().versions[0].1,
+            ]
+        };
+        cluster.append_fragments(40).await;
+        let earlier_ids = get_ids();
+        cluster.append_fragments(40).await;
+        for (id, earlier_id) in get_ids().into_iter().zip(earlier_ids) {
+            let other = cluster.read_metadata(earlier_id).await;
+            let original = cluster.replace_metadata(id, other).await;
+            cluster.assert_cleanup_fails(id).await;
+            assert_eq!(cluster.verify_archive().await.len(), 1);
+            let (_, reader) = cluster.start_reader();
+            cluster.assert_damaged(reader.list_versions(TABLE).await, id);
+            let lease = reader.resolve_version(TABLE, ReadTarget::Exact(50), MINUTE);
+            cluster.assert_damaged(lease.await, id);
+            cluster.write_metadata(id, original).await;
+        }
+    });
+}
+
+#[test]
+fn damaged_version_chunk_stops_only_the_sweep_until_it_is_repaired_or_expires() {
+    for is_repaired in [false, true] {
+        run_scenario(async |cluster| {
+            cluster.append_fragments(40).await;
+            let id = cluster.get_archive().versions[0].1;
+            let original = cluster
+                .replace_metadata(id, Payload::encode("damage"))
+                .await;
+            cluster.append_fragments(70).await;
+            cluster.assert_cleanup_fails(id).await;
+            cluster.start_leader(create_settings());
+            cluster.assert_cleanup_fails(id).await;
+            assert_eq!(cluster.verify_archive().await.len(), 1);
+            if is_repaired {
+                cluster.write_metadata(id, original).await;
+            } else {
+                cluster.simulation.sleep(MINUTE * 16).await;
+            }
+            cluster.run_cleanup().await;
+            assert_eq!(cluster.verify_archive().await, []);
+            let versions = cluster.start_reader().1.list_versions(TABLE).await.unwrap();
+            assert_eq!(versions.len(), if is_repaired { 111 } else { 1 });
+            assert_eq!(cluster.load_latest().await.count_live_rows(), 110);
+        });
+    }
+}
+
+#[test]
+fn damaged_outcome_chunk_stops_writes_until_its_idempotency_keys_have_expired() {
+    for is_build in [false, true] {
+        run_scenario(async |cluster| {
+            cluster.append_rows(1).await;
+            cluster.build_index("index", &[0]).await;
+            cluster.append_fragments(40).await;
+            let archive = cluster.get_archive();
+            let id = if is_build {
+                archive.build_outcomes[0]
+            } else {
+                archive.other_outcomes[0]
+            };
+            cluster
+                .replace_metadata(id, Payload::encode("damage"))
+                .await;
+            for delay in [MINUTE * 115, MINUTE * 6] {
+                let request = OpenRequest::new(Operation::Append, Some("key"));
+                cluster.assert_damaged(cluster.client.open(TABLE, request).await, id);
+                cluster.assert_cleanup_fails(id).await;
+                cluster.simulation.sleep(delay).await;
+            }
+            cluster.append_rows(1).await;
+            cluster.run_cleanup().await;
+            assert_eq!(cluster.verify_archive().await, []);
+            cluster.start_leader(create_settings());
+            cluster.append_rows(1).await;
+            assert_eq!(cluster.load_latest().await.count_live_rows(), 43);
+        });
+    }
+}
+
+#[test]
+fn verify_lists_the_later_objects_of_an_older_head_whose_archive_was_swept() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(40).await;
+        let older_head = cluster.get_head();
+        cluster.append_fragments(40).await;
+        cluster.run_cleanup().await;
+        let (head, latest) = (cluster.get_head(), cluster.load_latest().await);
+        let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+        store.put_record(&path, &older_head).await.unwrap();
+        let errors = cluster.verify_archive().await;
+        for fragment in &latest.fragments {
+            let is_listed = errors
+                .iter()
+                .any(|error| error.message.contains(&*fragment.file.path));
+            assert_eq!(is_listed, fragment.id >= 40);
+        }
+        store.put_record(&path, &head).await.unwrap();
+    });
+}
