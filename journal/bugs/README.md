@@ -243,6 +243,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
 | P40 | An import widens a column that has a text index | Open | [1](p40-import-into-text-indexed-dates.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
+| P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

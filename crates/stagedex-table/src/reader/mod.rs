@@ -128,6 +128,12 @@ impl TableReader {
         }
     }
 
+    /// Reads from the store whether `table` exists.
+    pub async fn has_table(&self, table: &str) -> Result<bool> {
+        let metadata = MetadataStore::new(self.store.clone(), table);
+        Ok(metadata.read_head(None).await?.head.latest.is_some())
+    }
+
     /// If `table` was dropped, returns a serial number that identifies the drop, and for how much longer
     /// a node without the store may serve the table. That is an upper bound, from the store's clock.
     pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Option<(u64, Duration)>> {

@@ -69,8 +69,14 @@ async fn create_table(
     });
     let schema = declare_schema(&key, columns.collect::<Result<_>>()?)?;
     let columns = schema.columns.iter().map(describe_column).collect();
-    if let Some(idempotency_key) = &idempotency_key {
+    // A creation of an existing table is refused or is a repeat, so it must not claim the key. If a
+    // drop commits meanwhile, it claims the key while it confirms that drop, before its own commit.
+    let mut unclaimed_key = idempotency_key.as_deref();
+    if let Some(idempotency_key) = unclaimed_key
+        && !limit_duration(node.tables.has_table(&name)).await?
+    {
         claim_key(&node.store, idempotency_key, &name).await?;
+        unclaimed_key = None;
     }
     // The first wait holds no transaction open. The second covers a drop that commits meanwhile.
     // It must skip the first one's drop, whose timestamp the opening of the transaction replaces.
@@ -81,6 +87,9 @@ async fn create_table(
         auto_index,
         idempotency_key.as_deref(),
         async {
+            if let Some(idempotency_key) = unclaimed_key {
+                claim_key(&node.store, idempotency_key, &name).await?;
+            }
             wait_for_reusable_name(&node, &name, awaited_serial)
                 .await
                 .map(drop)
