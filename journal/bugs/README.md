@@ -148,6 +148,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
 | M24 | Han text without separators exceeds a worker's memory limit | Fixed | [1](m24-chinese-without-separators.md) |
+| M25 | Loads take far more memory than their results | Partly fixed | [1](m25-loading-key-orders.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md) |

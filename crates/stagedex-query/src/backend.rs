@@ -97,6 +97,14 @@ impl Backend for SearchBackend {
         resources.into_iter().map(convert).collect()
     }
 
+    fn measure_resource(&self, resource: &Resource) -> Option<BoxFuture<'static, Result<u64>>> {
+        resource.needs_measurement().then(|| {
+            let (searcher, resource) = (self.searcher.clone(), resource.clone());
+            self.pools
+                .run_load(move |cancellation| searcher.measure_resource(&resource, cancellation))
+        })
+    }
+
     fn load_resource(
         &self,
         resource: &Resource,

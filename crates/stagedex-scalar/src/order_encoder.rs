@@ -25,6 +25,10 @@ impl OrderEncoder {
         encoder
     }
 
+    pub fn get_prefix_length(&self) -> usize {
+        self.prefix.len()
+    }
+
     #[inline]
     pub fn encode_value(&self, value: &Value<'_>) -> u64 {
         let number = match value {

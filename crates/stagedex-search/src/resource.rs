@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use stagedex_cache::{Cache, Medium, Pin, StoreAccess};
 use stagedex_core::{
-    Cancellation, Column, ColumnType, DeletionFile, FileRef, Fragment, IndexSpec, Result,
-    RowAddress, Schema, Segment,
+    Cancellation, Column, ColumnType, DeletionFile, FileRef, Fragment, FragmentSlice, IndexSpec,
+    Result, RowAddress, Schema, Segment,
 };
 use stagedex_index::{
-    CreateObject, FileAccess, IndexType, SearchContext, compute_object_key, get_file_key,
+    CreateObject, FileAccess, IndexType, RowBatch, RowSource, SearchContext, compute_object_key,
+    get_file_key,
 };
 use stagedex_rows::FragmentMetadata;
 use stagedex_scalar::{KeyOrder, RowBuckets, SegmentColumn};
@@ -20,10 +21,13 @@ use crate::key_budget::KeyBudget;
 use crate::local_segment::LocalSegment;
 use crate::snapshot::sum_column_bytes;
 
-/// Computing a [`KeyOrder`] holds the whole key column. One that exceeds both this mean size of a key
-/// and this total size is computed under a permit of the [`KeyBudget`].
+/// Computing a [`KeyOrder`] holds a batch and a fraction of the key column. One that exceeds both this
+/// mean size of a key and this total size is computed under a permit of the [`KeyBudget`].
 const MAX_SHORT_KEY_BYTES: u64 = 256;
 const MAX_CONCURRENT_KEY_COLUMN_BYTES: u64 = 8 << 20;
+/// A resource that may exceed its estimate by more than this is measured before it is loaded.
+const MAX_UNMEASURED_BYTES: u64 = 1 << 20;
+const MIN_WINDOW_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ResourceKind {
@@ -103,6 +107,40 @@ impl Resource {
             if matches!(schema.columns[*index].column_type, ColumnType::Vector { .. }))
     }
 
+    /// Whether it may need far more than `memory_bytes`, which assumes that its keys are sorted.
+    pub fn needs_measurement(&self) -> bool {
+        matches!(&self.content, Content::KeyOrder(_, fragment, _)
+            if KeyOrder::count_unsorted_bytes(fragment) > self.memory_bytes + MAX_UNMEASURED_BYTES)
+    }
+
+    /// Returns the memory that the loaded resource takes. It caches the order of sorted keys, so that
+    /// the load need not read them again.
+    pub(crate) fn measure_memory(&self, cache: &Cache, cancellation: &Cancellation) -> Result<u64> {
+        let Content::KeyOrder(schema, fragment, _) = &self.content else {
+            return Ok(self.memory_bytes);
+        };
+        let state = JobState::new(cache, cancellation);
+        let context = state.create_context(StoreAccess::Uncached);
+        if let Some(order) = context.as_dyn().find_typed_object::<KeyOrder>(self.id) {
+            return Ok(order.count_bytes());
+        }
+        let rows = self.limit_window(CachedRows { context, schema });
+        let Some(order) = KeyOrder::compute_if_sorted(fragment, &schema.key, &rows)? else {
+            return Ok(KeyOrder::count_unsorted_bytes(fragment));
+        };
+        let (size_bytes, order) = (order.count_bytes(), Arc::new(order));
+        let _pin = cache.pin_object(self.id, cancellation, &mut |_| {
+            Ok((order.clone(), size_bytes))
+        })?;
+        Ok(size_bytes)
+    }
+
+    /// Dozens of loads scan at once, so each fetches in proportion to the memory that is planned for it.
+    fn limit_window<'a>(&self, rows: CachedRows<'a>) -> WindowedRows<'a> {
+        let window_bytes = MIN_WINDOW_BYTES.max(self.memory_bytes / 4);
+        WindowedRows { rows, window_bytes }
+    }
+
     pub(crate) fn pin_content(
         &self,
         cache: &Cache,
@@ -151,8 +189,8 @@ impl Resource {
                 let _permit = has_long_keys
                     .then(|| key_budget.acquire_permit(table, key_bytes, cancellation))
                     .transpose()?;
-                let order =
-                    KeyOrder::compute(fragment, &schema.key, &CachedRows { context, schema })?;
+                let rows = self.limit_window(CachedRows { context, schema });
+                let order = KeyOrder::compute(fragment, &schema.key, &rows)?;
                 let size_bytes = order.count_bytes();
                 Ok((Arc::new(order), size_bytes))
             }),
@@ -168,7 +206,8 @@ impl Resource {
             }),
             Content::RowBuckets(source) => pin_object(&mut |_| {
                 let schema = &source.schema;
-                let buckets = source.compute_buckets(&CachedRows { context, schema })?;
+                let rows = self.limit_window(CachedRows { context, schema });
+                let buckets = source.compute_buckets(&rows)?;
                 let size_bytes = buckets.count_bytes();
                 Ok((Arc::new(buckets), size_bytes))
             }),
@@ -177,17 +216,42 @@ impl Resource {
     }
 }
 
+/// Scans `rows`, and fetches about `window_bytes` at once.
+struct WindowedRows<'a> {
+    rows: CachedRows<'a>,
+    window_bytes: u64,
+}
+
+impl RowSource for WindowedRows<'_> {
+    fn scan_rows(
+        &self,
+        slices: &[FragmentSlice],
+        columns: &[&str],
+        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
+    ) -> Result<()> {
+        let reader = self
+            .rows
+            .create_reader()
+            .with_window_limit(self.window_bytes);
+        reader.scan_rows(slices, columns, &mut |batch| {
+            self.rows.context.check_cancellation()?;
+            visit(batch)
+        })
+    }
+}
+
 impl BucketSource {
-    fn compute_buckets(&self, rows: &CachedRows<'_>) -> Result<RowBuckets> {
+    fn compute_buckets(&self, rows: &WindowedRows<'_>) -> Result<RowBuckets> {
+        let context = rows.rows.context;
         let visit_file = |index: usize, visit: &mut dyn FnMut(&[RowAddress])| {
             let file = &self.segment.files[index];
             if let FileAccess::Resident { .. } = self.index_type.get_file_access(file) {
                 let open_file: &mut CreateObject<'_> =
                     &mut |files| self.index_type.open_file(file, files);
-                let object = rows.context.get_object(get_file_key(file), open_file)?;
+                let object = context.get_object(get_file_key(file), open_file)?;
                 self.index_type.visit_addresses(&object, visit);
             }
-            rows.context.check_cancellation()
+            context.check_cancellation()
         };
         RowBuckets::compute(&SegmentColumn {
             column: self.schema.find_column(&self.column)?.1,

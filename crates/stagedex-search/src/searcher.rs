@@ -71,6 +71,15 @@ impl Searcher {
         resource_list::list_resources(snapshot, shard_index, is_partial)
     }
 
+    /// Returns the memory that `resource` takes once it is loaded. See [`Resource::needs_measurement`].
+    pub fn measure_resource(
+        &self,
+        resource: &Resource,
+        cancellation: &Cancellation,
+    ) -> Result<u64> {
+        resource.measure_memory(&self.cache, cancellation)
+    }
+
     /// Loads `resource`, with its `range_bytes` in `medium`, until the result is dropped.
     pub fn load_resource(
         &self,

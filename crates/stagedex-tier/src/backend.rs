@@ -71,6 +71,12 @@ pub trait Backend: Send + Sync + 'static {
         is_partial: bool,
     ) -> Vec<Resource<Self::Source>>;
 
+    /// Returns the memory that a resource will hold, without allocating it, or `None` if that cannot
+    /// be far above [`Resource::memory_bytes`].
+    fn measure_resource(&self, _source: &Self::Source) -> Option<BoxFuture<'static, Result<u64>>> {
+        None
+    }
+
     /// Also returns the memory that the resource holds. Dropping the future stops the work.
     fn load_resource(
         &self,

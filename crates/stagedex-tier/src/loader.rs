@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::RemoteHandle;
+use futures::future::{OptionFuture, RemoteHandle};
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 use tokio::sync::Notify;
@@ -24,6 +24,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How often the plan follows measured sizes and timers, if the demands have not changed.
 const REPLAN_INTERVAL: Duration = Duration::from_secs(2);
+/// The plan follows at once if loads that took over twice their estimate exceed it by this in total.
+const MAX_UNPLANNED_BYTES: u64 = 16 << 20;
 /// Smaller loads take about one round trip, so more of them run at once.
 const MAX_SMALL_RESOURCE_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_LARGE_LOAD_COUNT: usize = 16;
@@ -54,6 +56,8 @@ struct Entry<B: Backend> {
     placement: Option<Placement>,
     /// The last placement that was started, and what it takes.
     footprint: Option<(Placement, Footprint)>,
+    /// By how much a measurement has exceeded the resource's `memory_bytes`.
+    excess_bytes: u64,
     /// Dropping it cancels the load.
     load: Option<RemoteHandle<()>>,
     loaded: Option<(Placement, B::Loaded)>,
@@ -67,7 +71,7 @@ impl<B: Backend> Entry<B> {
     }
 
     fn count_bytes(&self) -> u64 {
-        self.resource().memory_bytes + self.resource().range_bytes
+        self.resource().memory_bytes + self.excess_bytes + self.resource().range_bytes
     }
 
     /// Whether loading it takes much of the network.
@@ -135,6 +139,8 @@ struct State<B: Backend> {
     max_large_count: usize,
     utilization: f64,
     replan_time: Option<Duration>,
+    /// See [`MAX_UNPLANNED_BYTES`].
+    unplanned_bytes: u64,
     completed_bytes: u64,
     /// While loads run, when the loaded bytes were last seen to change, and their count then.
     last_progress: Option<(Duration, u64)>,
@@ -174,6 +180,7 @@ impl<B: Backend> State<B> {
                     demand_time: now,
                     placement: None,
                     footprint: None,
+                    excess_bytes: 0,
                     load: None,
                     loaded: None,
                     failure: None,
@@ -275,6 +282,7 @@ impl<B: Backend> Loader<B> {
                 max_large_count: MAX_LARGE_LOAD_COUNT,
                 utilization: 0.0,
                 replan_time: None,
+                unplanned_bytes: 0,
                 completed_bytes: 0,
                 last_progress: None,
             }),
@@ -288,6 +296,11 @@ impl<B: Backend> Loader<B> {
             return;
         }
         state.demands = demands;
+        self.update_plan(&mut state, now);
+    }
+
+    fn update_plan(self: &Arc<Self>, state: &mut State<B>, now: Duration) {
+        state.unplanned_bytes = 0;
         let find_current = |id| state.entries.get(&id)?.footprint;
         let plan = LoadPlan::new(&state.demands, self.capacity, &find_current);
         state.apply_plan(&plan, now);
@@ -296,7 +309,7 @@ impl<B: Backend> Loader<B> {
         let has_timer = |it: &Entry<B>| it.demand_indexes.is_empty() || it.failure.is_some();
         let has_timers = state.entries.values().any(has_timer);
         state.replan_time = has_timers.then_some(now + REPLAN_INTERVAL);
-        self.start_loads(&mut state);
+        self.start_loads(state);
         self.progressed.notify_waiters();
     }
 
@@ -386,10 +399,26 @@ impl<B: Backend> Loader<B> {
         let (resources, index) = (entry.resources.clone(), entry.resource_index);
         let (backend, environment) = (self.backend.clone(), self.environment.clone());
         let loader = Arc::downgrade(self);
+        let is_measured = entry.excess_bytes > 0;
         let load = async move {
-            let Resource { id, source, .. } = &resources[index];
+            let Resource {
+                id,
+                source,
+                memory_bytes,
+                ..
+            } = &resources[index];
             let result = loop {
-                let result = backend.load_resource(source, placement).await;
+                let measurement = (!is_measured).then(|| backend.measure_resource(source));
+                let result = match OptionFuture::from(measurement.flatten()).await {
+                    Some(Ok(measured_bytes)) if measured_bytes > *memory_bytes => {
+                        if let Some(loader) = loader.upgrade() {
+                            loader.requeue_load(*id, placement, measured_bytes);
+                        }
+                        return;
+                    }
+                    Some(Err(error)) => Err(error),
+                    _ => backend.load_resource(source, placement).await,
+                };
                 let is_store_healthy = loader
                     .upgrade()
                     .is_some_and(|it| it.is_store_healthy.load(Relaxed));
@@ -405,6 +434,22 @@ impl<B: Backend> Loader<B> {
         let (task, handle) = load.remote_handle();
         self.environment.spawn(Box::pin(task));
         handle
+    }
+
+    /// Ends a load that needs `memory_bytes`, more than its estimate. It restarts if that has room.
+    fn requeue_load(self: &Arc<Self>, id: u128, placement: Placement, memory_bytes: u64) {
+        let state = &mut *self.state.lock();
+        let is_current = |it: &&mut Entry<B>| it.load.is_some() && it.placement == Some(placement);
+        let Some(entry) = state.entries.get_mut(&id).filter(is_current) else {
+            return;
+        };
+        entry.excess_bytes = memory_bytes.saturating_sub(entry.resource().memory_bytes);
+        if let Some((_, footprint)) = &mut entry.footprint {
+            footprint.record_memory(memory_bytes);
+        }
+        entry.load = None;
+        state.running_loads.remove(&id);
+        self.update_plan(state, self.environment.now());
     }
 
     fn finish_load(
@@ -426,6 +471,9 @@ impl<B: Backend> Loader<B> {
                 (entry.loaded, entry.failure) = (Some((placement, loaded)), None);
                 if let Some((_, footprint)) = &mut entry.footprint {
                     footprint.record_memory(memory_bytes);
+                }
+                if memory_bytes > 2 * entry.count_bytes() {
+                    state.unplanned_bytes += memory_bytes - entry.count_bytes();
                 }
                 state.completed_bytes += entry.count_bytes();
             }
@@ -457,6 +505,9 @@ impl<B: Backend> Loader<B> {
         }
         entry.load = None;
         state.running_loads.remove(&id);
+        if state.unplanned_bytes > MAX_UNPLANNED_BYTES {
+            return self.update_plan(state, now);
+        }
         state.replan_time.get_or_insert(now + REPLAN_INTERVAL);
         self.start_loads(state);
     }

@@ -325,6 +325,43 @@ def test_long_keys_of_many_tables_load_within_the_limit(testbed, small_node):
     assert_within_memory_limit(small_node)
 
 
+def assert_loads_within_the_limit(testbed, query_filter):
+    node = testbed.start_query_node(cache_size="64MiB", memory_limit_mib=MIN_NODE_MEMORY_MIB)
+
+    def has_loaded():
+        metrics = node.send_request("GET", "/metrics")
+        return metrics.status != 200 or b'state="loading"} 0' in metrics.body
+
+    response = node.send_query(filter=query_filter, consistency="strong", timeout_ms=60_000)
+    assert_within_memory_limit(node, 2)
+    wait_for("the end of the loads", has_loaded, 180)
+    assert_within_memory_limit(node)
+    assert len(response.require_success()["rows"]) == 1
+
+
+@pytest.mark.parametrize("is_shuffled", [False, True], ids=["sorted", "shuffled"])
+def test_integer_keys_of_a_narrow_table_load_within_the_limit(testbed, is_shuffled):
+    table, keys = testbed.start_coordinator().create_table(), np.arange(2_000_000)
+    if is_shuffled:
+        np.random.default_rng(0).shuffle(keys)
+    for index in range(24):
+        table.add(pa.table({"id": keys + index * len(keys)}))
+    assert_loads_within_the_limit(testbed, "id = 5")
+
+
+@mark_known_issue("M25: a node indexes uncovered text without reserving the build's memory")
+def test_text_that_no_index_covers_loads_within_the_limit(testbed):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker()
+    index = TextIndex("body", tokenizer="ngram5")
+    table = coordinator.create_table([{"id": -1, "body": "a"}], index, auto_index=False)
+    worker.stop()
+    for first_key in range(0, 7 * 800_000, 800_000):
+        keys = range(first_key, first_key + 800_000)
+        table.add(pa.table({"id": keys, "body": create_strings(len(keys), 30, first_key)}))
+    node = testbed.start_query_node(thread_count=8, must_be_ready=False)
+    assert_within_memory_limit(node, 60)
+
+
 @mark_known_issue("M21: a search holds the keys of its candidates before they are reserved")
 def test_search_of_long_keys_stays_within_the_limit(testbed, small_node):
     create_long_keys(testbed, 70_000, 8000)

@@ -64,6 +64,7 @@ pub struct RowReader<F, M = FragmentCache> {
     files: ReaderFiles<F>,
     metadata: M,
     coalescing_gap_bytes: u64,
+    window_bytes: u64,
     prefetch: bool,
     deleted_rows: DeletedRows,
 }
@@ -75,6 +76,7 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
             files: ReaderFiles(files),
             metadata,
             coalescing_gap_bytes: DEFAULT_COALESCING_GAP_BYTES,
+            window_bytes: WINDOW_BYTES,
             prefetch: false,
             deleted_rows: DeletedRows::Skip,
         }
@@ -100,6 +102,13 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
     #[must_use]
     pub fn with_coalescing_gap(mut self, gap_bytes: u64) -> Self {
         self.coalescing_gap_bytes = gap_bytes;
+        self
+    }
+
+    /// Lowers the bytes that one round of requests fetches to at most about `max_bytes`.
+    #[must_use]
+    pub fn with_window_limit(mut self, max_bytes: u64) -> Self {
+        self.window_bytes = WINDOW_BYTES.min(max_bytes);
         self
     }
 
@@ -215,7 +224,7 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
                 let batches = group_runs(runs, fragment, columns).into_iter();
                 for runs in batches.flat_map(|runs| split_large_batch(runs, &footer, columns)) {
                     window.add_batch(fragment, &footer, runs, columns)?;
-                    if window.request_bytes >= WINDOW_BYTES
+                    if window.request_bytes >= self.window_bytes
                         || window.batches.len() >= WINDOW_BATCH_COUNT
                     {
                         fetch(std::mem::replace(&mut window, create_window()))?;
