@@ -243,6 +243,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
 | P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
 | P40 | An import widens a column that has a text index | Open | [1](p40-import-into-text-indexed-dates.md) |
+| P41 | A result with a date beyond the year 9999 cannot be converted | Fixed | [1](p41-date-beyond-python.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |

@@ -7,6 +7,7 @@ import sys
 from decimal import Decimal
 
 import duckdb
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -272,3 +273,13 @@ def test_categorical_times_are_sent_with_their_zone():
     (batch,) = read_batches(pd.DataFrame({"value": times}, index=times), list)
     assert [field.type.tz for field in batch.schema] == ["Asia/Tokyo"] * 2
     assert [column.to_pylist() for column in batch.columns] == [[NOON, None]] * 2
+
+
+@pytest.mark.parametrize("nesting", NESTINGS)
+@pytest.mark.parametrize("day_count", [2**31 - 1, -719_163])
+def test_date_beyond_the_years_of_python_is_returned(table, day_count, nesting):
+    nest_type, nest_value = NESTINGS[nesting]
+    add_values(table, [nest_value(day_count), None], nest_type(pa.date32()))
+    query, expected = table.search().select("value"), nest_value(np.datetime64(day_count, "D"))
+    assert [row["value"] for row in query.to_list()] == [expected, None]
+    assert query.to_pandas()["value"][0] == expected

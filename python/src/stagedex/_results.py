@@ -84,19 +84,20 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
 
 
 def _extract_nanosecond_times(table: pa.Table) -> tuple[pa.Table, dict[str, list[Any]]]:
-    """Convert the columns with a time of day that pyarrow would truncate, and make them null."""
+    """Convert the columns with a time that pyarrow would truncate or refuse, and make them null."""
     _check_times(table)
     time_columns = {}
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
-        if any(map(_has_truncated_time, _iterate_time_arrays(column))):
+        arrays = list(_iterate_time_arrays(column))
+        if any(map(_exceeds_date_range, arrays)) or any(map(_has_truncated_time, arrays)):
             time_columns[name] = list(map(_convert_scalar, column))
             table = table.set_column(index, name, pa.nulls(len(column)))
     return table, time_columns
 
 
 def _iterate_time_arrays(column: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array]:
-    """Yield the arrays of times of day and of `Date64` in `column`, at any depth."""
-    is_leaf = pa.types.is_time(column.type) or pa.types.is_date64(column.type)
+    """Yield the arrays of times of day and of dates in `column`, at any depth."""
+    is_leaf = pa.types.is_time(column.type) or pa.types.is_date(column.type)
     if is_leaf or pa.types.is_nested(column.type):
         for array in getattr(column, "chunks", [column]):
             if is_leaf:
@@ -116,7 +117,16 @@ def _check_times(table: pa.Table) -> None:
                 raise ValueError(f"column {name!r}: {error}; use to_arrow") from error
 
 
+def _exceeds_date_range(times: pa.Array) -> bool:
+    if not pa.types.is_date(times.type):
+        return False
+    is_outside = pc.or_(pc.less(times, datetime.date.min), pc.greater(times, datetime.date.max))
+    return bool(pc.any(is_outside).as_py())
+
+
 def _has_truncated_time(times: pa.Array) -> bool:
+    if pa.types.is_date32(times.type):
+        return False
     if pa.types.is_date64(times.type):
         instants = times.view(pa.timestamp("ms"))
         return bool(pc.any(pc.not_equal(instants, pc.floor_temporal(instants, unit="day"))).as_py())
