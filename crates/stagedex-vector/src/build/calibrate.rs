@@ -6,6 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stagedex_core::{Metric, Result};
 
+use super::plan::TAIL_QUERY_COUNT;
 use super::query_report::QueryReport;
 use super::report::Report;
 use super::simulated_search::{PartitionSizes, SimulatedSearch};
@@ -17,6 +18,8 @@ use crate::search::SurveyedRow;
 
 /// With fewer queries, the measurement says too little, and the search is exhaustive.
 const MIN_QUERY_COUNT: usize = 64;
+// A segment that holds out rows only for its tail error must keep its inherited calibration.
+const _: () = assert!(TAIL_QUERY_COUNT < MIN_QUERY_COUNT as u64);
 /// Which is better depends on the data; see `journal/vector-cascade.md`.
 const RADIUS_WEIGHTS: [f32; 2] = [0.0, 0.5];
 /// Rows whose typical centroid distance is within this fraction of their model's have not drifted.
