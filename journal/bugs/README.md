@@ -102,7 +102,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A23 | Low recall for TF-IDF vectors | Fixed | [1](a23-sparse-vectors.md) |
 | A24 | Low recall near a small appended topic | Fixed | [1](a24-small-appended-topics.md) |
 | A25 | A slow store lowers the recall | Fixed | [1](a25-fallback-on-a-slow-store.md) |
-| A26 | Small inner products have a wrong distance or order | Partly fixed | [1](a26-small-inner-products.md) |
+| A26 | Small inner products have a wrong distance or order | Fixed | [1](a26-small-inner-products.md) |
 | A27 | A restored scalar index misfilters a widened column | Fixed | [1](a27-restored-index-with-other-text.md) |
 | A28 | An append across the repair of column ids is misindexed | Fixed | [1](a28-append-across-column-id-repair.md) |
 | A29 | A filtered vector query returns a row twice | Fixed | [1](a29-row-returned-twice.md) |

@@ -8,7 +8,7 @@ Found by an independent test by a model, as a regression of [the fix of A26](a26
 
 **Fix.** A build marks a `dot` index if the errors of its held-out rows' products would be too large for a product near zero, or small enough to tie. Nodes then load the vectors, as in [H31](h31-exact-ranking-in-an-outage.md). No answer changes.
 
-**Left.** The store is still needed for queries far longer than the rows, for an index that was built before this fix, and on a node without room. Undoing the read would bring back the wrong distances of A26. Loading the vectors of every `dot` index would also burden unit vectors, which do not need them.
+**Left.** The store is still needed for queries [several times as long](a26-small-inner-products.md) as the rows, for an index that was built before this fix, and on a node without room. Undoing the read would bring back the wrong distances of A26. Loading the vectors of every `dot` index would also burden unit vectors, which do not need them.
 
 **Tests.** `node_loads_the_vectors_of_a_dot_index_only_if_they_are_long`, `test_filtered_dot_query_is_answered_during_a_store_outage`. The latter is expected to fail for short rows and long queries. So is `test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage` for long rows, and `dot_index_of_an_earlier_release_answers_filtered_queries_without_the_store`.
 

@@ -214,7 +214,6 @@ def test_rows_with_equal_codes_are_ordered_by_distance(node):
         assert (np.diff(distances) > -1e-6 * distances[1:]).all(), (keys, distances)
 
 
-@mark_known_issue("A26: beside larger products, a standard deviation of 3% counts as precise")
 def test_small_product_beside_larger_ones_is_within_five_percent(node):
     vectors = np.random.default_rng(0).standard_normal((15_500, 64), "f4")
     vectors, queries = np.split(vectors, [15_000])

@@ -21,8 +21,6 @@ use crate::calibration::CALIBRATED_LIMIT;
 use crate::directory::{List, MODEL_FILE_INDEX};
 use crate::transform::MAX_NORM;
 
-/// The error of an inner product is relative to the largest hit's, up to this many times its own.
-const MAX_MAGNITUDE_RATIO: f64 = 3.0;
 /// `1 - dot` may round estimates with a smaller deviation to one distance, which then looks like a tie.
 const MIN_DOT_DEVIATION: f64 = 1e-12;
 /// Bounds the reads that check a uniform list whose first rows are equal.
@@ -31,11 +29,10 @@ const MAX_CHECKED_COPY_COUNT: u32 = 4096;
 const MAX_KEYS_PER_HIT: usize = 4;
 const MAX_EXTRA_KEY_COUNT: usize = 2048;
 
-/// Returns whether an inner product with `deviation` may be ranked exactly if it is near zero, even
-/// beside large ones.
+/// Returns whether an inner product with `deviation` may be ranked exactly if it is near zero.
 pub fn is_small_product_imprecise(deviation: f64) -> bool {
     // The larger of the product and `1 - dot` is at least 0.5.
-    !(MIN_DOT_DEVIATION..=MAX_RELATIVE_DEVIATION * MAX_MAGNITUDE_RATIO * 0.5).contains(&deviation)
+    !(MIN_DOT_DEVIATION..=MAX_RELATIVE_DEVIATION * 0.5).contains(&deviation)
 }
 
 struct RankedRow {
@@ -356,21 +353,11 @@ impl<'a> Ranking<'a> {
         };
         // Either the product or `1 - dot` can be arbitrarily near zero.
         let get_magnitude = |value: f64| value.abs().max((1.0 + value).abs());
-        let hits = &estimates[..self.limit.min(estimates.len())];
-        let max_magnitude = hits
-            .iter()
-            .map(|it| get_magnitude(it.value))
-            .fold(0.0, f64::max);
         let needs_exact_value = |row: &mut RankedRow| {
             let (value, deviation, estimate) = (row.hit.value, row.deviation, row.get_estimate());
             let is_imprecise = match self.metric {
                 Metric::Dot => {
-                    let magnitude = get_magnitude(value);
-                    estimate.is_imprecise(
-                        max_magnitude
-                            .min(MAX_MAGNITUDE_RATIO * magnitude)
-                            .max(magnitude),
-                    ) || deviation < MIN_DOT_DEVIATION
+                    estimate.is_imprecise(get_magnitude(value)) || deviation < MIN_DOT_DEVIATION
                 }
                 _ => estimate.is_imprecise(value) && !estimate.may_be_copy(),
             };
