@@ -84,7 +84,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A5 | Low recall between clusters, or with one topic a shard | Fixed | [1](a5-queries-between-clusters.md), [2](a5-shard-with-all-hits.md) |
 | A6 | An added column reuses a column id | Fixed | [1](a6-reused-column-id.md) |
 | A7 | `exhaustive` scans another column | Fixed | [1](a7-exhaustive-changes-the-column.md) |
-| A8 | Pages repeat and skip rows | Partly fixed | [1](a8-order-of-equal-keys.md), [2](a8-pages-depend-on-the-cache.md) |
+| A8 | Pages repeat and skip rows | Fixed | [1](a8-order-of-equal-keys.md), [2](a8-pages-depend-on-the-cache.md) |
 | A9 | BM25 counts the wrong rows | Fixed | [1](a9-deleted-rows-without-an-index.md), [2](a9-revived-rows-counted-twice.md), [3](a9-deleted-rows-of-an-index.md) |
 | A10 | A dropped table is served after its name is reused | Fixed | [1](a10-dropped-table-served-after-reuse.md) |
 | A11 | Answers are staler than promised | Partly fixed | [1](a11-staleness-beyond-its-limit.md) |

@@ -6,17 +6,17 @@ Found by an independent test by a model.
 
 **Cause.** The batches of a search, its prefilter, its row positions and the estimate of its filter all depended on what was loaded, and they decide which rows pass a bound.
 
-**Fix.** A query with `candidate_count` always uses the batches of a cold node and no prefilter, estimates its filter without the cache, and creates missing row positions.
+**Fix.** A query with `candidate_count` always uses the batches of a cold node and no prefilter, estimates its filter without the cache, and scores listed rows by their codes even without row positions.
 
 **Queries without it.** Those without a filter now use the same batches too.
 
-**With a filter,** so do those of shards of up to 8 million rows. The first attempt counted the filter's matches before each search, as queries with `candidate_count` then did. On 4 million rows, an indexed filter that keeps half took 56 ms instead of 0.55. The estimate now uses only scalar indexes and the fragments' key ranges. If those leave most rows undecided, the matches are counted once the search has tested a number of rows that follows from the version and the filter.
+**With a filter,** they do too. The first attempt counted the filter's matches before each search, as queries with `candidate_count` then did. On 4 million rows, an indexed filter that keeps half took 56 ms instead of 0.55. The estimate now uses only scalar indexes and the fragments' key ranges. If those leave most rows undecided, the matches are counted once the search has tested a number of rows that follows from the version and the filter.
 
-**Left.** With a filter and no `candidate_count`, loaded and cold nodes may still differ for a larger shard. Both reach the target recall, and the API promises equal pages only with `candidate_count`. A loaded node scores the rows of a rare filter by their codes, because it holds no original vectors and must answer during an outage. No stored file maps a row to its code, so a cold node matches that only by reading all addresses of the shard, one file after another. For 40 of 4 million rows that took 177 ms of CPU instead of 9. Extrapolated to a shard of 16 GiB, it takes at least 256 reads in sequence, and 4 bytes a row outside the query's budget, so queries that work today could time out. A fix needs that map in the stored index.
+**Large shards.** At first, shards of over 8 million rows kept the earlier plan. A loaded node scores the rows of a rare filter by their codes, and no stored file maps a row to its code. A cold node built that map from two passes over the files, one file after another, in 4 bytes a row outside the query's budget. `scan_for_rows` now makes one pass, reads 12 MiB of many files at once, keeps only the listed rows, and stops once it has all. So there is no bound. Each scattered code also holds a block of 64 KiB, so a read of index ranges is split into round trips of 24 MiB of blocks, which changes no result.
 
-**Tests.** `result_with_candidate_count_does_not_depend_on_the_cache`, `test_loaded_and_cold_nodes_return_the_same_hits`. With a filter, each failed without the fix: `test_loaded_and_cold_nodes_return_the_same_filtered_hits`, `result_without_candidate_count_does_not_depend_on_the_cache`, `estimate_of_a_filter_does_not_depend_on_the_cache`. `filtered_result_of_a_large_shard_does_not_depend_on_the_cache` is expected to fail.
+**Tests.** `result_with_candidate_count_does_not_depend_on_the_cache`, `test_loaded_and_cold_nodes_return_the_same_hits`. With a filter, each failed without the fix: `test_loaded_and_cold_nodes_return_the_same_filtered_hits`, `result_without_candidate_count_does_not_depend_on_the_cache`, `estimate_of_a_filter_does_not_depend_on_the_cache`. `filtered_result_of_a_large_shard_does_not_depend_on_the_cache` failed with the bound. `scattered_ranges_take_more_round_trips_than_adjacent_ones` tests the split.
 
-**Cost.** With a rare filter, a node without the row positions reads all addresses of the shard, for each query if its cache has no room for them. The filter codes of a small shard's vector index are still loaded, but not used. Without a filter, from `measure_index` on a loaded machine, where a second run gave ratios of 1.8 to 2.5:
+**Cost.** With a rare filter, a node without the row positions reads all addresses of the shard, for each pass of each query, from its cache or the store. Extrapolated to a cold shard of 16 GiB, that is about 40 round trips at 768 dimensions and 115 at 64, even for a filter of one row. The filter codes of a vector index are still loaded, but not used. Without a filter, from `measure_index` on a loaded machine, where a second run gave ratios of 1.8 to 2.5:
 
 | Data | Recall@10 before, after | kB read | 8-bit codes read | CPU µs |
 | --- | --- | --- | --- | --- |
@@ -36,3 +36,18 @@ With a filter, the cost is that of the lost prefilter. These are means of 60 que
 | Unindexed, 50% | 1,122, 1,551 | 0.973, 0.973 | 1,742, 2,152 | 0.972, 0.975 |
 | Unindexed, 1% | 2,432, 7,275 | 0.992, 0.992 | 2,716, 9,279 | 0.992, 0.990 |
 | Unindexed, 0.01% | 4,498, 38,652 | 0.998, 0.998 | 2,068, 3,351 | 0.998, 0.997 |
+
+These are of separate processes, one shard of 12 million rows of 8 dimensions, and one run on a busy machine, before reads were split into round trips. The loaded node's times are medians of 20 searches with each plan, and it answered all with the store paused. The cold node had a cache of 32 MiB and a store latency of 100 ms. Its response differed from the loaded node's for 3 of the 8 filters before, and for none after.
+
+| Filter, and the rows that it keeps | Loaded, ms before, after | Cold, s | Cold, MiB read |
+| --- | --- | --- | --- |
+| Indexed, 10% | 0.52, 0.65 | 3.0, 3.0 | 23, 23 |
+| Indexed, 1% | 1.1, 2.0 | 6.6, 6.7 | 297, 297 |
+| Indexed, 0.03% | 5.4, 3.4 | 17.2, 4.6 | 2,446, 716 |
+| Indexed, 0.001% | 0.29, 0.36 | 6.1, 3.8 | 153, 146 |
+| One key | 0.16, 0.16 | 1.2, 1.9 | 3, 82 |
+| Indexed, 1%, and a key range of 20% | 2.7, 9.6 | 8.0, 7.7 | 531, 531 |
+| Unindexed, 1% | 1.6, 4.9 | 5.1, 5.5 | 331, 395 |
+| Unindexed, 0.001% | 43, 72 | 3.0, 6.8 | 107, 333 |
+
+With the split, the indexed 1% took 4.9 s on the cold node, the 0.03% 5.5 s, one key 2.1 s, and the unindexed 0.001% 8.3 s. The node's peak memory fell from 566 MiB, or 504 with the earlier plan, to 236.

@@ -25,5 +25,5 @@ These statements stay in the documents as promises, and are open bugs.
 | --: | --- | --- | --- |
 | 5 | With `auto_index`, a build commits with every row indexed (the changelog of 0.3.0) | By `catch_up_schedule.rs`, it delays writers for 8 s and for 16 s, and then leaves the remainder to `auto_index`. Queries scan those rows. | If the last round is always slower, either the writers or the build would starve; see `neither_writers_nor_the_build_starve_if_the_last_round_is_always_slow`. nightly-rebuild.md has the limit. |
 | 8 | `--memory-limit` bounds the whole query node (configuration.md) | Concurrent oversized responses exceed it: `test_concurrent_oversized_responses_stay_within_the_limit` is expected to fail. | [M10](m10-size-of-a-response.md) |
-| 9 | A node without a shard is only slower (query-tier.md) | A filtered vector query without `candidate_count` can have other hits, now only in a shard of over 8 million rows: `filtered_result_of_a_large_shard_does_not_depend_on_the_cache` is expected to fail. | [A8](a8-pages-depend-on-the-cache.md) |
+| 9 | A node without a shard is only slower (query-tier.md) | A filtered vector query without `candidate_count` could have other hits. That is fixed: `filtered_result_of_a_large_shard_does_not_depend_on_the_cache`. | [A8](a8-pages-depend-on-the-cache.md) |
 | 10 | `bounded` queries do not wait for a slow store (api.md) | With the store paused, the first query after a pause of its node for 10 s waited 4.8 s, and the second 2.3 s. Without that pause, neither waited. | guarantees.md states this wait. Until its read of the head is overdue, the node cannot tell a slow store from a healthy one, so an answer at once would break the staleness limit. See [A11](a11-staleness-beyond-its-limit.md). |

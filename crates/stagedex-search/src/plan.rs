@@ -132,8 +132,7 @@ impl Planner<'_> {
                 vector: vector.to_vec(),
                 limit: self.candidate_count,
                 nprobes: request.nprobes,
-                // Otherwise it depends on the size of the shard.
-                is_repeatable: request.filter.is_none() || request.candidate_count.is_some(),
+                is_repeatable: true,
             };
             let column = column.clone();
             Ok(VectorPlan {

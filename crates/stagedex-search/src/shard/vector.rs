@@ -13,11 +13,6 @@ use super::task_context::{StepCounts, TaskContext};
 use crate::plan::VectorPlan;
 use crate::ranking::{Candidates, keep_lowest_hits};
 
-/// Every search of a shard of at most this many rows is repeatable. Under a rare filter, a node without
-/// its row positions then reads all its addresses, which could time out for a larger one. See
-/// `journal/bugs/a8-pages-depend-on-the-cache.md`.
-const MAX_REPEATABLE_ROW_COUNT: u64 = 8_000_000;
-
 pub(super) fn search_vectors<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
@@ -51,9 +46,7 @@ fn search_index<'a>(
     options: &RepeatOptions,
 ) -> Result<(Vec<Hit>, ShardEstimates)> {
     let step = context.start_step();
-    let mut query = plan.query.clone();
-    query.is_repeatable |= shard.view.fragments.row_count() <= MAX_REPEATABLE_ROW_COUNT;
-    if query.is_repeatable {
+    if plan.query.is_repeatable {
         shard.use_repeatable_estimate()?;
     }
     let filters = SegmentFilter::create_all(context, std::slice::from_ref(shard), index_position)?;
@@ -76,7 +69,7 @@ fn search_index<'a>(
         exact_ranking_bound: options.exact_ranking_bound,
         route: plan.route.as_ref(),
     };
-    let result = search_segments(&query, &scope, &context.cache)?;
+    let result = search_segments(&plan.query, &scope, &context.cache)?;
     context.finish_step(step, "vector_index", || StepCounts {
         row_count: result.hits.len(),
         scanned_row_count: result.statistics.scanned_row_count,

@@ -319,11 +319,14 @@ fn estimate_of_a_filter_does_not_depend_on_the_cache() {
 }
 
 #[test]
-#[should_panic(expected = "A8")]
 fn filtered_result_of_a_large_shard_does_not_depend_on_the_cache() {
-    let different = list_cache_dependent_filters(&create_large_table(81), &["category < 3"], 1);
-    assert!(
-        different.is_empty(),
-        "A8: the nodes returned different rows"
-    );
+    let filters = [
+        "id = 7",
+        "category < 3",
+        "category < 300",
+        "category < 30000",
+        "price < 3",
+    ];
+    let different = list_cache_dependent_filters(&create_large_table(81), &filters, 2);
+    assert!(different.is_empty(), "{different:?}");
 }

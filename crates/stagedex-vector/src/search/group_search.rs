@@ -20,7 +20,7 @@ use super::refine::refine_neighbors;
 use super::request::VectorQuery;
 use super::route::Route;
 use super::router::{RoutedList, Router};
-use super::row_positions::RowPositions;
+use super::row_positions::{RowPositions, scan_for_rows};
 use super::scanner::{RANDOM_ACCESS_BYTES, Scanner, get_sparse_row_bytes};
 use super::sublist_queue::SublistQueue;
 use crate::calibration::{
@@ -100,7 +100,8 @@ struct GroupSearch<'a, 'b> {
     /// errors are then correlated, and the calibrated thresholds do not apply.
     is_dense: bool,
     scanner: Scanner<'a>,
-    /// For each segment. Without positions, listed rows are scored by their original vectors.
+    /// For each segment. Without positions, a search that is not repeatable scores listed rows by their
+    /// original vectors.
     positions: OnceCell<Vec<Option<Arc<RowPositions>>>>,
 }
 
@@ -322,18 +323,16 @@ impl GroupSearch<'_, '_> {
         );
         for (segment, positions) in self.segments.iter().zip(self.get_positions().to_vec()) {
             let addresses = segment.filter.list_rows()?;
-            let positions = match positions {
-                None if self.request.is_repeatable && !addresses.is_empty() => {
-                    Some(RowPositions::get_or_create(segment.segment, self.context)?)
-                        .filter(|it| it.is_usable())
+            let (lists, rows) = match positions {
+                Some(positions) => positions.locate_rows(&segment.directory, &addresses),
+                None if self.request.is_repeatable => {
+                    scan_for_rows(segment, &addresses, self.context)?
                 }
-                positions => positions,
+                None => {
+                    ranking.add_exact_rows(segment.index, addresses)?;
+                    continue;
+                }
             };
-            let Some(positions) = positions else {
-                ranking.add_exact_rows(segment.index, addresses)?;
-                continue;
-            };
-            let (lists, rows) = positions.locate_rows(&segment.directory, &addresses);
             let mut start = 0;
             for run in lists.chunk_by(u32::eq) {
                 let (list, rows) = (

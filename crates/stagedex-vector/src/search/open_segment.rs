@@ -5,7 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stagedex_core::{Error, FileRef, FileSource, Result, RowAddress, Segment};
+use stagedex_core::{
+    BUFFER_ALIGNMENT, Error, FileRef, FileSource, RangeRequest, Result, RowAddress, Segment,
+    copy_aligned, split_by_bytes,
+};
 use stagedex_index::{AllRows, Prefilter, RowFilter, SearchContext};
 
 use crate::VectorIndex;
@@ -18,6 +21,10 @@ use crate::partition_file::PartitionFile;
 
 /// A partition file up to this size is loaded whole, which takes no longer than reading ranges.
 const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
+/// A range from the store holds the memory of whole blocks of about this size.
+const STORE_BLOCK_BYTES: u64 = 64 << 10;
+/// Bounds the blocks of one round trip.
+const MAX_ROUND_TRIP_BYTES: u64 = 24 << 20;
 
 /// A segment that has rows.
 pub struct OpenSegment<'a> {
@@ -199,7 +206,7 @@ pub struct RangeBatch(Vec<Bytes>);
 pub struct RangeCursor<'a>(std::slice::Iter<'a, Bytes>);
 
 impl RangeBatch {
-    /// Reads, in one round trip, `find_range` of each item whose file is not loaded.
+    /// Reads `find_range` of each item whose file is not loaded, in as few round trips as fit memory.
     pub fn read<'a, 'b: 'a, T>(
         files: &dyn FileSource,
         items: impl Iterator<Item = (&'a OpenFile<'b>, T)>,
@@ -211,7 +218,21 @@ impl RangeBatch {
         if requests.is_empty() {
             return Ok(Self(Vec::new()));
         }
-        files.read_ranges(&requests).map(Self)
+        let round_trips = plan_round_trips(&requests);
+        if round_trips.len() == 1 {
+            return files.read_ranges(&requests).map(Self);
+        }
+        let mut buffers = vec![Bytes::new(); requests.len()];
+        for indexes in round_trips {
+            let batch = Vec::from_iter(indexes.iter().map(|&index| requests[index].clone()));
+            for (index, content) in indexes.into_iter().zip(files.read_ranges(&batch)?) {
+                // The copy releases the blocks, and keeps the alignment that the range has in its file.
+                let offset = requests[index].1.start as usize % BUFFER_ALIGNMENT;
+                let padding = Bytes::from_static(&[0; BUFFER_ALIGNMENT][..offset]);
+                buffers[index] = copy_aligned(&[padding, content]).slice(offset..);
+            }
+        }
+        Ok(Self(buffers))
     }
 
     pub fn create_cursor(&self) -> RangeCursor<'_> {
@@ -225,6 +246,51 @@ impl<'a> RangeCursor<'a> {
         match &file.loaded {
             Some(loaded) => &loaded.content()[range.start as usize..range.end as usize],
             None => self.0.next().expect("the batch has read this range"),
+        }
+    }
+}
+
+/// Groups the indexes of `requests`, so that the blocks of each group fit `MAX_ROUND_TRIP_BYTES`.
+pub fn plan_round_trips(requests: &[RangeRequest<'_>]) -> Vec<Vec<usize>> {
+    let mut indexes = Vec::from_iter(0..requests.len());
+    indexes.sort_by_key(|&index| {
+        (
+            std::ptr::from_ref(requests[index].0),
+            requests[index].1.start,
+        )
+    });
+    let (mut sizes, mut previous) = (Vec::with_capacity(indexes.len()), None);
+    for index in indexes {
+        let (file, range) = &requests[index];
+        let gap_bytes = match previous.replace((*file, range.end)) {
+            Some((other, end)) if std::ptr::eq(other, *file) => range.start.saturating_sub(end),
+            _ => STORE_BLOCK_BYTES,
+        };
+        sizes.push((
+            index,
+            gap_bytes.min(STORE_BLOCK_BYTES) + range.end - range.start,
+        ));
+    }
+    split_by_bytes(&sizes, MAX_ROUND_TRIP_BYTES, |&(_, bytes)| bytes)
+        .map(|group| group.iter().map(|&(index, _)| index).collect())
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use stagedex_core::MemoryFiles;
+
+    use super::*;
+
+    #[test]
+    fn scattered_ranges_take_more_round_trips_than_adjacent_ones() {
+        let file = MemoryFiles::default().insert("partition", &[]);
+        for (stride_bytes, expected_count) in [(64, 1), (1 << 20, 3)] {
+            let starts = (0..1000).rev().map(|index| index * stride_bytes);
+            let requests = Vec::from_iter(starts.map(|start| (&file, start..start + 64)));
+            let round_trips = plan_round_trips(&requests);
+            assert_eq!(round_trips.len(), expected_count);
+            assert!(round_trips.into_iter().flatten().eq((0..1000).rev()));
         }
     }
 }

@@ -20,6 +20,10 @@ pub struct VectorQuery {
     pub nprobes: Option<u32>,
     /// Whether the result must not depend on what the cache holds, which costs time. The
     /// selectivities and candidate counts of the filters must then not depend on it either.
+    ///
+    /// Query nodes always set it. Without it, a prefilter makes a filtered search of a loaded shard
+    /// several times faster, so clear it only where nodes may return different hits. See
+    /// `journal/bugs/a8-pages-depend-on-the-cache.md`.
     pub is_repeatable: bool,
 }
 

@@ -3,14 +3,14 @@
 //! A search with a rare filter then scores only the matching rows, without routing. See
 //! `journal/vector-cascade.md`.
 
-use std::sync::Arc;
+use std::ops::Range;
 
-use foldhash::HashMap;
-use stagedex_core::{Result, RowAddress, Segment};
+use foldhash::{HashMap, HashSet};
+use stagedex_core::{Result, RowAddress, Segment, split_by_bytes};
 use stagedex_index::{AllRows, SearchContext, compute_object_key};
 
 use super::cost::count_rows;
-use super::open_segment::OpenSegment;
+use super::open_segment::{OpenSegment, RangeBatch};
 use crate::directory::{DIRECTORY_FILE_INDEX, Directory, SegmentMetadata};
 
 /// The position of a row that the segment omits.
@@ -18,6 +18,10 @@ const NO_POSITION: u32 = u32::MAX;
 /// A segment gets no positions if its offsets exceed both limits, as damaged addresses do.
 const MAX_OFFSET_COUNT: u64 = 1 << 26;
 const MAX_OFFSETS_PER_ROW: u64 = 1024;
+/// [`scan_for_rows`] reads ranges of this many rows, and at most `MAX_SCAN_BATCH_BYTES` at once. A cache
+/// may copy each range, and a query that reads the store reserves twice that size.
+const SCAN_RANGE_ROW_COUNT: usize = 1 << 17;
+const MAX_SCAN_BATCH_BYTES: u64 = 12 << 20;
 
 /// A position counts the rows of all lists in the order of the directory.
 #[derive(Default)]
@@ -94,18 +98,6 @@ impl RowPositions {
         })
     }
 
-    /// Creates the positions of `segment` unless the cache has them.
-    pub(super) fn get_or_create(
-        segment: &Segment,
-        context: &dyn SearchContext,
-    ) -> Result<Arc<Self>> {
-        context.get_typed_object(Self::get_key(segment), |_| {
-            let positions = Self::create(segment, context)?;
-            let size_bytes = positions.heap_bytes();
-            Ok((positions, size_bytes))
-        })
-    }
-
     pub fn heap_bytes(&self) -> u64 {
         let vectors = self.fragments.values().chain([&self.list_starts]);
         vectors.map(|values| size_of_val(&values[..]) as u64).sum()
@@ -144,4 +136,58 @@ impl RowPositions {
         };
         positions.into_iter().map(locate_row).unzip()
     }
+}
+
+/// Returns the result of [`RowPositions::locate_rows`] without the positions, which would not fit a
+/// query's memory. It scans the addresses of `segment` until it has found all of `addresses`.
+pub(super) fn scan_for_rows(
+    segment: &OpenSegment<'_>,
+    addresses: &[RowAddress],
+    context: &dyn SearchContext,
+) -> Result<(Vec<u32>, Vec<u32>)> {
+    let (layouts, mut ranges) = (&segment.directory.layouts, Vec::new());
+    for (layout, file_number) in layouts.iter().zip(0..) {
+        for start in layout.all_rows().step_by(SCAN_RANGE_ROW_COUNT) {
+            let end = layout.all_rows().end.min(start + SCAN_RANGE_ROW_COUNT);
+            ranges.push((file_number, start..end));
+        }
+    }
+    let count_bytes = |(file_number, rows): &(u32, Range<usize>)| {
+        // The store is read in whole blocks, so a short range counts as a longer one.
+        let row_count = rows.len().max(SCAN_RANGE_ROW_COUNT / 2);
+        (row_count * layouts[*file_number as usize].get_details_bytes()) as u64
+    };
+    let mut missing: HashSet<_> = addresses.iter().copied().collect();
+    let mut file_rows = vec![Vec::new(); layouts.len()];
+    for ranges in split_by_bytes(&ranges, MAX_SCAN_BATCH_BYTES, count_bytes) {
+        if missing.is_empty() {
+            break;
+        }
+        let mut requests = Vec::with_capacity(ranges.len());
+        for (file_number, rows) in ranges {
+            let file = segment.get_file(*file_number)?;
+            requests.push((file, file.layout.find_details(rows)));
+        }
+        let batch = RangeBatch::read(context.files(), requests.iter().cloned(), |_, it| it)?;
+        let mut cursor = batch.create_cursor();
+        for ((file_number, rows), (file, range)) in ranges.iter().zip(requests) {
+            context.check_cancellation()?;
+            let content = cursor.take_range(file, range);
+            let starts = (0..content.len()).step_by(file.layout.get_details_bytes());
+            for (start, row) in starts.zip(rows.clone()) {
+                let address = file.layout.decode_address(&content[start..]);
+                if missing.remove(&address) {
+                    file_rows[*file_number as usize].push(row as u32);
+                }
+            }
+        }
+    }
+    let lists = segment.directory.lists.iter().zip(0..);
+    let located_rows = lists.flat_map(|(list, list_index)| {
+        let rows = &file_rows[list.file as usize];
+        let [start, end] = [list.first_row, list.rows().end]
+            .map(|bound| rows.partition_point(|&row| row < bound));
+        rows[start..end].iter().map(move |&row| (list_index, row))
+    });
+    Ok(located_rows.unzip())
 }

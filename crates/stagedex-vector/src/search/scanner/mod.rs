@@ -11,7 +11,7 @@ use std::ops::Range;
 use stagedex_core::Result;
 use stagedex_index::SearchContext;
 
-use super::open_segment::{OpenFile, RangeBatch};
+use super::open_segment::{OpenFile, RangeBatch, plan_round_trips};
 use super::partition_order::RankedPartition;
 use super::pool::Pool;
 use super::prepared_query::PreparedQuery;
@@ -507,6 +507,9 @@ impl<'a> Scanner<'a> {
                 ];
                 requests.extend(ranges.map(|range| (file.file, range)));
             }
+        }
+        if plan_round_trips(&requests).len() > 1 {
+            return Ok(());
         }
         self.context.files().prefetch_ranges(&requests)
     }
