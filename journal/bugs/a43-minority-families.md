@@ -21,8 +21,32 @@ Found by an independent test by a model. Release 0.3.0 has it too.
 | 40k of WordNet, MiniLM, questions, `l2` | 0.968, 0.968 | 12,738, 12,745 | 32, 32 |
 | The same, `dot` | 0.979, 0.987 | 13,128, 16,283 | 25, 60 |
 
-**Still open.** The codes hold nothing of a tail's direction, so families that the held-out rows do not show stay unknown, as do those of a smaller segment. A second pass with the whole error gave only 0.86 for 1.5% under `dot`, and 0.90 with all partitions.
+**Small segments.** Those of under 1,024 rows still measured nothing. A search now scans them whole, apart from the others, and rejects a row only if it would be no hit with a tail parallel to the query's. The extension has the tail's norm, so nothing stored changes, and existing segments are repaired. A merge of them is either that small too, or measures its own error. Under `dot`, a bound now also adds 1.1 of a measured error instead of 0.8.
 
-**Tests.** `test_minority_families_reach_the_target_recall`; `test_rare_families_reach_the_target_recall` is expected to fail.
+| Data | Recall@10 before, after | Cost before, after |
+| --- | --- | --- |
+| An append of 600 rows in families, `l2` | 0.826, 0.990 | 3.2, 3.2 MB read |
+| `cosine` | 0.828, 0.992 | 2.0, 3.0 MB |
+| `dot` | 0.877, 0.991 | 2.4, 2.1 MB |
+| Merged with 3,000 other rows, `l2` | 0.954, 0.954 | 22, 22 MB |
+| WordNet with an append of 600 rows, `l2` | 0.979, 0.980 | 1.5, 2.3 MB |
+| 5% in families, `dot` | 0.954, 0.982 | 4,199, 9,268 refine codes |
+| 0.75% in families, which the held-out rows showed, `dot` | 0.940, 0.971 | 3,756, 7,864 refine codes |
+| WordNet, `dot` | 0.987, 0.989 | 60, 84 refine codes |
+
+**Still open.** The codes hold nothing of a tail's direction, so families that the held-out rows of a larger segment do not show stay unknown. A second pass with the whole error gave only 0.86 for 1.5% under `dot`, and 0.90 with all partitions.
+
+Three searches that need no measurement were built, and not kept. Each cell has the refine codes and CPU µs of a query of 40,000 rows of WordNet, which does not need them.
+
+| Every search uses | Recall@10, 1.5% in families: `l2`, `dot` | WordNet, `l2` | WordNet, `dot` |
+| --- | --- | --- | --- |
+| The measured error | 0.962, 0.865 | 33, 380 | 60, 516 |
+| Half of the largest slack | 0.877, 0.935 | 462, 1,260 | 1,373, 2,424 |
+| The largest slack | 0.964, 0.994 | 3,648, 4,578 | 24,221, 19,580 |
+| The search of small segments | 0.992, 0.996 | 528, 5,117 | 506, 5,254 |
+
+Half of the slack misses the target. The other two reach it, but refine 9 to 60% of a table, or rescore all of it, for every query of every projected index. That is a scan, which cannot serve a large table. A fix needs codes that hold the tail's direction.
+
+**Tests.** `test_minority_families_reach_the_target_recall`, `test_families_of_small_appends_reach_the_target_recall`; `test_rare_families_reach_the_target_recall` is expected to fail.
 
 **Cost.** In the table, from `measure_index`, with [the fix of A42](a42-spread-topics.md). A query cannot tell whether it has a family, so the other queries of such a table take about 20 times as long. An append of at least 1,024 projected rows also samples and rescores, whose time was not measured.

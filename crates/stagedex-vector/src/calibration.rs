@@ -7,6 +7,8 @@ use stagedex_core::Metric;
 pub const CALIBRATED_LIMIT: usize = 10;
 /// Smaller segments are searched exhaustively, which costs less than routing does.
 pub const MIN_CALIBRATED_ROW_COUNT: u64 = 4096;
+/// A projected segment of this many rows measures its tail error even if it inherits its calibration.
+pub const MIN_TAIL_MEASURED_ROW_COUNT: u64 = 1024;
 pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 /// The 8-bit codes lose up to about 0.03 of recall below this.
 pub const DEFAULT_MAX_CROWDING: f32 = 1.2;

@@ -170,7 +170,7 @@ def test_topics_spread_over_clusters_reach_the_target_recall(node, metric, topic
     assert measure_recall(table, vectors, queries, metric) >= 0.95
 
 
-def measure_family_recall(node, metric, family_row_count, built_count):
+def measure_family_recall(node, metric, family_row_count, built_count, append_count=1):
     random, row_count, dimension = np.random.default_rng(0), 40_000, 768
     families = random.standard_normal((family_row_count // 6, dimension), "f4")
     others = random.standard_normal((row_count - family_row_count, dimension), "f4")
@@ -181,26 +181,27 @@ def measure_family_recall(node, metric, family_row_count, built_count):
     index = VectorIndex("embedding", metric=metric)
     table = node.create_table(create_rows(0, vectors[:built_count]), index)
     if built_count < row_count:
-        table.add(create_rows(built_count, vectors[built_count:]))
+        for keys in np.split(np.arange(built_count, row_count), append_count):
+            table.add(create_rows(keys[0], vectors[keys]))
     return measure_recall(table, vectors, queries, metric)
 
 
 @pytest.mark.parametrize(
     ("metric", "family_row_count", "built_count"),
-    [("l2", 2000, 40_000), ("l2", 8000, 32_000), ("dot", 8000, 32_000)],
+    [("l2", 2000, 40_000), ("dot", 2000, 40_000), ("l2", 8000, 32_000), ("dot", 8000, 32_000)],
 )
 def test_minority_families_reach_the_target_recall(node, metric, family_row_count, built_count):
     assert measure_family_recall(node, metric, family_row_count, built_count) >= 0.95
 
 
+@pytest.mark.parametrize(("metric", "append_count"), [("l2", 1), ("dot", 1), ("l2", 20)])
+def test_families_of_small_appends_reach_the_target_recall(node, metric, append_count):
+    assert measure_family_recall(node, metric, 600, 39_400, append_count) >= 0.95
+
+
 @mark_known_issue("A43: too few held-out rows show that the tails of a family are aligned")
-@pytest.mark.parametrize(
-    ("metric", "family_row_count", "built_count"),
-    [("dot", 2000, 40_000), ("dot", 300, 40_000), ("l2", 600, 39_400)],
-)
-def test_rare_families_reach_the_target_recall(node, metric, family_row_count, built_count):
-    # The first case has a recall of 0.950, so another sample of held-out rows can fail it.
-    assert measure_family_recall(node, metric, family_row_count, built_count) >= 0.95
+def test_rare_families_reach_the_target_recall(node):
+    assert measure_family_recall(node, "dot", 300, 40_000) >= 0.95
 
 
 @mark_known_issue("A4: up to five rows with equal codes tie if the query is far from them")

@@ -10,7 +10,9 @@ use stagedex_core::{
 use super::partition::MAX_FILE_BYTES;
 use super::principal_axes::AXIS_SAMPLE_COUNT;
 use super::record::{LABEL_BYTES, get_record_bytes};
-use crate::calibration::{DEFAULT_TARGET_RECALL, MIN_CALIBRATED_ROW_COUNT};
+use crate::calibration::{
+    DEFAULT_TARGET_RECALL, MIN_CALIBRATED_ROW_COUNT, MIN_TAIL_MEASURED_ROW_COUNT,
+};
 use crate::directory::{MAX_PARTITION_COUNT, MODEL_FILE_INDEX, QueryStatistics, SegmentMetadata};
 use crate::projection::get_code_shape;
 use crate::quantizer::CodeShape;
@@ -30,9 +32,7 @@ const MAX_MODEL_GROWTH: u64 = 4;
 /// cost far more than building it: each query is compared with each list of each shard.
 const MIN_CALIBRATED_LIST_LENGTH: u64 = 32;
 pub const QUERY_COUNT: usize = 512;
-/// A projected segment of this many rows measures its tail error even if it inherits its calibration,
-const MIN_TAIL_MEASURED_ROW_COUNT: u64 = 1024;
-/// with this many held-out rows, which are too few for `calibrate_segment`.
+/// The held-out rows of a segment that measures only its tail error, too few for `calibrate_segment`.
 pub const TAIL_QUERY_COUNT: u64 = 48;
 
 const MIB: u64 = 1 << 20;

@@ -15,6 +15,8 @@ use crate::transform::{MAX_DIMENSION, get_padded_dimension};
 pub const BYTE_NANOSECONDS: f64 = 0.08;
 const ROUTING_NANOSECONDS: f64 = 40_000.0;
 const SEGMENT_NANOSECONDS: f64 = 3_000.0;
+/// The time for each row of a segment with unmeasured tails, most of whose lists have one row.
+const UNMEASURED_ROW_NANOSECONDS: f64 = 500.0;
 const HIT_NANOSECONDS: f64 = 1_000.0;
 const HIT_BYTES: u64 = 512;
 const BASE_BYTES: u64 = 1 << 20;
@@ -43,6 +45,9 @@ pub fn estimate_search_cost(
         let scan_nanoseconds =
             estimate_scan_nanoseconds(query, metadata, count_rows(segment, metadata));
         nanoseconds += SEGMENT_NANOSECONDS + filter_factor * scan_nanoseconds;
+        if metadata.has_unmeasured_tails() {
+            nanoseconds += UNMEASURED_ROW_NANOSECONDS * count_rows(segment, metadata) as f64;
+        }
     }
     Ok(SearchCost {
         cpu_time: Duration::from_nanos(nanoseconds as u64),

@@ -73,6 +73,8 @@ const DENSE_BOUND_DEVIATION_COUNT: f32 = 3.0;
 const MIN_PROJECTED_SCAN_DEVIATIONS: f32 = 2.3;
 /// The share of the error from aligned tails that a bound adds. The deviations cover the rest.
 const TAIL_SLACK_SHARE: f32 = 0.8;
+/// Under dot, the deviations cover less of it.
+const DOT_TAIL_SLACK_SHARE: f32 = 1.1;
 /// Aligned tails can make up all of a hit's inner product.
 const MAX_DOT_SLACK_RATIO: f32 = 1.0;
 /// The centroids say less about the neighbors of a drifted query, so its probing widens.
@@ -128,7 +130,7 @@ pub fn search_group(
         .iter()
         .map(|it| it.metadata.query_statistics.tail_error);
     let usual_tail_error = tail_errors.fold(0.0, f32::max);
-    let create_search = |ranking: &Ranking<'_>, is_dense| GroupSearch {
+    let create_search = |ranking: &Ranking<'_>, is_dense, tail_error| GroupSearch {
         request,
         query,
         segments,
@@ -138,9 +140,9 @@ pub fn search_group(
         route,
         positions: OnceCell::new(),
         is_dense,
-        scanner: create_scanner(request, query, usual_tail_error, ranking, context),
+        scanner: create_scanner(request, query, tail_error, ranking, context),
     };
-    let mut search = create_search(ranking, false);
+    let mut search = create_search(ranking, false, usual_tail_error);
     // The cost of probing depends on how far the filter's rows are, which only probing shows.
     let is_listed = search.is_listing_cheaper(2.0 * search.estimate_unfiltered_nanoseconds());
     let is_listed = search.scan_rows(is_listed, ranking)?;
@@ -152,16 +154,59 @@ pub fn search_group(
         // `ranking` already has the listed rows of a segment that had no positions in the first pass.
         search = GroupSearch {
             positions: search.positions,
-            ..create_search(ranking, is_dense)
+            ..create_search(ranking, is_dense, rows.tail_error.max(usual_tail_error))
         };
         if is_dense {
             search.scanner.pool.bound_deviation_count = DENSE_BOUND_DEVIATION_COUNT;
         }
-        search.scanner.pool.slack = TAIL_SLACK_SHARE * rows.tail_error.max(usual_tail_error);
         search.scan_rows(is_listed, ranking)?;
         rows = refine_neighbors(&mut search.scanner, ranking.scope)?;
     }
     ranking.add_neighbors(query, &search.scanner, rows)
+}
+
+/// Like [`search_group`], for small segments whose tail error is unknown. It scans all their lists,
+/// and rejects only rows that would be no hits even if their tails were parallel to the query's.
+pub fn search_unmeasured_group(
+    request: &VectorQuery,
+    segments: &[OpenSegment<'_>],
+    ranking: &mut Ranking<'_>,
+    context: &dyn SearchContext,
+) -> Result<()> {
+    let query = &PreparedQuery::new(&segments[0].model, &request.vector);
+    if query.is_out_of_range() {
+        ranking.needs_exact_search = true;
+        return Ok(());
+    }
+    let mut scanner = create_scanner(request, query, 0.0, ranking, context);
+    scanner.assumes_parallel_tails = true;
+    // There is no second pass, so the bounds are those for dense hits.
+    scanner.pool.bound_deviation_count = DENSE_BOUND_DEVIATION_COUNT;
+    scanner.set_thresholds(&Thresholds::EXHAUSTIVE);
+    for segment in segments {
+        ranking.add_unbounded_lists(query, segment)?;
+        queue_lists(&mut scanner, segment, &segment.directory.lists)?;
+    }
+    scanner.scan_queued_rows()?;
+    scanner.rescore_deferred()?;
+    let rows = refine_neighbors(&mut scanner, ranking.scope)?;
+    ranking.add_neighbors(query, &scanner, rows)
+}
+
+/// Queues those of `lists` that their radius does not exclude.
+fn queue_lists<'a>(
+    scanner: &mut Scanner<'a>,
+    segment: &'a OpenSegment<'_>,
+    lists: impl IntoIterator<Item = &'a List>,
+) -> Result<()> {
+    let query = scanner.query;
+    for list in lists.into_iter().filter(|list| !query.is_unbounded(list)) {
+        let index = scanner.open_list(segment.get_file(list.file)?, list, 1.0, None);
+        if scanner.can_have_hits(index) {
+            scanner.queue_list(index)?;
+        }
+    }
+    Ok(())
 }
 
 /// Scans the lists that the searches of `segments` skipped in the partitions of the hits. A copy of a
@@ -177,12 +222,7 @@ pub fn search_hit_partitions(
         let tail_error = segment.metadata.query_statistics.tail_error;
         let mut scanner = create_scanner(request, query, tail_error, ranking, context);
         scanner.set_thresholds(&Thresholds::EXHAUSTIVE);
-        for list in lists.into_iter().filter(|list| !query.is_unbounded(list)) {
-            let index = scanner.open_list(segment.get_file(list.file)?, list, 1.0, None);
-            if scanner.can_have_hits(index) {
-                scanner.queue_list(index)?;
-            }
-        }
+        queue_lists(&mut scanner, segment, lists)?;
         scanner.scan_queued_rows()?;
         scanner.rescore_deferred()?;
         let rows = refine_neighbors(&mut scanner, ranking.scope)?;
@@ -203,6 +243,7 @@ fn create_scanner<'a>(
     scanner.is_repeatable = request.is_repeatable;
     scanner.pool.slack = TAIL_SLACK_SHARE * tail_error;
     if query.is_dot {
+        scanner.pool.slack = DOT_TAIL_SLACK_SHARE * tail_error;
         scanner.pool.max_slack_ratio = MAX_DOT_SLACK_RATIO;
     }
     scanner

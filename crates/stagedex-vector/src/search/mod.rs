@@ -77,17 +77,32 @@ pub fn search_segments(
     let mut ranking = Ranking::new(query, scope, first.metadata.metric, context);
     // The hits of the largest segment bound the search of the others most tightly.
     segments.sort_by_key(|segment| Reverse(segment.directory.row_count));
+    let is_unmeasured = |segment: &OpenSegment<'_>| {
+        query.nprobes.is_none() && segment.metadata.has_unmeasured_tails()
+    };
     let mut searched = Vec::with_capacity(segments.len());
     while !segments.is_empty() {
         let (first, start) = (segments.remove(0), searched.len());
         let model_file = &first.segment.files[MODEL_FILE_INDEX];
-        let calibration = first.metadata.calibration;
+        let (calibration, is_group_unmeasured) =
+            (first.metadata.calibration, is_unmeasured(&first));
         searched.push(first);
         searched.extend(segments.extract_if(.., |other| {
             other.segment.files[MODEL_FILE_INDEX] == *model_file
+                && is_unmeasured(other) == is_group_unmeasured
                 && can_use_calibration(&other.metadata, &calibration)
         }));
-        if !ranking.needs_exact_search {
+        if ranking.needs_exact_search {
+            continue;
+        }
+        if is_group_unmeasured {
+            group_search::search_unmeasured_group(
+                query,
+                &searched[start..],
+                &mut ranking,
+                context,
+            )?;
+        } else {
             group_search::search_group(query, &searched[start..], &mut ranking, context)?;
         }
     }

@@ -185,8 +185,8 @@ pub(super) fn scan_for_rows(
     let lists = segment.directory.lists.iter().zip(0..);
     let located_rows = lists.flat_map(|(list, list_index)| {
         let rows = &file_rows[list.file as usize];
-        let [start, end] = [list.first_row, list.rows().end]
-            .map(|bound| rows.partition_point(|&row| row < bound));
+        let [start, end] =
+            [list.first_row, list.rows().end].map(|bound| rows.partition_point(|&row| row < bound));
         rows[start..end].iter().map(move |&row| (list_index, row))
     });
     Ok(located_rows.unzip())

@@ -150,6 +150,8 @@ pub struct Scanner<'a> {
     pub bounded_counts: ScanCounts,
     /// The share of the uncertainty from aligned tails that counts as a standard deviation.
     pub alignment_weight: f32,
+    /// Whether the lower bounds must hold for a row whose tail is parallel to the query's.
+    pub assumes_parallel_tails: bool,
     pub pool: Pool,
     pub statistics: SearchStatistics,
 }
@@ -190,6 +192,7 @@ impl<'a> Scanner<'a> {
             tested_row_count: 0,
             bounded_counts: ScanCounts::default(),
             alignment_weight: 1.0,
+            assumes_parallel_tails: false,
             pool: Pool::new(limit, bound),
             statistics: SearchStatistics::default(),
         }
@@ -479,6 +482,16 @@ impl<'a> Scanner<'a> {
         self.rescore_candidates()
     }
 
+    /// Only a row's extension has the norm of its tail, so a scan cannot bound a parallel one.
+    #[inline]
+    fn get_scan_bound(&mut self) -> f32 {
+        if self.assumes_parallel_tails {
+            f32::INFINITY
+        } else {
+            self.pool.get_scan_bound()
+        }
+    }
+
     fn get_block_bytes(&self) -> usize {
         get_block_bytes(self.table.entries.len())
     }
@@ -565,7 +578,7 @@ impl<'a> Scanner<'a> {
         };
         ScanBlock::prefetch_first(blocks);
         while !blocks.is_empty() {
-            let bound = self.pool.get_scan_bound();
+            let bound = self.get_scan_bound();
             let count = blocks.len().min(if bound < f32::INFINITY {
                 CHUNK_BLOCK_COUNT
             } else {

@@ -114,7 +114,7 @@ impl<'a> Scanner<'a> {
 
     /// Drops the candidates that the bound excludes, and moves those to defer to `self.deferred`.
     fn prune_candidates(&mut self, candidates: &mut Vec<Candidate>, deferred_deviations: f32) {
-        let bound = self.pool.get_scan_bound();
+        let bound = self.get_scan_bound();
         let mut kept_count = 0;
         // Neither outcome is predictable, so bit masks take the place of branches.
         for start in (0..candidates.len()).step_by(u64::BITS as usize) {
@@ -289,6 +289,12 @@ impl<'a> Scanner<'a> {
                 compute_excess_tail(factors.tail_norm, candidate.scale * self.tail_ratio);
             let product = self.query.get_product_weight() * (list.excess_tail * row_excess).sqrt();
             uncertainty = uncertainty.max(0.5 * product);
+        }
+        if self.assumes_parallel_tails {
+            // The pool's lower bound subtracts `uncertainty` once, and once more for each deviation.
+            let max_product =
+                self.query.get_product_weight() * list.tail_square.sqrt() * factors.tail_norm;
+            uncertainty = uncertainty.max(max_product / (1.0 + self.pool.deviation_count));
         }
         Estimate::new(
             distance - uncertainty,
