@@ -18,4 +18,4 @@ The case above peaks at 481 to 512 MiB in a debug build. Five files of a million
 
 **Cost.** Unsorted keys take an indirect sort. Strings with long common prefixes are read in about ten passes, from the store if the cache has no room for them. Scans take more round trips. Speed was not measured.
 
-**Open.** A node also builds a text segment for each data file that a text index does not cover. Each build may take 256 MiB, and seven run at once by default. Seven files of 24 MB of text under `ngram5` passed 1,280 MiB; four of 108 MB with the default tokenizer peaked at 991 of 1,024 MiB. `test_text_that_no_index_covers_loads_within_the_limit` is expected to fail.
+**Open.** A node also builds a text segment for each data file that a text index does not cover. Each build may take 256 MiB, and seven run at once by default. Seven files of 24 MB of text under `ngram5` passed 1,280 MiB; four of 108 MB with the default tokenizer peaked at 991 of 1,024 MiB. Builds with tasks of 64 MiB were tried, and the node was still killed at 1,286 MiB. The likely reason is that an n-gram segment is far larger than its estimate, which is the size of the text. `test_text_that_no_index_covers_loads_within_the_limit` is expected to fail.
