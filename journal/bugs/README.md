@@ -203,6 +203,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H59 | A damaged object of the archive stops all writes, and has no repair | Partly fixed | [1](h59-damaged-archive-has-no-repair.md) |
 | H65 | One damaged status ends a starting worker | Fixed | [1](h65-damaged-status-ends-a-worker.md) |
 | H66 | One damaged ETag ends a starting coordinator | Fixed | [1](h66-damaged-etag-ends-a-coordinator.md) |
+| H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
