@@ -49,8 +49,8 @@ With the same settings, 301 s for each target.
 
 | Target | Executions | Finding |
 | --- | --: | --- |
-| `input` | 1,803,567 | None |
-| `text` | 1,174,361 | None |
+| `input` | 1,803,567, and 827,231 on ea55172 | None |
+| `text` | 1,174,361, and 514,467 on ea55172 | None |
 | `scalar` | 707,621 | None |
 | `vector` | 693,881, in 401 s after the fix | [M18](bugs/m18-offset-sizes-an-allocation.md) |
 | `fragment` | 1,721,323, after the fix | [H48](bugs/h48-layout-marks-vectors-as-generic.md) |

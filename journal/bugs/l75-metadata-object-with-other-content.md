@@ -14,8 +14,10 @@ Found by an independent test by a model.
 
 Every commit since the first release has these properties, so no intact table fails them.
 
+Those checks cannot tell a chunk from its own earlier state, so the chunk from before a delete still revived the row. A new manifest therefore has the optional field `chunk_hashes`, which each load compares.
+
 **Tests.** table: `manifest_of_another_version_is_neither_read_nor_extended_nor_swept`, `chunk_that_contradicts_its_manifest_is_damaged`, `archive_object_with_the_content_of_its_predecessor_is_damaged`; `test_metadata_object_with_earlier_content_revives_no_row`.
 
-**Cost.** One pass over the fragments and segments of each manifest that is read from the store. `verify` reads the archived versions once more. Neither was measured.
+**Cost.** One pass over the fragments and segments of each manifest that is committed or read from the store, and 9 bytes for each of its chunks. `verify` reads the archived versions once more. Neither was measured.
 
-**Left.** A chunk of fragments, of a segment or of outcomes stores no id, and its reference no hash, so no check of the stored fields can tell it from another state of the same chunk. With the checks above, the chunk from before a delete still revived the row. Cleanup does not compare the chunks of an earlier version with each other. A fix needs a hash in each reference, which changes the stored format and protects no existing version; that was not tried. Expected to fail: `test_metadata_object_with_earlier_content_revives_no_row[True]`.
+**Left.** Versions of earlier releases have no hashes, and cannot get them. Chunks of outcomes have none, and cleanup reads chunks without comparing them; neither was tried. `outcome_chunk_with_the_content_of_its_predecessor_is_damaged` is expected to fail.

@@ -126,10 +126,7 @@ def test_table_with_a_damaged_archive_can_be_dropped(testbed, node, select_by_si
     assert testbed.coordinator.send_request("DELETE", "").status == 204
 
 
-@pytest.mark.parametrize(
-    "is_chunk",
-    [False, pytest.param(True, marks=mark_known_issue("L75: a chunk has no id", strict=True))],
-)
+@pytest.mark.parametrize("is_chunk", [False, True])
 def test_metadata_object_with_earlier_content_revives_no_row(testbed, node, is_chunk):
     table = node.create_table(auto_index=False)
     for key in range(8):

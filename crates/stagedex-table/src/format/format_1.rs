@@ -263,6 +263,7 @@ impl From<ManifestRecord> for manifest::ManifestRecord {
             fragment_chunks: stored.fragment_chunks,
             inline_fragments: stored.inline_fragments.into(),
             indexes: stored.indexes.into(),
+            chunk_hashes: Vec::new(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A manifest as a small record and immutable chunks that versions share.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use futures::future::try_join;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
+use twox_hash::XxHash3_64;
 
 use super::{MetadataStore, NewObjects, map_concurrently};
 use crate::{
@@ -31,6 +33,9 @@ pub(crate) struct ManifestRecord {
     /// The fragments that follow the last chunk.
     pub inline_fragments: Vec<Arc<Fragment>>,
     pub indexes: Vec<IndexRecord>,
+    /// See [`StoredManifest::hash_chunks`]. Empty before release 0.4.0, and in a delta.
+    #[serde(default)]
+    pub chunk_hashes: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,7 +164,9 @@ impl StoredManifest {
             manifest: Arc::new(manifest),
             fragment_chunks,
         };
-        objects.insert(id, &stored.create_record());
+        let mut record = stored.create_record();
+        record.chunk_hashes = stored.hash_chunks().map(|(_, hash)| hash).collect();
+        objects.insert(id, &record);
         stored
     }
 
@@ -187,7 +194,18 @@ impl StoredManifest {
             fragment_chunks: self.fragment_chunks.iter().map(|(id, _)| *id).collect(),
             inline_fragments: manifest.fragments[inline_start..].to_vec(),
             indexes: indexes.collect(),
+            chunk_hashes: Vec::new(),
         }
+    }
+
+    /// Returns the hash of each chunk's file paths: fragment chunks first, then segments by id.
+    fn hash_chunks(&self) -> impl Iterator<Item = (ObjectId, u64)> {
+        let fragment_hashes = self.fragment_chunks.iter().map(|(id, range)| {
+            let fragments = self.manifest.fragments[range.clone()].iter();
+            (*id, hash_paths(fragments.flat_map(|f| f.iterate_files())))
+        });
+        let segments = self.segment_chunks.values();
+        fragment_hashes.chain(segments.map(|(id, segment)| (*id, hash_paths(segment.files.iter()))))
     }
 
     /// Reads the manifest of `version`, except for the chunks that `cached` has.
@@ -223,6 +241,12 @@ impl StoredManifest {
         };
         let stored =
             Self::apply_delta(&delta, cached).expect("every chunk that `cached` lacks was read");
+        for ((chunk, hash), expected) in stored.hash_chunks().zip(delta.record.chunk_hashes) {
+            if hash != expected {
+                let cause = "it names other files than its manifest records".into();
+                return Err(metadata.create_damage_error(chunk, cause));
+            }
+        }
         stored.check_chunks(metadata)?;
         Ok(stored)
     }
@@ -364,6 +388,12 @@ impl StoredManifest {
         let (id, range) = &self.fragment_chunks[index];
         (own[range.clone()] == *fragments).then_some(*id)
     }
+}
+
+fn hash_paths<'a>(files: impl Iterator<Item = &'a FileRef>) -> u64 {
+    let mut hasher = XxHash3_64::new();
+    files.for_each(|file| hasher.write(file.path.as_bytes()));
+    hasher.finish()
 }
 
 /// Returns the non-empty ranges of `manifest.fragments` that are stored as chunks.

@@ -246,3 +246,20 @@ fn verify_lists_the_later_objects_of_an_older_head_whose_archive_was_swept() {
         store.put_record(&path, &head).await.unwrap();
     });
 }
+
+/// The rest of L75.
+#[test]
+#[should_panic(expected = "the chunk of outcomes was trusted")]
+fn outcome_chunk_with_the_content_of_its_predecessor_is_damaged() {
+    run_seed(0, async |cluster| {
+        cluster.append_fragments(40).await;
+        let earlier_id = cluster.get_archive().other_outcomes[0];
+        let other = cluster.read_metadata(earlier_id).await;
+        cluster.append_fragments(40).await;
+        let id = cluster.get_archive().other_outcomes[0];
+        assert_ne!(id, earlier_id);
+        cluster.replace_metadata(id, other).await;
+        let errors = cluster.verify_archive().await;
+        assert!(!errors.is_empty(), "the chunk of outcomes was trusted");
+    });
+}
