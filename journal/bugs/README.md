@@ -124,6 +124,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A48 | `to_polars` wraps huge numbers of seconds | Fixed | [1](a48-seconds-in-polars.md) |
 | A56 | A delayed deletion hides a node that serves a dropped table | Fixed | [1](a56-delayed-deletion-of-a-node-record.md) |
 | A57 | A damaged listing hides a node that serves a dropped table | Fixed | [1](a57-damaged-listing-of-nodes.md) |
+| A60 | A damaged record hides a node that serves a dropped table | Partly fixed | [1](a60-damaged-node-record.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -204,6 +205,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H65 | One damaged status ends a starting worker | Fixed | [1](h65-damaged-status-ends-a-worker.md) |
 | H66 | One damaged ETag ends a starting coordinator | Fixed | [1](h66-damaged-etag-ends-a-coordinator.md) |
 | H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
+| H68 | A repaired table stays damaged | Fixed | [1](h68-hash-of-an-unconfirmed-chunk.md) |
+| H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

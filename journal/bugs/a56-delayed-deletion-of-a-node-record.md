@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Test.** `delayed_deletion_of_an_expired_record_does_not_hide_a_node_that_registered_again`.
 
-**Cost.** Two listings for each check of an unreachable node, and at a node's shutdown. An expired record that nobody deleted stays until its node exits.
+**Cost.** Two listings for each check of an unreachable node, and at a node's shutdown. An expired record that nobody deleted stays until its node exits. The protocol is now `v4`: a further independent test by a model found that a coordinator of `v3` missed the new paths, and so took a cut-off node for an exited one.

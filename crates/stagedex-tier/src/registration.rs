@@ -60,8 +60,7 @@ impl Peers {
         if !is_renewal {
             self.record_generation.fetch_add(1, Relaxed);
         }
-        let prefix = self.get_record_prefix(record.address.instance_id);
-        let path = format!("{prefix}-{}", self.record_generation.load(Relaxed));
+        let path = self.get_own_record_path(&record.address);
         let store = self.store.with_min_attempt_timeout(RENEWAL_ATTEMPT_TIMEOUT);
         let start_time = self.environment().now();
         store.put_record(&path, record).await?;
@@ -77,8 +76,16 @@ impl Peers {
 
     pub(crate) async fn delete_own_record(&self, address: &NodeAddress) -> Result<()> {
         *self.registration_deadline.lock() = None;
-        let paths = self.list_record_paths(address).await?;
-        self.store.delete(&paths).await
+        self.store
+            .delete(&[self.get_own_record_path(address)])
+            .await?;
+        let expired_paths = self.list_record_paths(address).await?;
+        self.store.delete(&expired_paths).await
+    }
+
+    fn get_own_record_path(&self, address: &NodeAddress) -> String {
+        let prefix = self.get_record_prefix(address.instance_id);
+        format!("{prefix}-{}", self.record_generation.load(Relaxed))
     }
 
     /// A listing has no checksum, so this returns the union of two.
@@ -92,12 +99,17 @@ impl Peers {
         Ok(Vec::from_iter(paths))
     }
 
-    /// Deletes a damaged or undecodable record. If its node is alive, it writes the record again.
-    pub(crate) async fn read_record(&self, path: &str) -> Result<Option<NodeRecord>> {
-        let result = match self.store.read_payload(path).await {
+    /// The inner error is that of a damaged or undecodable record.
+    async fn decode_record(&self, path: &str) -> Result<Result<Option<NodeRecord>>> {
+        Ok(match self.store.read_payload(path).await {
             Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Err(error),
             result => result?.map(|record| record.value.decode()).transpose(),
-        };
+        })
+    }
+
+    /// Deletes a damaged or undecodable record. If its node is alive, it writes the record again.
+    pub(crate) async fn read_record(&self, path: &str) -> Result<Option<NodeRecord>> {
+        let result = self.decode_record(path).await?;
         if let Err(error) = &result {
             tracing::warn!(%error, path, "deleting the unreadable record of a query node");
             return self.store.delete(&[path]).await.map(|()| None);
@@ -124,7 +136,13 @@ impl Peers {
         if peer.is_replaced() {
             return Ok(Duration::ZERO);
         }
-        let Some(record) = self.read_record(path).await? else {
+        // An unreadable record does not show an exit, so it has the usual validity.
+        let assume_record = |_| Some(self.create_record(&peer.address, false));
+        let Some(record) = self
+            .decode_record(path)
+            .await?
+            .unwrap_or_else(assume_record)
+        else {
             return Ok(Duration::ZERO);
         };
         if record.has_loopback_url && peer.probe_vacancy().await {

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from . import mark_known_issue
 from .harness import TABLE, poll_until, wait_for
 
 
@@ -200,3 +201,30 @@ def test_one_damaged_listing_does_not_hide_a_cut_off_node(testbed):
     is_dropped.set()
     create_empty_table(coordinator).require_success()
     assert_dropped_rows_are_not_served(node)
+
+
+@pytest.mark.parametrize(
+    "restarts_creator",
+    [False, pytest.param(True, marks=mark_known_issue("A60: a new process deletes the record"))],
+)
+def test_damaged_record_does_not_hide_a_cut_off_node(testbed, restarts_creator):
+    node = start_cut_off_node(testbed)
+    (key,) = list_node_records(testbed)
+    testbed.damage_object(key)
+    coordinator = testbed.coordinator.restart() if restarts_creator else testbed.coordinator
+    drop_table(coordinator, "drop-1")
+    create_empty_table(coordinator).require_success()
+    assert_dropped_rows_are_not_served(node)
+
+
+def list_node_records(testbed):
+    return [key for key in testbed.list_objects("data/query-tier") if "/nodes/" in key]
+
+
+def test_node_deletes_its_record_at_shutdown_although_listings_are_slow(testbed):
+    testbed.start_coordinator("--lease-timeout=60s")
+    node = testbed.start_query_node(store_proxy=True, has_peer_proxy=True)
+    assert list_node_records(testbed)
+    node.store_proxy.delay_requests(10, "GET", "%2Fnodes")
+    node.stop(signal.SIGTERM)
+    assert poll_until(lambda: not list_node_records(testbed), 10)

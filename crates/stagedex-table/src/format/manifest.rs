@@ -33,9 +33,9 @@ pub(crate) struct ManifestRecord {
     /// The fragments that follow the last chunk.
     pub inline_fragments: Vec<Arc<Fragment>>,
     pub indexes: Vec<IndexRecord>,
-    /// See [`StoredManifest::hash_chunks`]. Empty before release 0.4.0, and in a delta.
+    /// See [`StoredManifest::hash_chunks`]. A chunk from before release 0.4.0 has none.
     #[serde(default)]
-    pub chunk_hashes: Vec<u64>,
+    pub chunk_hashes: Vec<Option<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,6 +131,8 @@ pub(crate) struct StoredManifest {
     /// Each chunk, with the range of `manifest.fragments` that it holds.
     fragment_chunks: Vec<(ObjectId, Range<usize>)>,
     segment_chunks: BTreeMap<SegmentId, (ObjectId, Arc<Segment>)>,
+    /// The hash that each chunk had when it was written, if that was recorded.
+    chunk_hashes: BTreeMap<ObjectId, Option<u64>>,
 }
 
 impl StoredManifest {
@@ -158,15 +160,22 @@ impl StoredManifest {
             let chunk = shared.map_or_else(|| objects.add(&entry.segment), |(chunk, _)| *chunk);
             (entry.id, (chunk, entry.segment.clone()))
         });
-        let stored = Self {
+        let mut stored = Self {
             id,
             segment_chunks: segment_chunks.collect(),
             manifest: Arc::new(manifest),
             fragment_chunks,
+            chunk_hashes: BTreeMap::new(),
         };
-        let mut record = stored.create_record();
-        record.chunk_hashes = stored.hash_chunks().map(|(_, hash)| hash).collect();
-        objects.insert(id, &record);
+        // A shared chunk without a hash gets none, since nothing has confirmed its loaded content.
+        let hashes = stored.hash_chunks().map(|(chunk, hash)| {
+            let shared = predecessors
+                .iter()
+                .find_map(|other| other.chunk_hashes.get(&chunk));
+            (chunk, shared.copied().unwrap_or(Some(hash)))
+        });
+        stored.chunk_hashes = hashes.collect();
+        objects.insert(id, &stored.create_record());
         stored
     }
 
@@ -194,15 +203,22 @@ impl StoredManifest {
             fragment_chunks: self.fragment_chunks.iter().map(|(id, _)| *id).collect(),
             inline_fragments: manifest.fragments[inline_start..].to_vec(),
             indexes: indexes.collect(),
-            chunk_hashes: Vec::new(),
+            chunk_hashes: self.list_objects()[1..]
+                .iter()
+                .map(|id| self.chunk_hashes[id])
+                .collect(),
         }
     }
 
-    /// Returns the hash of each chunk's file paths: fragment chunks first, then segments by id.
+    /// Returns the hash of each chunk's file paths and column counts.
     fn hash_chunks(&self) -> impl Iterator<Item = (ObjectId, u64)> {
         let fragment_hashes = self.fragment_chunks.iter().map(|(id, range)| {
             let fragments = self.manifest.fragments[range.clone()].iter();
-            (*id, hash_paths(fragments.flat_map(|f| f.iterate_files())))
+            let column_count: u64 = fragments.clone().map(|f| f.column_bytes.len() as u64).sum();
+            (
+                *id,
+                hash_paths(fragments.flat_map(|f| f.iterate_files())) ^ column_count,
+            )
         });
         let segments = self.segment_chunks.values();
         fragment_hashes.chain(segments.map(|(id, segment)| (*id, hash_paths(segment.files.iter()))))
@@ -241,9 +257,9 @@ impl StoredManifest {
         };
         let stored =
             Self::apply_delta(&delta, cached).expect("every chunk that `cached` lacks was read");
-        for ((chunk, hash), expected) in stored.hash_chunks().zip(delta.record.chunk_hashes) {
-            if hash != expected {
-                let cause = "it names other files than its manifest records".into();
+        for (chunk, hash) in stored.hash_chunks() {
+            if stored.chunk_hashes[&chunk].is_some_and(|expected| hash != expected) {
+                let cause = "it has other files or columns than its manifest records".into();
                 return Err(metadata.create_damage_error(chunk, cause));
             }
         }
@@ -353,12 +369,24 @@ impl StoredManifest {
             row_version: record.row_version,
             restore_version: record.restore_version,
         });
-        Some(Self {
+        let mut stored = Self {
             id: delta.id,
             manifest,
             fragment_chunks,
             segment_chunks,
-        })
+            chunk_hashes: BTreeMap::new(),
+        };
+        let hashes = record
+            .chunk_hashes
+            .into_iter()
+            .chain(std::iter::repeat(None));
+        stored.chunk_hashes = stored
+            .list_objects()
+            .into_iter()
+            .skip(1)
+            .zip(hashes)
+            .collect();
+        Some(stored)
     }
 
     /// Returns the ids of the record and of all its chunks.

@@ -111,6 +111,59 @@ fn manifest_of_another_version_is_neither_read_nor_extended_nor_swept() {
     }
 }
 
+/// Returns the first chunk of the latest version, and its content with one column fewer.
+fn create_outdated_chunk(cluster: &Cluster) -> (ObjectId, Payload) {
+    let record: ManifestRecord = cluster.get_metadata(cluster.get_head().latest.unwrap().manifest);
+    let id = record.fragment_chunks[0];
+    let mut fragments: Vec<stagedex_core::Fragment> = cluster.get_metadata(id);
+    fragments[0].column_bytes.pop();
+    (id, Payload::encode(&fragments))
+}
+
+#[test]
+fn chunk_from_before_an_added_column_is_damaged() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(9).await;
+        let (id, content) = create_outdated_chunk(&cluster);
+        let original = cluster.replace_metadata(id, content).await;
+        let loader = ManifestLoader::new(cluster.simulation.store());
+        let latest = cluster.get_head().latest.unwrap();
+        cluster.assert_damaged(loader.load_manifest(TABLE, &latest).await, id);
+        cluster.write_metadata(id, original).await;
+    });
+}
+
+#[test]
+fn repaired_chunk_of_an_earlier_release_is_intact_in_later_versions() {
+    /// A manifest without `chunk_hashes`.
+    #[derive(serde::Serialize, Deserialize)]
+    struct EarlierRecord {
+        version: VersionId,
+        schema: stagedex_core::Schema,
+        auto_index: bool,
+        next_fragment_id: u32,
+        row_version: u64,
+        restore_version: u64,
+        fragment_chunks: Vec<ObjectId>,
+        inline_fragments: Vec<stagedex_core::Fragment>,
+        indexes: Vec<()>,
+    }
+    run_scenario(async |cluster| {
+        cluster.append_fragments(8).await;
+        let manifest_id = cluster.get_head().latest.unwrap().manifest;
+        let manifest = Payload::encode(&cluster.get_metadata::<EarlierRecord>(manifest_id));
+        cluster.write_metadata(manifest_id, manifest).await;
+        let (id, content) = create_outdated_chunk(&cluster);
+        let original = cluster.replace_metadata(id, content).await;
+        cluster.append_rows(1).await;
+        cluster.write_metadata(id, original).await;
+        let loader = ManifestLoader::new(cluster.simulation.store());
+        let latest = cluster.get_head().latest.unwrap();
+        let manifest = loader.load_manifest(TABLE, &latest).await.unwrap();
+        assert_eq!(manifest.fragments.len(), 9);
+    });
+}
+
 #[test]
 fn chunk_that_contradicts_its_manifest_is_damaged() {
     run_scenario(async |cluster| {
