@@ -148,7 +148,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | M21 | Long keys are outside a query node's budgets | Partly fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md) |
 | M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
-| M24 | Han text without separators exceeds a worker's memory limit | Fixed | [1](m24-chinese-without-separators.md) |
+| M24 | Han text without separators exceeds a worker's memory limit | Partly fixed | [1](m24-chinese-without-separators.md) |
 | M25 | Loads take far more memory than their results | Partly fixed | [1](m25-loading-key-orders.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
@@ -189,14 +189,14 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H42 | A table that was created again after a lost head refuses writes; an upgrade step repairs it | Intended | [1](h42-table-created-after-a-lost-head.md) |
 | H45 | A vector column displaces a returned column from the cache | Fixed | [1](h45-vectors-displace-a-column.md) |
 | H46 | Filtered `dot` queries fail during a store outage | Partly fixed | [1](h46-small-products-in-an-outage.md) |
-| H47 | Text queries of an old version of format 1 are slow | Fixed | [1](h47-old-versions-of-format-1.md) |
+| H47 | Text queries of an old version of format 1 are slow | Open | [1](h47-old-versions-of-format-1.md) |
 | H48 | A read of a data file with a wrong layout never returns | Fixed | [1](h48-layout-marks-vectors-as-generic.md) |
 | H49 | A former leader's delayed log record replaces a lost one, and a build mixes task outputs | Fixed | [1](h49-delayed-record-replaces-a-lost-fence.md) |
 | H50 | One damaged ETag disables a table on a node, or stalls its writes | Fixed | [1](h50-damaged-etag.md) |
 | H51 | One damaged status fails a build or a write | Partly fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
-| H54 | A build refuses an n-gram row that fits its worker | Fixed | [1](h54-fitting-ngram-row-is-refused.md) |
+| H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |
 | H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
 | H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |

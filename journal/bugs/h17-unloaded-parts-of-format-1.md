@@ -14,4 +14,4 @@ In the first case, none of 400 queries now fails, at a median of 10 ms in a debu
 
 **Left.** The store is read in blocks of 64 KiB, so the ranges of a query cover most of a small part. For one of 247 kB a query reads 626 kB, against 495 kB before the fix. `test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1` is expected to fail. So is `test_text_query_reads_an_unloaded_part_of_format_1_in_one_pass`: a query reads each part once for its counts, and again for its hits.
 
-**Cost.** Parts are read one after another, in about four round trips each. One with a match also has all its keys read. A query caches a converted part only [if much memory is free](h47-old-versions-of-format-1.md).
+**Cost.** Parts are read one after another, in about four round trips each. One with a match also has all its keys read. A query no longer leaves a converted part in free memory.

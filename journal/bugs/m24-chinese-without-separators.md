@@ -11,3 +11,7 @@ Found by an independent test by a model.
 **Tests.** `test_chinese_row_without_separators_stays_within_the_limit`, `windows_have_the_tokens_of_the_whole_run`.
 
 **Cost.** A task reserves more memory for a long row that is not ASCII, and tokenizes more such rows twice. The estimate is high for millions of distinct terms: a worker of 256 MiB now refuses 5 MiB of random Han characters with spaces, which it committed within 210 MiB. By the estimate, they need a limit of 285 MiB.
+
+**Marks.** A second independent test found that one Thai letter with 20 MiB of tone marks took 400 MiB of 256, because one cluster was never split. A window now also ends after 255 consecutive marks, which gives the same tokens, and the row commits within 151 MiB (`test_row_of_consecutive_marks_stays_within_the_limit`).
+
+**Left.** Only a worker refuses a row by its estimate. Under `chinese`, an append of 20 MiB of Han characters takes a query node to 664 MiB of 640, against 962 before the windows and 669 in 0.3.0 (one run each). No further fix was tried. `test_append_of_a_long_chinese_row_stays_within_the_limit` is expected to fail. [H54](h54-fitting-ngram-row-is-refused.md) lists the rows that are refused although they fit.

@@ -84,11 +84,6 @@ impl<'a> CacheReader<'a> {
         }
     }
 
-    /// Whether the cache can keep `size_bytes` more without an eviction.
-    pub fn has_free_memory(&self, size_bytes: u64) -> bool {
-        self.cache.memory.has_room(size_bytes)
-    }
-
     fn check_store_access(&self, name: &str) -> Result<()> {
         if self.access == StoreAccess::Forbidden {
             let message = format!("{name} is not cached");

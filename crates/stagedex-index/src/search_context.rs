@@ -41,11 +41,6 @@ pub trait SearchContext: Sync {
     /// Offers the cache an `object` of `size_bytes` that a search has made itself.
     fn insert_object(&self, _key: u128, _object: SharedObject, _size_bytes: u64) {}
 
-    /// Whether the cache can keep `size_bytes` more without an eviction.
-    fn has_free_memory(&self, _size_bytes: u64) -> bool {
-        false
-    }
-
     /// Fails at the deadline, or when the job is cancelled. Call it at least once for each
     /// millisecond of work.
     fn check_cancellation(&self) -> Result<()>;

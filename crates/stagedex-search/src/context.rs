@@ -128,10 +128,6 @@ impl SearchContext for CacheContext<'_> {
         self.reader.insert_object(key, object, size_bytes);
     }
 
-    fn has_free_memory(&self, size_bytes: u64) -> bool {
-        self.reader.has_free_memory(size_bytes)
-    }
-
     fn check_cancellation(&self) -> Result<()> {
         match self.state.deferred_error.get() {
             Some(error) => Err(error.clone()),

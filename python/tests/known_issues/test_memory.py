@@ -563,6 +563,44 @@ def test_ngram_row_that_fits_its_worker_is_indexed(testbed, small_worker):
     assert_job_ends_within_memory_limit(job, small_worker)
 
 
+@pytest.mark.parametrize(("short_row_count", "column_count"), [(3000, 1), (0, 33)])
+def test_ngram_row_with_other_rows_or_columns_stays_within_the_limit(
+    testbed, short_row_count, column_count
+):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker(memory_limit_mib=512)
+    bodies = ["short row"] * short_row_count + create_strings(1, 63 << 19).to_pylist()
+    columns = {f"title{index}": ["a"] * len(bodies) for index in range(1, column_count)}
+    table = coordinator.create_table(pa.table({"id": range(len(bodies)), "body": bodies} | columns))
+    job = table.create_index(TextIndex(["body", *columns], name="text", tokenizer="ngram3"))
+    assert_job_ends_within_memory_limit(job, worker, may_fail=column_count > 1)
+
+
+def test_row_of_consecutive_marks_stays_within_the_limit(testbed, small_worker):
+    body = "\u0e01" + "\u0e48" * ((20 << 20) // 3)
+    table = testbed.coordinator.create_table(pa.table({"id": [1], "body": [body]}))
+    assert_job_ends_within_memory_limit(table.create_index(TextIndex("body")), small_worker)
+
+
+def create_han_row(text_mib, alphabet_size):
+    generator, character_count = np.random.default_rng(0), (text_mib << 20) // 3
+    code_points = generator.integers(0x4E00, 0x4E00 + alphabet_size, character_count, "<u4")
+    return pa.table({"id": [1], "body": [code_points.tobytes().decode("utf-32-le")]})
+
+
+@mark_known_issue("H54: the memory estimate of a long row is too high")
+def test_chinese_row_that_fits_its_worker_is_indexed(testbed, small_worker):
+    table = testbed.coordinator.create_table(create_han_row(14, 30))
+    job = table.create_index(TextIndex("body", tokenizer="chinese"))
+    assert_job_ends_within_memory_limit(job, small_worker)
+
+
+@mark_known_issue("M24: a query node indexes an appended row without estimating its memory")
+def test_append_of_a_long_chinese_row_stays_within_the_limit(small_node):
+    small_node.create_table([{"id": 0, "body": "a"}], TextIndex("body", tokenizer="chinese"))
+    small_node.send_post("append", create_han_row(28, 3000), timeout=60)
+    assert_within_memory_limit(small_node, 5)
+
+
 def test_long_row_with_few_terms_is_indexed_on_a_small_worker(testbed, small_worker):
     table = testbed.coordinator.create_table([{"id": 1, "body": "repeated words " * (1 << 20)}])
     assert_job_ends_within_memory_limit(table.create_index(TextIndex("body")), small_worker)

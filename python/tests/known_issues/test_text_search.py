@@ -279,6 +279,7 @@ def test_text_query_reads_an_unloaded_part_of_format_1_in_one_pass(testbed):
     assert max(map(ranges.count, ranges)) == 1
 
 
+@mark_known_issue("H47: a query caches no converted text part of format 1")
 def test_old_version_of_format_1_keeps_its_text_part_in_free_memory(testbed):
     install_fixture(testbed, "format-1")
     node = testbed.start_cluster()

@@ -173,6 +173,7 @@ impl<'a> TaskRunner<'a> {
                         start..end,
                         text_bytes,
                         self.writes_runs,
+                        self.definition.has_positions,
                         &mut tokenizer,
                     );
                     token_count = estimate.token_count;
@@ -276,7 +277,8 @@ fn is_ascii_row(batch: &RowBatch, row: usize) -> bool {
         .all(|column| column.iterate_strings(row).all(str::is_ascii))
 }
 
-/// Returns the end of the rows of `batch`, from `start`, that make one step, and their size.
+/// Returns the end of the rows of `batch`, from `start`, that make one step, and their size. A row of
+/// at least [`STEP_BYTES`] is its own step, because other rows in its part widen its occurrences.
 fn find_step_end(batch: &RowBatch, start: usize) -> (usize, usize) {
     let (columns, keys) = (
         TextColumn::list_columns(batch),
@@ -284,15 +286,21 @@ fn find_step_end(batch: &RowBatch, start: usize) -> (usize, usize) {
     );
     let max_end = batch.addresses.len().min(start + STEP_ROW_COUNT);
     let mut step_bytes = 0;
-    let last_row = (start..max_end).find(|&row| {
+    for row in start..max_end {
         let strings = columns
             .iter()
             .flat_map(|column| column.iterate_strings(row));
-        step_bytes += strings
+        let row_bytes = strings
             .chain(keys.map(|keys| keys.value(row)))
             .map(|text| text.len() + 1)
             .sum::<usize>();
-        step_bytes >= STEP_BYTES
-    });
-    (last_row.map_or(max_end, |row| row + 1), step_bytes)
+        if row > start && row_bytes >= STEP_BYTES {
+            return (row, step_bytes);
+        }
+        step_bytes += row_bytes;
+        if step_bytes >= STEP_BYTES {
+            return (row + 1, step_bytes);
+        }
+    }
+    (max_end, step_bytes)
 }

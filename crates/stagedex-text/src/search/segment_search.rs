@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use stagedex_core::{FileRef, Result, split_by_bytes};
-use stagedex_index::{SearchContext, compute_object_key, get_file_key};
+use stagedex_index::SearchContext;
 
 use super::bm25::Weights;
 use super::deleted_rows::DeletedDocuments;
@@ -18,20 +18,12 @@ use super::stored_part::StoredPart;
 use crate::format::dictionary::find_payloads;
 use crate::format::format_1_excerpt::Excerpt;
 use crate::format::frequency_table::FrequencyTable;
-use crate::format::loading::load_part;
 use crate::format::part::{FileKind, PartHeader, TextPart};
 use crate::format::postings::PayloadReader;
 use crate::format::term_group::Payload;
 
 /// The most bytes of parts that are not loaded that a search holds at once.
 const MAX_EXCERPT_BYTES: u64 = 32 << 20;
-
-/// After this many bytes of whole parts of format 1, a search leaves the others to later searches.
-const MAX_CONVERTED_BYTES: u64 = 8 << 20;
-
-/// Parts of format 1 are converted whole only if the cache has this many times their size free: for
-/// their stored content, their converted form, and other queries.
-const CONVERSION_MEMORY_FACTOR: u64 = 3;
 
 /// Searches `segments`. `context` provides the replicated files, the cache of deleted documents and
 /// the cancellation signal.
@@ -135,42 +127,6 @@ fn open_loaded_parts<'a>(
     parts.collect()
 }
 
-/// Converts and caches some of `locations`, which have format 1, if the cache has room for them all.
-/// Adds those to `loaded`, and returns the others.
-fn load_converted_parts<'a>(
-    locations: Vec<PartLocation<'a>>,
-    loaded: &mut Vec<LoadedPart<'a>>,
-) -> Result<Vec<PartLocation<'a>>> {
-    let total_bytes: u64 = locations.iter().map(|it| it.file().content_length).sum();
-    let (mut unconverted, mut converted_bytes) = (Vec::new(), 0);
-    for location in locations {
-        let (context, file) = (location.segment.context, location.file());
-        let required_bytes = (total_bytes - converted_bytes) * CONVERSION_MEMORY_FACTOR;
-        let mut is_first_attempt = false;
-        if converted_bytes < MAX_CONVERTED_BYTES && context.has_free_memory(required_bytes) {
-            // No other query waits for this conversion, or repeats it after a timeout.
-            let key = compute_object_key(("text conversion attempt", get_file_key(file)));
-            context.get_typed_object(key, |_| {
-                is_first_attempt = true;
-                Ok(((), 0))
-            })?;
-        }
-        if !is_first_attempt {
-            unconverted.push(location);
-            continue;
-        }
-        let part = context.get_typed_object(get_file_key(file), |files| {
-            let part = load_part(file, files)?;
-            let size_bytes = part.size_bytes;
-            Ok((part, size_bytes))
-        })?;
-        context.check_cancellation()?;
-        converted_bytes += file.content_length;
-        loaded.push((location, part));
-    }
-    Ok(unconverted)
-}
-
 /// The parts of a search, by the way in which they are read.
 struct PartSet<'a> {
     query: &'a TextQuery,
@@ -205,7 +161,6 @@ impl<'a> PartSet<'a> {
                 }
             }
         }
-        let unconverted = load_converted_parts(unconverted, &mut loaded)?;
         let mut stored = Vec::new();
         for locations in unloaded.chunk_by(PartLocation::shares_context) {
             for group in split_by_bytes(locations, MAX_EXCERPT_BYTES, |_| {

@@ -406,7 +406,13 @@ mod tests {
         ];
         let random = &mut StdRng::seed_from_u64(1);
         for (class, words) in cases {
-            let run = String::from_iter((0..10_000).flat_map(|_| words.split(' ').choose(random)));
+            let (_, mark) = words.rsplit_once(' ').unwrap();
+            let mut run = mark.repeat(600);
+            run.extend((0..10_000).flat_map(|_| words.split(' ').choose(random)));
+            for mark_count in (250..280).chain([600, 2000]) {
+                run.extend((0..5).flat_map(|_| words.split(' ').choose(random)));
+                run.push_str(&mark.repeat(mark_count));
+            }
             for (name, version) in [
                 ("chinese", 3),
                 ("chinese", 2),

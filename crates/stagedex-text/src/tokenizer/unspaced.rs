@@ -11,7 +11,7 @@ use icu_segmenter::{WordSegmenter, WordSegmenterBorrowed};
 use jieba_rs::Jieba;
 
 use super::normalization::is_mark;
-use super::token::TextRole;
+use super::token::{MAX_TERM_BYTES, TextRole};
 
 /// Limits the text that one dictionary lookup examines.
 const MAX_WORD_CLUSTER_COUNT: usize = 12;
@@ -31,16 +31,29 @@ pub type ClusterRange = (usize, usize);
 
 /// Returns a prefix of `run` that contains every token that starts in its first window, and the byte
 /// offset of the second window. Returns `None` if `run` is one window.
+///
+/// A window also ends after [`MAX_TERM_BYTES`] consecutive marks, whose cluster is too long for a term.
 pub fn split_window(run: &str) -> Option<(&str, usize)> {
     if run.len() <= WINDOW_CLUSTER_COUNT {
         return None;
     }
-    let mut starts = run
-        .char_indices()
-        .filter(|&(_, character)| !is_mark(character));
-    let (end, _) = starts.nth(WINDOW_CLUSTER_COUNT)?;
-    let (prefix_end, _) = starts.nth(MAX_WORD_CLUSTER_COUNT)?;
-    Some((&run[..prefix_end], end))
+    let (mut cluster_count, mut mark_count) = (0, 0);
+    let (mut cluster_end, mut mark_end) = (0, 0);
+    for (offset, character) in run.char_indices() {
+        let (count, max_count, end) = if is_mark(character) {
+            (&mut mark_count, MAX_TERM_BYTES, &mut mark_end)
+        } else {
+            mark_count = 0;
+            (&mut cluster_count, WINDOW_CLUSTER_COUNT, &mut cluster_end)
+        };
+        if *count == max_count {
+            *end = offset;
+        } else if *count > max_count + MAX_WORD_CLUSTER_COUNT {
+            return Some((&run[..offset], *end));
+        }
+        *count += 1;
+    }
+    None
 }
 
 pub struct Clusters<'a> {
