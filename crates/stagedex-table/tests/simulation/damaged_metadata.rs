@@ -111,12 +111,15 @@ fn manifest_of_another_version_is_neither_read_nor_extended_nor_swept() {
     }
 }
 
-/// Returns the first chunk of the latest version, and its content with one column fewer.
-fn create_outdated_chunk(cluster: &Cluster) -> (ObjectId, Payload) {
+/// Returns the first chunk of the latest version, and its content after `change`.
+fn create_outdated_chunk(
+    cluster: &Cluster,
+    change: fn(&mut [stagedex_core::Fragment]),
+) -> (ObjectId, Payload) {
     let record: ManifestRecord = cluster.get_metadata(cluster.get_head().latest.unwrap().manifest);
     let id = record.fragment_chunks[0];
     let mut fragments: Vec<stagedex_core::Fragment> = cluster.get_metadata(id);
-    fragments[0].column_bytes.pop();
+    change(&mut fragments);
     (id, Payload::encode(&fragments))
 }
 
@@ -124,7 +127,7 @@ fn create_outdated_chunk(cluster: &Cluster) -> (ObjectId, Payload) {
 fn chunk_from_before_an_added_column_is_damaged() {
     run_scenario(async |cluster| {
         cluster.append_fragments(9).await;
-        let (id, content) = create_outdated_chunk(&cluster);
+        let (id, content) = create_outdated_chunk(&cluster, |chunk| chunk[0].column_bytes.clear());
         let original = cluster.replace_metadata(id, content).await;
         let loader = ManifestLoader::new(cluster.simulation.store());
         let latest = cluster.get_head().latest.unwrap();
@@ -153,7 +156,8 @@ fn repaired_chunk_of_an_earlier_release_is_intact_in_later_versions() {
         let manifest_id = cluster.get_head().latest.unwrap().manifest;
         let manifest = Payload::encode(&cluster.get_metadata::<EarlierRecord>(manifest_id));
         cluster.write_metadata(manifest_id, manifest).await;
-        let (id, content) = create_outdated_chunk(&cluster);
+        let (id, content) =
+            create_outdated_chunk(&cluster, |chunk| chunk[0].file = chunk[1].file.clone());
         let original = cluster.replace_metadata(id, content).await;
         cluster.append_rows(1).await;
         cluster.write_metadata(id, original).await;
