@@ -77,6 +77,9 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L73 | A named pandas index rounds integers beside a null | Fixed | [1](l73-named-index-with-a-null.md) |
 | L74 | Categorical times lose their zone with pyarrow before 25 | Fixed | [1](l74-categorical-times.md) |
 | L75 | A metadata object with another one's content is trusted | Partly fixed | [1](l75-metadata-object-with-other-content.md) |
+| L80 | A JSON map stores one key twice | Fixed | [1](l80-json-map-with-equal-keys.md) |
+| L81 | A nested pandas `Period` is stored as its ordinal | Fixed | [1](l81-nested-period.md) |
+| L82 | A Python write with an idempotency key shifts nested fixed-size lists | Fixed | [1](l82-keyed-write-of-nested-fixed-size-lists.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -241,13 +244,16 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P32 | `numpy.bool_` is refused as a `?` value | Fixed | [1](p32-numpy-boolean-parameter.md) |
 | P33 | A result with a UUID cannot be written back | Fixed | [1](p33-uuid-written-back.md) |
 | P34 | Dicts in a frame need all fields, in order | Fixed | [1](p34-dicts-in-frames-by-position.md) |
-| P35 | Time, decimal and duration columns refuse strings in dicts | Fixed | [1](p35-strings-in-dicts.md) |
+| P35 | Time, decimal and duration columns refuse strings in dicts | Partly fixed | [1](p35-strings-in-dicts.md) |
 | P36 | A result with a map cannot be written back | Fixed | [1](p36-map-written-back.md) |
 | P37 | An offset of over 59 minutes is accepted | Fixed | [1](p37-offset-of-over-59-minutes.md) |
 | P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
-| P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
+| P39 | A polars result with a `Date64` cannot be written back | Partly fixed | [1](p39-date64-from-polars.md) |
 | P40 | An import widens a column that has a text index | Open | [1](p40-import-into-text-indexed-dates.md) |
-| P41 | A result with a date beyond the year 9999 cannot be converted | Fixed | [1](p41-date-beyond-python.md) |
+| P41 | A result with a date beyond the year 9999 cannot be converted | Partly fixed | [1](p41-date-beyond-python.md) |
+| P42 | JSON Lines refuse some values of JSON results | Open | [1](p42-json-result-written-back.md) |
+| P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
+| P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |

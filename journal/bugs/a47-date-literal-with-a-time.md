@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_date_literal_with_a_time_or_a_zone_is_refused`.
 
 **Cost.** None.
+
+**Found later.** The check skipped `DATE32` literals. It and its test now cover them.

@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_duckdb_type_that_its_export_changes_is_refused`.
 
 **Cost.** Small `UHUGEINT` values need a cast too.
+
+**Found later.** The check skipped DuckDB 2's unnamed structs, whose type is `tuple`. It and its test now cover them.

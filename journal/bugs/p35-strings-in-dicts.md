@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Test.** `test_string_in_a_dict_converts_to_its_column` and `test_object_is_converted_or_refused`.
 
 **Cost.** None.
+
+**Still open.** pyarrow leaves an empty string below a null struct, which `convert_exactly` converts and refuses. No fix was tried. `test_string_field_of_a_null_struct_is_ignored` is expected to fail.

@@ -11,3 +11,5 @@ Found by a model, which wrote back results of each type while it fixed P33 to P3
 **Test.** `test_result_is_written_back_unchanged` and `test_object_is_converted_or_refused`.
 
 **Cost.** None.
+
+**Still open.** The conversion refuses a timestamp that is not at midnight, and the client refuses the objects with nanoseconds that `to_list` returns. No fix was tried. `test_time_of_a_result_can_be_upserted` is expected to fail.

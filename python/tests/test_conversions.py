@@ -14,7 +14,7 @@ import pyarrow as pa
 import pytest
 import stagedex
 from stagedex._map_paths import list_map_paths
-from stagedex._rows import read_batches
+from stagedex._rows import group_batches, read_batches
 
 NOON = datetime.datetime(2026, 1, 2, 12, tzinfo=datetime.UTC)
 SIZE_TYPE = pa.struct({"width": pa.int64(), "height": pa.int64()})
@@ -150,7 +150,18 @@ def test_typed_struct_is_matched_by_name(table, nesting):
     assert read_values(table) == [None, None, values[1], values[1]]
 
 
-@pytest.mark.parametrize("create_rows", [pd.DataFrame, pl.DataFrame, pa.Table.from_pylist])
+@pytest.mark.parametrize("create_rows", [pl.DataFrame, pa.Table.from_pylist])
+def test_typed_struct_that_lacks_a_field_is_refused(table, create_rows):
+    values = [{"a": 1, "b": 2, "c": None}] * 2
+    add_values(table, values, pa.struct(dict.fromkeys("abc", pa.int64())))
+    rows = create_rows([{"id": 0, "value": {"a": 8}}, {"id": 1, "value": {"b": 9}}])
+    for write_rows in (table.update, table.upsert):
+        with pytest.raises(stagedex.InvalidInputError, match="the type is"):
+            write_rows(rows)
+    assert read_values(table) == values
+
+
+@pytest.mark.parametrize("create_rows", [pd.DataFrame, list])
 def test_field_that_all_rows_lack_is_omitted(table, create_rows):
     add_values(table, [{"size": {"width": 1, "height": 2}}] * 4, pa.struct({"size": SIZE_TYPE}))
     values = [{"size": {"height": 4}}, {"size": {"height": None}}, {"size": None}, None]
@@ -216,11 +227,15 @@ def test_date_literal_with_a_time_or_a_zone_is_refused(table, time):
     add_values(table, [NOON], pa.timestamp("s", "Asia/Tokyo"))
     with pytest.raises(stagedex.InvalidInputError, match="time of day or a zone"):
         table.delete("value < DATE ?", time)
+    with pytest.raises(stagedex.InvalidInputError, match="time of day or a zone"):
+        table.delete("value < DATE32 ?", time)
     assert table.delete("value < TIMESTAMP ?", time)["row_count"] == 0
     assert table.delete("value > DATE ?", datetime.datetime(2026, 1, 2))["row_count"] == 1
 
 
-@pytest.mark.parametrize("template", ["{}", "MAP([1], [struct_pack(a := [array_value({})])])"])
+@pytest.mark.parametrize(
+    "template", ["{}", "row({}, 1)", "MAP([1], [struct_pack(a := [array_value({})])])"]
+)
 def test_duckdb_type_that_its_export_changes_is_refused(table, template):
     with duckdb.connect() as connection:
 
@@ -283,3 +298,74 @@ def test_date_beyond_the_years_of_python_is_returned(table, day_count, nesting):
     query, expected = table.search().select("value"), nest_value(np.datetime64(day_count, "D"))
     assert [row["value"] for row in query.to_list()] == [expected, None]
     assert query.to_pandas()["value"][0] == expected
+
+
+@pytest.mark.parametrize("day_count", [2**31 - 1, 2_932_897])
+def test_distant_date_of_a_pandas_result_is_written_back_as_a_date(table, day_count):
+    table.add([{"id": 1, "value": NOON.date()}])
+    add_values(table, [day_count], pa.date32())
+    query = table.search().where("id = 0").select("value")
+    expected = query.to_arrow()
+    table.upsert(query.to_pandas())
+    assert query.to_arrow().equals(expected)
+
+
+@pytest.mark.parametrize("first_name", ["day", 1])
+def test_index_levels_with_integer_names_keep_their_values(table, first_name):
+    row = {"id": 7, first_name: NOON.date(), 0: "red"}
+    frame = pd.DataFrame([row]).set_index([first_name, 0])
+    table.add(frame)
+    expected = {str(name): value for name, value in row.items()}
+    assert table.search().select(list(expected)).to_list() == [expected]
+    assert frame.index.names == [first_name, 0]
+
+
+def test_index_level_with_a_null_equals_its_column(table):
+    table.add(pd.MultiIndex.from_tuples([(1, 10), (2, None)], names=["id", "value"]).to_frame())
+    assert read_values(table) == [10, None]
+
+
+@pytest.mark.parametrize("label", [pd.Timestamp(1), pd.Timedelta(1), pd.Interval(0, 1)], ids=str)
+def test_named_object_index_is_sent_like_a_typed_one(label):
+    indexes = [pd.Index([label], dtype=dtype, name="value") for dtype in (object, None)]
+    (actual,), (expected,) = (
+        read_batches(pd.DataFrame({"id": [1]}, each), list) for each in indexes
+    )
+    assert actual.equals(expected)
+
+
+def test_batch_without_nbytes_is_measured_by_its_buffers():
+    class ViewBatch:
+        @property
+        def nbytes(self):
+            raise pa.ArrowTypeError("pyarrow 21 has no nbytes for string_view")
+
+        def get_total_buffer_size(self):
+            return 5
+
+    assert list(map(len, group_batches([ViewBatch()] * 3, 10))) == [2, 1]
+
+
+@pytest.mark.parametrize("names", [["width", "height"], ["height", "width"]])
+@pytest.mark.parametrize("is_list", [False, True])
+def test_nested_period_is_refused(table, names, is_list):
+    add_values(table, [None], pa.list_(SIZE_TYPE) if is_list else SIZE_TYPE)
+    values = pa.StructArray.from_arrays([pa.array(pd.Series([pd.Period("2024-01")])), [1]], names)
+    values = pa.ListArray.from_arrays([0, 1], values) if is_list else values
+    with pytest.raises(stagedex.InvalidInputError, match="to_timestamp"):
+        table.add(pa.table({"id": [1], "value": values}))
+
+
+@pytest.mark.parametrize(
+    "nest_array",
+    [
+        lambda array: array,
+        lambda array: pa.StructArray.from_arrays([array], ["matrix"]),
+        lambda array: pa.ListArray.from_arrays(range(len(array) + 1), array),
+    ],
+)
+def test_keyed_add_keeps_sliced_nested_fixed_size_lists(table, nest_array):
+    rows = pa.FixedSizeListArray.from_arrays(pa.array(range(60)), 3)
+    values = nest_array(pa.FixedSizeListArray.from_arrays(rows, 2)[1:])[2:6]
+    table.add(pa.table({"id": range(4), "value": values}), idempotency_key="load")
+    assert read_values(table) == values.to_pylist()

@@ -58,6 +58,8 @@ def convert_to_list(table: pa.Table) -> list[dict[str, Any]]:
 
 
 def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
+    import pandas
+
     table, object_columns = _extract_nanosecond_times(table)
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
         # pyarrow would make such a time an integer, and such a null NaN.
@@ -75,7 +77,8 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
     frame: pandas.DataFrame = table.to_pandas(integer_object_nulls=True)
     for name, column in zip(table.column_names, table.columns, strict=True):
         if object_columns.get(name):
-            frame[name] = object_columns[name]
+            # pandas would infer timestamps for numpy dates.
+            frame[name] = pandas.Series(object_columns[name], frame.index, dtype=object)
         elif pa.types.is_integer(column.type) and column.null_count:
             prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
             frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")

@@ -132,7 +132,7 @@ def group_batches(
             yield group
             group, size_bytes = [], 0
         group.append(batch)
-        size_bytes += batch.nbytes
+        size_bytes += _measure_batch(batch)
     yield group
 
 
@@ -150,8 +150,16 @@ def encode_batches(batches: list[pa.RecordBatch]) -> memoryview:
     return memoryview(buffer)
 
 
+def _measure_batch(batch: pa.RecordBatch) -> int:
+    try:
+        return int(batch.nbytes)
+    except pa.ArrowTypeError:
+        # pyarrow 21 has no `nbytes` for view types.
+        return int(batch.get_total_buffer_size())
+
+
 def _split_batch(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
-    slice_row_count = max(1, batch.num_rows * _BATCH_BYTES // max(1, batch.nbytes))
+    slice_row_count = max(1, batch.num_rows * _BATCH_BYTES // max(1, _measure_batch(batch)))
     for offset in range(0, batch.num_rows, slice_row_count):
         yield batch.slice(offset, slice_row_count)
 
@@ -162,7 +170,8 @@ def _clear_null_slots(batch: pa.RecordBatch) -> pa.RecordBatch:
     for index, column in enumerate(columns):
         if column.null_count or pa.types.is_nested(column.type):
             with contextlib.suppress(pa.ArrowNotImplementedError):
-                columns[index] = column.take(indexes)
+                # `take` misreads the offset of nested fixed-size lists; a copy has offset 0.
+                columns[index] = pa.concat_arrays([column]).take(indexes)
     return pa.RecordBatch.from_arrays(columns, schema=batch.schema)
 
 
@@ -199,7 +208,7 @@ def _create_duckdb_error(column_name: str, type_name: object) -> InvalidInputErr
 def _check_duckdb_type(column_name: str, data_type: Any) -> None:
     if data_type.id in _LOSSY_DUCKDB_TYPES:
         raise _create_duckdb_error(column_name, data_type)
-    if data_type.id in ("array", "list", "map", "struct"):
+    if data_type.id in ("array", "list", "map", "struct", "tuple"):
         for _, child in data_type.children:
             # One child of an array is its size.
             if not isinstance(child, int):
@@ -293,6 +302,13 @@ def _reset_named_index(frame: Any) -> Any:
     """Turn each named level of a pandas index into a column, unless an equal column exists."""
     import pandas
 
+    names = {position: name for position, name in enumerate(frame.index.names) if name is not None}
+    if not names:
+        return frame
+    # pandas would confuse an integer name with the position of another level.
+    original_index = frame.index.set_names([None] * frame.index.nlevels)
+    frame = frame.copy(deep=False)
+    frame.index = original_index
     if isinstance(frame.index, pandas.MultiIndex):
         for index, level in enumerate(frame.index.levels):
             is_nullable = pandas.api.types.is_extension_array_dtype(level.dtype)
@@ -305,16 +321,28 @@ def _reset_named_index(frame: Any) -> Any:
                 levels = list(frame.index.levels)
                 levels[index] = level.astype(object)
                 frame = frame.set_axis(frame.index.set_levels(levels))
-    for name in [name for name in frame.index.names if name is not None]:
-        has_column = name in frame.columns
-        if has_column and not frame[name].equals(frame.index.to_frame()[name]):
+    level_index = frame.index
+    frame = frame.reset_index(list(names), drop=True)
+    for position, name in names.items():
+        if name not in frame.columns:
+            values = _convert_level_labels(level_index.get_level_values(position))
+            frame.insert(0, name, values.set_axis(frame.index))
+        elif not any(
+            frame[name].equals(each.to_frame().iloc[:, position].set_axis(frame.index))
+            for each in (level_index, original_index)
+        ):
             raise InvalidInputError(f"the index and the column {name!r} have different values")
-        labels = frame.index.get_level_values(name)
-        frame = frame.reset_index(name, drop=has_column or labels.dtype == object)
-        # `reset_index` would infer a dtype for objects, such as floats for integers beside `None`.
-        if not has_column and labels.dtype == object:
-            frame.insert(0, name, pandas.Series(labels, frame.index, dtype=object))
     return frame
+
+
+def _convert_level_labels(labels: Any) -> Any:
+    """Return the series that `reset_index` makes of `labels`, unless that could round integers."""
+    import pandas
+
+    values = pandas.DataFrame(index=labels).reset_index().iloc[:, 0]
+    if labels.dtype == object and values.dtype.kind == "f":
+        return pandas.Series(labels, dtype=object)
+    return values
 
 
 def _convert_dicts(

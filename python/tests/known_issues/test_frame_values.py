@@ -131,3 +131,93 @@ def test_import_keeps_a_text_indexed_column_of_dates(testbed, node):
     rows = pa.table({"id": [2], "note": ["2024-01-02T10:00:00"]})
     testbed.write_object("incoming/a.parquet", encode_parquet(rows))
     assert not node.wait_for_build(table.import_parquet(IMPORT_PREFIX)).get("error")
+
+
+@pytest.mark.parametrize(
+    ("key_type", "keys"),
+    [
+        (pa.decimal128(4, 2), ["2", "1.0", "1.00"]),
+        (pa.timestamp("s", "UTC"), ["2024-01-02", "2024-01-01", "2024-01-01T01:00:00+01:00"]),
+    ],
+)
+def test_json_map_with_equal_keys_is_refused(node, key_type, keys):
+    maps = pa.nulls(1, pa.list_(pa.map_(key_type, pa.int8())))
+    node.create_table(pa.table({"id": [0], "value": maps}))
+    for names, status in ((keys[:2], 200), (keys[1:], 400)):
+        rows = [{"id": 1, "value": [dict.fromkeys(names, 1), None, {}] * 2}]
+        assert node.send_post("append", rows).status == status
+
+
+def test_json_map_key_is_not_a_number_of_duration_units(node):
+    node.create_table(
+        pa.table({"id": [0], "value": pa.nulls(1, pa.map_(pa.duration("us"), pa.int8()))})
+    )
+    assert node.send_post("append", [{"id": 1, "value": {"90000": 1}}]).status == 400
+
+
+def test_duration_partition_needs_a_unit(testbed, node):
+    table = node.create_table(pa.table({"id": [0], "delay": pa.nulls(1, pa.duration("us"))}))
+    for text in ("90000", "PT90S"):
+        body = encode_parquet(pa.table({"id": [1]}))
+        testbed.write_object(f"incoming/{text}/delay={text}/a.parquet", body)
+        node.wait_for_build(table.import_parquet(f"{IMPORT_PREFIX.rstrip('/')}/{text}/"))
+    assert read_column(table, "delay") == [None, datetime.timedelta(seconds=90)]
+
+
+@mark_known_issue(
+    "P35: the unused slot below a null struct is converted",
+    strict=True,
+    raises=stagedex.InvalidInputError,
+)
+def test_string_field_of_a_null_struct_is_ignored(table):
+    table.add(pa.table({"id": [0], "item": pa.nulls(1, pa.struct({"price": pa.decimal128(5, 2)}))}))
+    table.add(pa.table({"id": [1, 2], "item": [{"price": "1.50"}, None]}))
+
+
+@mark_known_issue(
+    "P39: some times of results are refused", strict=True, raises=stagedex.InvalidInputError
+)
+@pytest.mark.parametrize("data_type", [pa.date64(), pa.timestamp("ns")], ids=str)
+def test_time_of_a_result_can_be_upserted(table, data_type):
+    table.add(pa.table({"id": [0], "value": pa.array([1], data_type)}))
+    table.upsert(table.search().select("value").to_list())
+
+
+@mark_known_issue(
+    "P41: times beyond the year 9999 are refused",
+    strict=True,
+    raises=(stagedex.InvalidInputError, OverflowError),
+)
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [(pa.date32(), 2**31 - 1), (pa.date64(), 2**50 + 1), (pa.timestamp("us"), 2**63 - 1)],
+)
+def test_distant_time_of_a_result_can_be_upserted(table, data_type, value):
+    table.add(pa.table({"id": [0, 1], "value": pa.array([0, value], data_type)}))
+    table.upsert(table.search().select("value").to_list())
+
+
+@mark_known_issue("P42: JSON Lines refuse some values of JSON results", strict=True)
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [
+        (pa.duration("s"), 2**63 - 1),
+        (pa.map_(pa.duration("s"), pa.int8()), [(90, 1)]),
+        (pa.map_(pa.bool_(), pa.int8()), [(True, 1)]),
+    ],
+)
+def test_json_result_can_be_upserted(node, data_type, value):
+    node.create_table(pa.table({"id": [0], "value": pa.array([value], data_type)}))
+    result = node.send_query(columns=["value"], consistency="strong").require_success()
+    assert node.send_post("upsert", result["rows"]).status == 200
+
+
+@mark_known_issue(
+    "P43: the bytes of dicts depend on a map column", strict=True, raises=stagedex.ConflictError
+)
+def test_repeated_map_write_returns_its_result_after_a_restore(table):
+    table.add(pa.table({"id": [0], "counts": pa.nulls(1, pa.map_(pa.string(), pa.int64()))}))
+    rows = [{"id": 1, "counts": {"a": 1}}]
+    expected = table.add(rows, idempotency_key="load")
+    table.restore(1)
+    assert table.add(rows, idempotency_key="load") == expected

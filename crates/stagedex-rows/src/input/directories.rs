@@ -11,6 +11,7 @@ use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::extra_casts::apply_extra_casts;
 use super::json_numbers::keeps_integer;
 use super::json_values::{check_value, report_unexpected};
 use super::local_times::cast_strictly;
@@ -244,7 +245,13 @@ fn parse_value(text: &str, column_type: &ColumnType) -> Result<ArrayRef> {
     if text != NULL_PARTITION {
         check_text(&text, &data_type)?;
     }
-    cast_strictly(&arrow_array::make_array(value.into()), &data_type).map_err(Error::invalid_input)
+    let value = arrow_array::make_array(value.into());
+    if matches!(data_type, DataType::Duration(_)) {
+        let expected = format!("a value of type {data_type}, such as PT90S");
+        return apply_extra_casts(&value, &data_type)
+            .map_err(|_| report_unexpected(&text, &expected));
+    }
+    cast_strictly(&value, &data_type).map_err(Error::invalid_input)
 }
 
 /// Applies the rules of JSON where a cast would round a number, truncate a time or invent a list.

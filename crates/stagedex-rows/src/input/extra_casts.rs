@@ -58,24 +58,42 @@ pub(super) fn apply_extra_casts(
 /// Fails if a map in `converted` that was a list in the canonical type `source` repeats a key.
 pub(super) fn check_unique_keys(converted: &ArrayRef, source: &DataType) -> Result<(), ArrowError> {
     if let (Some(map), DataType::List(_)) = (converted.as_map_opt(), source) {
-        // JSON has one text for all floats that are not finite.
-        let keys = if map.key_type().is_floating() {
-            JsonColumn::encode(&cast_strictly(map.keys(), &DataType::Utf8View)?)
-        } else {
-            JsonColumn::encode(map.keys())
-        };
-        let keys = keys.map_err(|error| ArrowError::CastError(error.message))?;
-        for offsets in map.value_offsets().windows(2) {
-            let mut texts = HashSet::new();
-            if !(offsets[0]..offsets[1]).all(|index| texts.insert(keys.get_text(index as usize))) {
-                return Err(ArrowError::CastError("a map repeats a key".into()));
-            }
-        }
+        check_map_keys(map)?;
     }
     let mut children = list_children(converted)
         .into_iter()
         .zip(list_child_types(source));
     children.try_for_each(|(child, source)| check_unique_keys(&child, source))
+}
+
+/// Fails if a map in `decoded` repeats a key, which JSON can spell in several ways, as `1.0` and `1.00`.
+pub(super) fn check_decoded_keys(decoded: &ArrayRef) -> Result<(), ArrowError> {
+    if let Some(map) = decoded.as_map_opt()
+        && !map.key_type().is_integer()
+        && map.key_type() != &DataType::Utf8View
+    {
+        check_map_keys(map)?;
+    }
+    list_children(decoded)
+        .iter()
+        .try_for_each(check_decoded_keys)
+}
+
+fn check_map_keys(map: &MapArray) -> Result<(), ArrowError> {
+    // JSON has one text for all floats that are not finite.
+    let keys = if map.key_type().is_floating() {
+        JsonColumn::encode(&cast_strictly(map.keys(), &DataType::Utf8View)?)
+    } else {
+        JsonColumn::encode(map.keys())
+    };
+    let keys = keys.map_err(|error| ArrowError::CastError(error.message))?;
+    for offsets in map.value_offsets().windows(2) {
+        let mut texts = HashSet::new();
+        if !(offsets[0]..offsets[1]).all(|index| texts.insert(keys.get_text(index as usize))) {
+            return Err(ArrowError::CastError("a map repeats a key".into()));
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn list_children(array: &dyn Array) -> Vec<ArrayRef> {

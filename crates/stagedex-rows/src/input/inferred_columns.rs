@@ -11,7 +11,6 @@ use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
 use super::extra_casts::{list_children, replace_children};
-use super::normalizer::MissingColumns;
 use super::schema_inference::check_unique_names;
 use super::{FieldPath, Omissions, RawBatch, RawBatches};
 use crate::column_type::{canonicalize_type, is_instant_type};
@@ -48,10 +47,7 @@ fn align_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
                 get_arrow_type(&column.column_type)?,
                 vec![column.name.clone()],
             );
-            let rules = AlignmentRules {
-                has_objects: true,
-                allows_omissions: true,
-            };
+            let rules = AlignmentRules { has_objects: true };
             array = align_array(&array, None, &target, &path, rules, &mut batch.omissions)?;
         }
         columns.push((field.name(), array));
@@ -71,20 +67,12 @@ fn align_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
 }
 
 /// Matches the fields of structs to those of `schema` by name, in the columns that are not inferred.
-pub(super) fn align_typed_columns(
-    batches: RawBatches,
-    schema: &Schema,
-    missing_columns: MissingColumns,
-) -> RawBatches {
+pub(super) fn align_typed_columns(batches: RawBatches, schema: &Schema) -> RawBatches {
     let schema = schema.clone();
-    Box::new(batches.map(move |batch| align_typed_batch(batch?, &schema, missing_columns)))
+    Box::new(batches.map(move |batch| align_typed_batch(batch?, &schema)))
 }
 
-fn align_typed_batch(
-    mut batch: RawBatch,
-    schema: &Schema,
-    missing_columns: MissingColumns,
-) -> Result<RawBatch> {
+fn align_typed_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
     let mut fields = batch.rows.schema_ref().fields().to_vec();
     let (mut arrays, mut has_changed) = (batch.rows.columns().to_vec(), false);
     for (field, array) in fields.iter_mut().zip(&mut arrays) {
@@ -98,7 +86,6 @@ fn align_typed_batch(
         {
             let rules = AlignmentRules {
                 has_objects: field.metadata().contains_key(OBJECTS_KEY),
-                allows_omissions: missing_columns == MissingColumns::Allow,
             };
             let path = vec![column.name.clone()];
             *array = align_array(array, None, &target, &path, rules, &mut batch.omissions)?;
@@ -121,8 +108,6 @@ fn has_struct(data_type: &DataType) -> bool {
 struct AlignmentRules {
     /// Whether the values were untyped objects, which may lack any field.
     has_objects: bool,
-    /// Whether a typed struct may lack a field, which its rows then omit.
-    allows_omissions: bool,
 }
 
 /// Returns `array` itself where it does not fit `target`, so that validation reports that.
@@ -138,13 +123,8 @@ fn align_array(
     use DataType::*;
     // A list or a map is replaced whole, so its items omit nothing.
     let align_items = |items: &ArrayRef, target: &DataType| {
-        let rules = AlignmentRules {
-            allows_omissions: false,
-            ..rules
-        };
         align_array(items, None, target, path, rules, &mut Omissions::new())
     };
-    let may_lack_fields = rules.has_objects || rules.allows_omissions;
     match (array.data_type(), target) {
         (Utf8, _) if rules.has_objects && is_instant_type(target) => {
             let texts = array.as_string::<i32>().iter();
@@ -167,7 +147,7 @@ fn align_array(
                 .map_err(Error::invalid_input)
         }
         (Struct(source), Struct(fields))
-            if (may_lack_fields || source.len() == fields.len())
+            if (rules.has_objects || source.len() == fields.len())
                 && source
                     .iter()
                     .all(|field| fields.find(field.name()).is_some())
@@ -216,7 +196,11 @@ fn align_struct(
             omissions.insert(path, is_valid.clone());
             Arc::new(NullArray::new(array.len()))
         };
-        fields.push(Field::new(field.name(), child.data_type().clone(), true));
+        // The metadata names the extension type, which validation checks.
+        let source = array.fields().find(field.name());
+        let metadata = source.map(|(_, source)| source.metadata().clone());
+        let aligned_field = Field::new(field.name(), child.data_type().clone(), true);
+        fields.push(aligned_field.with_metadata(metadata.unwrap_or_default()));
         children.push(child);
     }
     Ok(Arc::new(StructArray::new(fields.into(), children, nulls)))

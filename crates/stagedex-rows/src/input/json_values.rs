@@ -14,6 +14,7 @@ use stagedex_index::time_text::{has_invalid_offset, parse_instant};
 
 use super::ValueError;
 use super::conversion::keeps_digits;
+use super::extra_casts::check_decoded_keys;
 use super::json_times::{
     exceeds_nanosecond_range, exceeds_nanoseconds, has_offset, is_nonexistent_time,
 };
@@ -121,7 +122,8 @@ fn check_map_key(name: &str, data_type: &DataType) -> Result<()> {
         name.parse::<i128>()
             .is_ok_and(|key| key.to_string() == name)
     } else {
-        is_valid_text(name, key_type)
+        // The decoder reads a duration only as a number, whose unit is unknown.
+        !matches!(key_type, DataType::Duration(_)) && is_valid_text(name, key_type)
     };
     if !is_valid {
         return Err(report_unexpected(
@@ -279,12 +281,15 @@ fn decode_values(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ArrowEr
             _ => leaf.clone(),
         });
         let text_field = Arc::new(field.as_ref().clone().with_data_type(text_type));
-        return cast_strictly(&decode_values(&text_field, values)?, field.data_type());
+        let array = cast_strictly(&decode_values(&text_field, values)?, field.data_type())?;
+        check_decoded_keys(&array)?;
+        return Ok(array);
     }
     let mut decoder = arrow_json::ReaderBuilder::new_with_field(field.clone()).build_decoder()?;
     decoder.serialize(values)?;
     let batch = decoder
         .flush()?
         .ok_or_else(|| ArrowError::JsonError("no rows".into()))?;
+    check_decoded_keys(batch.column(0))?;
     Ok(batch.column(0).clone())
 }

@@ -349,7 +349,7 @@ impl Input {
                 }
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
             };
-            batches = align_typed_columns(batches, schema, missing_columns);
+            batches = align_typed_columns(batches, schema);
             if !self.keeps_pandas_index {
                 batches = self.remove_pandas_index(batches, schema);
             }

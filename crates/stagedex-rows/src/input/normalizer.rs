@@ -276,7 +276,7 @@ fn match_columns(
                 "the table has this column, but the input does not",
             ));
         };
-        if field.extension_type_name() == Some(PANDAS_PERIOD) {
+        if has_pandas_period(field) {
             return Err(Error::invalid_input(format!(
                 "type {PANDAS_PERIOD} is not supported, because its values are ordinals without \
                  their frequency; convert them with to_timestamp()"
@@ -311,4 +311,15 @@ fn match_columns(
             .map_err(|error| error.with_context(format!("column {:?}", column.name)))
     });
     columns.collect()
+}
+
+fn has_pandas_period(field: &Field) -> bool {
+    use DataType::*;
+    match field.data_type() {
+        List(child) | LargeList(child) | FixedSizeList(child, _) | Map(child, _) => {
+            has_pandas_period(child)
+        }
+        Struct(children) => children.iter().any(|child| has_pandas_period(child)),
+        _ => field.extension_type_name() == Some(PANDAS_PERIOD),
+    }
 }

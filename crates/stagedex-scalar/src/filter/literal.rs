@@ -122,7 +122,8 @@ fn has_instant_type(expression: &Expr) -> bool {
 
 /// SQL would drop the time of day and the zone of a `DATE`, which a comparison here would use.
 fn check_date_literal(expression: &Expr, text: &str) -> Result<()> {
-    if matches!(expression, Expr::TypedString(typed) if typed.data_type == ast::DataType::Date)
+    if let Expr::TypedString(typed) = expression
+        && matches!(typed.data_type, ast::DataType::Date | ast::DataType::Date32)
         && let Some(nanoseconds) = time_text::parse_instant(text.trim())
         && (nanoseconds % i128::from(NANOSECONDS_IN_DAY) != 0 || !get_zone(text.trim()).is_empty())
     {
