@@ -201,7 +201,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |
 | H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
-| H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md) |
+| H56 | A restarted query node is ready before it has loaded a new table | Partly fixed | [1](h56-ready-under-an-outdated-assignment.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |
 | H58 | The repair of an older head fails if the table has an archive | Fixed | [1](h58-older-head-with-a-swept-archive.md) |
 | H59 | A damaged object of the archive stops all writes, and has no repair | Partly fixed | [1](h59-damaged-archive-has-no-repair.md) |

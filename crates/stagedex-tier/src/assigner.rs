@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::{ObjectVersion, WriteOutcome};
 
@@ -21,6 +22,8 @@ use crate::protocol::{NodeKey, Request};
 
 /// Sizes are measured this often. Other changes have an effect at once.
 const SIZE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_INDEX_CHECKS: usize = 256;
+const INDEX_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Fetches each newer assignment from a peer that has it.
 pub(crate) async fn run_assignment_fetches<B: Backend>(node: Arc<Node<B>>) {
@@ -66,9 +69,27 @@ pub(crate) async fn check_first_assignment<B: Backend>(node: Arc<Node<B>>) {
     node.catalog.changed.notify_waiters();
 }
 
+/// Lists the tables that the node follows, that have an index, or whose read fails. Following the
+/// others would cost several connections each on a slow store, because polls overlap.
+async fn list_tables_to_follow<B: Backend>(node: &Node<B>) -> Result<Vec<String>> {
+    let (reader, environment) = (&node.catalog.reader, node.environment());
+    let select_table = |name: String| async move {
+        if node.catalog.find_table(&name).is_some() {
+            return Some(name);
+        }
+        let read = reader.has_index(&name);
+        let result = environment.timeout(INDEX_CHECK_TIMEOUT, read).await;
+        (result != Some(Ok(false))).then_some(name)
+    };
+    let checks = Vec::from_iter(reader.list_tables().await?.into_iter().map(select_table));
+    let checks = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_INDEX_CHECKS);
+    let names: Vec<_> = checks.collect().await;
+    Ok(names.into_iter().flatten().collect())
+}
+
 /// Returns once the assignment has each listed table that has an index.
 async fn wait_for_indexed_tables<B: Backend>(node: &Node<B>) -> Result<()> {
-    let names = node.catalog.reader.list_tables().await?;
+    let names = list_tables_to_follow(node).await?;
     for name in &names {
         node.catalog.get_table(name);
     }
@@ -116,7 +137,7 @@ struct Assigner {
     read_time: Option<Duration>,
     /// A node skips the wait for a lease only once, so two that cannot reach each other settle.
     has_held_lease: bool,
-    /// The tables that existed when this node took the lease.
+    /// The result of [`list_tables_to_follow`] when this node took the lease.
     listed_tables: Option<Vec<String>>,
     size_time: Duration,
 }
@@ -229,7 +250,7 @@ impl Assigner {
         node: &Node<B>,
     ) -> Result<Option<Assignment>> {
         if self.listed_tables.is_none() {
-            let names = match node.catalog.reader.list_tables().await {
+            let names = match list_tables_to_follow(node).await {
                 Err(error) if !error.is_retryable() || node.is_store_healthy() => {
                     tracing::warn!(%error, "cannot list the tables; each loads at its first query");
                     Vec::new()

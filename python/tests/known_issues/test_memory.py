@@ -314,14 +314,21 @@ def test_long_keys_of_many_tables_load_within_the_limit(testbed, small_node):
 
     def send_query(name):
         query = {"filter": "id = ''", "consistency": "strong"}
-        small_node.send_post(f"/v1/tables/{name}/query", query)
+        return small_node.send_post(f"/v1/tables/{name}/query", query).status
+
+    def wait_unless_killed(description, is_done):
+        wait_for(description, lambda: small_node.exceeds_memory_limit() or is_done(), 120)
+
+    def wait_for_answer(name):
+        # An overloaded node may refuse an attempt, or exceed its timeout.
+        wait_unless_killed(f"status 200 for {name}", lambda: send_query(name) == 200)
 
     def has_loaded():
         metrics = small_node.send_request("GET", "/metrics")
-        return metrics.status != 200 or metrics.body.count(b'state="loading"} 0') == len(names)
+        return metrics.status == 200 and metrics.body.count(b'state="loading"} 0') == len(names)
 
-    run_concurrently(send_query, names)
-    wait_for("the end of the loads", has_loaded, 120)
+    run_concurrently(wait_for_answer, names)
+    wait_unless_killed("the end of the loads", has_loaded)
     assert_within_memory_limit(small_node)
 
 

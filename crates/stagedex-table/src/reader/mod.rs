@@ -134,6 +134,16 @@ impl TableReader {
         Ok(metadata.read_head(None).await?.head.latest.is_some())
     }
 
+    /// Reads from the store whether the latest version of `table` has an index. It starts no polls.
+    pub async fn has_index(&self, table: &str) -> Result<bool> {
+        let metadata = MetadataStore::new(self.store.clone(), table);
+        let Some(latest) = metadata.read_head(None).await?.head.latest else {
+            return Ok(false);
+        };
+        let stored = self.loader.load_stored(table, &latest).await?;
+        Ok(!stored.manifest.indexes.is_empty())
+    }
+
     /// If `table` was dropped, returns a serial number that identifies the drop, and for how much longer
     /// a node without the store may serve the table. That is an upper bound, from the store's clock.
     pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Option<(u64, Duration)>> {
