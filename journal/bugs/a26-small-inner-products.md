@@ -25,4 +25,4 @@ These compare the first attempt with the fix, on 15,000 random rows of 64 dimens
 | 1, 8 | 3.8%, 3.2% | 0, 26 |
 | 1, 16 | 6.5%, 3.2% | 0, 40 |
 
-So H46 now starts at a third of the product of the norms, and nodes load the vectors of shorter rows. No more queries without a filter failed, and the outage tests of H31 and H46 have the same results.
+Each index was built by the code under test; [an earlier one](h46-small-products-in-an-outage.md) also fails at norms of 3. So H46 now starts at a third of the product of the norms, and nodes load the vectors of shorter rows. No more queries without a filter failed, and the outage tests of H31 and H46 have the same results.

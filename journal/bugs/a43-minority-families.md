@@ -34,6 +34,8 @@ Found by an independent test by a model. Release 0.3.0 has it too.
 | 0.75% in families, which the held-out rows showed, `dot` | 0.940, 0.971 | 3,756, 7,864 refine codes |
 | WordNet, `dot` | 0.987, 0.989 | 60, 84 refine codes |
 
+**Families that span appends.** Another independent test by a model gave each of three appends of 1,100 rows one member of each family. A segment measures only its own rows, so none saw an error, and recall was 0.875. The search of small segments now covers those of under 4,096 rows, which gives 0.990. At 0.5 µs a row, that costs up to 2 ms for each such segment; it was not timed again. An error that such a segment did measure still widens the bounds of the larger ones. With appends of 4,200 rows, recall is still 0.895. `test_families_that_span_appends_reach_the_target_recall` failed for 1,100 rows without the change, and is expected to fail for 4,200.
+
 **Still open.** The codes hold nothing of a tail's direction, so families that the held-out rows of a larger segment do not show stay unknown. A second pass with the whole error gave only 0.86 for 1.5% under `dot`, and 0.90 with all partitions.
 
 Three searches that need no measurement were built, and not kept. Each cell has the refine codes and CPU µs of a query of 40,000 rows of WordNet, which does not need them.

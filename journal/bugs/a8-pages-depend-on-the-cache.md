@@ -14,9 +14,13 @@ Found by an independent test by a model.
 
 **Large shards.** At first, shards of over 8 million rows kept the earlier plan. A loaded node scores the rows of a rare filter by their codes, and no stored file maps a row to its code. A cold node built that map from two passes over the files, one file after another, in 4 bytes a row outside the query's budget. `scan_for_rows` now makes one pass, reads 12 MiB of many files at once, keeps only the listed rows, and stops once it has all. So there is no bound. Each scattered code also holds a block of 64 KiB, so a read of index ranges is split into round trips of 24 MiB of blocks, which changes no result.
 
+**Regression.** An independent test by a model found that the scan had also replaced the cached positions of smaller shards. Warm queries of an earlier version of 3 million rows took 41 ms instead of 2.4. A search of up to 8 million rows creates and caches them again, with the same results, and those queries take 4.0 ms in a debug build. The test is `cold_node_caches_the_row_positions_for_a_rare_filter`.
+
+In a larger shard, concurrent queries still share no scan. With 9 million rows, a cache of 32 MiB and a store latency of 50 ms, 32 to 42 of 96 concurrent queries for one key timed out at 30 s; 0.3.0 answered all within 9 s. The positions would not fit that cache. This cost was kept, because the earlier plan gave different hits on different nodes. Sharing a scan was not tried.
+
 **Tests.** `result_with_candidate_count_does_not_depend_on_the_cache`, `test_loaded_and_cold_nodes_return_the_same_hits`. With a filter, each failed without the fix: `test_loaded_and_cold_nodes_return_the_same_filtered_hits`, `result_without_candidate_count_does_not_depend_on_the_cache`, `estimate_of_a_filter_does_not_depend_on_the_cache`. `filtered_result_of_a_large_shard_does_not_depend_on_the_cache` failed with the bound. `scattered_ranges_take_more_round_trips_than_adjacent_ones` tests the split.
 
-**Cost.** With a rare filter, a node without the row positions reads all addresses of the shard, for each pass of each query, from its cache or the store. Extrapolated to a cold shard of 16 GiB, that is about 40 round trips at 768 dimensions and 115 at 64, even for a filter of one row. The filter codes of a vector index are still loaded, but not used. Without a filter, from `measure_index` on a loaded machine, where a second run gave ratios of 1.8 to 2.5:
+**Cost.** With a rare filter, a node without the row positions reads all addresses of a shard of over 8 million rows, for each pass of each query, from its cache or the store. Extrapolated to a cold shard of 16 GiB, that is about 40 round trips at 768 dimensions and 115 at 64, even for a filter of one row. The filter codes of a vector index are still loaded, but not used. Without a filter, from `measure_index` on a loaded machine, where a second run gave ratios of 1.8 to 2.5:
 
 | Data | Recall@10 before, after | kB read | 8-bit codes read | CPU µs |
 | --- | --- | --- | --- | --- |

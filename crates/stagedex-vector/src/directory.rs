@@ -7,9 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, FileRef, FileSource, Metric, Result, Segment, codec};
 
-use crate::calibration::{
-    Calibration, Format1Calibration, MIN_CALIBRATED_ROW_COUNT, MIN_TAIL_MEASURED_ROW_COUNT,
-};
+use crate::calibration::{Calibration, Format1Calibration, MIN_CALIBRATED_ROW_COUNT};
 use crate::kernels::BLOCK_ROW_COUNT;
 use crate::layout::Layout;
 
@@ -259,14 +257,15 @@ impl SegmentMetadata {
             || self.model_row_count < MIN_CALIBRATED_ROW_COUNT
     }
 
-    /// Returns whether the segment is projected, and too small for its build to have measured
-    /// [`QueryStatistics::tail_error`]. The tail of any row may then be aligned with a query's.
+    /// Returns whether the segment is projected, and too small for a reliable
+    /// [`QueryStatistics::tail_error`], which misses families that span segments. The tail of any row may
+    /// then be aligned with a query's.
     pub(crate) fn has_unmeasured_tails(&self) -> bool {
         self.refine_column_id.is_some()
             && self.calibration.recall.is_none()
             && self
                 .row_count
-                .is_some_and(|count| count < MIN_TAIL_MEASURED_ROW_COUNT)
+                .is_some_and(|count| count < MIN_CALIBRATED_ROW_COUNT)
     }
 
     pub fn encode(&self) -> Bytes {

@@ -204,6 +204,28 @@ def test_rare_families_reach_the_target_recall(node):
     assert measure_family_recall(node, "dot", 300, 40_000) >= 0.95
 
 
+@pytest.mark.parametrize(
+    ("metric", "family_count"),
+    [
+        ("l2", 1100),
+        ("dot", 1100),
+        pytest.param("l2", 4200, marks=mark_known_issue("A43: a segment measures only its rows")),
+    ],
+)
+def test_families_that_span_appends_reach_the_target_recall(node, metric, family_count):
+    random, built_count, dimension = np.random.default_rng(0), 20_000, 768
+    others = random.standard_normal((built_count, dimension), "f4")
+    families = random.standard_normal((family_count, dimension), "f4")
+    vectors = np.vstack([others, *[families] * 3, families[:200]]) * (1.8 / dimension**0.5)
+    vectors[:, :128] += random.standard_normal((len(vectors), 128)) / np.arange(1, 129) ** 0.5
+    vectors, queries = np.split(vectors, [-200])
+    index = VectorIndex("embedding", metric=metric)
+    table = node.create_table(create_rows(0, vectors[:built_count]), index)
+    for keys in np.split(np.arange(built_count, len(vectors)), 3):
+        table.add(create_rows(keys[0], vectors[keys]))
+    assert measure_recall(table, vectors, queries, metric) >= 0.95
+
+
 @mark_known_issue("A4: up to five rows with equal codes tie if the query is far from them")
 def test_rows_with_equal_codes_are_ordered_by_distance(node):
     row_count, originals = 5000, create_correlated_vectors(5000, 1)

@@ -6,8 +6,10 @@ use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, Record
 use arrow_schema::{DataType, Field};
 use rand::prelude::*;
 use serde_json::{Value, json};
+use stagedex_cache::StoreAccess;
 use stagedex_core::{ColumnType, Metric, Schema};
 use stagedex_rows::create_arrow_schema;
+use stagedex_vector::RowPositions;
 
 use crate::brute_force::decode_ids;
 use crate::common::*;
@@ -316,6 +318,19 @@ fn estimate_of_a_filter_does_not_depend_on_the_cache() {
     ];
     let different = list_cache_dependent_filters(&create_large_table(8), &filters, 20);
     assert!(different.is_empty(), "{different:?}");
+}
+
+#[test]
+fn cold_node_caches_the_row_positions_for_a_rare_filter() {
+    let table = create_large_table(1);
+    let node = TestNode::create_cold(&table, 1 << 30);
+    node.run_query(&json!({"vector": vec![0.5; SHORT_DIMENSION], "filter": "id = 7"}));
+    let reader = node
+        .cache
+        .create_reader(StoreAccess::Forbidden, &node.cancellation);
+    let entries = table.manifest.indexes.iter().flat_map(|it| &it.segments);
+    let mut keys = entries.map(|entry| RowPositions::get_key(&entry.segment));
+    assert!(keys.any(|key| reader.find_object(key).is_some()));
 }
 
 #[test]

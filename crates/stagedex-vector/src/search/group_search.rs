@@ -75,6 +75,9 @@ const MIN_PROJECTED_SCAN_DEVIATIONS: f32 = 2.3;
 const TAIL_SLACK_SHARE: f32 = 0.8;
 /// Under dot, the deviations cover less of it.
 const DOT_TAIL_SLACK_SHARE: f32 = 1.1;
+/// A search of at most this many rows creates and caches missing row positions. They take 4 bytes a row
+/// outside the query's memory budget, so a larger search scans the addresses, with the same result.
+const MAX_CREATED_POSITION_COUNT: u64 = 8_000_000;
 /// Aligned tails can make up all of a hit's inner product.
 const MAX_DOT_SLACK_RATIO: f32 = 1.0;
 /// The centroids say less about the neighbors of a drifted query, so its probing widens.
@@ -111,6 +114,7 @@ struct GroupSearch<'a, 'b> {
 pub fn search_group(
     request: &VectorQuery,
     segments: &[OpenSegment<'_>],
+    min_tail_error: f32,
     ranking: &mut Ranking<'_>,
     context: &dyn SearchContext,
 ) -> Result<()> {
@@ -129,7 +133,7 @@ pub fn search_group(
     let tail_errors = segments
         .iter()
         .map(|it| it.metadata.query_statistics.tail_error);
-    let usual_tail_error = tail_errors.fold(0.0, f32::max);
+    let usual_tail_error = tail_errors.fold(min_tail_error, f32::max);
     let create_search = |ranking: &Ranking<'_>, is_dense, tail_error| GroupSearch {
         request,
         query,
@@ -362,8 +366,18 @@ impl GroupSearch<'_, '_> {
                 .table
                 .combine_with(self.parameters.shard, f32::max),
         );
+        let row_count: u64 = self.segments.iter().map(|it| it.directory.row_count).sum();
+        let creates_positions =
+            self.request.is_repeatable && row_count <= MAX_CREATED_POSITION_COUNT;
         for (segment, positions) in self.segments.iter().zip(self.get_positions().to_vec()) {
             let addresses = segment.filter.list_rows()?;
+            let positions = match positions {
+                None if creates_positions && !addresses.is_empty() => {
+                    Some(RowPositions::get_or_create(segment.segment, self.context)?)
+                        .filter(|it| it.is_usable())
+                }
+                positions => positions,
+            };
             let (lists, rows) = match positions {
                 Some(positions) => positions.locate_rows(&segment.directory, &addresses),
                 None if self.request.is_repeatable => {

@@ -103,7 +103,14 @@ pub fn search_segments(
                 context,
             )?;
         } else {
-            group_search::search_group(query, &searched[start..], &mut ranking, context)?;
+            // A family that a small segment has measured can have rows in this group too.
+            let min_tail_error = (searched.iter().chain(&segments))
+                .filter(|it| is_unmeasured(it) && it.segment.files[MODEL_FILE_INDEX] == *model_file)
+                .filter(|it| can_use_calibration(&it.metadata, &calibration))
+                .map(|it| it.metadata.query_statistics.tail_error)
+                .fold(0.0, f32::max);
+            let group = &searched[start..];
+            group_search::search_group(query, group, min_tail_error, &mut ranking, context)?;
         }
     }
     group_search::search_hit_partitions(query, &searched, &mut ranking, context)?;

@@ -4,6 +4,7 @@
 //! `journal/vector-cascade.md`.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use stagedex_core::{Result, RowAddress, Segment, split_by_bytes};
@@ -95,6 +96,18 @@ impl RowPositions {
         Ok(Self {
             fragments,
             list_starts,
+        })
+    }
+
+    /// Creates the positions of `segment` unless the cache has them.
+    pub(super) fn get_or_create(
+        segment: &Segment,
+        context: &dyn SearchContext,
+    ) -> Result<Arc<Self>> {
+        context.get_typed_object(Self::get_key(segment), |_| {
+            let positions = Self::create(segment, context)?;
+            let size_bytes = positions.heap_bytes();
+            Ok((positions, size_bytes))
         })
     }
 
