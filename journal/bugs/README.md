@@ -76,7 +76,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | L72 | An update stores row numbers of float32 or of a category | Fixed | [1](l72-float-index-in-an-update.md) |
 | L73 | A named pandas index rounds integers beside a null | Fixed | [1](l73-named-index-with-a-null.md) |
 | L74 | Categorical times lose their zone with pyarrow before 25 | Fixed | [1](l74-categorical-times.md) |
-| L75 | A metadata object with another one's content is trusted | Partly fixed | [1](l75-metadata-object-with-other-content.md) |
+| L75 | A metadata object with another one's content is trusted | Partly fixed | [1](l75-metadata-object-with-other-content.md), [2](l75-chunk-without-a-pinned-version.md) |
 | L80 | A JSON map stores one key twice | Fixed | [1](l80-json-map-with-equal-keys.md) |
 | L81 | A nested pandas `Period` is stored as its ordinal | Fixed | [1](l81-nested-period.md) |
 | L82 | A Python write with an idempotency key shifts nested fixed-size lists | Fixed | [1](l82-keyed-write-of-nested-fixed-size-lists.md) |
@@ -125,6 +125,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | A46 | A 200 that is damaged into 304 makes a `strong` query stale | Fixed | [1](a46-damaged-304.md) |
 | A47 | A `DATE` literal keeps its time of day | Fixed | [1](a47-date-literal-with-a-time.md) |
 | A48 | `to_polars` wraps huge numbers of seconds | Fixed | [1](a48-seconds-in-polars.md) |
+| A53 | A paused `verify` reports a new table of the same name as damaged | Fixed | [1](a53-verify-after-name-reuse.md) |
+| A54 | A paused list of files reports an expired version as damaged | Fixed | [1](a54-file-list-of-an-expired-version.md) |
 | A56 | A delayed deletion hides a node that serves a dropped table | Fixed | [1](a56-delayed-deletion-of-a-node-record.md) |
 | A57 | A damaged listing hides a node that serves a dropped table | Fixed | [1](a57-damaged-listing-of-nodes.md) |
 | A60 | A damaged record hides a node that serves a dropped table | Partly fixed | [1](a60-damaged-node-record.md) |
@@ -204,7 +206,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H56 | A restarted query node is ready before it has loaded a new table | Partly fixed | [1](h56-ready-under-an-outdated-assignment.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |
 | H58 | The repair of an older head fails if the table has an archive | Fixed | [1](h58-older-head-with-a-swept-archive.md) |
-| H59 | A damaged object of the archive stops all writes, and has no repair | Partly fixed | [1](h59-damaged-archive-has-no-repair.md) |
+| H59 | A damaged object of the archive stops all writes, and has no repair | Partly fixed | [1](h59-damaged-archive-has-no-repair.md), [2](h59-earlier-record-or-earlier-chunk.md), [3](h59-restore-lists-all-versions.md) |
 | H65 | One damaged status ends a starting worker | Fixed | [1](h65-damaged-status-ends-a-worker.md) |
 | H66 | One damaged ETag ends a starting coordinator | Fixed | [1](h66-damaged-etag-ends-a-coordinator.md) |
 | H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
@@ -254,7 +256,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P42 | JSON Lines refuse some values of JSON results | Open | [1](p42-json-result-written-back.md) |
 | P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
-| P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
+| P45 | A restore that removes an added column fails an open append or import that never had it | Partly fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |

@@ -11,3 +11,5 @@ Found by an independent test by a model.
 **Tests.** `test_restore_removes_a_column_that_uploaded_rows_omit`, `test_added_columns_keep_values_that_follow_batches_of_nulls`.
 
 **Cost.** A part or an import task writes up to one more file for each added column whose first value is not in its first batch.
+
+**Left.** A further independent test by a model added the removed column's name again, with another type, between two parts. A part with a value in it, or the commit, got 400; 10 pairs of types gave no wrong value. 0.3.0 has it too. `upload_part_rows` and `collect_parts` match the transaction's recorded schema by name. A fix must replace a recorded column in both, and was not tried. Expected to fail: `test_part_may_have_a_column_that_was_added_again_with_another_type`.

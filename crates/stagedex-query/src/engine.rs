@@ -195,9 +195,16 @@ impl QueryEngine {
         if !errors.is_empty() {
             // Files are missing for a good reason if the version expired while the node was paused.
             let target = ReadTarget::Exact(version);
-            reader
+            let current_lease = reader
                 .resolve_version(table, target, RESOLVE_TIMEOUT)
                 .await?;
+            if current_lease.record().id != lease.record().id {
+                let message = format!(
+                    "table {table:?} was dropped and created again during the verification of \
+                     version {version}"
+                );
+                return Err(Error::new(ErrorKind::Expired, message));
+            }
         }
         Ok(VerifyResponse {
             ok: errors.is_empty(),

@@ -134,9 +134,8 @@ impl<B: Backend> Node<B> {
     async fn resolve_change(&self, table: &str, change: Change) -> Result<AnnouncedContent> {
         if let Change::Restore { version, .. } = change {
             let reader = &self.catalog.reader;
-            let versions = reader.list_versions(table).await?;
-            if let Some(record) = versions.iter().find(|record| record.id.number == version) {
-                let manifest = reader.loader().load_manifest(table, record).await?;
+            if let Some(record) = reader.find_version(table, version).await? {
+                let manifest = reader.loader().load_manifest(table, &record).await?;
                 return Ok(AnnouncedContent::Manifest(manifest));
             }
         }

@@ -306,6 +306,22 @@ def test_write_that_a_drop_aborted_reports_no_damage(testbed):
     assert append.result().get_error_code() in ("conflict", "not_found")
 
 
+def test_paused_verify_reports_no_damage_after_the_table_is_created_again(testbed):
+    coordinator = testbed.start_coordinator(*SHORT_RETENTION, "--lease-timeout=3s")
+    node = testbed.start_query_node(store_proxy=True)
+    [former_path] = list_paths(node.create_table([{"id": 1}], auto_index=False), "data")
+    node.send_query(consistency="strong").require_success()
+    with node.store_proxy.hold_first_response("GET", "/metadata/") as has_arrived:
+        verify = testbed.start_thread(node.send_post, "verify", {}, timeout=120)
+        wait_for("the read of the manifest", has_arrived.is_set)
+        node.pause()
+    coordinator.connect().drop_table(TABLE)
+    wait_for("the sweep", lambda: former_path not in testbed.list_objects(TABLE_PREFIX))
+    coordinator.create_table([{"id": 1}], auto_index=False)
+    node.resume()
+    assert "damaged" not in str(verify.result().body)
+
+
 def test_node_that_resumes_with_a_swept_version_fails_no_build(testbed):
     node = testbed.start_cluster(*SHORT_RETENTION, "--lease-timeout=3s")
     for _ in range(2):

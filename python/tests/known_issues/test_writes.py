@@ -322,6 +322,17 @@ def test_added_columns_keep_values_that_follow_batches_of_nulls(testbed, node, i
     assert table.verify()["errors"] == []
 
 
+@mark_known_issue("P45: an append matches its recorded columns by name", strict=True)
+def test_part_may_have_a_column_that_was_added_again_with_another_type(node):
+    table = node.create_table([{"id": 0}], auto_index=False)
+    table.add_column("added", "string")
+    path = node.open_append([{"id": 1}])
+    node.send_post("restore", {"version": 2}).require_success()
+    table.add_column("added", "Boolean")
+    assert node.send_post(f"{path}/parts/1", [{"id": 2, "added": True}]).status == 200
+    assert node.send_post(f"{path}/commit", {"part_count": 2}).status == 200
+
+
 def test_restore_that_removes_a_column_with_values_in_a_part_fails_the_commit(node):
     table = node.create_table(schema={"id": "Int64"})
     path = node.open_append([{"id": 0}])

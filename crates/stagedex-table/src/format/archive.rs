@@ -221,6 +221,55 @@ fn get_first_recent_serial(head: &Head) -> u64 {
     first.map_or(head.next_serial, |record| record.id.serial())
 }
 
+/// Returns one of `serials` that `head` retains.
+fn find_retained_serial(head: &Head, serials: Range<u64>) -> Option<u64> {
+    [serials.start, head.expiry_serial]
+        .into_iter()
+        .chain(head.held_serials.iter().copied())
+        .chain(head.long_lease_serials.iter().map(|range| range.start))
+        .find(|serial| serials.contains(serial) && head.is_retained(*serial))
+}
+
+/// Fails if `records` do not fit the chunk `index` of `chunks`, which are [`ArchiveRecord::versions`].
+fn check_chunk_serials(
+    metadata: &MetadataStore,
+    head: &Head,
+    chunks: &[(u64, ObjectId)],
+    index: usize,
+    records: &[VersionRecord],
+) -> Result<()> {
+    let (Some(record_id), Some(first), Some(last)) =
+        (head.archive, records.first(), records.last())
+    else {
+        return Ok(());
+    };
+    let actual = first.id.serial()..last.id.serial() + 1;
+    let expected = chunks[index].0..get_end_serial(head, chunks, index);
+    if actual.start != expected.start
+        || actual.end > expected.end
+        || find_retained_serial(head, actual.end..expected.end).is_some()
+    {
+        let cause = format!(
+            "it has the serials {actual:?}, expected {expected:?}, so it or {} has the content of \
+             another object",
+            metadata.layout.get_metadata_path(record_id)
+        );
+        return Err(metadata.create_damage_error(chunks[index].1, cause));
+    }
+    Ok(())
+}
+
+/// Whether the last of `chunks`, which are [`ArchiveRecord::versions`], was written while `head`'s
+/// first recent version was the latest. A record with an earlier list of versions has no such chunk.
+fn has_latest_chunk(head: &Head, chunks: &[(u64, ObjectId)]) -> bool {
+    let (Some(record_id), Some(first), Some((_, chunk_id))) =
+        (head.archive, head.recent_versions.first(), chunks.last())
+    else {
+        return false;
+    };
+    (first.manifest.sequence..=record_id.sequence).contains(&chunk_id.sequence)
+}
+
 /// A whole archive, as the leader keeps it in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Archive {
@@ -257,10 +306,12 @@ impl Archive {
     /// Like [`Self::reload`], but tolerates damaged chunks. One of versions stays listed until they
     /// have expired. One of outcomes is omitted with all earlier ones, in the order of expiry, so a
     /// result with an `outcome_error` may be used only if all archived outcomes may expire.
+    ///
+    /// Fails if the cause may be a record with earlier content, since that also lacks outcomes.
     pub async fn reload_intact(&self, metadata: &MetadataStore, head: &Head) -> Result<Self> {
         let record = ArchiveRecord::read(metadata, head).await?;
         let version_ids = record.versions.iter().map(|(_, id)| *id).collect();
-        let ((versions, mut version_errors), builds, others) = try_join3(
+        let ((mut versions, mut version_errors), builds, others) = try_join3(
             self.versions.reload_intact(metadata, version_ids),
             self.build_outcomes
                 .reload_intact(metadata, record.build_outcomes),
@@ -268,6 +319,22 @@ impl Archive {
                 .reload_intact(metadata, record.other_outcomes),
         )
         .await?;
+        for (id, error) in &version_errors {
+            // The chunks of an earlier record may have been swept.
+            let path = metadata.layout.get_metadata_path(*id);
+            if metadata.store.get_object_info(&path).await?.is_none() {
+                return Err(error.clone());
+            }
+        }
+        if has_latest_chunk(head, &record.versions) {
+            for (index, (id, records)) in versions.0.iter_mut().enumerate() {
+                let result = check_chunk_serials(metadata, head, &record.versions, index, records);
+                if let Err(error) = result {
+                    version_errors.insert(*id, error);
+                    *records = Arc::default();
+                }
+            }
+        }
         let mut outcome_error = None;
         let [build_outcomes, other_outcomes] = [builds, others].map(|(mut list, mut errors)| {
             if let Some(index) = list.0.iter().rposition(|(id, _)| errors.contains_key(id)) {
@@ -298,7 +365,7 @@ impl Archive {
         first.map_or(Ok(()), |(_, error)| Err(error.clone()))
     }
 
-    /// Fails if an intact object lacks a version from `head.expiry_serial` on, and so has the content
+    /// Fails if an intact object lacks a version that `head` retains, and so has the content
     /// of another. `chunks` are the [`ArchiveRecord::versions`] of this archive.
     fn check_serials(
         &self,
@@ -312,30 +379,12 @@ impl Archive {
         let first_serial = chunks
             .first()
             .map_or(get_first_recent_serial(head), |(serial, _)| *serial);
-        if head.expiry_serial < first_serial {
-            let cause = format!(
-                "it lists no chunk for the retained serial {}",
-                head.expiry_serial
-            );
+        if let Some(serial) = find_retained_serial(head, 0..first_serial) {
+            let cause = format!("it lists no chunk for the retained serial {serial}");
             return Err(metadata.create_damage_error(record_id, cause));
         }
-        for (index, (id, records)) in self.versions.0.iter().enumerate() {
-            let Some((first, last)) = records.first().zip(records.last()) else {
-                continue;
-            };
-            let actual = first.id.serial()..last.id.serial() + 1;
-            let expected = chunks[index].0..get_end_serial(head, chunks, index);
-            if actual.start != expected.start
-                || actual.end > expected.end
-                || actual.end.max(head.expiry_serial) < expected.end
-            {
-                let cause = format!(
-                    "it has the serials {actual:?}, expected {expected:?}, so it or {} has the \
-                     content of another object",
-                    metadata.layout.get_metadata_path(record_id)
-                );
-                return Err(metadata.create_damage_error(*id, cause));
-            }
+        for (index, (_, records)) in self.versions.0.iter().enumerate() {
+            check_chunk_serials(metadata, head, chunks, index, records)?;
         }
         Ok(())
     }

@@ -129,7 +129,9 @@ impl VersionLease {
     pub async fn list_files(&self) -> Result<Vec<VersionFile>> {
         let metadata = &self.pins.metadata;
         let objects = self.stored.list_objects().into_iter();
-        let objects = map_concurrently(objects.map(|id| metadata.describe_object(id))).await?;
+        let result = map_concurrently(objects.map(|id| metadata.describe_object(id))).await;
+        // A missing object is damage only if the version is still retained.
+        let objects = self.protect(std::future::ready(result)).await?;
         let mut files = BTreeSet::new();
         let mut add_file = |kind, path, size_bytes, deletion_path| {
             files.insert(VersionFile {

@@ -19,7 +19,7 @@ use self::freshness::{Freshness, View};
 pub use self::lease::{FileKind, VersionFile, VersionLease};
 use self::pins::SharedLeader;
 use self::watcher::{HeadWatcher, PollBudget, Watchers};
-use crate::format::{MetadataStore, StoredHead, list_table_names, list_versions};
+use crate::format::{MetadataStore, StoredHead, find_version, list_table_names, list_versions};
 use crate::{Head, ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
@@ -203,6 +203,18 @@ impl TableReader {
             let mut versions = list_versions(metadata, &stored.head).await?;
             versions.retain(|version| version.id.incarnation == incarnation);
             Ok(versions)
+        };
+        metadata.read_with_head(None, read).await
+    }
+
+    /// Returns the version `number` without a lease, or `None` if it is not retained.
+    pub async fn find_version(&self, table: &str, number: u64) -> Result<Option<VersionRecord>> {
+        let metadata = &MetadataStore::new(self.store.clone(), table);
+        let read = |stored: StoredHead| async move {
+            match stored.head.resolve_version(number) {
+                Err(error) if error.kind == ErrorKind::Expired => Ok(None),
+                id => find_version(metadata, &stored.head, id?).await.map(Some),
+            }
         };
         metadata.read_with_head(None, read).await
     }

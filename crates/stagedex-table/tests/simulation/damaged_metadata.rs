@@ -1,13 +1,13 @@
 //! Metadata objects with the content of others, and damaged objects of the archive.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::Payload;
 use stagedex_table::*;
 
 use crate::cluster::*;
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct ArchiveRecord {
     versions: Vec<(u64, ObjectId)>,
     build_outcomes: Vec<ObjectId>,
@@ -249,6 +249,95 @@ fn damaged_version_chunk_stops_only_the_sweep_until_it_is_repaired_or_expires() 
             assert_eq!(cluster.load_latest().await.count_live_rows(), 110);
         });
     }
+}
+
+#[test]
+fn earlier_archive_record_whose_chunk_was_swept_stops_writes() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(40).await;
+        let mut earlier = cluster.get_archive();
+        // The record of an idle table lists no outcomes.
+        earlier.other_outcomes.clear();
+        cluster.append_fragments(40).await;
+        cluster.run_cleanup().await;
+        let id = cluster.get_head().archive.unwrap();
+        let original = cluster
+            .replace_metadata(id, Payload::encode(&earlier))
+            .await;
+        let request = OpenRequest::new(Operation::Append, Some("key"));
+        let result = cluster.client.open(TABLE, request).await;
+        cluster.assert_damaged(result, earlier.versions[0].1);
+        cluster.write_metadata(id, original).await;
+        assert_eq!(cluster.append_rows(1).await.number, 82);
+    });
+}
+
+#[test]
+fn version_chunk_with_the_content_of_its_predecessor_stops_only_the_sweep() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(40).await;
+        let earlier = cluster
+            .read_metadata(cluster.get_archive().versions[0].1)
+            .await;
+        cluster.append_fragments(40).await;
+        let id = cluster.get_archive().versions[0].1;
+        cluster.replace_metadata(id, earlier).await;
+        cluster.append_fragments(40).await;
+        cluster.start_leader(create_settings());
+        cluster.assert_cleanup_fails(id).await;
+        let (_, reader) = cluster.start_reader();
+        let record = reader.find_version(TABLE, 81).await.unwrap();
+        assert_eq!(record.unwrap().id.number, 81);
+        assert!(reader.find_version(TABLE, 122).await.unwrap().is_none());
+        cluster.simulation.sleep(MINUTE * 16).await;
+        cluster.run_cleanup().await;
+        assert_eq!(cluster.verify_archive().await, []);
+        assert_eq!(cluster.load_latest().await.count_live_rows(), 120);
+    });
+}
+
+#[test]
+fn version_chunk_that_lacks_a_pinned_version_stops_the_sweep() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(40).await;
+        let earlier = cluster
+            .read_metadata(cluster.get_archive().versions[0].1)
+            .await;
+        cluster.append_fragments(40).await;
+        let id = cluster.get_archive().versions[0].1;
+        let (_, reader) = cluster.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Exact(50), MINUTE);
+        let lease = lease.await.unwrap();
+        let work = async {
+            cluster.run_cleanup_for(MINUTE * 20).await;
+            assert!(
+                cluster
+                    .get_head()
+                    .held_serials
+                    .contains(&lease.record().id.serial())
+            );
+            let original = cluster.replace_metadata(id, earlier).await;
+            cluster.assert_cleanup_fails(id).await;
+            assert_eq!(cluster.verify_archive().await.len(), 1);
+            cluster.append_rows(1).await;
+            cluster.write_metadata(id, original).await;
+            lease.verify_manifest().await
+        };
+        lease.protect(work).await.unwrap();
+    });
+}
+
+#[test]
+fn file_list_of_a_swept_version_reports_no_damage() {
+    run_scenario(async |cluster| {
+        cluster.append_rows(1).await;
+        let (_, reader) = cluster.start_reader();
+        let lease = reader.resolve_version(TABLE, ReadTarget::Strong, MINUTE);
+        let lease = lease.await.unwrap();
+        cluster.append_rows(1).await;
+        cluster.run_cleanup_for(MINUTE * 20).await;
+        assert_eq!(get_error_kind(lease.list_files().await), ErrorKind::Expired);
+    });
 }
 
 #[test]
