@@ -138,11 +138,13 @@ def test_object_is_converted_or_refused(table, data_type, conversion, invalid_va
 
 
 @pytest.mark.parametrize("nesting", NESTINGS)
-def test_typed_struct_is_matched_by_name(table, nesting):
+def test_typed_struct_needs_the_fields_of_its_column_in_order(table, nesting):
     nest_type, nest_value = NESTINGS[nesting]
     values = [None, nest_value({"width": 1, "height": 2})]
     add_values(table, values, nest_type(SIZE_TYPE))
-    add_values(table, values, nest_type(pa.struct(SIZE_TYPE.fields[::-1])))
+    add_values(table, values, nest_type(SIZE_TYPE))
+    with pytest.raises(stagedex.InvalidInputError, match="the type is"):
+        add_values(table, values, nest_type(pa.struct(SIZE_TYPE.fields[::-1])))
     for names in (["height"], ["height", "depth"], ["height", "height"], ["height", "width", "x"]):
         data_type = pa.struct([(name, pa.int64()) for name in names])
         with pytest.raises(stagedex.InvalidInputError, match="the type is"):

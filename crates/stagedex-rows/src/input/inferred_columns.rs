@@ -100,13 +100,17 @@ fn align_typed_batch(mut batch: RawBatch, schema: &Schema) -> Result<RawBatch> {
     Ok(batch)
 }
 
+fn list_names(fields: &Fields) -> impl Iterator<Item = &String> {
+    fields.iter().map(|field| field.name())
+}
+
 fn has_struct(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Struct(_)) || list_child_types(data_type).any(has_struct)
 }
 
 #[derive(Clone, Copy)]
 struct AlignmentRules {
-    /// Whether the values were untyped objects, which may lack any field.
+    /// Whether the values were untyped objects, whose fields may be absent or in any order.
     has_objects: bool,
 }
 
@@ -147,7 +151,7 @@ fn align_array(
                 .map_err(Error::invalid_input)
         }
         (Struct(source), Struct(fields))
-            if (rules.has_objects || source.len() == fields.len())
+            if (rules.has_objects || list_names(source).eq(list_names(fields)))
                 && source
                     .iter()
                     .all(|field| fields.find(field.name()).is_some())
