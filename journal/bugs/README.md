@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75 and M10 are Rust tests. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [README](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75, M10 and H70 are Rust tests. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -212,6 +212,7 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
 | H68 | A repaired table stays damaged | Fixed | [1](h68-hash-of-an-unconfirmed-chunk.md) |
 | H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
+| H70 | Vector queries with a rare filter time out on a cold node | Partly fixed | [1](h70-rare-filters-on-a-cold-node.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

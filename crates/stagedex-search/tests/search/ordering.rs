@@ -322,7 +322,20 @@ fn estimate_of_a_filter_does_not_depend_on_the_cache() {
 
 #[test]
 fn cold_node_caches_the_row_positions_for_a_rare_filter() {
-    let table = create_large_table(1);
+    assert!(caches_row_positions(1));
+}
+
+#[test]
+#[should_panic(expected = "H70")]
+fn cold_node_caches_the_row_positions_of_a_large_shard() {
+    assert!(
+        caches_row_positions(81),
+        "H70: each query scans all addresses"
+    );
+}
+
+fn caches_row_positions(fragment_count: i64) -> bool {
+    let table = create_large_table(fragment_count);
     let node = TestNode::create_cold(&table, 1 << 30);
     node.run_query(&json!({"vector": vec![0.5; SHORT_DIMENSION], "filter": "id = 7"}));
     let reader = node
@@ -330,7 +343,7 @@ fn cold_node_caches_the_row_positions_for_a_rare_filter() {
         .create_reader(StoreAccess::Forbidden, &node.cancellation);
     let entries = table.manifest.indexes.iter().flat_map(|it| &it.segments);
     let mut keys = entries.map(|entry| RowPositions::get_key(&entry.segment));
-    assert!(keys.any(|key| reader.find_object(key).is_some()));
+    keys.any(|key| reader.find_object(key).is_some())
 }
 
 #[test]
