@@ -259,6 +259,8 @@ A bug that is not wholly fixed has a line in the [README](../../README.md#known-
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Partly fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
+| P51 | Empty lists over a sliced array are refused | Open | [1](p51-empty-slice-of-list-values.md) |
+| P52 | Nested views are sent once for each slice | Open | [1](p52-nested-views-are-sent-repeatedly.md) |
 | K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -1,5 +1,6 @@
 """Values and metadata that pandas, pyarrow and query results produce."""
 
+import contextlib
 import datetime
 import math
 import uuid
@@ -10,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import stagedex
+from stagedex import _rows
 
 from . import mark_known_issue
 from .harness import IMPORT_PREFIX, TABLE, encode_parquet
@@ -221,3 +223,20 @@ def test_repeated_map_write_returns_its_result_after_a_restore(table):
     expected = table.add(rows, idempotency_key="load")
     table.restore(1)
     assert table.add(rows, idempotency_key="load") == expected
+
+
+@mark_known_issue("P51: an empty slice keeps its offset, but not its buffer")
+def test_keyed_write_converts_empty_lists_of_a_sliced_array():
+    lists = pa.ListArray.from_arrays([0, 0, 0], pa.array(range(9)).slice(3, 0))
+    rows, batches = pa.table({"id": [0, 1], "tags": lists}), []
+    with contextlib.suppress(pa.ArrowIndexError):
+        batches = list(_rows.read_batches(rows, list, is_repeatable=True))
+    assert [row for batch in batches for row in batch.to_pylist()] == rows.to_pylist()
+
+
+@mark_known_issue("P52: each slice of a nested view column has all of its buffers")
+def test_nested_views_are_sent_once():
+    values = pa.array([f"{index:0100}" for index in range(100_000)], pa.string_view())
+    rows = pa.table({"tags": pa.ListArray.from_arrays(range(len(values) + 1), values)})
+    sent_bytes = sum(map(pa.ipc.get_record_batch_size, _rows.read_batches(rows, list)))
+    assert sent_bytes < 2 * rows.get_total_buffer_size()

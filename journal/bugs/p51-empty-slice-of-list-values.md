@@ -1,0 +1,11 @@
+# P51: Empty lists over a sliced array are refused
+
+Found by an independent test by a model.
+
+**Symptom.** A pyarrow table whose list values are an empty slice with a nonzero offset cannot be written. With an `idempotency_key`, the client raises `ArrowIndexError` since the fix of L82. Release 0.3.0 refuses those rows too.
+
+**Cause.** The import through Arrow's C stream truncates the empty child's buffer, but keeps its offset.
+
+**Fix.** None is in the client. The tester's random slices passed when a table was read with `to_reader`, but the project's tests were not run with that.
+
+**Test.** `test_keyed_write_converts_empty_lists_of_a_sliced_array` is expected to fail.
