@@ -23,7 +23,7 @@ use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 
 /// Where the tier keeps its records in the store. It has the protocol version, because nodes that
 /// cannot reach each other would delete each other's records and compete for the assignment.
-pub const DEFAULT_TIER_DIRECTORY: &str = "query-tier/v4";
+pub const DEFAULT_TIER_DIRECTORY: &str = "query-tier/v5";
 
 /// A long poll is answered after this time, even if nothing has changed.
 pub(crate) const POLL_DURATION: Duration = Duration::from_millis(500);

@@ -265,7 +265,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = Router::new()
             .route(
-                "/internal/v4/same",
+                "/internal/v5/same",
                 post(async || append_checksum("answer".into())),
             )
             .route("/internal/v1/other", post(async || "answer"))
