@@ -41,6 +41,33 @@ From the source of `object_store` 0.14.3; only the S3 client has been run agains
 
 None fails in `build()`, so the check is ours. Its tests build clients and send nothing.
 
+## A 403 after the start
+
+A 403 was permanent, so that a node with a wrong policy exits. On a mock, 3 s of 403 therefore failed a
+build after 0.9 s, and a query node refused every cached query, while the same 3 s of 503 cost nothing.
+A process whose start-up checks passed had its permissions, so a later 403 means that something changed,
+and may change back. Each role calls `confirm_access` after those checks, and a 403 is then an outage.
+Setting that in `Store::open` would be too early: a worker that may read but not write must still exit.
+The cost is that a build under a policy that stays wrong stalls instead of failing. Deletions are exempt,
+since an outage ends a batch deletion at its first failure, and no query or build waits for them.
+
+`object_store` keeps a token until it is about to expire, even one of the wrong identity. It also refreshes
+inside a request and under a lock, so our attempt timeout of 3 s cancelled slow refreshes.
+
+| Option | Assessment |
+| --- | --- |
+| Replace the clients after refusals | Drops up to 128 connections every few seconds while one key is denied, and leaves the refresh in the request. |
+| Our own providers | About ten token protocols that we cannot test. |
+| Wrap the provider of a client that is built only for that (chosen) | A new client yields a new provider, the connections stay, and all endpoints share one token. |
+
+The wrapper cannot see a token's expiry. The crate returns a cached token only with over 4 minutes left (5 outside GCP),
+so the wrapper uses the last result for that long, and asks again in the background. A token that was
+issued with less may expire earlier, which the store then refuses as before.
+
+Each connection also made its own DNS lookup: by arithmetic, 51,200 at the start of a build on 400 workers. Lookups are now
+shared for 5 s. A resolver crate would know each record's time to live, but would bypass the system's
+name service configuration. Nothing here was measured against a provider.
+
 ## No multipart uploads
 
 The product never starts a multipart upload, so it cannot orphan one, and cleanup needs no

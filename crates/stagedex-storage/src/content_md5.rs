@@ -1,8 +1,6 @@
 //! Adds `Content-MD5` to conditional writes on GCS and Azure, for which `object_store` sends no
 //! checksum. Such a write takes effect at once, so reading it back would find damage too late.
 
-use std::sync::{Arc, OnceLock};
-
 use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use http::Method;
@@ -21,7 +19,7 @@ const CONDITION_HEADERS: [&str; 3] = ["if-match", "if-none-match", "x-goog-if-ge
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ContentMd5Connector {
     /// The signature of an Azure account key covers `Content-MD5`, so the request is signed again.
-    pub azure_credentials: Arc<OnceLock<AzureCredentialProvider>>,
+    pub azure_credentials: Option<AzureCredentialProvider>,
 }
 
 impl HttpConnector for ContentMd5Connector {
@@ -61,7 +59,8 @@ impl ContentMd5Service {
             let (account, _) = value.to_str().ok()?.split_once(':')?;
             account.strip_prefix("SharedKey ").map(str::to_owned)
         });
-        if let Some((account, credentials)) = account.zip(self.connector.azure_credentials.get()) {
+        if let Some((account, credentials)) = account.zip(self.connector.azure_credentials.as_ref())
+        {
             request.headers_mut().remove(AUTHORIZATION);
             let credential = credentials.get_credential().await?;
             AzureAuthorizer::new(&credential, &account).try_authorize(request)?;

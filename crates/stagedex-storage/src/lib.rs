@@ -22,10 +22,13 @@
 
 mod ascii_headers;
 mod checksum;
+mod clients;
 mod confirmation;
 mod content_md5;
 mod counters;
+mod credentials;
 mod deletion;
+mod dns_cache;
 mod endpoints;
 mod file;
 mod hedge;

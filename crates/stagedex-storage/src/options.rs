@@ -1,21 +1,20 @@
-//! Store URLs, credentials and the construction of clients.
+//! Store URLs, credentials and the configuration of clients.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ClientOptions;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
-use object_store::client::ReqwestConnector;
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, SharedEnvironment};
 
-use crate::ascii_headers::AsciiHeaderConnector;
-use crate::content_md5::ContentMd5Connector;
-use crate::store::{Endpoint, MAX_CONCURRENT_TRANSFERS};
+use crate::clients::Clients;
+use crate::dns_cache::DnsCache;
+use crate::store::MAX_CONCURRENT_TRANSFERS;
 
 /// Connections outlast the pause between two builds, so that a fleet does not connect to every
 /// endpoint at once. TCP keep-alives preserve their network state. It is below the file store's limit.
@@ -41,8 +40,6 @@ pub enum CloudProvider {
     Gcs,
     Azure,
 }
-
-type Client = Arc<dyn ObjectStore>;
 
 impl StoreOptions {
     /// Returns options for `url` with this process's environment variables.
@@ -110,7 +107,10 @@ impl StoreOptions {
     }
 
     /// Returns the endpoints' clients and the key prefix. It sends no request.
-    pub(crate) fn build_endpoints(&self) -> Result<(Vec<Endpoint>, String)> {
+    pub(crate) fn build_clients(
+        &self,
+        environment: &SharedEnvironment,
+    ) -> Result<(Clients, String)> {
         let (scheme, location) = self.url.split_once("://").unwrap_or_default();
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         if bucket.is_empty() || !["s3", "gs", "az"].contains(&scheme) {
@@ -124,35 +124,28 @@ impl StoreOptions {
             "" => String::new(),
             prefix => format!("{prefix}/"),
         };
-        let build_endpoint = |index: usize| {
-            let build_client = |max_retries| {
-                let retry = RetryConfig {
-                    max_retries,
-                    ..RetryConfig::default()
-                };
-                match scheme {
-                    "s3" => self.build_s3_client(bucket, self.endpoints.get(index), retry),
-                    "gs" => self.build_gcs_client(bucket, retry),
-                    _ => self.build_azure_client(bucket, retry),
-                }
-            };
-            Ok(Endpoint {
-                client: build_client(0)?,
-                listing_client: build_client(5)?,
-            })
+        let options = self.create_client_options(environment);
+        let clients = match scheme {
+            "s3" => {
+                let builders = (0..self.endpoints.len().max(1)).map(|index| {
+                    self.configure_s3(bucket, self.endpoints.get(index), options.clone())
+                });
+                Clients::from_builders(&builders.collect::<Result<Vec<_>>>()?, environment)
+            }
+            "gs" => Clients::from_builders(&[self.configure_gcs(bucket, options)?], environment),
+            _ => Clients::from_builders(&[self.configure_azure(bucket, options)?], environment),
         };
-        let endpoints = (0..self.endpoints.len().max(1)).map(build_endpoint);
-        Ok((endpoints.collect::<Result<_>>()?, prefix))
+        Ok((clients.map_err(|error| self.reject(error))?, prefix))
     }
 
-    fn build_s3_client(
+    fn configure_s3(
         &self,
         bucket: &str,
         endpoint: Option<&String>,
-        retry: RetryConfig,
-    ) -> Result<Client> {
+        options: ClientOptions,
+    ) -> Result<AmazonS3Builder> {
         use AmazonS3ConfigKey as Key;
-        let mut builder = AmazonS3Builder::new().with_client_options(self.create_client_options());
+        let mut builder = AmazonS3Builder::new().with_client_options(options);
         // The store refuses a body that was damaged on its way. Without the checksum the payload is
         // signed, which does the same but triples the CPU cost of a PUT.
         let calculation = self.variables.get("AWS_REQUEST_CHECKSUM_CALCULATION");
@@ -188,15 +181,17 @@ impl StoreOptions {
                 builder = builder.with_config(Key::Client(NoSystemCertificates), "true");
             }
         }
-        let connector = AsciiHeaderConnector(ReqwestConnector::default());
-        let builder = builder.with_http_connector(connector);
-        self.finish_client(builder.with_bucket_name(bucket).with_retry(retry).build())
+        Ok(builder.with_bucket_name(bucket))
     }
 
-    fn build_gcs_client(&self, bucket: &str, retry: RetryConfig) -> Result<Client> {
+    fn configure_gcs(
+        &self,
+        bucket: &str,
+        options: ClientOptions,
+    ) -> Result<GoogleCloudStorageBuilder> {
         use GoogleConfigKey as Key;
         type Builder = GoogleCloudStorageBuilder;
-        let builder = Builder::new().with_client_options(self.create_client_options());
+        let builder = Builder::new().with_client_options(options);
         let mut builder = self.configure("GOOGLE_", builder, Builder::with_config);
         let is_set = |builder: &Builder, key| builder.get_config_value(&key).is_some();
         if !is_set(&builder, Key::ApplicationCredentials)
@@ -216,15 +211,16 @@ impl StoreOptions {
             keys.into_iter().any(|key| is_set(&builder, key)),
             "GOOGLE_APPLICATION_CREDENTIALS",
         )?;
-        let builder =
-            builder.with_http_connector(AsciiHeaderConnector(ContentMd5Connector::default()));
-        self.finish_client(builder.with_bucket_name(bucket).with_retry(retry).build())
+        Ok(builder.with_bucket_name(bucket))
     }
 
-    fn build_azure_client(&self, container: &str, retry: RetryConfig) -> Result<Client> {
+    fn configure_azure(
+        &self,
+        container: &str,
+        options: ClientOptions,
+    ) -> Result<MicrosoftAzureBuilder> {
         use AzureConfigKey as Key;
-        let builder =
-            MicrosoftAzureBuilder::new().with_client_options(self.create_client_options());
+        let builder = MicrosoftAzureBuilder::new().with_client_options(options);
         let mut builder = self.configure("AZURE_", builder, MicrosoftAzureBuilder::with_config);
         if let Some(endpoint) = self.variables.get("IDENTITY_ENDPOINT") {
             builder = builder.with_msi_endpoint(endpoint);
@@ -248,21 +244,15 @@ impl StoreOptions {
             has_credentials || is_enabled(Key::UseEmulator),
             "AZURE_STORAGE_ACCOUNT_NAME and AZURE_STORAGE_ACCOUNT_KEY",
         )?;
-        let connector = ContentMd5Connector::default();
-        let builder = builder.with_http_connector(AsciiHeaderConnector(connector.clone()));
-        let builder = builder.with_container_name(container);
-        self.finish_client(builder.with_retry(retry).build().inspect(|client| {
-            _ = connector
-                .azure_credentials
-                .set(client.credentials().clone());
-        }))
+        Ok(builder.with_container_name(container))
     }
 
-    fn create_client_options(&self) -> ClientOptions {
+    fn create_client_options(&self, environment: &SharedEnvironment) -> ClientOptions {
         let idle_connection_count = MAX_CONCURRENT_TRANSFERS / self.endpoints.len().max(1);
         ClientOptions::new()
             // The default of 30 s would cut off large transfers; `Store` applies its own timeouts.
             .with_timeout_disabled()
+            .with_dns_resolver(Arc::new(DnsCache::new(environment.clone())))
             .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .with_pool_max_idle_per_host(idle_connection_count.max(2))
     }
@@ -296,10 +286,6 @@ impl StoreOptions {
         )))
     }
 
-    fn finish_client(&self, client: object_store::Result<impl ObjectStore>) -> Result<Client> {
-        Ok(Arc::new(client.map_err(|error| self.reject(error))?))
-    }
-
     fn reject(&self, cause: impl std::fmt::Display) -> Error {
         Error::invalid_input(format!("--store {:?}: {cause}", self.url))
     }
@@ -312,6 +298,8 @@ pub(crate) fn is_true(value: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use stagedex_core::SystemEnvironment;
+
     use super::*;
 
     /// Builds clients and sends nothing, so that a broken check cannot reach a metadata address.
@@ -324,7 +312,8 @@ mod tests {
                 .collect(),
             ..StoreOptions::default()
         };
-        Ok(options.build_endpoints()?.1)
+        let environment: SharedEnvironment = Arc::new(SystemEnvironment);
+        Ok(options.build_clients(&environment)?.1)
     }
 
     #[test]

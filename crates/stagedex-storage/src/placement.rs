@@ -40,17 +40,12 @@ mod tests {
     use stagedex_core::SystemEnvironment;
 
     use super::*;
-    use crate::store::Endpoint;
+    use crate::clients::Clients;
 
     #[test]
     fn series_fills_all_endpoints_equally() {
-        let create_endpoint = |_| Endpoint {
-            client: Arc::new(InMemory::new()),
-            listing_client: Arc::new(InMemory::new()),
-        };
-        let endpoints = (0..100).map(create_endpoint).collect();
-        let store =
-            Store::from_endpoints(None, endpoints, String::new(), Arc::new(SystemEnvironment));
+        let clients = Clients::from_clients((0..100).map(|_| Arc::new(InMemory::new()) as _));
+        let store = Store::from_clients(None, clients, String::new(), Arc::new(SystemEnvironment));
         let mut file_counts = [0; 100];
         for ordinal in 0..400 {
             let path = store.choose_path("part", ordinal, |prefix| format!("{prefix}{ordinal}"));

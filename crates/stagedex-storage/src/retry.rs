@@ -1,6 +1,7 @@
 //! Classification of failures, timeouts of attempts, and backoff.
 
 use std::fmt::Display;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use object_store::RetryError;
@@ -71,7 +72,7 @@ pub(crate) enum Failure {
     Disconnected(String),
     /// A 429, which GCS answers to more than one write a second of one object.
     Throttled(String),
-    /// The credentials have expired, or could not be refreshed.
+    /// The credentials have expired, could not be refreshed, or have lost their permissions.
     Unauthenticated(String),
     /// A 401, which GCS and Azure answer to an expired token and to a wrong one alike.
     TokenRefused(String),
@@ -94,6 +95,10 @@ impl Failure {
                 | Self::Unauthenticated(_)
                 | Self::TokenRefused(_)
         )
+    }
+
+    fn is_credential_refusal(&self) -> bool {
+        matches!(self, Self::Unauthenticated(_) | Self::TokenRefused(_))
     }
 
     pub fn into_error(self, operation: &str, path: &str) -> Error {
@@ -123,15 +128,19 @@ impl Display for Failure {
     }
 }
 
+fn find_cause<T: std::error::Error + 'static>(error: &object_store::Error) -> Option<&T> {
+    let mut causes =
+        std::iter::successors(std::error::Error::source(error), |cause| cause.source());
+    causes.find_map(|cause| cause.downcast_ref())
+}
+
 impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error as E;
         let first_cause = std::error::Error::source(&error);
-        let causes = || std::iter::successors(first_cause, |cause| cause.source());
-        let response = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
-        let http_error = causes().find_map(|cause| cause.downcast_ref::<HttpError>());
+        let response = find_cause::<RetryError>(&error);
         let is_disconnected = matches!(
-            http_error.map(HttpError::kind),
+            find_cause(&error).map(HttpError::kind),
             Some(HttpErrorKind::Request | HttpErrorKind::Interrupted)
         );
         let status = response.and_then(RetryError::status).map(|s| s.as_u16());
@@ -214,11 +223,7 @@ impl<'a> Retry<'a> {
         if !(is_retryable || is_unconfirmed) {
             return Err(failure);
         }
-        if matches!(
-            failure,
-            Failure::Unauthenticated(_) | Failure::TokenRefused(_)
-        ) && self.backoff == INITIAL_BACKOFF
-        {
+        if failure.is_credential_refusal() && self.backoff == INITIAL_BACKOFF {
             tracing::warn!(%failure, "the store refused the credentials; retrying");
         }
         tracing::debug!(%failure, "retrying a store request");
@@ -268,6 +273,21 @@ impl Store {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Failure> {
         let response = self.environment().timeout(timeout, request).await;
-        Ok(response.ok_or(Failure::Timeout)??)
+        let response = response.ok_or(Failure::Timeout)?;
+        response.map_err(|error| self.classify_error(error))
+    }
+
+    fn classify_error(&self, error: object_store::Error) -> Failure {
+        let status = find_cause(&error).and_then(RetryError::status);
+        let is_access_lost = status == Some(http::StatusCode::FORBIDDEN)
+            && self.shared.is_access_confirmed.load(Ordering::Relaxed);
+        let failure = match Failure::from(error) {
+            Failure::Permanent(message) if is_access_lost => Failure::Unauthenticated(message),
+            failure => failure,
+        };
+        if failure.is_credential_refusal() {
+            (self.shared.record_refusal)();
+        }
+        failure
     }
 }

@@ -91,10 +91,10 @@ impl SourceBuckets {
             ));
         }
         options.url.clone_from(&url.bucket);
-        let (endpoints, prefix) = options.build_endpoints()?;
-        Ok(Store::from_endpoints(
+        let (clients, prefix) = options.build_clients(&self.environment)?;
+        Ok(Store::from_clients(
             None,
-            endpoints,
+            clients,
             prefix,
             self.environment.clone(),
         ))

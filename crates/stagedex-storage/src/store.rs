@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Add;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use object_store::ObjectStore;
@@ -13,6 +14,7 @@ use stagedex_core::{Error, Result, SharedEnvironment, SystemEnvironment};
 use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
 
+use crate::clients::{Clients, Endpoint};
 use crate::counters::{AtomicCounters, StoreCounters};
 use crate::file::ReadGoal;
 use crate::options::{CloudProvider, StoreOptions};
@@ -33,16 +35,12 @@ pub(crate) const MAX_LOW_LATENCY_READS: usize = 512;
 
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub(crate) struct Endpoint {
-    /// Sends each request once, so that [`Store`] knows which attempts may have been applied.
-    pub client: Arc<dyn ObjectStore>,
-    /// Retries each page by itself, so that a throttled page does not restart a long listing.
-    pub listing_client: Arc<dyn ObjectStore>,
-}
-
 pub(crate) struct Shared {
     cloud_provider: Option<CloudProvider>,
     pub endpoints: Vec<Endpoint>,
+    pub record_refusal: Box<dyn Fn() + Send + Sync>,
+    /// See [`Store::confirm_access`].
+    pub is_access_confirmed: AtomicBool,
     /// Empty, or ends with a slash.
     pub prefix: String,
     pub environment: SharedEnvironment,
@@ -77,9 +75,8 @@ pub struct Store {
 impl Store {
     /// Connects to the store and checks `options.endpoints` against the recorded list.
     pub async fn open(options: &StoreOptions, environment: SharedEnvironment) -> Result<Self> {
-        let (endpoints, prefix) = options.build_endpoints()?;
-        let store =
-            Self::from_endpoints(options.get_cloud_provider(), endpoints, prefix, environment);
+        let (clients, prefix) = options.build_clients(&environment)?;
+        let store = Self::from_clients(options.get_cloud_provider(), clients, prefix, environment);
         store.check_token().await?;
         store.check_endpoint_list(&options.endpoints).await?;
         Ok(store)
@@ -87,11 +84,8 @@ impl Store {
 
     /// Wraps `client`, which should not retry writes by itself.
     pub fn new(client: Arc<dyn ObjectStore>, environment: SharedEnvironment) -> Self {
-        let endpoint = Endpoint {
-            listing_client: client.clone(),
-            client,
-        };
-        Self::from_endpoints(None, vec![endpoint], String::new(), environment)
+        let clients = Clients::from_clients([client]);
+        Self::from_clients(None, clients, String::new(), environment)
     }
 
     /// Returns an empty store in this process's memory, on the system's clocks.
@@ -99,16 +93,18 @@ impl Store {
         Self::new(Arc::new(InMemory::new()), Arc::new(SystemEnvironment))
     }
 
-    pub(crate) fn from_endpoints(
+    pub(crate) fn from_clients(
         cloud_provider: Option<CloudProvider>,
-        endpoints: Vec<Endpoint>,
+        clients: Clients,
         prefix: String,
         environment: SharedEnvironment,
     ) -> Self {
         let counters = Arc::<AtomicCounters>::default();
         let shared = Shared {
             cloud_provider,
-            endpoints,
+            endpoints: clients.endpoints,
+            record_refusal: clients.record_refusal,
+            is_access_confirmed: AtomicBool::new(false),
             prefix,
             environment,
             counters_by_label: Mutex::new([(String::new(), counters.clone())].into()),
@@ -123,6 +119,15 @@ impl Store {
             counters,
             read_goal: ReadGoal::Throughput,
         }
+    }
+
+    /// Records that the process has passed its start-up checks, so its credentials and permissions
+    /// were right. From now on every handle treats a 403 as an outage: it retries the request, and
+    /// then returns a retryable error. Only a denied deletion still fails at once.
+    pub fn confirm_access(&self) {
+        self.shared
+            .is_access_confirmed
+            .store(true, Ordering::Relaxed);
     }
 
     /// Returns `None` for a custom endpoint.

@@ -277,6 +277,68 @@ async fn missing_permission_is_not_retried() {
 }
 
 #[tokio::test]
+async fn denial_after_a_successful_start_is_an_outage() {
+    let endpoint = start_mock(|_| (403, "<Error><Code>AccessDenied</Code></Error>")).await;
+    let store = create_s3_store(endpoint).with_retry_timeout(Duration::ZERO);
+    store.confirm_access();
+    for error in [
+        store.get_object_info("file").await.unwrap_err(),
+        store.read_record::<u32>("record").await.unwrap_err(),
+        store.put_record("record", &1).await.unwrap_err(),
+        store.list("").await.unwrap_err(),
+    ] {
+        assert!(
+            error.message.contains("403") && error.is_retryable(),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn unexpired_token_that_the_store_denies_is_replaced() {
+    static TOKEN_COUNT: AtomicU32 = AtomicU32::new(0);
+    let authority = start_mock(|_| {
+        let index = TOKEN_COUNT.fetch_add(1, Ordering::Relaxed);
+        (
+            200,
+            format!(r#"{{"access_token": "token-{index}", "expires_in": 3600}}"#),
+        )
+    });
+    let mut record = None;
+    let endpoint = start_binary_mock(move |head, content| {
+        if head.contains("/denied ") && head.contains("Bearer token-0") {
+            return (403, "<Code>AuthorizationPermissionMismatch</Code>".into());
+        }
+        if head.starts_with("PUT") {
+            record = Some(content);
+        }
+        record.clone().map_or((404, Vec::new()), |body| (200, body))
+    });
+    let variables = [
+        ("AZURE_STORAGE_ACCOUNT_NAME", "account"),
+        ("AZURE_STORAGE_ENDPOINT", &endpoint.await),
+        ("AZURE_ALLOW_HTTP", "true"),
+        ("AZURE_CREDENTIAL_TYPE", "client_secret"),
+        ("AZURE_AUTHORITY_HOST", &authority.await),
+        ("AZURE_TENANT_ID", "tenant"),
+        ("AZURE_CLIENT_ID", "id"),
+        ("AZURE_CLIENT_SECRET", "secret"),
+    ];
+    let options = StoreOptions {
+        url: "az://container".into(),
+        variables: variables
+            .map(|(name, value)| (name.into(), value.into()))
+            .into(),
+        ..StoreOptions::default()
+    };
+    let store = Store::open(&options, Arc::new(SystemEnvironment)).await;
+    let store = store.unwrap();
+    store.confirm_access();
+    assert_eq!(store.put_record("denied", &1).await, Ok(()));
+    assert_eq!(TOKEN_COUNT.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
 async fn upload_checksums_can_be_turned_off() {
     let endpoint = start_mock(|request| match request.split_once(' ').unwrap() {
         ("PUT", rest) if rest.contains("x-amz-checksum") => (501, "has a checksum"),

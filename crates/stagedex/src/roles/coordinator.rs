@@ -48,6 +48,7 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     let open = async {
         let store = args.store.open_store().await?;
         retry_during_outage(|| store.probe_conditional_writes()).await?;
+        store.confirm_access();
         anyhow::Ok(store)
     };
     let Some(store) = shutdown.run_until_cancelled(open).await.transpose()? else {

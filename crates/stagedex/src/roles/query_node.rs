@@ -77,6 +77,8 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         };
         let engine =
             retry_during_outage(|| QueryEngine::start(store.clone(), options.clone())).await?;
+        store.confirm_access();
+        file_store.confirm_access();
         anyhow::Ok((store, file_store, client, transport, listener, engine))
     };
     let Some((store, file_store, client, transport, listener, engine)) =

@@ -53,6 +53,7 @@ pub(crate) async fn run(args: WorkerArgs) -> Result<()> {
         {
             return Err(error.into());
         }
+        store.confirm_access();
         let default_memory = || system::get_memory_bytes() / 4 * 3;
         let memory_limit_bytes = args
             .memory_limit
