@@ -54,12 +54,12 @@ pub struct QueryRequest {
     /// The number of rows to return: 10 by default, and at most 100,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
-    /// The number of rows to skip first. Its sum with `limit` is at most 1,000,000.
+    /// The number of rows to skip first. Its sum with `limit` is at most 1,000,000. Pages of one
+    /// `version` whose offsets are multiples of one `limit` never repeat a row.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub offset: Option<u32>,
-    /// The number of rows that a vector query searches for (by default `offset + limit`), or that a
-    /// hybrid query fuses of each ranking (by default at least 100). Pages that share it and
-    /// `version` neither repeat nor skip a row.
+    /// The number of rows that a vector query searches for, or that a hybrid query fuses of each
+    /// ranking. By default it grows with `offset + limit`, and is at least 100 in a hybrid query.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub candidate_count: Option<u32>,
     /// Columns to return in addition to the key.

@@ -7,7 +7,7 @@
 //! | List and load what a shard's queries need | `resource_list`, `resource` |
 //! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `cost` |
 //! | Search some shards, or read their rows | `task`, `shard` |
-//! | Merge the shards' results and encode the response | `query`, `ranking`, `output` |
+//! | Merge the shards' results and encode the response | `query`, `ranking`, `pages`, `output` |
 
 pub mod api;
 mod context;
@@ -16,6 +16,7 @@ mod describe;
 mod key_budget;
 mod local_segment;
 mod output;
+mod pages;
 mod plan;
 mod profile;
 mod query;

@@ -13,7 +13,7 @@ use crate::api::QueryRequest;
 use crate::output::ValueField;
 
 /// The default `candidate_count` of a hybrid query is at least this.
-const MIN_FUSED_ROW_COUNT: usize = 100;
+pub(crate) const MIN_FUSED_ROW_COUNT: usize = 100;
 const VECTOR_TYPE_HINT: &str = "for a column of embeddings, create the table with a schema that gives \
                                 it the type vector[DIMENSION]";
 

@@ -13,6 +13,7 @@ use crate::cost::Cost;
 use crate::output::{
     EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary, count_escape_bytes,
 };
+use crate::pages::PageWindows;
 use crate::plan::Plan;
 use crate::profile::{PlanProfile, QueryProfile, StepProfile};
 use crate::ranking::{Ranking, list_sorted_addresses};
@@ -43,7 +44,11 @@ pub struct Query {
     request: QueryRequest,
     format: OutputFormat,
     staleness: Duration,
+    /// That of the current search.
     plan: Option<Arc<Plan>>,
+    /// The columns of the response, which the plan of a window lacks.
+    columns: Vec<String>,
+    windows: Option<PageWindows>,
     ranking: Ranking,
     /// The rows of the response, once they are known.
     hits: Option<Vec<Hit>>,
@@ -69,6 +74,8 @@ impl Query {
             format,
             staleness,
             plan: None,
+            columns: Vec::new(),
+            windows: None,
             ranking: Ranking::default(),
             hits: None,
         }
@@ -116,7 +123,8 @@ impl Query {
             ShardOutput::Complete(_, parts) | ShardOutput::Columns(parts) => &parts[..],
             ShardOutput::Candidates(_) => &[],
         });
-        plan.candidate_count * results.len() <= MAX_CHEAP_HIT_COUNT
+        self.windows.is_none()
+            && plan.candidate_count * results.len() <= MAX_CHEAP_HIT_COUNT
             && parts.map(|part| part.content.len()).sum::<usize>() <= MAX_CHEAP_COLUMN_BYTES
     }
 
@@ -138,18 +146,26 @@ impl Query {
                 ShardOutput::Columns(rows) => parts.extend(rows),
             }
         }
-        if let Some(hits) = self.hits.take() {
-            return self.finish_query(&plan, &hits, &parts);
+        let mut hits = self.hits.take();
+        if hits.is_none() {
+            hits = self.ranking.merge_candidates(&plan, candidates)?;
+            self.record_step("merge", hits.as_ref().map_or(0, Vec::len));
+        } else if let (Some(hits), None) = (&hits, &self.windows) {
+            return self.finish_query(&plan, hits, &parts);
         }
-        let hits = self.ranking.merge_candidates(&plan, candidates)?;
-        self.record_step("merge", hits.as_ref().map_or(0, Vec::len));
-        match hits {
-            None => self.create_search_step(plan),
-            Some(hits) if hits.is_empty() || plan.columns.is_empty() => {
-                self.finish_query(&plan, &hits, &[])
-            }
-            Some(hits) => self.create_column_step(&plan, hits),
+        let Some(mut hits) = hits else {
+            return self.create_search_step(plan);
+        };
+        if let Some(mut windows) = self.windows.take() {
+            let Some(page) = windows.add_window(hits) else {
+                return self.start_window(windows);
+            };
+            hits = page;
         }
+        if hits.is_empty() || self.columns.is_empty() {
+            return self.finish_query(&plan, &hits, &[]);
+        }
+        self.create_column_step(hits)
     }
 
     fn plan_search(&mut self) -> Result<Step> {
@@ -158,7 +174,21 @@ impl Query {
         if self.snapshot.schema().columns.is_empty() {
             return self.encode_response(&ResponseRows::default());
         }
-        let mut plan = Plan::new(self.snapshot.manifest(), &self.request)?;
+        let plan = Plan::new(self.snapshot.manifest(), &self.request)?;
+        self.columns.clone_from(&plan.columns);
+        match PageWindows::new(&plan, &self.request) {
+            Some(windows) => self.start_window(windows),
+            None => self.start_search(plan),
+        }
+    }
+
+    fn start_window(&mut self, windows: PageWindows) -> Result<Step> {
+        let request = self.windows.insert(windows).create_request(&self.request);
+        self.start_search(Plan::new(self.snapshot.manifest(), &request)?)
+    }
+
+    fn start_search(&mut self, mut plan: Plan) -> Result<Step> {
+        self.ranking = Ranking::default();
         add_route(&mut plan, &self.snapshot, &self.cache);
         let plan = Arc::new(plan);
         self.plan = Some(plan.clone());
@@ -175,10 +205,10 @@ impl Query {
         Ok(self.create_step(operation, (0..self.snapshot.shard_count()).collect(), cost))
     }
 
-    fn create_column_step(&mut self, plan: &Plan, hits: Vec<Hit>) -> Result<Step> {
+    fn create_column_step(&mut self, hits: Vec<Hit>) -> Result<Step> {
         let key_bytes = count_key_bytes(&hits);
         let addresses = list_sorted_addresses(self.hits.insert(hits));
-        let cost = Cost::for_columns(&self.snapshot, &plan.columns, &addresses)?;
+        let cost = Cost::for_columns(&self.snapshot, &self.columns, &addresses)?;
         self.reservation
             .reserve_copies(self.format, cost.result_bytes, key_bytes)?;
         let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
@@ -186,7 +216,7 @@ impl Query {
             .filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()))
             .collect();
         let operation = Operation::ReadColumns {
-            columns: plan.columns[..].into(),
+            columns: self.columns[..].into(),
             addresses: addresses.into(),
         };
         Ok(self.create_step(operation, shard_indexes.into_iter().collect(), cost))
@@ -215,10 +245,11 @@ impl Query {
         }
         self.reservation
             .reserve_copies(self.format, encoded_bytes, key_bytes)?;
+        let columns = std::mem::take(&mut self.columns);
         self.encode_response(&ResponseRows {
             hits,
             value_field: plan.get_value_field(),
-            columns: &plan.columns,
+            columns: &columns,
             parts,
         })
     }

@@ -4,6 +4,7 @@ mod common;
 mod brute_force;
 mod fixture;
 mod ordering;
+mod pages;
 mod requests;
 mod resources;
 mod results;
