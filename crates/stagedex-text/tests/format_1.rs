@@ -2,7 +2,9 @@
 
 mod common;
 
+use std::collections::HashMap;
 use std::fs;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -70,10 +72,11 @@ fn converted_parts_give_the_results_of_a_new_build() {
     }
 }
 
-/// Caches nothing, and counts the bytes that it reads.
+/// Caches only objects, and counts the bytes that it reads.
 struct CountingContext<'a> {
     segments: &'a Segments,
     read_bytes: AtomicU64,
+    objects: Mutex<HashMap<u128, SharedObject>>,
 }
 
 impl FileSource for CountingContext<'_> {
@@ -93,8 +96,14 @@ impl SearchContext for CountingContext<'_> {
         None
     }
 
-    fn get_object(&self, _: u128, create: &mut CreateObject<'_>) -> Result<SharedObject> {
-        Ok(create(self)?.0)
+    fn get_object(&self, key: u128, create: &mut CreateObject<'_>) -> Result<SharedObject> {
+        let mut objects = self.objects.lock().unwrap();
+        let object = objects.entry(key).or_insert_with(|| {
+            let (object, size_bytes) = create(self).unwrap();
+            assert!(size_bytes < 100, "the search cached {size_bytes} bytes");
+            object
+        });
+        Ok(object.clone())
     }
 
     fn check_cancellation(&self) -> Result<()> {
@@ -116,6 +125,7 @@ fn search_of_an_unloaded_part_reads_only_its_ranges() {
     let context = &CountingContext {
         segments,
         read_bytes: AtomicU64::new(0),
+        objects: Mutex::default(),
     };
     let kind = IndexKind::Text {
         columns: COLUMNS.map(String::from).into(),
@@ -138,4 +148,7 @@ fn search_of_an_unloaded_part_reads_only_its_ranges() {
     assert!(result.iterate_hits_mut().count() > 0);
     let read_bytes = context.read_bytes.load(Ordering::Relaxed);
     assert!(read_bytes < 200_000, "the search read {read_bytes} bytes");
+    // Only the first search counts the rows with tokens.
+    search_text(&request, &[segment], TextScope::WholeVersion, context).unwrap();
+    assert!(context.read_bytes.load(Ordering::Relaxed) < 2 * read_bytes);
 }

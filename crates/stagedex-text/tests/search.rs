@@ -176,6 +176,20 @@ fn frequency_tables_make_a_second_round_rare() {
 }
 
 #[test]
+fn match_in_a_mostly_empty_column_outranks_a_common_word() {
+    let generate_row = |index: usize| {
+        let part_number = index.is_multiple_of(100).then(|| format!("px{index}"));
+        [
+            part_number,
+            Some(["bolt", "nut", "washer"][index % 3].into()),
+        ]
+    };
+    let rows: Vec<Row> = (0..1000).map(generate_row).collect();
+    let parts = Build::new(&create_table(&rows, 300)).build_parts();
+    assert_eq!(find_keys(&parts, MatchMode::Words, "px500 bolt")[0], 500);
+}
+
+#[test]
 fn phrase_never_spans_two_elements_of_a_list() {
     let mut lists = ListBuilder::new(StringViewBuilder::new());
     lists.append_value([Some("dark red"), None, Some("shoes")]);

@@ -166,7 +166,7 @@ class TokenizedColumn:
         return np.bincount(self.rows[starts], minlength=len(self.lengths))
 
     def compute_scores(self, phrase: list[str | None], is_live: np.ndarray) -> np.ndarray:
-        """Return each row's score for `phrase`, with the statistics of the live rows."""
+        """Return each row's score for `phrase`, by the statistics of the live rows with tokens."""
         if not any(phrase) or not self.lengths[is_live].any():
             return np.zeros(len(is_live))
         row_counts = {
@@ -174,8 +174,9 @@ class TokenizedColumn:
             for token in set(phrase) - {None}
         }
         counts = np.array([row_counts[token] for token in phrase if token])
-        weight = np.log1p((is_live.sum() - counts + 0.5) / (counts + 0.5)).sum()
+        is_counted = is_live & (self.lengths > 0)
+        weight = np.log1p((is_counted.sum() - counts + 0.5) / (counts + 0.5)).sum()
         lengths = ENCODED_LENGTHS[np.searchsorted(ENCODED_LENGTHS, self.lengths, "right") - 1]
-        norms = K1 * (1 - B + B * lengths / self.lengths[is_live].mean())
+        norms = K1 * (1 - B + B * lengths / self.lengths[is_counted].mean())
         frequencies = self.count_occurrences(phrase)
         return weight * (K1 + 1) * frequencies / (frequencies + norms)

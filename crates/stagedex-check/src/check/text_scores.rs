@@ -1,6 +1,6 @@
 //! BM25 with the statistics of a whole version.
 //!
-//! Exactly the live rows count, so the interval of a score only allows for rounding.
+//! Exactly the live rows with a word in a column count, so the interval of a score only allows for rounding.
 
 use std::collections::BTreeMap;
 
@@ -38,7 +38,7 @@ impl Statistics {
         };
         for row in rows {
             let text = contents.get_content(row).get_words(column);
-            statistics.row_count += 1;
+            statistics.row_count += usize::from(!text.is_empty());
             statistics.token_count += text.len();
             for (frequency, word) in statistics.document_frequencies.iter_mut().zip(words) {
                 *frequency += usize::from(text.contains(word));

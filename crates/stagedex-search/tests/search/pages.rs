@@ -28,16 +28,25 @@ fn pages_list_each_match_once_on_any_node() {
     }
     fixture.append_rows(&rows[..12_000], 2000);
     fixture.table.task_row_count = None;
-    fixture.table.build_indexes(&create_all_specs(Metric::L2), 3);
+    fixture
+        .table
+        .build_indexes(&create_all_specs(Metric::L2), 3);
     fixture.append_rows(&rows[12_000..], 200);
     fixture.delete_rows(|row| row.id % 9 == 0);
-    let mut nodes = [TestNode::create_warm(&fixture.table), TestNode::create_cold(&fixture.table, 1 << 30)];
+    let mut nodes = [
+        TestNode::create_warm(&fixture.table),
+        TestNode::create_cold(&fixture.table, 1 << 30),
+    ];
     (nodes[0].group_length, nodes[0].may_read_store) = (1, true);
-    for (limit, page_count, category_count) in [(1, 20, 100), (7, 20, 30), (24, 18, 3), (150, 6, 100)] {
+    for (limit, page_count, category_count) in
+        [(1, 20, 100), (7, 20, 30), (24, 18, 3), (150, 6, 100)]
+    {
         for (text, field, sign) in [(None, "_distance", 1.0), (Some("w5 w9"), "_score", -1.0)] {
             let filter = format!("category < {category_count}");
             let request = json!({"vector": draw_vector(), "text": text, "filter": filter});
-            let matches = fixture.iterate_live_rows().filter(|row| row.category < category_count);
+            let matches = fixture
+                .iterate_live_rows()
+                .filter(|row| row.category < category_count);
             let mut remaining: BTreeSet<_> = matches.map(|row| [row.id, row.category]).collect();
             for index in 0..page_count {
                 let page = fetch_page(&nodes[index % 2], &request, index * limit, limit);
@@ -45,7 +54,10 @@ fn pages_list_each_match_once_on_any_node() {
                 assert!(page.is_sorted_by_key(|row| sign * row[field].as_f64().unwrap()));
                 for row in page {
                     let values = ["id", "category"].map(|name| row[name].as_i64().unwrap());
-                    assert!(remaining.remove(&values), "page {index} of {limit} rows repeats {row}");
+                    assert!(
+                        remaining.remove(&values),
+                        "page {index} of {limit} rows repeats {row}"
+                    );
                 }
             }
             assert_eq!(remaining.is_empty(), category_count == 3);

@@ -139,7 +139,7 @@ fn assert_same_index(buffer: DocumentBuffer, (reader, field): &(SegmentReader, F
 
     // With equal totals, the part has no posting that tantivy lacks.
     let index = reader.inverted_index(*field).unwrap();
-    assert_eq!(part.header.token_counts, [index.total_num_tokens()]);
+    assert_eq!(part.header.columns[0].token_count, index.total_num_tokens());
     verify_part(&part, Some(&positions)).unwrap();
 
     let (mut actual, mut expected) = (Vec::new(), Vec::new());

@@ -46,6 +46,17 @@ pub(super) struct ColumnFooter {
     pub lists: Section,
 }
 
+impl ColumnFooter {
+    /// Returns the offset in `lists` of each list of `dictionary`. An invalid one is out of range.
+    pub fn iterate_list_offsets(&self, dictionary: &[u8]) -> impl Iterator<Item = u32> {
+        let offset_mask = compute_offset_mask(&self.lists);
+        let slots = dictionary.as_chunks().0.iter();
+        slots
+            .filter(|&&slot| slot != [0; 4])
+            .map(move |&slot| (u32::from_le_bytes(slot) & offset_mask).wrapping_sub(1))
+    }
+}
+
 pub(super) struct StoredList<'a> {
     pub term: &'a [u8],
     pub column_index: usize,
@@ -122,14 +133,7 @@ fn sort_lists<'a>(footer: &Footer, content: &'a [u8]) -> Option<Vec<StoredList<'
     let mut lists = Vec::new();
     for (column_index, column) in footer.columns.iter().enumerate() {
         let section = get_section(&column.lists)?;
-        let offset_mask = compute_offset_mask(&column.lists);
-        for &slot in get_section(&column.dictionary)?
-            .as_chunks()
-            .0
-            .iter()
-            .filter(|&&slot| slot != [0; 4])
-        {
-            let offset = (u32::from_le_bytes(slot) & offset_mask).checked_sub(1)?;
+        for offset in column.iterate_list_offsets(get_section(&column.dictionary)?) {
             let mut content = section.get(offset as usize..)?;
             let term = read_term(&mut content)?;
             lists.push(StoredList {

@@ -3,13 +3,17 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use stagedex_core::{FileRef, FileSource, Result, copy_aligned};
-use stagedex_index::{KeyColumn, KeyColumnBuilder, read_until_complete};
+use stagedex_core::{FileRef, FileSource, Result, copy_aligned, split_by_bytes};
+use stagedex_index::{
+    KeyColumn, KeyColumnBuilder, SearchContext, compute_object_key, get_file_key,
+    read_until_complete,
+};
 use twox_hash::XxHash3_64;
 
 use super::addresses::AddressMap;
 use super::bit_packing::PADDING_BYTES;
 use super::byte_coding::read_term;
+use super::column_totals::ColumnTotals;
 use super::container::{FORMAT_1_MAGIC, Section, read_footers};
 use super::format_1::{Footer, StoredList, compute_offset_mask, encode_part, visit_postings};
 use super::loading::open_content;
@@ -21,6 +25,8 @@ const SLOT_WINDOW_BYTES: u64 = 128 * SLOT_BYTES as u64;
 /// No length of a list is stored, so its read grows until it is complete.
 const FIRST_LIST_BYTES: u64 = 16 << 10;
 const LIST_GROWTH: u64 = 4;
+/// The most bytes that a pass over all lists of a column holds, beyond one list.
+const MAX_PASS_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Lookup {
@@ -138,7 +144,10 @@ impl<'a> Excerpt<'a> {
             let lookup = candidates[index].0;
             has_term(lookup, content).then_some(())?;
             // A packed value is read correctly only if padding follows it.
-            let remaining_bytes = visit_postings(&self.parse_list(lookup, content)?, |_| Some(()));
+            let remaining_bytes = visit_postings(
+                &self.parse_list(lookup.column_index, content)?,
+                |_| Some(()),
+            );
             let is_complete = remaining_bytes.is_some_and(|bytes| bytes >= PADDING_BYTES);
             (!is_complete)
                 .then(|| get_range(&candidates[index], LIST_GROWTH * content.len() as u64))
@@ -149,28 +158,86 @@ impl<'a> Excerpt<'a> {
             .collect())
     }
 
-    fn parse_list<'b>(&self, lookup: Lookup, mut content: &'b [u8]) -> Option<StoredList<'b>> {
+    fn parse_list<'b>(&self, column_index: usize, mut content: &'b [u8]) -> Option<StoredList<'b>> {
         Some(StoredList {
             term: read_term(&mut content)?,
-            column_index: lookup.column_index,
+            column_index,
             has_positions: self.footer.has_positions,
             content,
         })
     }
 
-    /// Returns the number of rows of the whole part, and its tokens in each column.
-    pub fn get_totals(&self) -> (u32, Vec<u64>) {
-        (
-            self.footer.addresses.row_count(),
-            self.footer.list_token_counts(),
-        )
+    /// Returns the number of rows of the whole part.
+    pub fn get_row_count(&self) -> u32 {
+        self.footer.addresses.row_count()
+    }
+
+    /// Returns the totals of each column of the whole part. Only those of `column_indexes` have a
+    /// `row_count`, which the format does not store. It is counted once, and kept in `cache`.
+    pub fn load_totals(
+        &self,
+        column_indexes: &[usize],
+        cache: &dyn SearchContext,
+    ) -> Result<Vec<ColumnTotals>> {
+        let mut row_counts = vec![0; self.footer.columns.len()];
+        for &index in column_indexes {
+            let key = compute_object_key(("rows with tokens", get_file_key(self.file), index));
+            row_counts[index] = *cache.get_typed_object(key, |files| {
+                let row_count = self.count_rows_with_tokens(index, files, cache)?;
+                Ok((row_count, size_of_val(&row_count) as u64))
+            })?;
+        }
+        let token_counts = self.footer.list_token_counts();
+        Ok(ColumnTotals::from_counts(&row_counts, &token_counts))
+    }
+
+    /// Reads the lists of a column until every row has occurred, or all of them.
+    fn count_rows_with_tokens(
+        &self,
+        column_index: usize,
+        files: &dyn FileSource,
+        context: &dyn SearchContext,
+    ) -> Result<u64> {
+        let column = &self.footer.columns[column_index];
+        let read_range = |range| {
+            files
+                .read_ranges(&[(self.file, range)])
+                .map(|mut it| it.remove(0))
+        };
+        let (dictionary, section) = (read_range(column.dictionary.clone())?, &column.lists);
+        let offsets = column.iterate_list_offsets(&dictionary);
+        let offsets = offsets.map(|offset| section.end.min(section.start + u64::from(offset)));
+        let mut offsets: Vec<_> = offsets.chain([section.end]).collect();
+        offsets.sort_unstable();
+        let ranges = Vec::from_iter(offsets.array_windows().map(|&[start, end]| start..end));
+        let (mut has_tokens, mut row_count) = (vec![false; self.get_row_count() as usize], 0);
+        for ranges in split_by_bytes(&ranges, MAX_PASS_BYTES, |range| range.end - range.start) {
+            context.check_cancellation()?;
+            let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
+            let content = read_range(start..section.end.min(end + PADDING_BYTES as u64))?;
+            let result = ranges.iter().try_for_each(|range| {
+                let content = &content[(range.start - start) as usize..];
+                let list = self.parse_list(column_index, content)?;
+                let result = visit_postings(&list, |posting| {
+                    let has_token = has_tokens.get_mut(posting.row as usize)?;
+                    row_count += u64::from(!std::mem::replace(has_token, true));
+                    Some(())
+                });
+                result.map(drop)
+            });
+            result.ok_or_else(|| create_postings_error(self.file))?;
+            if row_count == has_tokens.len() as u64 {
+                break;
+            }
+        }
+        Ok(row_count)
     }
 
     /// Returns the number of rows of each list, or `None` if one is invalid.
     pub fn list_document_frequencies(&self) -> Option<Vec<(Lookup, u64)>> {
         let count_rows = |&(lookup, ref content): &(Lookup, Bytes)| {
             let mut row_count = 0;
-            visit_postings(&self.parse_list(lookup, content)?, |_| {
+            visit_postings(&self.parse_list(lookup.column_index, content)?, |_| {
                 row_count += 1;
                 Some(())
             })?;
@@ -188,7 +255,7 @@ impl<'a> Excerpt<'a> {
         let lists = self
             .lists
             .iter()
-            .map(|(lookup, content)| self.parse_list(*lookup, content));
+            .map(|(lookup, content)| self.parse_list(lookup.column_index, content));
         let lists: Vec<_> = lists.collect::<Option<_>>().ok_or_else(create_error)?;
         let (rows, row_norms) = self.collect_rows(&lists).ok_or_else(create_error)?;
         self.file.check_range(&self.footer.keys)?;

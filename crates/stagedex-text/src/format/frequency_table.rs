@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, FileSource, Result};
 
 use super::byte_coding::{ByteWriter, read_varint};
+use super::column_totals::ColumnTotals;
 use super::container::{Container, ContainerWriter, Magic, Section, read_footers};
 use super::dictionary::{Dictionary, encode_group_index};
-use super::part::{PART_MAGIC, PartFooter};
+use super::part::{PART_MAGIC, PartFooter, PartHeader};
 use super::record::iterate_records;
 use super::term_group::GroupWriter;
 
@@ -54,11 +55,28 @@ impl TermCount {
 #[derive(Default, Serialize, Deserialize)]
 pub struct TableFooter {
     pub row_count: u64,
-    pub token_counts: Vec<u64>,
+    token_counts: Vec<u64>,
+    /// For each column, the number of rows with a token. Format 2 has none.
+    #[serde(default)]
+    column_row_counts: Vec<u64>,
     /// The sum of [`compute_min_listed_frequency`] over the parts.
     pub min_listed_frequency: u64,
     records: Section,
     group_index: Section,
+}
+
+impl TableFooter {
+    /// Returns the totals of a column. Where they are not stored, `default_density` is the fraction of
+    /// the rows that have a token.
+    pub fn estimate_totals(&self, column_index: usize, default_density: f64) -> ColumnTotals {
+        let token_count = self.token_counts.get(column_index).copied().unwrap_or(0);
+        let estimate = || token_count.min((self.row_count as f64 * default_density) as u64);
+        let row_count = self.column_row_counts.get(column_index).copied();
+        ColumnTotals {
+            row_count: row_count.unwrap_or_else(estimate),
+            token_count,
+        }
+    }
 }
 
 pub struct FrequencyTable {
@@ -97,11 +115,15 @@ impl FrequencyTableBuilder {
             .iter()
             .map(|footer| footer.sections.frequent_terms.clone());
         let requests: Vec<_> = parts.iter().copied().zip(sections).collect();
-        for (footer, records) in footers.iter().zip(files.read_ranges(&requests)?) {
-            let row_count = footer.addresses.row_count();
+        let contents = files.read_ranges(&requests)?;
+        for ((footer, file), records) in footers.into_iter().zip(parts).zip(contents) {
+            add_counts(&mut self.footer.token_counts, &footer.token_counts);
+            let header = PartHeader::open(footer, file)?;
+            let row_counts = Vec::from_iter(header.columns.iter().map(|it| it.row_count));
+            add_counts(&mut self.footer.column_row_counts, &row_counts);
+            let row_count = header.document_count;
             self.footer.row_count += u64::from(row_count);
             self.footer.min_listed_frequency += u64::from(compute_min_listed_frequency(row_count));
-            add_counts(&mut self.footer.token_counts, &footer.token_counts);
             for (_, record) in iterate_records(&records) {
                 let counts = TermCount::decode_all(record.payload, record.payload_length);
                 if let Some(sums) = self.terms.get_mut(record.term) {

@@ -4,6 +4,7 @@ pub mod addresses;
 pub mod bit_packing;
 pub mod bit_scan;
 pub mod byte_coding;
+pub mod column_totals;
 pub mod container;
 pub mod dictionary;
 pub mod document_list;

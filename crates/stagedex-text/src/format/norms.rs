@@ -109,8 +109,12 @@ pub struct PartNorms {
 }
 
 impl PartNorms {
-    /// Returns `None` if `runs` is invalid.
-    pub fn open(runs: NormRuns, document_count: u32, column_count: usize) -> Option<Self> {
+    /// Also returns the number of documents with a token in each column, or `None` if `runs` is invalid.
+    pub fn open(
+        runs: NormRuns,
+        document_count: u32,
+        column_count: usize,
+    ) -> Option<(Self, Vec<u64>)> {
         let granule_shift = compute_width(document_count.checked_sub(1)? / GRANULE_COUNT as u32);
         let run_count = u32::try_from(runs.norms.len().checked_div(column_count)?).ok()?;
         let list =
@@ -121,17 +125,20 @@ impl PartNorms {
             .len();
         let granule_count = ((document_count - 1) >> granule_shift) as usize + 1;
         let (mut min_lengths, mut first) = (vec![u16::MAX; granule_count * column_count], 0);
+        let mut row_counts = vec![0; column_count];
         for (&last, norms) in last_documents[..decoded_count]
             .iter()
             .zip(runs.norms.chunks(column_count))
         {
             (first..document_count).contains(&last).then_some(())?;
             let granules = (first >> granule_shift) as usize..=(last >> granule_shift) as usize;
-            for (column, &norm) in min_lengths
+            for ((column, row_count), &norm) in min_lengths
                 .chunks_mut(granule_count)
+                .zip(&mut row_counts)
                 .zip(norms)
                 .filter(|(_, norm)| **norm > 0)
             {
+                *row_count += u64::from(last - first + 1);
                 let length =
                     u16::try_from(FieldNormReader::id_to_fieldnorm(norm)).unwrap_or(u16::MAX);
                 column[granules.clone()]
@@ -149,7 +156,7 @@ impl PartNorms {
             lengths
         });
         let suffix_lengths = suffix_lengths.collect();
-        (first == document_count).then_some(Self {
+        let norms = Self {
             runs,
             run_count,
             document_count,
@@ -157,7 +164,8 @@ impl PartNorms {
             column_count,
             min_lengths,
             suffix_lengths,
-        })
+        };
+        (first == document_count).then_some((norms, row_counts))
     }
 
     pub fn size_bytes(&self) -> u64 {

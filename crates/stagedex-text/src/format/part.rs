@@ -9,6 +9,7 @@ use stagedex_index::KeyColumn;
 
 use super::addresses::AddressMap;
 use super::bit_packing::{PADDING_BYTES, compute_width, create_mask, read_bits, unpack_value};
+use super::column_totals::ColumnTotals;
 use super::container::{Container, Magic, Section};
 use super::dictionary::Dictionary;
 use super::lengths::LengthRemainders;
@@ -98,7 +99,8 @@ pub struct PartHeader {
     /// From the lowest to the highest fragment ordinal of `addresses`.
     pub fragment_ordinals: RangeInclusive<u32>,
     pub document_count: u32,
-    pub token_counts: Vec<u64>,
+    /// For each column of the index.
+    pub columns: Vec<ColumnTotals>,
     pub addresses: AddressMap,
     pub norms: PartNorms,
     pub sections: PartSections,
@@ -117,7 +119,7 @@ impl PartHeader {
         let norms = addresses
             .is_valid()
             .then(|| PartNorms::open(norms, document_count, token_counts.len()));
-        let norms = norms.flatten().ok_or_else(|| {
+        let (norms, row_counts) = norms.flatten().ok_or_else(|| {
             Error::damaged_file(&file.path, "its row addresses or norms are invalid")
         })?;
         for section in [
@@ -133,7 +135,7 @@ impl PartHeader {
         Ok(Self {
             fragment_ordinals: addresses.compute_ordinal_range(),
             document_count,
-            token_counts,
+            columns: ColumnTotals::from_counts(&row_counts, &token_counts),
             addresses,
             norms,
             sections,

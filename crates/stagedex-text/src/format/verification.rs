@@ -17,7 +17,7 @@ pub fn verify_part(part: &TextPart, positions: Option<&PositionBytes>) -> Option
             part.header.addresses.compute_key(first_keys, row)?;
         }
     }
-    let mut token_counts = vec![0; part.header.token_counts.len()];
+    let mut token_counts = vec![0; part.header.columns.len()];
     let (mut reader, mut columns, mut buffers) =
         (PayloadReader::default(), Vec::new(), Default::default());
     part.dictionary.visit_terms(|term, payload| {
@@ -38,7 +38,8 @@ pub fn verify_part(part: &TextPart, positions: Option<&PositionBytes>) -> Option
         }
         Some(())
     })?;
-    (token_counts == part.header.token_counts && !has_document.contains(&false)).then_some(())
+    let expected_counts = part.header.columns.iter().map(|totals| totals.token_count);
+    (expected_counts.eq(token_counts) && !has_document.contains(&false)).then_some(())
 }
 
 fn verify_postings(

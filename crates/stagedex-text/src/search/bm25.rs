@@ -3,6 +3,8 @@
 //! The scores of a row's clauses are summed as `f64`, in which their sum is exact for all practical
 //! magnitudes.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stagedex_core::{Error, Result};
@@ -10,6 +12,7 @@ use tantivy::fieldnorm::FieldNormReader;
 
 use super::query::{PhraseToken, TextQuery};
 use super::statistics::TextStatistics;
+use crate::format::column_totals::ColumnTotals;
 
 pub const K1: f32 = 1.2;
 pub const B: f32 = 0.75;
@@ -36,24 +39,23 @@ pub struct ClauseWeight {
 pub struct Weights {
     /// For each column of the query.
     pub average_lengths: Vec<f32>,
+    /// The two columns with the most tokens, which mostly decide the order of a part's documents.
+    pub largest_columns: [usize; 2],
     pub clauses: Vec<ClauseWeight>,
 }
 
 impl Weights {
     pub fn new(query: &TextQuery, statistics: &TextStatistics) -> Result<Self> {
         let TextStatistics {
-            document_count,
-            token_counts,
+            columns,
             document_frequencies,
+            ..
         } = statistics;
-        if token_counts.len() != query.columns.len()
+        if columns.len() != query.columns.len()
             || document_frequencies.len() != query.count_lookups()
         {
             return Err(Error::internal("the statistics belong to another query"));
         }
-        // A column without counted tokens may have postings of deleted rows, whose scores divide by this.
-        let compute_average =
-            |&token_count: &u64| token_count.max(1) as f32 / *document_count as f32;
         let mut clauses = Vec::with_capacity(document_frequencies.len());
         for (column, frequencies) in document_frequencies
             .chunks(query.terms.len().max(1))
@@ -61,7 +63,7 @@ impl Weights {
         {
             let compute_inverse_frequency = |term_index: usize| {
                 let frequency = frequencies[term_index];
-                let other_count = document_count.saturating_sub(frequency);
+                let other_count = columns[column].row_count.saturating_sub(frequency);
                 (1.0 + (other_count as f32 + 0.5) / (frequency as f32 + 0.5)).ln()
             };
             let sum_tokens = |tokens: &Vec<PhraseToken>| {
@@ -81,8 +83,14 @@ impl Weights {
                 }
             }));
         }
+        let mut by_size: SmallVec<[usize; 4]> = (0..columns.len()).collect();
+        by_size.sort_by_key(|&column| Reverse(columns[column].token_count));
         Ok(Self {
-            average_lengths: token_counts.iter().map(compute_average).collect(),
+            largest_columns: [by_size[0], by_size[1 % by_size.len()]],
+            average_lengths: columns
+                .iter()
+                .map(ColumnTotals::compute_average_length)
+                .collect(),
             clauses,
         })
     }

@@ -11,6 +11,7 @@ use super::open_part::{OpenPart, PartLocation};
 use super::query::TextQuery;
 use super::statistics::TextStatistics;
 use crate::format::bit_packing::unpack_value;
+use crate::format::column_totals::ColumnTotals;
 use crate::format::document_list::DocumentList;
 use crate::format::part::{PartHeader, TextPart};
 use crate::format::postings::PayloadReader;
@@ -43,7 +44,7 @@ pub(super) type PartSource<'a> = (PartLocation<'a>, &'a PartHeader, Option<&'a T
 pub(super) struct DeletedDocuments {
     documents: RoaringBitmap,
     /// For each column of the index.
-    token_counts: Vec<u64>,
+    columns: Vec<ColumnTotals>,
 }
 
 /// Returns a bit for each row of the part, or `None` if `deleted_rows` has none of them.
@@ -107,7 +108,7 @@ impl DeletedDocuments {
             }
             // A container's capacity is up to twice its length.
             let size_bytes =
-                2 * result.documents.serialized_size() + size_of_val(&result.token_counts[..]);
+                2 * result.documents.serialized_size() + size_of_val(&result.columns[..]);
             let result = results[index].insert(Arc::new(result));
             cache.insert_object(key, result.clone(), size_bytes as u64);
         }
@@ -124,7 +125,7 @@ impl DeletedDocuments {
         row_bits: &[u64],
         [packed_rows, packed_remainders]: [&[u8]; 2],
     ) -> Result<Self> {
-        let mut token_counts = vec![0; header.token_counts.len()];
+        let mut columns = vec![ColumnTotals::default(); header.columns.len()];
         let (mut documents, mut window) = (RoaringBitmap::new(), Vec::new());
         let (width, document_count) = (header.get_row_width(), header.document_count);
         let remainders = &header.sections.length_remainders;
@@ -139,16 +140,14 @@ impl DeletedDocuments {
                 let norms = header.norms.find_norms(document);
                 let norms = norms.ok_or_else(|| location.create_error())?;
                 let lengths = remainders.decode_lengths(packed_remainders, row, norms);
-                for (sum, length) in token_counts.iter_mut().zip(lengths) {
-                    *sum += u64::from(length);
+                for (totals, length) in columns.iter_mut().zip(lengths) {
+                    totals.row_count += u64::from(length > 0);
+                    totals.token_count += u64::from(length);
                 }
             }
             documents.extend(window.drain(..));
         }
-        Ok(Self {
-            documents,
-            token_counts,
-        })
+        Ok(Self { documents, columns })
     }
 
     pub fn add_statistics(
@@ -159,7 +158,7 @@ impl DeletedDocuments {
     ) -> Result<()> {
         let create_error = || part.location.create_error();
         statistics
-            .add_rows(query, self.documents.len(), &self.token_counts)
+            .add_rows(query, self.documents.len(), &self.columns)
             .ok_or_else(create_error)?;
         let (document_count, payloads) = (part.header.document_count, part.payloads);
         let (mut reader, mut buffers) = (PayloadReader::default(), Default::default());

@@ -17,7 +17,7 @@ struct ColumnFactors {
 
 #[derive(Default)]
 pub struct PartFactors {
-    /// The two longest of the query's columns. The bounds of unread lists depend on their factors.
+    /// The two largest of the query's columns. The bounds of unread lists depend on their factors.
     pub tracked_columns: [usize; 2],
     columns: Vec<ColumnFactors>,
     pub granule_shift: u8,
@@ -35,11 +35,9 @@ fn convert_lengths(lengths: &[u16], average_length: f32, factors: &mut [u16]) {
 
 impl PartFactors {
     pub fn start_search(&mut self, weights: &Weights) {
-        let mut columns: Vec<_> = (0..weights.average_lengths.len()).collect();
-        let get_length = |&column: &usize| weights.average_lengths[column];
-        columns.sort_by(|left, right| get_length(right).total_cmp(&get_length(left)));
-        self.tracked_columns = [columns[0], columns[1 % columns.len()]];
-        self.columns.resize_with(columns.len(), || ColumnFactors {
+        self.tracked_columns = weights.largest_columns;
+        let column_count = weights.average_lengths.len();
+        self.columns.resize_with(column_count, || ColumnFactors {
             values: [0; _],
             suffix_values: [0; _],
         });

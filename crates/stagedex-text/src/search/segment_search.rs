@@ -184,7 +184,7 @@ impl<'a> PartSet<'a> {
         let mut add_part =
             |location: PartLocation<'_>, header: &PartHeader, payloads: &[Option<Payload<'_>>]| {
                 let sum = &mut sums[usize::from(!location.segment.is_counted)];
-                sum.add_rows(query, header.document_count.into(), &header.token_counts)
+                sum.add_rows(query, header.document_count.into(), &header.columns)
                     .and_then(|()| sum.add_terms(query, payloads, &mut reader))
                     .ok_or_else(|| location.create_error())
             };
@@ -200,7 +200,9 @@ impl<'a> PartSet<'a> {
         }
         for &location in &self.unconverted {
             let sum = &mut sums[usize::from(!location.segment.is_counted)];
-            sum.add_excerpt(query, &self.read_excerpt(location)?)
+            let excerpt = self.read_excerpt(location)?;
+            let columns = excerpt.load_totals(&query.columns, location.segment.context)?;
+            sum.add_excerpt(query, &excerpt, &columns)
                 .ok_or_else(|| location.create_error())?;
         }
         Ok(sums)

@@ -5,6 +5,7 @@ use std::ops::{AddAssign, SubAssign};
 use serde::{Deserialize, Serialize};
 
 use super::query::{PhraseToken, TextQuery};
+use crate::format::column_totals::ColumnTotals;
 use crate::format::dictionary::find_payloads;
 use crate::format::format_1_excerpt::Excerpt;
 use crate::format::frequency_table::{FrequencyTable, TermCount, add_counts};
@@ -14,9 +15,10 @@ use crate::format::term_group::Payload;
 /// Statistics of some parts for one query. `+=` combines those of disjoint parts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextStatistics {
+    /// Includes rows without tokens. Only estimates use it.
     pub document_count: u64,
     /// For each column of the query.
-    pub token_counts: Vec<u64>,
+    pub columns: Vec<ColumnTotals>,
     /// For each column of the query, for each of its terms.
     pub document_frequencies: Vec<u64>,
 }
@@ -26,22 +28,22 @@ impl TextStatistics {
     pub fn new(query: &TextQuery) -> Self {
         Self {
             document_count: 0,
-            token_counts: vec![0; query.columns.len()],
+            columns: vec![ColumnTotals::default(); query.columns.len()],
             document_frequencies: vec![0; query.count_lookups()],
         }
     }
 
-    /// Returns `None` unless `token_counts` has a value for each column of the index.
+    /// Returns `None` unless `columns` has a value for each column of the index.
     pub fn add_rows(
         &mut self,
         query: &TextQuery,
         row_count: u64,
-        token_counts: &[u64],
+        columns: &[ColumnTotals],
     ) -> Option<()> {
-        (token_counts.len() == query.indexed_column_count).then_some(())?;
+        (columns.len() == query.indexed_column_count).then_some(())?;
         self.document_count = self.document_count.saturating_add(row_count);
-        for (sum, &column) in self.token_counts.iter_mut().zip(&query.columns) {
-            *sum = sum.saturating_add(token_counts[column]);
+        for (sum, &column) in self.columns.iter_mut().zip(&query.columns) {
+            *sum += columns[column];
         }
         Some(())
     }
@@ -66,10 +68,14 @@ impl TextStatistics {
         Some(())
     }
 
-    /// Adds the whole part of `excerpt`. Returns `None` if it is invalid.
-    pub fn add_excerpt(&mut self, query: &TextQuery, excerpt: &Excerpt<'_>) -> Option<()> {
-        let (row_count, token_counts) = excerpt.get_totals();
-        self.add_rows(query, row_count.into(), &token_counts)?;
+    /// Adds the whole part of `excerpt`, which has `columns`. Returns `None` if it is invalid.
+    pub fn add_excerpt(
+        &mut self,
+        query: &TextQuery,
+        excerpt: &Excerpt<'_>,
+        columns: &[ColumnTotals],
+    ) -> Option<()> {
+        self.add_rows(query, excerpt.get_row_count().into(), columns)?;
         for (lookup, frequency) in excerpt.list_document_frequencies()? {
             let column = query.find_column(lookup.column_index as u32)?;
             self.document_frequencies[column * query.terms.len() + lookup.term_index] += frequency;
@@ -99,13 +105,13 @@ impl TextStatistics {
         let (mut total, mut min_listed_frequency) = (self.clone(), 0.0);
         let mut dictionaries = Vec::new();
         for FrequencyTable { footer, dictionary } in tables {
-            if total
-                .add_rows(query, footer.row_count, &footer.token_counts)
-                .is_some()
-            {
-                min_listed_frequency += footer.min_listed_frequency as f64;
-                dictionaries.push(dictionary);
+            total.document_count = total.document_count.saturating_add(footer.row_count);
+            for (index, local) in self.columns.iter().enumerate() {
+                let density = (local.row_count + 1) as f64 / (self.document_count + 1) as f64;
+                total.columns[index] += footer.estimate_totals(query.columns[index], density);
             }
+            min_listed_frequency += footer.min_listed_frequency as f64;
+            dictionaries.push(dictionary);
         }
         let remote_row_count = total.document_count - self.document_count;
         let mut unlisted_row_counts = vec![remote_row_count; query.count_lookups()];
@@ -138,7 +144,9 @@ impl TextStatistics {
 impl AddAssign<&Self> for TextStatistics {
     fn add_assign(&mut self, other: &Self) {
         self.document_count += other.document_count;
-        add_counts(&mut self.token_counts, &other.token_counts);
+        for (sum, &totals) in self.columns.iter_mut().zip(&other.columns) {
+            *sum += totals;
+        }
         add_counts(&mut self.document_frequencies, &other.document_frequencies);
     }
 }
@@ -146,13 +154,13 @@ impl AddAssign<&Self> for TextStatistics {
 /// `other` must describe a subset of the rows. Only an invalid part saturates a count.
 impl SubAssign<&Self> for TextStatistics {
     fn sub_assign(&mut self, other: &Self) {
-        let subtract_counts = |sums: &mut [u64], counts: &[u64]| {
-            for (sum, count) in sums.iter_mut().zip(counts) {
-                *sum = sum.saturating_sub(*count);
-            }
-        };
         self.document_count -= other.document_count;
-        subtract_counts(&mut self.token_counts, &other.token_counts);
-        subtract_counts(&mut self.document_frequencies, &other.document_frequencies);
+        for (sum, &totals) in self.columns.iter_mut().zip(&other.columns) {
+            *sum -= totals;
+        }
+        let sums = self.document_frequencies.iter_mut();
+        for (sum, &count) in sums.zip(&other.document_frequencies) {
+            *sum = sum.saturating_sub(count);
+        }
     }
 }
