@@ -1,4 +1,4 @@
-//! Tantivy's BM25, with the same `f32` operations in the same order.
+//! Tantivy's BM25 in `f32`, with Lucene's statistics: a column counts only the rows with a token in it.
 //!
 //! The scores of a row's clauses are summed as `f64`, in which their sum is exact for all practical
 //! magnitudes.
@@ -64,7 +64,8 @@ impl Weights {
             let compute_inverse_frequency = |term_index: usize| {
                 let frequency = frequencies[term_index];
                 let other_count = columns[column].row_count.saturating_sub(frequency);
-                (1.0 + (other_count as f32 + 0.5) / (frequency as f32 + 0.5)).ln()
+                // Adding 1 first would round away the ratio of a term that nearly every row has.
+                ((other_count as f32 + 0.5) / (frequency as f32 + 0.5)).ln_1p()
             };
             let sum_tokens = |tokens: &Vec<PhraseToken>| {
                 tokens
