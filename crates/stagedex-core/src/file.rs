@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result, copy_aligned};
 
 /// The storage format version that this release writes into every file.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
 
 /// The alignment that [`FileSource`] guarantees, in bytes.
 pub const BUFFER_ALIGNMENT: usize = 64;

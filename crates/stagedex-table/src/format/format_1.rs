@@ -1,7 +1,7 @@
 //! A table's metadata as format 1 stored it, and its conversions to the current types.
 //!
 //! The encoding is positional, so these definitions never change, and neither may the identifiers
-//! that they contain. A version of format 2 may share chunks of format 1.
+//! that they contain. A version of a later format may share chunks of format 1.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::{MetadataObject, archive, manifest};
 use crate::{Fingerprint, ObjectId, SegmentId, TransactionId, VersionId};
 
 /// The logs of builds and the records of parts have no decoder of format 1.
-const ABORT_CAUSE: &str = "it was open during the upgrade to storage format 2; retry it";
+const ABORT_CAUSE: &str = "it was open during the upgrade from storage format 1; retry it";
 
 /// Removes the length prefix that format 1 gave the payload of an immutable object.
 pub(super) fn unwrap_object(mut payload: Payload) -> Result<Payload> {

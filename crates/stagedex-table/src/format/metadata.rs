@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::vec::IntoIter;
 
-use bytes::Bytes;
 use futures::future::try_join;
 use futures::stream::{Buffered, Iter, TryCollect};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
+use stagedex_core::{Error, ErrorKind, FORMAT_VERSION, Result, SharedEnvironment};
 use stagedex_storage::{ObjectVersion, Payload, RecordChange, Store, WriteOutcome};
 
 use super::format_1;
@@ -72,8 +71,8 @@ pub(crate) struct StoredHead {
     pub head: Arc<Head>,
     /// `None` if the head has never been written.
     pub version: Option<ObjectVersion>,
-    /// The encoded head, if it is of format 1.
-    pub format_1_payload: Option<Bytes>,
+    /// The encoded head, if it has an earlier format.
+    pub legacy_payload: Option<Payload>,
 }
 
 impl StoredHead {
@@ -82,7 +81,7 @@ impl StoredHead {
         Self {
             head: Arc::new(head),
             version: None,
-            format_1_payload: None,
+            legacy_payload: None,
         }
     }
 }
@@ -158,7 +157,7 @@ impl MetadataStore {
         Ok(StoredHead {
             head: Arc::new(head.map_err(|error| error.with_context(&path))?),
             version: Some(record.version),
-            format_1_payload: (record.value.format_version == 1).then_some(record.value.bytes),
+            legacy_payload: (record.value.format_version < FORMAT_VERSION).then_some(record.value),
         })
     }
 
@@ -194,14 +193,20 @@ impl MetadataStore {
         }
     }
 
-    /// Like [`Self::swap_head`], for a `next` that only adds pins. A head of format 1 keeps its format,
-    /// because nodes of the previous release use it until a leader of this one converts it.
+    /// Like [`Self::swap_head`], for a `next` that only adds pins. The head keeps its format,
+    /// because nodes of an earlier release use it until a leader of this one converts it.
     pub async fn swap_pins(&self, previous: &StoredHead, next: &Head) -> Result<WriteOutcome> {
-        let (Some(payload), Some(version)) = (&previous.format_1_payload, &previous.version) else {
+        let (Some(payload), Some(version)) = (&previous.legacy_payload, &previous.version) else {
             return self.swap_head(previous, next).await;
         };
         let path = self.layout.get_head_path();
-        let payload = format_1::replace_pins(payload, next)?;
+        let payload = match payload.format_version {
+            1 => format_1::replace_pins(&payload.bytes, next)?,
+            format_version => Payload {
+                format_version,
+                ..Payload::encode(next)
+            },
+        };
         self.store.update_payload(&path, payload, version).await
     }
 

@@ -84,6 +84,26 @@ fn pin_keeps_a_head_in_format_1_and_holds_its_version_across_the_upgrade() {
 }
 
 #[test]
+fn pin_keeps_a_head_in_format_2_until_a_leader_converts_it() {
+    run_scenario(async |cluster| {
+        cluster.append_rows(1).await;
+        let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+        let payload = Payload {
+            format_version: 2,
+            ..Payload::encode(&cluster.get_head())
+        };
+        store.put_payload(&path, payload).await.unwrap();
+        let read_payload = async || store.read_payload(&path).await.unwrap().unwrap().value;
+        resolve_number(&cluster.start_reader().1, ReadTarget::Exact(1)).await;
+        assert_eq!(cluster.get_head().pins.len(), 1);
+        assert_eq!(read_payload().await.format_version, 2);
+        cluster.start_leader(create_settings());
+        cluster.append_rows(1).await;
+        assert_eq!(read_payload().await.format_version, 3);
+    });
+}
+
+#[test]
 fn node_that_lacks_a_required_feature_neither_swaps_nor_sweeps() {
     run_scenario(async |cluster| {
         let orphan = cluster.open_transaction(Operation::Append).await.id;

@@ -88,7 +88,10 @@ async fn check_transactions(client: &Client, expected: &ExpectedResults, format_
     if format_version == 1 {
         assert_eq!(build.state, BuildState::Aborted);
         for cause in [commit.unwrap_err().to_string(), build.error.unwrap()] {
-            assert!(cause.contains("the upgrade to storage format 2"), "{cause}");
+            assert!(
+                cause.contains("the upgrade from storage format 1"),
+                "{cause}"
+            );
         }
         build = client.retry_build(CATALOG, &build.build_id).await.unwrap();
     } else {
