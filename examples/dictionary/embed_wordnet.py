@@ -19,7 +19,6 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from sentence_transformers import SentenceTransformer
 
 MODEL_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 QUERY_COUNT = 1_000
@@ -77,6 +76,9 @@ def create_questions(synsets: list[Synset]) -> list[str]:
 
 
 def main() -> None:
+    # benchmarks.embeddings uses the functions above without this package.
+    from sentence_transformers import SentenceTransformer
+
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
