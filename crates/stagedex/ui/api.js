@@ -4,9 +4,11 @@ const KEY_ITEM = "stagedex-api-key";
 const TIMEOUT_MS = 35_000;
 
 export class ApiError extends Error {
-  constructor(status, message) {
-    super(message);
+  constructor(status, detail) {
+    super(detail?.message ?? `HTTP status ${status}`);
     this.status = status;
+    // The node has answered, and a repeat with the same key gets the same error.
+    this.isPermanent = detail?.retryable === false && status !== 401;
   }
 }
 
@@ -37,5 +39,5 @@ export async function sendRequest(segments, body) {
   });
   if (response.ok) return JSON.parse(await response.text(), body && reviveInteger);
   const detail = await response.json().catch(() => null);
-  throw new ApiError(response.status, detail?.error?.message ?? `HTTP status ${response.status}`);
+  throw new ApiError(response.status, detail?.error);
 }

@@ -1,22 +1,22 @@
 // Polls the API and renders the cluster, the tables and the selected build.
 
 import { getApiKey, setApiKey } from "./api.js";
+import { refreshBuilds, renderUnknownBuilds, selectBuild } from "./builds.js";
+import { renderCluster } from "./cluster.js";
 import {
-  createElement, createTable, formatBytes, formatCount, formatDuration, formatNumber,
-  formatTime, getElement, showError, updateChildren,
+  createElement, createTable, formatBytes, formatCount, formatNumber, formatTime, getElement,
+  showError, updateChildren,
 } from "./dom.js";
 import { startPolling } from "./polling.js";
 import { clearQuery, renderIndexChoices, runQuery } from "./query.js";
-import { renderTimeline } from "./timeline.js";
 
 const BUILD_INTERVAL_MS = 1000;
 // Listing the tables reads every table's head from the store.
 const TABLE_INTERVAL_MS = 3000;
 const MAX_VERSION_COUNT = 100;
 
+// An entry of `tables` or, with an `error`, of `damaged_tables`.
 let table = null;
-// Null follows the newest build.
-let selectedBuildId = null;
 // The number and time of each version of `table` at the last refresh.
 let versionKeys = new Set();
 
@@ -29,23 +29,41 @@ function showKeyForm(error) {
   getElement("key-form").elements.key.focus();
 }
 
-function createTableLink({ name, row_count }) {
+// Shows a permanent error of `refresh` in its own section. Any other makes the whole page stale.
+async function refreshSection(refresh, renderUnknown) {
+  try {
+    await refresh;
+  } catch (error) {
+    if (!error.isPermanent) throw error;
+    renderUnknown(error.message);
+  }
+}
+
+function createTableLink({ name, row_count, error }) {
   const href = `#${new URLSearchParams({ table: name })}`;
   const link = createElement(
     "a",
     { href, ariaCurrent: String(name === table?.name) },
     createElement("strong", {}, name),
-    createElement("small", {}, formatCount(row_count, "row")),
+    error
+      ? createElement("small", { className: "failure" }, "damaged")
+      : createElement("small", { className: "muted" }, formatCount(row_count, "row")),
   );
   return createElement("li", {}, link);
 }
 
 function renderTable() {
+  updateChildren("table-name", table.name);
+  showError("table-error", table.error);
+  getElement("query").hidden = Boolean(table.error);
+  if (table.error) {
+    updateChildren("table-summary", "The latest version is damaged. Its rows and columns are unknown.");
+    return updateChildren("indexes", createTable([], [], "Unknown"));
+  }
   const columns = table.schema.map(
     ({ name, type, dimension }) => `${name} ${dimension ? `${type}(${dimension})` : type}`,
   );
   const summary = [`Version ${table.version}`, formatCount(table.row_count, "row")];
-  updateChildren("table-name", table.name);
   updateChildren("table-summary", [...summary, columns.join(", ") || "no schema yet"].join(" · "));
   const indexes = table.indexes.map((index) => [
     index.name,
@@ -59,7 +77,16 @@ function renderTable() {
   renderIndexChoices(table);
 }
 
-function renderVersions(versions) {
+// Without `cause`, the versions have not been read yet.
+function renderUnknownVersions(cause) {
+  updateChildren("versions");
+  updateChildren("versions-note", cause ? "Unknown" : "Loading…");
+  showError("versions-error", cause);
+}
+
+async function refreshVersions(request) {
+  const { versions } = await request("tables", table.name, "versions");
+  showError("versions-error", null);
   // A table that replaced another of the same name has no version in common with it.
   const keys = versions.map(({ version, timestamp }) => `${version} ${timestamp}`);
   if (versionKeys.size > 0 && !keys.some((key) => versionKeys.has(key))) clearQuery();
@@ -76,7 +103,8 @@ function renderVersions(versions) {
 }
 
 async function refreshTables(request) {
-  const { tables } = await request("tables");
+  const list = await request("tables");
+  const tables = [...(list.damaged_tables ?? []), ...list.tables];
   const name = new URLSearchParams(location.hash.slice(1)).get("table") ?? table?.name;
   const previousName = table?.name;
   table = tables.find((candidate) => name === undefined || candidate.name === name) ?? null;
@@ -91,61 +119,28 @@ async function refreshTables(request) {
     tables.length ? `There is no table "${name}".` : "No table yet. Run: stagedex table create NAME",
   );
   if (table?.name !== previousName) {
-    selectedBuildId = null;
+    selectBuild(null);
     clearQuery();
-    renderVersions([]);
-    renderBuild([], undefined, null);
+    versionKeys.clear();
+    renderUnknownVersions();
+    renderUnknownBuilds();
     refreshBuildNow();
   }
   if (!table) return;
   renderTable();
-  renderVersions((await request("tables", table.name, "versions")).versions);
+  await refreshSection(refreshVersions(request), renderUnknownVersions);
 }
 
-function renderBuild(builds, build, timeline) {
-  const options = builds.map(({ build_id, state, submission_time_ms }) => {
-    const time = submission_time_ms && formatTime(new Date(submission_time_ms).toISOString());
-    return new Option([time, state, build_id].filter(Boolean).join(" · "), build_id);
-  });
-  updateChildren("builds", new Option("Newest", ""), ...options.reverse());
-  const value = build?.build_id === selectedBuildId ? selectedBuildId : "";
-  Object.assign(getElement("builds"), { hidden: !build, value });
-  getElement("build-state").className = build?.state ?? "";
-  updateChildren("build-state", build?.state ?? "");
-  const summary = build && [
-    build.build_id,
-    `version ${build.base_version}${build.committed_version ? ` → ${build.committed_version}` : ""}`,
-    formatCount(build.attempt_count, "attempt"),
-    ...(timeline ? [formatDuration(timeline.elapsed_ms)] : []),
-  ];
-  updateChildren("build-summary", summary?.join(" · ") ?? "None");
-  showError("build-error", build?.error);
-  renderTimeline(build?.stages ?? [], timeline, build?.attempt_count);
-}
-
-async function refreshBuild(request) {
-  const { leader, workers, query_nodes } = await request("cluster");
-  const parts = [
-    [leader, leader ? `Leader ${leader}` : "No leader"],
-    [workers.length, formatCount(workers.length, "worker")],
-    [query_nodes.length, formatCount(query_nodes.length, "query node")],
-  ].map(([isPresent, text]) => createElement(isPresent ? "span" : "mark", {}, text));
-  updateChildren("cluster", ...parts.flatMap((part) => [" · ", part]).slice(1));
+async function refreshClusterAndBuilds(request) {
+  const cluster = await request("cluster");
+  renderCluster(cluster);
   if (!table) return;
-  if (!leader) {
-    renderBuild([], undefined, null);
-    updateChildren("build-summary", "");
-    return showError("build-error", "The status of builds needs a leader.");
-  }
-  const path = ["tables", table.name, "builds"];
-  const { builds } = await request(...path);
-  const build = builds.find(({ build_id }) => build_id === selectedBuildId) ?? builds.at(-1);
-  const timeline = build && (await request(...path, build.build_id, "timeline"));
-  renderBuild(builds, build, timeline?.attempts.length ? timeline : null);
+  if (!cluster.leader) return renderUnknownBuilds("The status of builds needs a leader.");
+  await refreshSection(refreshBuilds(request, table.name), renderUnknownBuilds);
 }
 
 const refreshTablesNow = startPolling(refreshTables, TABLE_INTERVAL_MS, showKeyForm);
-const refreshBuildNow = startPolling(refreshBuild, BUILD_INTERVAL_MS, showKeyForm);
+const refreshBuildNow = startPolling(refreshClusterAndBuilds, BUILD_INTERVAL_MS, showKeyForm);
 
 function refreshAll() {
   refreshTablesNow();
@@ -163,7 +158,7 @@ getElement("forget-key").addEventListener("click", () => {
   location.reload();
 });
 getElement("builds").addEventListener("change", ({ target }) => {
-  selectedBuildId = target.value || null;
+  selectBuild(target.value || null);
   refreshBuildNow();
 });
 getElement("query-form").addEventListener("submit", (event) => {

@@ -24,10 +24,12 @@ pub(crate) async fn run_cleanup(args: CleanupArgs) -> Result<()> {
     let client = args.client.create_client()?;
     let response = client.run_cleanup(args.dry_run).await?;
     args.client.print_response(&response, format_cleanup)?;
-    for table in response.tables {
-        if let Some(error) = table.error {
-            bail!("cleanup of table {} is incomplete: {error}", table.table);
-        }
+    let errors = Vec::from_iter(response.tables.iter().filter_map(|cleanup| {
+        let (table, error) = (&cleanup.table, cleanup.error.as_ref()?);
+        Some(format!("cleanup of table {table} is incomplete: {error}"))
+    }));
+    if !errors.is_empty() {
+        bail!(errors.join("\n"));
     }
     Ok(())
 }
@@ -45,11 +47,15 @@ fn format_cluster(status: &ClusterStatus) -> String {
         .leader
         .as_ref()
         .map(|url| format!("{url} ({leader_release})"));
+    let worker_count = match status.leader {
+        Some(_) => status.workers.len().to_string(),
+        None => "unknown without a leader".into(),
+    };
     let summary = format!(
         "Leader: {}\nQuery nodes: {}\nWorkers: {}",
-        leader.as_deref().unwrap_or("none"),
+        leader.as_deref().unwrap_or("none answers"),
         query_nodes.collect::<Vec<_>>().join(", "),
-        status.workers.len()
+        worker_count
     );
     if status.workers.is_empty() {
         return summary;
@@ -95,6 +101,12 @@ fn format_cleanup(response: &CleanupResponse) -> String {
         lines.push(format_table(&["OBJECT", "SIZE", "REASON"], rows));
     }
     let size = format_size(objects.iter().map(|object| object.size_bytes).sum());
-    lines.push(format!("{delete} {} objects ({size})", objects.len()));
+    // A pass that failed reports no objects.
+    let has_error = response.tables.iter().any(|table| table.error.is_some());
+    let bound = if has_error { "at least " } else { "" };
+    lines.push(format!(
+        "{delete} {bound}{} objects ({size})",
+        objects.len()
+    ));
     lines.join("\n")
 }

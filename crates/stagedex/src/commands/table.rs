@@ -162,6 +162,11 @@ fn format_tables(list: &TableList) -> String {
             indexes.collect::<Vec<_>>().join(", "),
         ]
     });
+    let damaged_rows = list
+        .damaged_tables
+        .iter()
+        .map(|table| [&table.name, "damaged", "unknown", "unknown"].map(String::from));
+    let rows = rows.chain(damaged_rows);
     let mut lines = vec![format_table(&["TABLE", "VERSION", "ROWS", "INDEXES"], rows)];
     let damaged_tables = list.damaged_tables.iter();
     lines.extend(damaged_tables.map(|table| format!("Table {:?}: {:?}", table.name, table.error)));

@@ -14,28 +14,32 @@ const HTML: &str = "text/html; charset=utf-8";
 const CSS: &str = "text/css; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 8] = [
+macro_rules! include_script {
+    ($name:literal) => {
+        (
+            concat!("/ui/", $name),
+            SCRIPT,
+            include_str!(concat!("../../ui/", $name)),
+        )
+    };
+}
+
+const FILES: &[(&str, &str, &str)] = &[
     ("/ui", HTML, include_str!("../../ui/index.html")),
     ("/ui/style.css", CSS, include_str!("../../ui/style.css")),
-    ("/ui/api.js", SCRIPT, include_str!("../../ui/api.js")),
-    ("/ui/dom.js", SCRIPT, include_str!("../../ui/dom.js")),
-    ("/ui/main.js", SCRIPT, include_str!("../../ui/main.js")),
-    (
-        "/ui/polling.js",
-        SCRIPT,
-        include_str!("../../ui/polling.js"),
-    ),
-    ("/ui/query.js", SCRIPT, include_str!("../../ui/query.js")),
-    (
-        "/ui/timeline.js",
-        SCRIPT,
-        include_str!("../../ui/timeline.js"),
-    ),
+    include_script!("api.js"),
+    include_script!("builds.js"),
+    include_script!("cluster.js"),
+    include_script!("dom.js"),
+    include_script!("main.js"),
+    include_script!("polling.js"),
+    include_script!("query.js"),
+    include_script!("timeline.js"),
 ];
 
 pub(super) fn create_routes() -> Router {
     let mut router = Router::new().route("/", get(async || Redirect::temporary("ui")));
-    for (path, content_type, content) in FILES {
+    for &(path, content_type, content) in FILES {
         let headers = [
             (CONTENT_TYPE, content_type),
             (CONTENT_SECURITY_POLICY, POLICY),
