@@ -176,7 +176,7 @@ impl Backend for SearchBackend {
                 thread_count: 1 + scan_threads.as_ref().map_or(0, |it| it.num_permits()),
             };
             let mut result = searcher.run_task(&snapshot, &task, &shard_indexes, &job)?;
-            result.record_queue_time(&task, &shard_indexes, class.as_str(), wait_time);
+            result.record_queue_time(&shard_indexes, class.as_str(), wait_time);
             Ok(result)
         })
     }

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use stagedex_cache::{Cache, CacheStatistics};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_search::{
-    Consistency, OutputFormat, Query, QueryOutput, QueryRequest, ResultReservation, Step,
-    VerifyRequest, VerifyResponse,
+    Consistency, OutputFormat, Query, QueryOutput, QueryRequest, ResultReservation, SharedProfile,
+    Step, VerifyRequest, VerifyResponse,
 };
 use stagedex_storage::Store;
 use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
@@ -94,6 +94,18 @@ impl QueryEngine {
         request: QueryRequest,
         format: OutputFormat,
     ) -> Result<ReservedOutput, QueryError> {
+        self.run_profiled_query(table, request, format, SharedProfile::default())
+            .await
+    }
+
+    /// Like [`Self::run_query`]. `profile` receives each finished step, also if a later one fails.
+    pub async fn run_profiled_query(
+        &self,
+        table: &str,
+        request: QueryRequest,
+        format: OutputFormat,
+        profile: SharedProfile,
+    ) -> Result<ReservedOutput, QueryError> {
         request.validate()?;
         let environment = self.0.store.environment();
         let (arrival_time, timeout) = (environment.now(), request.get_timeout());
@@ -109,7 +121,7 @@ impl QueryEngine {
         session.record_query();
         let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());
         let mut query = searcher.start_query(snapshot, request, format, lease.staleness());
-        query.record_version_time(environment.now() - arrival_time);
+        query.start_profile(profile, environment.now() - arrival_time);
         let kind = query.get_kind();
         let work = lease.protect(self.run_steps(&session, query));
         let remaining_time = deadline.saturating_sub(environment.now());

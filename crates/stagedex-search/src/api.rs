@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use stagedex_core::{Error, Metric, QuantizerKind, Result, TargetRecall};
 use utoipa::ToSchema;
 
-pub use crate::profile::{PlanProfile, QueryProfile, StepProfile};
+pub use crate::profile::{PlanProfile, QueryProfile, SharedProfile, StepProfile};
 
 /// The largest `limit` of a query.
 pub const MAX_LIMIT: u32 = 100_000;

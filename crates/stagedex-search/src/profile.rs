@@ -1,9 +1,14 @@
-//! The explanation that a query with `profile` gets.
+//! The explanation of a query, for its response and for the log of slow and failed queries.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+/// A profile that outlives its query.
+pub type SharedProfile = Arc<Mutex<QueryProfile>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryProfile {

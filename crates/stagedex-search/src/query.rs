@@ -15,7 +15,7 @@ use crate::output::{
 };
 use crate::pages::PageWindows;
 use crate::plan::Plan;
-use crate::profile::{PlanProfile, QueryProfile, StepProfile};
+use crate::profile::{PlanProfile, SharedProfile, StepProfile};
 use crate::ranking::{Ranking, list_sorted_addresses};
 use crate::result_limit::{ResultReservation, check_column_bytes, count_key_bytes};
 use crate::routing::{add_route, is_routing_cheap};
@@ -52,8 +52,8 @@ pub struct Query {
     ranking: Ranking,
     /// The rows of the response, once they are known.
     hits: Option<Vec<Hit>>,
-    /// The finished steps, and the end of the last, if the request has `profile`.
-    profile: Option<(Vec<StepProfile>, Instant)>,
+    profile: SharedProfile,
+    step_start_time: Instant,
 }
 
 impl Query {
@@ -66,7 +66,8 @@ impl Query {
         staleness: Duration,
     ) -> Self {
         Self {
-            profile: (request.profile == Some(true)).then(|| (Vec::new(), Instant::now())),
+            profile: SharedProfile::default(),
+            step_start_time: Instant::now(),
             cache,
             reservation,
             snapshot,
@@ -100,11 +101,12 @@ impl Query {
         }
     }
 
-    /// Adds the `time` that the choice of the version took to the profile, if there is one.
-    pub fn record_version_time(&mut self, time: Duration) {
-        if let Some((steps, _)) = &mut self.profile {
-            steps.push(StepProfile::for_wait("resolve_version", time));
-        }
+    /// Records the steps in `profile`. The first is the choice of the version, which took `version_time`.
+    pub fn start_profile(&mut self, profile: SharedProfile, version_time: Duration) {
+        self.profile = profile;
+        let mut profile = self.profile.lock();
+        profile.plan = self.describe_plan();
+        profile.steps = vec![StepProfile::for_wait("resolve_version", version_time)];
     }
 
     /// Whether [`Self::advance_query`] is short enough for an async runtime's thread.
@@ -137,9 +139,7 @@ impl Query {
         self.record_step("wait_for_shards", 0);
         let (mut candidates, mut parts) = (Vec::new(), Vec::new());
         for result in results {
-            if let Some((steps, _)) = &mut self.profile {
-                steps.extend(result.steps);
-            }
+            self.profile.lock().steps.extend(result.steps);
             match result.output {
                 ShardOutput::Candidates(shard_candidates) => candidates.push(shard_candidates),
                 ShardOutput::Complete(hits, rows) => (self.hits, parts) = (Some(hits), rows),
@@ -192,6 +192,7 @@ impl Query {
         add_route(&mut plan, &self.snapshot, &self.cache);
         let plan = Arc::new(plan);
         self.plan = Some(plan.clone());
+        self.profile.lock().plan = self.describe_plan();
         self.record_step("plan", 0);
         self.create_search_step(plan)
     }
@@ -226,7 +227,6 @@ impl Query {
         let task = ShardTask {
             operation,
             format: self.format,
-            is_profiled: self.profile.is_some(),
             reservation: Some(self.get_reservation()),
         };
         Step::Run {
@@ -255,10 +255,7 @@ impl Query {
     }
 
     fn encode_response(&mut self, rows: &ResponseRows<'_>) -> Result<Step> {
-        let profile = self.profile.take().map(|(steps, _)| QueryProfile {
-            plan: self.describe_plan(),
-            steps,
-        });
+        let profile = (self.request.profile == Some(true)).then(|| self.profile.lock().clone());
         let summary = Summary {
             version: self.snapshot.manifest().version.number,
             indexes: self.snapshot.build_ids.clone(),
@@ -296,10 +293,9 @@ impl Query {
     }
 
     fn record_step(&mut self, name: &str, row_count: usize) {
-        if let Some((steps, start_time)) = &mut self.profile {
-            steps.push(StepProfile::new(name, *start_time, row_count));
-            *start_time = Instant::now();
-        }
+        let start_time = std::mem::replace(&mut self.step_start_time, Instant::now());
+        let step = StepProfile::new(name, start_time, row_count);
+        self.profile.lock().steps.push(step);
     }
 
     fn describe_plan(&self) -> PlanProfile {

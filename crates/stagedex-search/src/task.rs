@@ -18,7 +18,6 @@ use crate::result_limit::ResultReservation;
 pub struct ShardTask {
     pub(crate) operation: Operation,
     pub(crate) format: OutputFormat,
-    pub(crate) is_profiled: bool,
     /// That of the query, on the node that received it.
     #[serde(skip)]
     pub(crate) reservation: Option<Arc<ResultReservation>>,
@@ -45,19 +44,11 @@ pub struct ShardResult {
 }
 
 impl ShardResult {
-    /// Adds the time for which `task` waited in the queue of `class` to its profile, if it has one.
-    pub fn record_queue_time(
-        &mut self,
-        task: &ShardTask,
-        shard_indexes: &[u32],
-        class: &str,
-        time: Duration,
-    ) {
-        if task.is_profiled {
-            let mut step = StepProfile::for_wait(&format!("wait_in_{class}_queue"), time);
-            step.shards = shard_indexes.into();
-            self.steps.insert(0, step);
-        }
+    /// Adds the time for which the task waited in the queue of `class` to its profile.
+    pub fn record_queue_time(&mut self, shard_indexes: &[u32], class: &str, time: Duration) {
+        let mut step = StepProfile::for_wait(&format!("wait_in_{class}_queue"), time);
+        step.shards = shard_indexes.into();
+        self.steps.insert(0, step);
     }
 }
 

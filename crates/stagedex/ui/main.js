@@ -7,12 +7,14 @@ import {
   createElement, createTable, formatBytes, formatCount, formatNumber, formatTime, getElement,
   showError, updateChildren,
 } from "./dom.js";
+import { refreshPlots } from "./plots.js";
 import { startPolling } from "./polling.js";
 import { clearQuery, renderIndexChoices, runQuery } from "./query.js";
 
 const BUILD_INTERVAL_MS = 1000;
 // Listing the tables reads every table's head from the store.
 const TABLE_INTERVAL_MS = 3000;
+const PLOT_INTERVAL_MS = 2500;
 const MAX_VERSION_COUNT = 100;
 
 // An entry of `tables` or, with an `error`, of `damaged_tables`.
@@ -141,8 +143,10 @@ async function refreshClusterAndBuilds(request) {
 
 const refreshTablesNow = startPolling(refreshTables, TABLE_INTERVAL_MS, showKeyForm);
 const refreshBuildNow = startPolling(refreshClusterAndBuilds, BUILD_INTERVAL_MS, showKeyForm);
+const refreshPlotsNow = startPolling(refreshPlots, PLOT_INTERVAL_MS, showKeyForm);
 
 function refreshAll() {
+  refreshPlotsNow();
   refreshTablesNow();
   refreshBuildNow();
 }

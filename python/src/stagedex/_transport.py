@@ -63,16 +63,17 @@ def _decode_error(url: str, status: int, content: bytes) -> errors.StagedexError
         detail = json.loads(content)["error"]
         message, is_retryable = detail["message"], detail["retryable"]
         version, staleness_ms = detail.get("version"), detail.get("staleness_ms", 0)
-        is_from_node = True
+        is_from_node, request_id = True, detail.get("request_id")
     except (ValueError, LookupError, TypeError):
         message = f"{url} answered with HTTP status {status}"
         is_retryable = status in _RETRYABLE_PROXY_STATUSES
-        version, staleness_ms, is_from_node = None, 0, False
+        version, staleness_ms, is_from_node, request_id = None, 0, False, None
     if is_retryable:
         error = errors.UnavailableError(message)
-        error._is_from_node = is_from_node
+        error._is_from_node, error.request_id = is_from_node, request_id
         return error
     refusal = _ERROR_TYPES.get(status, errors.StagedexError)(message)
+    refusal.request_id = request_id
     if isinstance(refusal, errors.InvalidInputError) and version is not None:
         refusal._checked_version = (version, staleness_ms)
     return refusal

@@ -6,6 +6,9 @@ from .responses import BuildStatus
 class StagedexError(Exception):
     """The base class. Raised itself for a damaged file or an internal error of the service."""
 
+    # The id of the last attempt in the node's log, if a node reported the error.
+    request_id: str | None = None
+
 
 class InvalidInputError(StagedexError, ValueError):
     """The request is invalid or exceeds a limit. Nothing changed."""

@@ -34,7 +34,7 @@ pub(crate) fn run_task(
     state: &JobState<'_>,
     reservation: Arc<ResultReservation>,
 ) -> Result<ShardResult> {
-    let context = TaskContext::new(snapshot, shard_indexes, job, state, task.is_profiled)?;
+    let context = TaskContext::new(snapshot, shard_indexes, job, state)?;
     let output = match &task.operation {
         Operation::Search(plan) if context.has_all_shards() => {
             complete_query(&context, plan, task.format, &reservation)?

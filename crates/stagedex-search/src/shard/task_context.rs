@@ -22,11 +22,11 @@ pub(super) struct TaskContext<'a> {
     pub scanned_rows: CachedRows<'a>,
     /// Never reads the store.
     pub local_rows: CachedRows<'a>,
-    steps: Option<Mutex<Vec<StepProfile>>>,
+    steps: Mutex<Vec<StepProfile>>,
 }
 
-/// The time and the job's read bytes at the start of a step, if the task is profiled.
-pub(super) struct StepStart(Option<(Instant, u64)>);
+/// The time and the job's read bytes at the start of a step.
+pub(super) struct StepStart(Instant, u64);
 
 #[derive(Default)]
 pub(super) struct StepCounts {
@@ -51,7 +51,6 @@ impl<'a> TaskContext<'a> {
         shard_indexes: &'a [u32],
         job: &Job<'_>,
         state: &'a JobState<'a>,
-        is_profiled: bool,
     ) -> Result<Self> {
         let shard_count = snapshot.shard_count();
         if shard_indexes.iter().any(|&index| index >= shard_count) {
@@ -76,7 +75,7 @@ impl<'a> TaskContext<'a> {
             point_rows,
             scanned_rows: create_rows(StoreAccess::Uncached),
             local_rows: create_rows(StoreAccess::Forbidden),
-            steps: is_profiled.then(Mutex::default),
+            steps: Mutex::default(),
         })
     }
 
@@ -85,11 +84,7 @@ impl<'a> TaskContext<'a> {
     }
 
     pub fn start_step(&self) -> StepStart {
-        StepStart(
-            self.steps
-                .as_ref()
-                .map(|_| (Instant::now(), self.cache.count_read_bytes())),
-        )
+        StepStart(Instant::now(), self.cache.count_read_bytes())
     }
 
     pub fn finish_step(
@@ -98,18 +93,16 @@ impl<'a> TaskContext<'a> {
         name: &str,
         get_counts: impl FnOnce() -> StepCounts,
     ) {
-        if let Some((steps, (start_time, read_bytes))) = self.steps.as_ref().zip(start.0) {
-            let counts = get_counts();
-            steps.lock().push(StepProfile {
-                shards: self.shard_indexes.to_vec(),
-                scanned_row_count: counts.scanned_row_count,
-                read_bytes: counts.scanned_bytes + self.cache.count_read_bytes() - read_bytes,
-                ..StepProfile::new(name, start_time, counts.row_count)
-            });
-        }
+        let (StepStart(start_time, read_bytes), counts) = (start, get_counts());
+        self.steps.lock().push(StepProfile {
+            shards: self.shard_indexes.to_vec(),
+            scanned_row_count: counts.scanned_row_count,
+            read_bytes: counts.scanned_bytes + self.cache.count_read_bytes() - read_bytes,
+            ..StepProfile::new(name, start_time, counts.row_count)
+        });
     }
 
     pub fn into_steps(self) -> Vec<StepProfile> {
-        self.steps.map(Mutex::into_inner).unwrap_or_default()
+        self.steps.into_inner()
     }
 }

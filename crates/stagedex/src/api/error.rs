@@ -14,6 +14,9 @@ pub struct ErrorDetail {
     pub message: String,
     /// Whether the same request may succeed later. Repeat a write with the same `Idempotency-Key`.
     pub retryable: bool,
+    /// The `X-Request-Id` of the response, which the node's log has too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
     /// The version for which a query was refused. It is absent if every version would refuse it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,

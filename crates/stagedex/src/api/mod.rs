@@ -4,6 +4,7 @@ mod build_plan;
 mod builds;
 mod cluster;
 mod error;
+mod query_history;
 mod rows;
 mod tables;
 
@@ -27,6 +28,7 @@ pub use self::cluster::{
     QueryNodeDescription, TableCleanup,
 };
 pub use self::error::{ErrorCode, ErrorDetail, ErrorResponse};
+pub use self::query_history::{QueryHistory, QueryInterval};
 pub use self::rows::{CommitTransactionRequest, DeleteRequest, TransactionResponse};
 pub use self::tables::{
     AddColumnResponse, CreateTableRequest, DamagedTable, FileDescription, FileList, RestoreRequest,

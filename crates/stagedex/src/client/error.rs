@@ -9,7 +9,7 @@ use crate::http::describe_error;
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     /// The service answered with an error.
-    #[error("{}", detail.message)]
+    #[error("{}", describe_api_error(*status, detail))]
     Api { status: u16, detail: ErrorDetail },
     /// Something other than the service, such as a proxy, answered with an error.
     #[error("the server answered with HTTP status {0}")]
@@ -69,6 +69,14 @@ impl ClientError {
 
     pub(super) fn is_connect_failure(&self) -> bool {
         matches!(self, Self::Transport(error) if error.is_connect())
+    }
+}
+
+/// Names the request if the cause is in the service, whose log may then have more.
+fn describe_api_error(status: u16, detail: &ErrorDetail) -> String {
+    match &detail.request_id {
+        Some(id) if status >= 500 => format!("{} (request {id})", detail.message),
+        _ => detail.message.clone(),
     }
 }
 

@@ -27,7 +27,7 @@ impl Access {
             Some("/" | "/healthz" | "/readyz" | "/ui") => Self::Public,
             Some(route) if route.starts_with("/ui/") => Self::Public,
             Some(route) if route.starts_with("/internal/") => Self::Cluster,
-            Some("/v1/tables/{table}/query") | None => Self::Read,
+            Some(super::server::QUERY_ROUTE) | None => Self::Read,
             _ if method == Method::GET || method == Method::HEAD => Self::Read,
             _ => Self::Write,
         }

@@ -1,17 +1,18 @@
 //! The HTTP form of an error.
 
-use axum::Json;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use stagedex_core::{Error, ErrorKind};
 use stagedex_query::QueryError;
 
+use super::get_request_id;
 use crate::api::{ErrorCode, ErrorDetail, ErrorResponse};
 
 pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
-pub(crate) struct ApiError(ErrorDetail);
+pub(crate) struct ApiError(pub ErrorDetail);
 
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
@@ -30,13 +31,11 @@ impl From<Error> for ApiError {
             ErrorKind::DamagedFile { .. } => ErrorCode::DamagedFile,
             ErrorKind::Internal => ErrorCode::Internal,
         };
-        if matches!(code, ErrorCode::DamagedFile | ErrorCode::Internal) {
-            tracing::error!(%error, "a request failed");
-        }
         Self(ErrorDetail {
             code,
             retryable: matches!(code, ErrorCode::Overloaded | ErrorCode::Unavailable),
             message: error.message,
+            request_id: get_request_id(),
             version: None,
             staleness_ms: None,
         })
@@ -61,6 +60,13 @@ impl From<QueryError> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = self.0.code;
+        if matches!(code, ErrorCode::DamagedFile | ErrorCode::Internal) {
+            tracing::error!(
+                request_id = self.0.request_id,
+                error = self.0.message,
+                "a request failed"
+            );
+        }
         let status = match code {
             ErrorCode::InvalidInput => StatusCode::BAD_REQUEST,
             ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
@@ -74,7 +80,10 @@ impl IntoResponse for ApiError {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         };
-        let mut response = (status, Json(ErrorResponse { error: self.0 })).into_response();
+        // The query log reads the extension.
+        let extension = Extension(self.0.clone());
+        let mut response =
+            (status, extension, Json(ErrorResponse { error: self.0 })).into_response();
         let headers = response.headers_mut();
         match code {
             ErrorCode::Unauthorized => {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Path, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router};
+use axum::{Json, RequestExt, Router};
 use prometheus_client::registry::Registry;
 use stagedex_core::{Error, Result};
 use stagedex_file_store::ConnectionPermit;
@@ -24,8 +24,12 @@ use super::admission::RequestLimits;
 use super::auth::Access;
 use super::listener::HasTls;
 use super::metrics::{self, Metrics};
+use super::request_id::{REQUEST_ID, REQUEST_ID_HEADER, choose_request_id};
 use super::{ApiError, ApiResult, Keys, LimitedBody, Listener};
 use crate::api::ProcessUsage;
+use crate::query_log::QueryLog;
+
+pub(super) const QUERY_ROUTE: &str = "/v1/tables/{table}/query";
 
 /// A whole fleet connects to a new leader at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -70,6 +74,7 @@ pub(crate) struct Server {
     admission: RequestLimits,
     monitor: Arc<dyn Monitor>,
     metrics: Metrics,
+    query_log: Option<Arc<QueryLog>>,
 }
 
 impl Server {
@@ -79,7 +84,13 @@ impl Server {
             admission: RequestLimits::default(),
             metrics: Metrics::new(monitor.clone()),
             monitor,
+            query_log: None,
         }
+    }
+
+    /// A role that serves [`QUERY_ROUTE`] must call this.
+    pub fn set_query_log(&mut self, query_log: Arc<QueryLog>) {
+        self.query_log = Some(query_log);
     }
 
     /// Sets the memory of the JSON bodies of running requests, and of the large responses that
@@ -117,23 +128,51 @@ impl Server {
             .merge(routes)
             .fallback(reject_route)
             .method_not_allowed_fallback(reject_route)
-            .layer(from_fn_with_state(server, admit_request))
+            .layer(from_fn_with_state(server, handle_request))
             .with_state(());
         listener.serve(router, shutdown).await;
     }
 }
 
 /// The only middleware. It wraps the whole router, so a new route cannot miss it.
-async fn admit_request(
+async fn handle_request(
     State(server): State<Arc<Server>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let start_time = Instant::now();
-    let method = request.method().clone();
+    let (method, request_id) = (
+        request.method().clone(),
+        choose_request_id(request.headers()),
+    );
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map(MatchedPath::as_str);
-    let required = Access::get_required(&method, route);
+    let mut query_record = None;
+    if let (Some(query_log), Some(QUERY_ROUTE)) = (&server.query_log, route) {
+        let table = request.extract_parts().await.map(|Path(table)| table);
+        let record = query_log.start_query(request_id.clone(), table.unwrap_or_default());
+        request.extensions_mut().insert(record.profile.clone());
+        query_record = Some(record);
+    }
+    let response = admit_request(&server, route, request, next);
+    let mut response = REQUEST_ID.scope(request_id.clone(), response).await;
+    if let Some(record) = query_record {
+        record.finish_query(response.extensions_mut().remove());
+    }
+    let (status, duration) = (response.status(), start_time.elapsed());
+    server
+        .metrics
+        .record_request(&method, route, status, duration);
+    ([(REQUEST_ID_HEADER, request_id)], response).into_response()
+}
+
+async fn admit_request(
+    server: &Server,
+    route: Option<&str>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let required = Access::get_required(request.method(), route);
     let admission = async {
         let has_tls = request.extensions().get::<HasTls>().is_some_and(|it| it.0);
         server
@@ -146,7 +185,7 @@ async fn admit_request(
         }
         server.admission.admit(route, &mut request).await
     };
-    let response = match admission.await {
+    match admission.await {
         Ok(None) => next.run(request).await,
         Ok(Some(permit)) => {
             let response = permit.admit_response(next.run(request).await).await;
@@ -156,12 +195,7 @@ async fn admit_request(
             LimitedBody::discard(request.into_body());
             ApiError::from(error).into_response()
         }
-    };
-    let (status, duration) = (response.status(), start_time.elapsed());
-    server
-        .metrics
-        .record_request(&method, route, status, duration);
-    response
+    }
 }
 
 async fn reject_route(request: Request) -> ApiError {

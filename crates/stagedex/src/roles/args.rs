@@ -140,6 +140,9 @@ pub(super) struct ApiArgs {
     /// The largest request body of rows
     #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     pub max_body_size: ByteSize,
+    /// A query that takes at least this long is logged with its profile
+    #[arg(long, value_name = "DURATION", default_value = "1s")]
+    pub slow_query_time: humantime::Duration,
     #[command(flatten)]
     pub keys: Keys,
     #[command(flatten)]

@@ -16,6 +16,7 @@ use super::leader_metrics::LeaderCollector;
 use super::retry_during_outage;
 use crate::estimate::encode_measurements;
 use crate::http::{Monitor, RoleMetric, Server};
+use crate::query_log::QueryLog;
 use crate::routes::{ApiNode, QueryService};
 use crate::system;
 use crate::transport::{
@@ -84,6 +85,8 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
         coordinator: coordinator.clone(),
     };
     let mut server = Server::new(args.api.keys, Arc::new(monitor));
+    let query_log = Arc::new(QueryLog::new(args.api.slow_query_time.into()));
+    server.set_query_log(query_log);
     let registry = server.registry_mut();
     registry.register_collector(Box::new(LeaderCollector(coordinator.clone())));
     let internal_routes =

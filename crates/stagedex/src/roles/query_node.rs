@@ -16,6 +16,7 @@ use super::args::{ApiArgs, StoreArgs, parse_address};
 use super::query_memory::QueryMemoryArgs;
 use super::{follow_settings, retry_during_outage};
 use crate::http::{Monitor, RoleMetric, Server};
+use crate::query_log::QueryLog;
 use crate::routes::{ApiNode, QueryService};
 use crate::system;
 use crate::transport::{LeaderClient, TierTransport, create_query_tier_routes, protect_routes};
@@ -98,6 +99,8 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
             memory_limit_bytes: memory.get_limit_bytes(),
         }),
     );
+    let query_log = Arc::new(QueryLog::new(args.api.slow_query_time.into()));
+    server.set_query_log(query_log.clone());
     transport.register_metrics(server.registry_mut());
     server.limit_body_memory(budgets.request_bytes, budgets.response_bytes);
     engine.set_memory_reclaimer(server.create_memory_reclaimer());
@@ -109,7 +112,8 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         spare_bytes > budgets.write_bytes && used_bytes <= 2 * spare_bytes
     };
     let leader = LeaderClient::new(&store, client.clone());
-    let internal_routes = protect_routes(create_query_tier_routes(engine.clone(), leader), &store);
+    let internal_routes = create_query_tier_routes(engine.clone(), leader, query_log);
+    let internal_routes = protect_routes(internal_routes, &store);
     let routes = ApiNode::new(
         store,
         client,

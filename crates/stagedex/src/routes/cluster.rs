@@ -1,16 +1,21 @@
 //! The cluster's state, and cleanup on request.
 
 use axum::Json;
+use futures::future::join_all;
 use utoipa_axum::routes;
 
 use super::{NodeRouter, NodeState};
-use crate::api::{CleanupRequest, CleanupResponse, ClusterStatus, QueryNodeDescription};
+use crate::api::{
+    CleanupRequest, CleanupResponse, ClusterStatus, QueryHistory, QueryNodeDescription,
+};
 use crate::http::{ApiResult, JsonBody};
-use crate::transport::LeaderRequest;
+use crate::query_log::merge_histories;
+use crate::transport::{LeaderRequest, fetch_query_history};
 
 pub(super) fn create_routes() -> NodeRouter {
     NodeRouter::new()
         .routes(routes!(get_cluster))
+        .routes(routes!(get_query_history))
         .routes(routes!(run_cleanup))
 }
 
@@ -34,6 +39,30 @@ async fn get_cluster(node: NodeState) -> ApiResult<Json<ClusterStatus>> {
         workers,
         query_nodes: Vec::from_iter(urls?.into_iter().map(describe_node)),
     }))
+}
+
+/// Returns the count, errors and latency of recent queries, summed over the query nodes.
+#[utoipa::path(get, path = "/v1/cluster/queries", tag = "cluster", responses((status = 200, body = QueryHistory)))]
+async fn get_query_history(node: NodeState) -> ApiResult<Json<QueryHistory>> {
+    let urls = node.queries.peers().list_urls().await?;
+    let unix_time = node.store.environment().get_unix_time();
+    let results = join_all(
+        urls.iter()
+            .map(|url| fetch_query_history(&node.client, url)),
+    )
+    .await;
+    let (mut histories, mut unreachable_nodes) = (Vec::new(), Vec::new());
+    for (url, result) in urls.into_iter().zip(results) {
+        match result {
+            Ok(history) => histories.push(history),
+            Err(_) => unreachable_nodes.push(url),
+        }
+    }
+    Ok(Json(merge_histories(
+        &histories,
+        unreachable_nodes,
+        unix_time,
+    )))
 }
 
 /// Runs a cleanup pass over every table now. It obeys the same pins and timers as a periodic one.

@@ -48,6 +48,7 @@ impl QueryService {
 pub(crate) struct ApiNode {
     store: Store,
     tables: TableReader,
+    client: NodeClient,
     leader: Arc<LeaderClient>,
     transactions: TransactionClient,
     writer: Writer,
@@ -64,7 +65,7 @@ impl ApiNode {
         writer_options: WriterOptions,
         max_body_bytes: u64,
     ) -> Self {
-        let leader = Arc::new(LeaderClient::new(&store, client));
+        let leader = Arc::new(LeaderClient::new(&store, client.clone()));
         let tables = match &queries {
             QueryService::Local(engine) => engine.reader().clone(),
             QueryService::Remote(_) => TableReader::new(store.clone()),
@@ -79,6 +80,7 @@ impl ApiNode {
             transactions,
             writer,
             store,
+            client,
             leader,
             queries,
             max_body_bytes,

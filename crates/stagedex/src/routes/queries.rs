@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use stagedex_core::{Error, ErrorKind};
-use stagedex_search::{Consistency, OutputFormat};
+use stagedex_search::{Consistency, OutputFormat, SharedProfile};
 use utoipa_axum::routes;
 
 use super::{NodeRouter, NodeState, QueryService};
@@ -46,6 +46,7 @@ async fn query_table(
     Path(table): Path<String>,
     AcceptsArrow(accepts_arrow): AcceptsArrow,
     reserved_room: Option<Extension<ReservedRoom>>,
+    Extension(profile): Extension<SharedProfile>,
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<Response> {
     let may_wait_for_store = request.consistency == Some(Consistency::Strong)
@@ -61,7 +62,8 @@ async fn query_table(
     };
     let output = match &node.queries {
         QueryService::Local(engine) => {
-            let (output, reservation) = engine.run_query(&table, request, format).await?;
+            let query = engine.run_profiled_query(&table, request, format, profile);
+            let (output, reservation) = query.await?;
             let mut output = EncodedOutput::from(output);
             output.body = reservation.attach_to_body(output.body);
             output

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("cluster.js"),
     include_script!("dom.js"),
     include_script!("main.js"),
+    include_script!("plots.js"),
     include_script!("polling.js"),
     include_script!("query.js"),
     include_script!("timeline.js"),

@@ -36,7 +36,7 @@ pub use leader::LeaderClient;
 pub(crate) use leader::{LeaderRequest, create_leader_routes};
 pub use node_client::NodeClient;
 pub(crate) use query_tier::{
-    EncodedOutput, QueryForwarder, TierTransport, create_query_tier_routes,
+    EncodedOutput, QueryForwarder, TierTransport, create_query_tier_routes, fetch_query_history,
 };
 pub use worker_socket::WebSocketConnector;
 pub(crate) use worker_socket::create_worker_routes;

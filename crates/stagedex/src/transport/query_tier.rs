@@ -24,9 +24,13 @@ use super::peer_socket::{PEER_PATH, PeerSockets, accept_peer};
 use super::{LeaderClient, NodeClient};
 use crate::api::QueryResponse;
 use crate::api::{QueryRequest, VerifyRequest, VerifyResponse};
-use crate::http::ApiResult;
+use crate::http::{ApiError, ApiResult, get_request_id};
+use crate::query_log::{NodeHistory, QueryLog};
 
 const FORWARD_PATH: &str = internal_path!("forward");
+const HISTORY_PATH: &str = internal_path!("query-history");
+
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The query node reports an invalid `timeout_ms` of 0.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -102,17 +106,42 @@ fn encode_json(mut response: QueryResponse) -> Bytes {
 /// It travels as JSON, because the binary encoding cannot omit optional fields.
 #[derive(Serialize, Deserialize)]
 enum ForwardedRequest {
-    Query(String, Box<QueryRequest>, OutputFormat),
+    Query {
+        request_id: String,
+        table: String,
+        request: Box<QueryRequest>,
+        format: OutputFormat,
+    },
     Verify(String, VerifyRequest),
 }
 
-pub(crate) fn create_query_tier_routes(engine: QueryEngine, leader: LeaderClient) -> Router {
+pub(crate) fn create_query_tier_routes(
+    engine: QueryEngine,
+    leader: LeaderClient,
+    query_log: Arc<QueryLog>,
+) -> Router {
+    let history_route = post(answer_history_request).with_state(query_log.clone());
     let forward_route =
-        post(answer_forwarded_request).with_state((engine.clone(), Arc::new(leader)));
+        post(answer_forwarded_request).with_state((engine.clone(), Arc::new(leader), query_log));
     Router::new()
         .route(PEER_PATH, get(accept_peer).post(answer_large_request))
         .route(FORWARD_PATH, forward_route)
+        .route(HISTORY_PATH, history_route)
         .with_state(engine)
+}
+
+pub(crate) async fn fetch_query_history(client: &NodeClient, url: &str) -> Result<NodeHistory> {
+    let request = client.call_route(url, HISTORY_PATH, Bytes::new());
+    let response = tokio::time::timeout(HISTORY_TIMEOUT, request).await;
+    codec::decode(&response.map_err(Error::unavailable)??)
+}
+
+async fn answer_history_request(
+    State(query_log): State<Arc<QueryLog>>,
+    body: Body,
+) -> ApiResult<Bytes> {
+    read_message(body).await?;
+    Ok(encode_result(Ok(codec::encode(&query_log.get_history()))))
 }
 
 async fn answer_large_request(State(engine): State<QueryEngine>, body: Body) -> ApiResult<Bytes> {
@@ -121,15 +150,25 @@ async fn answer_large_request(State(engine): State<QueryEngine>, body: Body) -> 
 }
 
 async fn answer_forwarded_request(
-    State((engine, leader)): State<(QueryEngine, Arc<LeaderClient>)>,
+    State((engine, leader, query_log)): State<(QueryEngine, Arc<LeaderClient>, Arc<QueryLog>)>,
     body: Body,
 ) -> ApiResult<Bytes> {
     let request = serde_json::from_slice(&read_message(body).await?);
     // The message is a second copy of the response, so the whole reservation lasts until it exists.
     let mut reservation = None;
     let result = match request.map_err(Error::invalid_input)? {
-        ForwardedRequest::Query(table, request, format) => {
-            match engine.run_query(&table, *request, format).await {
+        ForwardedRequest::Query {
+            request_id,
+            table,
+            request,
+            format,
+        } => {
+            let record = query_log.start_query(request_id, table.clone());
+            let query = engine.run_profiled_query(&table, *request, format, record.profile.clone());
+            let result = query.await;
+            let error = result.as_ref().err().cloned();
+            record.finish_query(error.map(|error| ApiError::from(error).0));
+            match result {
                 // The sender fails over only after an error of the route itself.
                 Err(error) if error.checked_version.is_none() => Err(error.into()),
                 result => Ok(codec::encode(&result.map(|(output, query_reservation)| {
@@ -164,7 +203,12 @@ impl QueryForwarder {
         format: OutputFormat,
     ) -> Result<EncodedOutput, QueryError> {
         let timeout = request.get_timeout().max(MIN_TIMEOUT);
-        let request = ForwardedRequest::Query(table, Box::new(request), format);
+        let request = ForwardedRequest::Query {
+            request_id: get_request_id().unwrap_or_default(),
+            table,
+            request: Box::new(request),
+            format,
+        };
         let forward = self.forward_request(request, timeout.mul_f64(HEDGE_TIMEOUT_FRACTION));
         let result = tokio::time::timeout(timeout, forward).await;
         let milliseconds = timeout.as_millis();
