@@ -9,6 +9,43 @@ groups:
         annotations:
           summary: No coordinator leads, so writes, builds and cleanup have stopped.
 
+      # A failed scrape removes a node's series, so this also fires if no query node exists.
+      - alert: StagedexNoQueryNode
+        expr: (sum(stagedex_query_node_ready) or vector(0)) < 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No query node is up and ready.
+
+      - alert: StagedexTableDoesNotFit
+        expr: sum by (table) (stagedex_share_bytes{state="missing"}) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            The query nodes cannot load {{ $value | humanize1024 }}B of table {{ $labels.table }}.
+
+      - alert: StagedexBuildFailed
+        expr: max by (table) (stagedex_last_build_failed) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The last build of table {{ $labels.table }} failed.
+
+      - alert: StagedexImportFailed
+        expr: max by (table) (stagedex_last_import_failed) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The last import into table {{ $labels.table }} failed.
+
+      # The offset is a day and a margin for the build. The range covers scrapes without a leader.
+      - alert: StagedexIndexOld
+        expr: >-
+          max by (table, index) (stagedex_index_build_number)
+          <= max by (table, index) (max_over_time(stagedex_index_build_number[1h] offset 30h))
+        labels: { severity: warning }
+        annotations:
+          summary: Index {{ $labels.index }} of table {{ $labels.table }} was built over 30 hours ago.
+
       - alert: StagedexBuildStalled
         expr: max by (table) (stagedex_build_idle_seconds) > 900
         labels: { severity: warning }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_table::Manifest;
+use stagedex_table::{Manifest, Operation, Rejection, TransactionState};
 
 #[derive(Clone, Debug)]
 pub struct LeaderStatistics {
@@ -18,11 +18,28 @@ pub struct TableStatistics {
     pub manifest: Option<Arc<Manifest>>,
     /// For each running build, `auto_index` included, the time since it last logged an entry.
     pub build_idle_times: Vec<Duration>,
+    /// See [`has_last_failed`].
+    pub has_build_failed: Option<bool>,
+    pub has_import_failed: Option<bool>,
     /// The time since the last complete cleanup pass began, or since this leader took over.
     /// No object has been garbage for longer under this leader.
     pub max_orphan_age: Duration,
     /// The objects that the store did not delete in the last cleanup pass.
     pub undeleted_orphan_count: u64,
+}
+
+/// Whether the newest of `builds` with `operation` that committed or failed has failed.
+pub(crate) fn has_last_failed(builds: &[TransactionState], operation: Operation) -> Option<bool> {
+    builds.iter().rev().find_map(|build| match build {
+        TransactionState::Closed(outcome) if outcome.transaction.operation == operation => {
+            match outcome.result {
+                Ok(_) => Some(false),
+                Err(Rejection::Failed(_)) => Some(true),
+                Err(Rejection::Conflict(_) | Rejection::Aborted(_)) => None,
+            }
+        }
+        _ => None,
+    })
 }
 
 /// The attempts that ended under this leader, by outcome.

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use stagedex_core::{SharedEnvironment, codec};
 use stagedex_storage::Store;
 use stagedex_table::{
-    Leader, LeaderEvent, TableLayout, TableState, Transaction, TransactionClient, TransactionId,
-    get_head_name,
+    Leader, LeaderEvent, Operation, TableLayout, TableState, Transaction, TransactionClient,
+    TransactionId, get_head_name,
 };
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -21,6 +21,7 @@ use crate::dispatcher::Dispatcher;
 use crate::leader_lease::get_poll_interval;
 use crate::planning::check_index;
 use crate::scheduler::{BuildKey, Scheduler};
+use crate::statistics::has_last_failed;
 use crate::{
     BuildProgress, BuildScope, BuildTimeline, CoordinatorOptions, LeaderStatistics, TableStatistics,
 };
@@ -219,16 +220,21 @@ impl Term {
             let inherited = inherited.filter(|(load_time, _)| *load_time == Some(progress_time));
             now.saturating_sub(progress_time) + inherited.map_or(Duration::ZERO, |(_, time)| *time)
         };
-        let describe_table = |(name, entry): (&String, &TableEntry)| TableStatistics {
-            name: name.clone(),
-            manifest: entry.state.manifest.clone(),
-            build_idle_times: progress_times
-                .iter()
-                .filter(|(scope, _)| scope.table == *name)
-                .map(|(scope, time)| measure_idle_time(scope, *time))
-                .collect(),
-            max_orphan_age: now.saturating_sub(entry.cleaned_at),
-            undeleted_orphan_count: entry.undeleted_orphan_count,
+        let describe_table = |(name, entry): (&String, &TableEntry)| {
+            let builds = self.leader.list_cached_builds(name).unwrap_or_default();
+            TableStatistics {
+                name: name.clone(),
+                manifest: entry.state.manifest.clone(),
+                build_idle_times: progress_times
+                    .iter()
+                    .filter(|(scope, _)| scope.table == *name)
+                    .map(|(scope, time)| measure_idle_time(scope, *time))
+                    .collect(),
+                has_build_failed: has_last_failed(&builds, Operation::Build),
+                has_import_failed: has_last_failed(&builds, Operation::Import),
+                max_orphan_age: now.saturating_sub(entry.cleaned_at),
+                undeleted_orphan_count: entry.undeleted_orphan_count,
+            }
         };
         let unloaded = registry
             .unloaded_tables
@@ -237,6 +243,8 @@ impl Term {
                 name: name.clone(),
                 manifest: None,
                 build_idle_times: Vec::new(),
+                has_build_failed: None,
+                has_import_failed: None,
                 max_orphan_age: now.saturating_sub(*time),
                 undeleted_orphan_count: 0,
             });

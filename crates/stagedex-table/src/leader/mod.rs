@@ -286,6 +286,13 @@ impl Leader {
         snapshot.ok_or_else(create_error)?.list_builds()
     }
 
+    /// Like [`Self::list_builds`], but sends no request, so another leader may have changed them.
+    pub fn list_cached_builds(&self, table: &str) -> Option<Vec<TransactionState>> {
+        let handle = self.tables.lock().get(table)?.clone();
+        let snapshot = handle.last_snapshot.borrow().clone();
+        snapshot?.list_builds().ok()
+    }
+
     /// Delays the row changes of other transactions until `id` closes or `duration` has elapsed, and
     /// returns the state that they must leave unchanged. A `duration` of zero ends the delay.
     pub async fn reserve_rows(

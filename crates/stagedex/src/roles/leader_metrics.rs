@@ -8,6 +8,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use stagedex_build::{AttemptTotals, Coordinator, TableStatistics};
+use stagedex_table::{Index, Manifest};
 
 type TableGauge = (
     &'static str,
@@ -15,7 +16,9 @@ type TableGauge = (
     fn(&TableStatistics) -> Option<f64>,
 );
 
-const TABLE_GAUGES: [TableGauge; 6] = [
+type IndexGauge = (&'static str, &'static str, fn(&Manifest, &Index) -> u64);
+
+const TABLE_GAUGES: [TableGauge; 8] = [
     ("table_version", "The latest version", |table| {
         Some(table.manifest.as_ref()?.version.number as f64)
     }),
@@ -34,6 +37,16 @@ const TABLE_GAUGES: [TableGauge; 6] = [
         |table| Some(table.build_idle_times.iter().max()?.as_secs_f64()),
     ),
     (
+        "last_build_failed",
+        "1 if a build of indexes failed, and no later one committed",
+        |table| table.has_build_failed.map(f64::from),
+    ),
+    (
+        "last_import_failed",
+        "1 if an import failed, and no later one committed",
+        |table| table.has_import_failed.map(f64::from),
+    ),
+    (
         "orphan_age_seconds",
         "An upper bound: the time since the last complete cleanup pass began",
         |table| Some(table.max_orphan_age.as_secs_f64()),
@@ -42,6 +55,22 @@ const TABLE_GAUGES: [TableGauge; 6] = [
         "undeleted_orphans",
         "The objects that the store did not delete in the last cleanup pass",
         |table| Some(table.undeleted_orphan_count as f64),
+    ),
+];
+
+const INDEX_GAUGES: [IndexGauge; 2] = [
+    (
+        "unindexed_rows",
+        "Live rows that the index does not cover",
+        |manifest, index| {
+            let fragments = manifest.list_uncovered_fragments(index);
+            fragments.iter().map(|f| f.count_live_rows()).sum()
+        },
+    ),
+    (
+        "index_build_number",
+        "The number with which the index's build_id starts",
+        |_, index| index.build_id.number,
     ),
 ];
 
@@ -67,24 +96,25 @@ impl Collector for LeaderCollector {
                 }
             }
         }
-        encode_unindexed_rows(&mut encoder, &statistics.tables)?;
+        for gauge in INDEX_GAUGES {
+            encode_index_gauge(&mut encoder, gauge, &statistics.tables)?;
+        }
         encode_attempts(&mut encoder, statistics.attempts)
     }
 }
 
-fn encode_unindexed_rows(
+fn encode_index_gauge(
     encoder: &mut DescriptorEncoder<'_>,
+    (name, help, get_value): IndexGauge,
     tables: &[TableStatistics],
 ) -> fmt::Result {
-    let help = "Live rows that the index does not cover";
-    let mut family = encoder.encode_descriptor("unindexed_rows", help, None, MetricType::Gauge)?;
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
     for TableStatistics { name, manifest, .. } in tables {
         let Some(manifest) = manifest else { continue };
         for index in manifest.indexes.iter() {
-            let fragments = manifest.list_uncovered_fragments(index);
-            let row_count: u64 = fragments.iter().map(|f| f.count_live_rows()).sum();
+            let value = get_value(manifest, index);
             let labels = [("table", name.as_str()), ("index", &index.spec.name)];
-            ConstGauge::new(row_count as i64).encode(family.encode_family(&labels)?)?;
+            ConstGauge::new(value as i64).encode(family.encode_family(&labels)?)?;
         }
     }
     Ok(())

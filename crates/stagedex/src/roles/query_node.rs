@@ -164,6 +164,11 @@ impl Monitor for QueryNodeMonitor {
                 "Data cached in memory",
                 cache.memory_bytes,
             ),
+            (
+                "query_node_ready",
+                "1 if /readyz succeeds",
+                self.check_readiness().is_ok().into(),
+            ),
             ("cache_disk_bytes", "Data cached on disk", cache.disk_bytes),
             (
                 "memory_limit_bytes",
