@@ -11,6 +11,11 @@ spec:
   jobTemplate:
     spec:
       backoffLimit: 6
+      # Status 3 is a conflict. Another build, a drop or a restore has committed, and must stay.
+      podFailurePolicy:
+        rules:
+          - action: FailJob
+            onExitCodes: { operator: In, values: [3] }
       activeDeadlineSeconds: 14400
       template:
         spec:
@@ -30,9 +35,11 @@ spec:
                 - --metric=cosine
                 - --text=title,body
                 - --scalar=category
+                - --retry-failed
                 - --url=http://stagedex:7700
               env:
-                # All pods of one job share the key, so a replacement waits for the same build.
+                # All pods of one job share the key, so a replacement waits for the same build, or
+                # retries it if it has failed.
                 - name: STAGEDEX_IDEMPOTENCY_KEY
                   valueFrom:
                     fieldRef:

@@ -6,6 +6,11 @@
 - op: add
   path: /spec/template/spec/enableServiceLinks
   value: false
+# With the default of 5, each lookup of the store's host first tries every search domain.
+- op: add
+  path: /spec/template/spec/dnsConfig
+  value:
+    options: [{ name: ndots, value: "2" }]
 - op: add
   path: /spec/template/spec/securityContext
   value:

@@ -7,6 +7,8 @@ spec:
   replicas: 3
   # One cache warms up at a time.
   minReadySeconds: 60
+  # A pod is ready once it has loaded its shards. This allows 500 GB at 70 MB/s.
+  progressDeadlineSeconds: 7200
   strategy:
     rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
   selector:
@@ -15,6 +17,20 @@ spec:
     metadata:
       labels: *labels
     spec:
+      # Label the machines whose ephemeral storage, which holds --cache-dir, is a local SSD.
+      nodeSelector: { stagedex/local-ssd: "true" }
+      # One machine never holds two replicas of a shard. A rollout needs one spare machine.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: { matchLabels: *labels }
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: *labels }
+          matchLabelKeys: [pod-template-hash]
       containers:
         - name: query-node
           image: stagedex
@@ -29,6 +45,11 @@ spec:
           env:
             - name: POD_IP
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
+            # Kubernetes 1.35 copies this label from the machine. Without it the node has no zone.
+            - name: STAGEDEX_ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
           envFrom:
             - secretRef: { name: stagedex-api }
           lifecycle:

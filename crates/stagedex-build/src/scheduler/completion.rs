@@ -111,9 +111,15 @@ impl Scheduler {
                 return self.enqueue_task(key);
             }
         }
+        let task = self.get_started_task(key).expect("the lease was valid");
+        let is_next_attempt_last =
+            task.failed_workers.len() + 2 == MAX_FAILURE_COUNT && !error.is_retryable();
         // No connected worker is large enough, but one may be restarting or reconnecting.
         let delay = if is_too_large {
             self.lease_timeout
+        } else if is_next_attempt_last {
+            // A fault of a few seconds, such as a denied source of an import, must not fail all attempts.
+            self.lease_timeout / 2
         } else {
             RETRY_DELAY
         };

@@ -242,7 +242,18 @@ impl Client {
     }
 
     pub async fn retry_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
-        let request = Request::post(&["v1", "tables", table, "builds", build_id, "retry"]);
+        self.retry_build_with_key(table, build_id, None).await
+    }
+
+    /// A repeat with the same `idempotency_key` returns the first retry.
+    pub async fn retry_build_with_key(
+        &self,
+        table: &str,
+        build_id: &str,
+        idempotency_key: Option<String>,
+    ) -> Result<BuildStatus> {
+        let mut request = Request::post(&["v1", "tables", table, "builds", build_id, "retry"]);
+        request.idempotency_key = idempotency_key;
         self.send(request).await
     }
 

@@ -69,6 +69,9 @@ pub(crate) struct BuildArgs {
     /// A repeat of the command with this key waits for the first build instead of starting another
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// If the build of --idempotency-key has failed, retry it, or wait for an earlier repeat's retry
+    #[arg(long, requires = "idempotency_key")]
+    retry_failed: bool,
     /// Return once the build is submitted
     #[arg(long)]
     no_wait: bool,
@@ -111,7 +114,14 @@ pub(crate) async fn run(args: BuildArgs) -> Result<()> {
                 return output.print_response(&plan, format_plan);
             }
             let key = args.idempotency_key.clone();
-            let build = client.create_build_with_key(table, &request, key).await?;
+            let mut build = client.create_build_with_key(table, &request, key).await?;
+            // All repeats follow one chain of retries, so only one build runs or commits.
+            while args.retry_failed && build.state == BuildState::Failed {
+                let key = Some(format!("retry-of-{}", build.build_id));
+                build = client
+                    .retry_build_with_key(table, &build.build_id, key)
+                    .await?;
+            }
             (table, build, args.no_wait)
         }
         Some(BuildCommand::Retry {
