@@ -4,6 +4,7 @@ evaluation_interval: 1m
 
 tests:
   - name: query nodes are absent, ready, partly ready, unready and down
+    interval: 1m
     input_series:
       - series: stagedex_query_node_ready{instance="a"}
         values: _ _ _ 1 0 0 0 0 0 1 stale
@@ -21,6 +22,7 @@ tests:
       - { alertname: StagedexNoQueryNode, eval_time: 11m, exp_alerts: *no_query_node }
 
   - name: only a share that stays missing does not fit
+    interval: 1m
     input_series:
       - series: stagedex_share_bytes{instance="a", table="large", state="missing"}
         values: 1073741824x20
@@ -39,6 +41,7 @@ tests:
             exp_annotations: { summary: The query nodes cannot load 2GiB of table large. }
 
   - name: a failure fires across a change of leader until the next commit
+    interval: 1m
     input_series:
       - series: stagedex_last_build_failed{instance="a", table="products"}
         values: 0 1 stale
@@ -62,6 +65,7 @@ tests:
             exp_annotations: { summary: The last import into table products failed. }
 
   - name: an index is old after a missed rebuild or a restore, across a change of leader
+    interval: 1m
     input_series:
       - series: stagedex_index_build_number{instance="a", table="products", index="title"}
         values: 4x600 stale

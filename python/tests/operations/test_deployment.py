@@ -82,7 +82,7 @@ def test_kubernetes_manifests_are_valid_and_their_job_builds(ports, services, tm
 
     def convert_pod(template):
         [container] = template["spec"]["containers"]
-        environment = {}
+        environment = {variable["name"]: "pod-field" for variable in container.get("env", [])}
         for source in container["envFrom"]:
             [reference] = source.values()
             environment |= sources[reference["name"]]

@@ -1,5 +1,6 @@
 """/ui in a real browser."""
 
+import re
 import shutil
 
 import pytest
@@ -102,7 +103,7 @@ def test_page_says_that_it_is_stale_until_the_node_answers_again(cluster, produc
     page.unroute_all()
     no_leader = {"leader": None, "workers": [], "query_nodes": [{}]}
     page.route("**/v1/cluster", lambda route: route.fulfill(json=no_leader))
-    expect(page.locator("#cluster mark")).to_have_text(["No leader", "0 workers"])
+    expect(page.locator("#cluster mark")).to_have_text(["No leader answers", "workers unknown"])
     page.unroute_all()
     expect(page.locator(".error:visible, mark")).to_have_count(0)
 
@@ -120,6 +121,43 @@ def test_selected_build_and_index_stay_selected(products, page):
     page.get_by_label("Text index").select_option("stems")
     submit_query(page)
     expect(page.locator("#rows td:first-child")).to_have_text(["2", "6"])
+
+
+def test_running_build_is_not_hidden_by_a_newer_one_that_has_ended(cluster, products, page):
+    with pause_processes(cluster.list_processes("worker")):
+        running_job = products.create_index(TextIndex("title"))
+        aborted_job = products.create_index(ScalarIndex("category"))
+        aborted_job.cancel()
+        open_table(page, products.name)
+        expect(page.locator("#build-summary")).to_contain_text(running_job.build_id)
+        page.get_by_label("Build").select_option(aborted_job.build_id)
+        expect(page.locator("#other-builds")).to_have_text("1 other running build")
+    running_job.wait()
+
+
+def test_plots_show_rates_errors_latency_and_missing_nodes(products, page):
+    products.search("hat").to_list()
+    open_table(page, products.name)
+    p99_line = page.get_by_label("Latency, ms").locator("path.warning")
+    expect(p99_line).to_have_attribute("d", re.compile("^M"))
+
+    busy = {"query_count": 500, "failed_count": 5, "refused_count": 10, "client_error_count": 0}
+    idle = dict.fromkeys(busy, 0) | {"p50_ms": None, "p99_ms": None}
+    busy |= {"p50_ms": 2, "p99_ms": 40}
+    intervals = [
+        counts | {"start_time_ms": 60_000 + 5000 * index}
+        for index, counts in enumerate([busy] + [idle] * 10 + [busy])
+    ]
+    history = {"interval_ms": 5000, "intervals": intervals, "unreachable_nodes": ["http://b"]}
+    page.route("**/v1/cluster/queries", lambda route: route.fulfill(json=history))
+    legends = page.locator("figcaption span")
+    expect(legends).to_have_text(["all: 100", "503: 1", "429: 2", "other: 0", "p99: 40", "p50: 2"])
+    expect(p99_line).to_have_attribute("d", "M0 0.000h1M11 0.000h1")
+    expect(page.locator("#plots-error")).to_have_text("The plots lack 1 query node: http://b")
+    page.get_by_label("Queries/s").hover(force=True)
+    expect(legends).to_contain_text(["all: 0", "p99: \N{EN DASH}"])
+    history["intervals"] = []
+    expect(page.locator("#plots")).to_have_text("No query node has reported its queries.")
 
 
 def test_users_text_stays_text(connection, page):

@@ -160,7 +160,9 @@ impl Fixture {
     /// Runs a cleanup pass, and returns the paths of its garbage.
     pub async fn clean_up(&self, dry_run: bool) -> Vec<String> {
         let report = self.call_leader(|leader| async move {
-            leader.run_cleanup(dry_run).await?.remove(0).result
+            let mut cleanups = leader.run_cleanup(dry_run).await?;
+            cleanups.retain(|cleanup| cleanup.table == TABLE);
+            cleanups.remove(0).result
         });
         let garbage = report.await.unwrap().garbage;
         garbage.into_iter().map(|garbage| garbage.path).collect()

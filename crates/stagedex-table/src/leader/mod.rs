@@ -221,15 +221,10 @@ impl Leader {
         list_head_paths(&self.context.store).await
     }
 
-    /// Returns the name in the head at `head_path`, or `None` if that head is missing or damaged.
+    /// Returns the name in the head at `head_path`, or `None` if that head is missing.
     pub async fn read_table_name(&self, head_path: &str) -> Result<Option<String>> {
-        match read_listed_head(&self.context.store, head_path).await {
-            Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
-                tracing::error!(%error, "skipping a table");
-                Ok(None)
-            }
-            head => Ok(head?.map(|head| head.name)),
-        }
+        let head = read_listed_head(&self.context.store, head_path).await?;
+        Ok(head.map(|head| head.name))
     }
 
     /// Returns the table's current state. No swap by an earlier leader can land afterwards.
