@@ -13,11 +13,11 @@ test-rust:
 
 # The tests that write several gigabytes to the temporary directory, or run many mutations.
 test-large:
-	cargo test --workspace --locked --test faults --test damage -- --ignored large_
+	cargo test --workspace --locked --test integration --test damage -- --ignored large_
 
 # Takes 70 minutes, so CI does not run it.
 test-soak:
-	cargo test --workspace --locked --release --test end_to_end -- --ignored --nocapture soak_
+	cargo test --workspace --locked --release --test integration -- --ignored --nocapture soak_
 
 test-python: executable python-client
 	$(PYTEST) python/tests --ignore python/tests/operations --ignore python/tests/install \

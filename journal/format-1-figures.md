@@ -72,7 +72,7 @@ and 512 MiB:
 | --- | --: | --- |
 | 10M x 64 | 230 | `benchmarks/run memory-64` |
 | 1M x 768 | 200 | `benchmarks/run memory-768` |
-| Duplicate vectors, distinct words and rows of 14 MB | 176 | `cargo test -p stagedex --test end_to_end memory` |
+| Duplicate vectors, distinct words and rows of 14 MB | 176 | `cargo test -p stagedex --test integration end_to_end::memory` |
 | Rows of 32 MB, the input limit, of distinct words | 361 | `stagedex bench --data DIR --indexes text --workers 1 --memory-limit 512MiB` |
 
 Such a worker runs two text tasks at once, and takes 35 s for the first table. Two full-size tasks for

@@ -34,7 +34,7 @@ of their new edges. Two runs of `text` ended at a finding. The coverage of `inpu
 ## Findings
 
 Both need a file with a valid checksum, so only a faulty writer could cause them. Both inputs are now
-fixtures of `crates/stagedex-text/tests/build.rs`.
+fixtures of `crates/stagedex-text/tests/integration/build.rs`.
 
 1. **Overflow.** The reader of excerpts used a dictionary's section without comparing it with the file's
    length, as the reader of whole parts did. Both now share the check.

@@ -7,15 +7,15 @@ builds, failover, pins and cleanup together, and nothing damaged the system's ow
 
 ## Design
 
-`crates/stagedex-simulated-cluster/tests/system` runs the production coordinator, scheduler, worker
+`crates/stagedex-simulated-cluster/tests/integration/system` runs the production coordinator, scheduler, worker
 loop, committer, reader, pins and cleanup. The index type and the row writers are fakes, since the
 real ones need threads; the query engine and HTTP are absent. All timers are the defaults, except
 that three runs in four shorten the seven-day retention so that versions expire.
 
 ```sh
-cargo test -p stagedex-simulated-cluster --test system -- --nocapture
-STAGEDEX_SEEDS=0..100000 STAGEDEX_SEED_THREADS=32 cargo test -p stagedex-simulated-cluster --test system promises
-STAGEDEX_SEEDS=52 STAGEDEX_SIMULATION_LOG=1 cargo test -p stagedex-simulated-cluster --test system promises
+cargo test -p stagedex-simulated-cluster --test integration system:: -- --nocapture
+STAGEDEX_SEEDS=0..100000 STAGEDEX_SEED_THREADS=32 cargo test -p stagedex-simulated-cluster --test integration system::promises
+STAGEDEX_SEEDS=52 STAGEDEX_SIMULATION_LOG=1 cargo test -p stagedex-simulated-cluster --test integration system::promises
 ```
 
 | Promise | Check |
@@ -106,7 +106,7 @@ sweeper that marks after every step. It had three gaps:
 
 | Gap | Added | States |
 | --- | --- | --: |
-| An open build's files are one object that is never swept | `stagedex-build/tests/model_check.rs`: every sequence of up to 11 effective log entries by two leaders, on the real `LoggedBuild` | 18,161 |
+| An open build's files are one object that is never swept | `stagedex-build/tests/integration/model_check.rs`: every sequence of up to 11 effective log entries by two leaders, on the real `LoggedBuild` | 18,161 |
 | No re-created table | Drop and create under a query | 16,856 |
 | Epochs were assumed unique | Two leaders of one epoch | |
 

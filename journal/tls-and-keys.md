@@ -22,5 +22,5 @@ work without set-up, and a fleet must not be open by accident.
 | A process that has `--tls-ca`, or a node with a certificate, refuses `http://` | Nodes learn URLs from the store, so one node that advertised plain HTTP would receive the cluster key in clear. | TLS cannot be turned on one node at a time |
 | Clients follow no redirect and use no proxy | A key reaches only the host that it was meant for. | |
 
-`crates/stagedex/tests/tls.rs` runs a cluster over TLS and checks the refusals. The cost of TLS in
+`crates/stagedex/tests/integration/tls.rs` runs a cluster over TLS and checks the refusals. The cost of TLS in
 throughput has not been measured, and certificates are not reloaded.

@@ -1,6 +1,6 @@
 #![no_main]
 
-#[path = "../../crates/stagedex-rows/tests/input/common/mod.rs"]
+#[path = "../../crates/stagedex-rows/tests/integration/input/common/mod.rs"]
 mod common;
 
 use common::damage;

@@ -10,7 +10,7 @@ Found by three independent tests by a model.
 
 Waiting only for the nodes that count as live was rejected: a node that is cut off counts as dead after a lease timeout, and still serves its clients.
 
-**Tests.** `tests/faults/name_reuse.rs`. `node_without_the_store_stops_serving_a_dropped_table` and `reuse_of_a_name_waits_for_the_lease_of_an_unreachable_node` failed without the fix.
+**Tests.** `tests/integration/faults/name_reuse.rs`. `node_without_the_store_stops_serving_a_dropped_table` and `reuse_of_a_name_waits_for_the_lease_of_an_unreachable_node` failed without the fix.
 
 **Cost.** A creation reads the head once more. While a query node is paused or cut off, a dropped name cannot be reused for up to half of `--pin-ttl`, 5 minutes by default.
 

@@ -8,7 +8,7 @@ Found by an independent test by a model.
 
 **Fix.** For requests to the leader, to peers and for forwarded queries, such a refusal is `unavailable`, with the same message. A worker reads the lease before every connection anyway. It still logs the refusal as an error, and does not report the leader as unreachable.
 
-**Test.** `write_finds_the_leader_although_the_former_leader_address_answers_401` in `tests/api/other_clusters.rs`.
+**Test.** `write_finds_the_leader_although_the_former_leader_address_answers_401` in `tests/integration/api/other_clusters.rs`.
 
 **Cost.** A write through a node whose key really is wrong fails after the 30 to 60 s of an election, not at once.
 

@@ -12,7 +12,7 @@ skipped the check of its precision, and a JSON integer above 2^53 was rounded to
 **Fix.** `is_valid_text` covers dates, hexadecimal digits and trimmed times. A partition of a float column
 follows the rules of a JSON number. UTF-16 is checked before it is decoded.
 
-**Test.** `crates/stagedex-rows/tests/input/conversions.rs`, whose seeded test sends numbers between 13 types
+**Test.** `crates/stagedex-rows/tests/integration/input/conversions.rs`, whose seeded test sends numbers between 13 types
 through Arrow, JSON and partitions, plain and nested.
 
 **Cost.** One more pass over UTF-16 input; not measured.

@@ -16,7 +16,7 @@ Rejected on paper:
 
 The tier's records moved to `query-tier/v3/`. Nodes of two protocols cannot reach each other, so in one directory they would delete each other's records and compete for the assignment.
 
-**Tests.** In `tests/api/other_clusters.rs`: `copy_of_a_running_cluster_is_independent_of_it`, `backup_is_restored_beside_the_running_original`, `drop_does_not_reach_another_cluster_at_the_former_leader_address`, `query_is_not_forwarded_to_another_cluster_at_the_address_of_a_dead_node`. All failed without the fix.
+**Tests.** In `tests/integration/api/other_clusters.rs`: `copy_of_a_running_cluster_is_independent_of_it`, `backup_is_restored_beside_the_running_original`, `drop_does_not_reach_another_cluster_at_the_former_leader_address`, `query_is_not_forwarded_to_another_cluster_at_the_address_of_a_dead_node`. All failed without the fix.
 
 The documented upgrade was run from the 0.3.0 binary, with two query nodes, under queries and appends. None of 864 `strong` queries failed or missed a row, and one append failed while the coordinator was replaced.
 

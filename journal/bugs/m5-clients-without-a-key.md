@@ -10,7 +10,7 @@ Found by an independent test by a model.
 
 A plain limit on all connections was rejected: clients without a key could fill it, and a leader needs one for each worker.
 
-**Tests.** In `tests/api/connection_limits.rs`: `oldest_connection_without_a_key_is_closed_for_a_new_one`, `oversized_request_head_is_refused`, `file_store_refuses_a_form_upload_before_its_body`.
+**Tests.** In `tests/integration/api/connection_limits.rs`: `oldest_connection_without_a_key_is_closed_for_a_new_one`, `oversized_request_head_is_refused`, `file_store_refuses_a_form_upload_before_its_body`.
 
 **Cost.** A node reads a socket in steps of at most 64 KiB instead of 408 KiB; the effect on uploads was not measured. During a flood of connections without a key, a listener accepts about 1,000 a second.
 

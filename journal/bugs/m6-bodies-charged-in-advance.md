@@ -8,6 +8,6 @@ Found by independent tests by a model.
 
 **Fix.** Admission reads the body itself and charges the bytes as they arrive. It uses the budget type of uploads and responses, so a body that has stalled for a second ends when another request needs its room.
 
-**Tests.** `stalled_json_bodies_give_way_to_other_requests` and `chunked_body_is_charged_for_its_bytes` in `tests/api/connection_limits.rs`.
+**Tests.** `stalled_json_bodies_give_way_to_other_requests` and `chunked_body_is_charged_for_its_bytes` in `tests/integration/api/connection_limits.rs`.
 
 **Cost.** One copy of each JSON body and a few short locks for each request; not measured. A body of over 1 MiB now gets 413 also on a route that ignores its body.

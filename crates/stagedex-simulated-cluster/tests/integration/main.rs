@@ -1,0 +1,4 @@
+//! Clusters in deterministic simulation.
+
+mod builds;
+mod system;

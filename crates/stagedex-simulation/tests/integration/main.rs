@@ -1,0 +1,4 @@
+//! The simulator and its store.
+
+mod simulation;
+mod store_faults;

@@ -1,0 +1,11 @@
+//! Building and searching text indexes. Tests with a global allocator have their own binaries.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod build;
+mod format_1;
+mod ngram_phrases;
+mod phrase_reads;
+mod search;
+mod tokenizers;

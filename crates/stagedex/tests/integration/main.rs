@@ -1,0 +1,11 @@
+//! Tests of real processes.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod api;
+mod end_to_end;
+mod faults;
+mod query_forwarding;
+mod random_faults;
+mod tls;
