@@ -71,7 +71,7 @@ lint-python: $(VENV)/installed
 	$(VENV)/bin/mypy
 
 update-openapi: executable python-client
-	STAGEDEX_TEST_UPDATE_OPENAPI=1 $(PYTEST) python/tests/test_openapi.py
+	STAGEDEX_TEST_UPDATE_OPENAPI=1 $(PYTEST) python/tests/client/test_openapi.py
 
 # Without `--tests`, Cargo would select other features, and compile the dependencies a second time.
 executable:

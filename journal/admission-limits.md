@@ -20,7 +20,7 @@ Probes, metrics and the routes between nodes are exempt: a node under load must 
 
 ## Measurement
 
-`python/tests/test_limits.py` sends one node a declared 5 GiB body, a line of 17 MiB, Parquet and Arrow
+`python/tests/limits/test_limits.py` sends one node a declared 5 GiB body, a line of 17 MiB, Parquet and Arrow
 that decompress to 300 MiB, filters nested 200,000 deep, oversized texts and a 65th upload. All were
 refused, and the node peaked at 113 and 119 MiB (dev profile, two runs). The test's cap is 192 MiB.
 

@@ -7,7 +7,7 @@ used a few fixed sizes and schemas, and none had 1,025 to 4,096 rows with such a
 
 ## The test
 
-`python/tests/test_differential.py` gives each seed a random schema and eight random operations: append,
+`python/tests/differential/test_differential.py` gives each seed a random schema and eight random operations: append,
 upsert, delete, restore, and builds, some with a concurrent write. Sizes are mostly within 1 of a power
 of two. After each operation it runs `verify` and ten queries, and compares the rows, their order and
 their values with pyarrow (filters) and NumPy (distances and BM25). `make test` runs 16 seeds. For more:
@@ -15,7 +15,7 @@ their values with pyarrow (filters) and NumPy (distances and BM25). `make test` 
 ```sh
 STAGEDEX_TEST_SEEDS=1000:1080 STAGEDEX_TEST_MAX_ROW_COUNT=300000 \
 STAGEDEX_TEST_CLUSTER_FLAGS="--query-nodes=4 --cache-size=8MiB" \
-  target/python-venv/bin/pytest python/tests/test_differential.py
+  target/python-venv/bin/pytest python/tests/differential/test_differential.py
 ```
 
 On a binary from before the fix of that append, 35 of the seeds 0 to 99 fail with `damaged_file`, and

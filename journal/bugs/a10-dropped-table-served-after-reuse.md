@@ -16,7 +16,7 @@ Waiting only for the nodes that count as live was rejected: a node that is cut o
 
 ## Found by further independent tests by a model
 
-The tests are in `python/tests/known_issues/test_name_reuse.py`.
+The tests are in `python/tests/writes/test_name_reuse.py`.
 
 - **After a rolling restart to new addresses, no dropped name could be reused for 5 minutes.** Nodes passed on the addresses of peers that had left, and a later node never saw those say so. A leaving node's address is no longer passed on; until it exits, its record still names it.
 - **The repeat of a drop stopped cached queries of the new table** on a node without the store. The announcement now names the incarnation, and a node that has loaded a later one ignores it.

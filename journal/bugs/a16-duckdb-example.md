@@ -12,6 +12,6 @@ types, and it joined on columns with fixed names.
 to the schema that a query returns. DuckDB gets an object that opens a new stream for each scan, because a
 reader would be empty in the second.
 
-**Test.** `python/tests/test_duckdb.py`.
+**Test.** `python/tests/client/test_duckdb.py`.
 
 **Cost.** DuckDB no longer skips the columns and pages that a query does not need; not measured.

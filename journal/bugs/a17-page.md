@@ -11,6 +11,6 @@ Found by an independent test by a model.
 | Scanned rows were labelled "unindexed". | A wrong label | "scanned" |
 | The stale notice scrolled away, blamed the node for a paused store, and flashed at 900 ms of latency. | It timed three requests as one, and cannot tell who is slow. | It is sticky, names both, and times each request. |
 
-**Tests.** `python/tests/known_issues/test_ui.py`.
+**Tests.** `python/tests/operations/test_ui_state.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** Records and file ranges share `confirm_damage`. `verify` checks whole objects on blocking threads, and repeats its read there.
 
-**Tests.** `test_damaged_read_of_a_record_aborts_no_append` and `test_verify_reports_no_intact_file` in `python/tests/known_issues/test_damaged_responses.py`.
+**Tests.** `test_damaged_read_of_a_record_aborts_no_append` and `test_verify_reports_no_intact_file` in `python/tests/storage/test_damaged_responses.py`.
 
 **Cost.** A damaged object is read twice.

@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** The leader lists only the paths of the heads, and runs one task for each, which takes the table over and then cleans it up on its own schedule. `POST /cleanup` reports an unreadable head as that table's error. At most 16 tables are in each step at once, [not counting slow ones](p15-many-slow-tables.md).
 
-**Tests.** builds: `unreadable_table_delays_no_takeover_or_cleanup_of_another`; `python/tests/known_issues/test_table_isolation.py`.
+**Tests.** builds: `unreadable_table_delays_no_takeover_or_cleanup_of_another`; `python/tests/query_tier/test_table_isolation.py`.
 
 **Cost.** None known.

@@ -13,6 +13,6 @@ could end it.
 scanner counts the depth of comments. An allow list of collections was rejected, because sets such as a
 Roaring bitmap work and implement only `Collection`.
 
-**Test.** The last four tests of `python/tests/test_values.py`.
+**Test.** The last four tests of `python/tests/client/test_values.py`.
 
 **Cost.** None.

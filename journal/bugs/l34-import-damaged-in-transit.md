@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** Each range is read until two responses agree, at most four times. The source is listed twice. If the listings differ, a third decides by majority, so a source that keeps growing still imports. Damage that repeats identically, as from a cache, is not detected.
 
-**Test.** `test_import_stores_what_its_source_holds` in `python/tests/known_issues/test_damaged_responses.py`.
+**Test.** `test_import_stores_what_its_source_holds` in `python/tests/storage/test_damaged_responses.py`.
 
 **Cost.** An import downloads and lists its source twice. The time is not measured.

@@ -8,6 +8,6 @@ Found by an independent test by a model.
 
 **Fix.** An object is old by the store's clock only if a HEAD of it and a second reading of the clock agree. Manifests, keep-alives and chunks of outcomes share that code. The keys of table creations are confirmed by HEADs too.
 
-**Tests.** `python/tests/known_issues/test_damaged_responses.py`: the three `test_damaged_listing_*`, and `test_damaged_reading_of_the_store_clock_expires_no_version`.
+**Tests.** `python/tests/storage/test_damaged_responses.py`: the three `test_damaged_listing_*`, and `test_damaged_reading_of_the_store_clock_expires_no_version`.
 
 **Cost.** One PUT and two HEADs more for each comparison that finds an old object, which is a few in a pass. Expired creation keys are deleted one by one.

@@ -14,6 +14,6 @@ pandas' `Timestamp` is of `datetime`, so callers keep working, and other values 
 its text include the nanoseconds, so it is exact as a `?` value. It can be [written back](p29-nanosecond-times-written-back.md).
 
 **Tests.** `test_pandas_result_keeps_nanosecond_times_in_structs_and_maps`, and the tests of times in
-`known_issues/test_times.py`.
+`inputs/test_times.py`.
 
 **Cost.** The lists in such a column are Python lists, not numpy arrays. The time was not measured.

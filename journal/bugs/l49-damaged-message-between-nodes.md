@@ -8,7 +8,7 @@ Found by an independent test by a model.
 
 **Fix.** Every request, response and WebSocket frame between nodes ends in an XXH3 of its bytes. A mismatch is a retryable error, or closes the socket.
 
-**Tests.** `python/tests/known_issues/test_damaged_messages.py`: a commit, a task and the answer to a forwarded query.
+**Tests.** `python/tests/query_tier/test_damaged_messages.py`: a commit, a task and the answer to a forwarded query.
 
 **Cost.** 8 bytes and two hashes for each message, and at most one more copy of it. It is part of protocol `v3`.
 

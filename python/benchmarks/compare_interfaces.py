@@ -20,7 +20,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import stagedex
-from cluster import Cluster, start_cluster
+from harness import Cluster, start_cluster
 from interfaces import INDEXES, CommandInterface, HttpInterface, PythonInterface, RowCounter
 
 SMALL_ROW_COUNT = 100

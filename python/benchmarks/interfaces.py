@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 import pyarrow as pa
 import pyarrow.parquet as pq
 import stagedex
-from cluster import API_KEY, EXECUTABLE
+from harness import API_KEY, EXECUTABLE
 
 RowCounter = Callable[[], int]
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import stagedex
-from cluster import Cluster, fetch_text, start_cluster, wait_until
+from harness import Cluster, fetch_text, start_cluster, wait_until
 from random_rows import format_keys, generate_rows
 
 BATCH_ROW_COUNT = 250_000

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import stagedex
-from cluster import Cluster, fetch_text, start_cluster, wait_until
+from harness import Cluster, fetch_text, start_cluster, wait_until
 from random_rows import CATEGORY_COUNT, DIMENSION, INDEXES, format_keys, generate_rows
 
 WRITES_PER_NIGHT = 4

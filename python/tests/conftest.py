@@ -1,10 +1,43 @@
+import contextlib
 import os
+import resource
+import shutil
+import signal
 import uuid
 
 import pytest
-from cluster import start_cluster
+from harness import SetupError, Testbed, start_cluster
 
 os.environ.pop("STAGEDEX_TLS_CA", None)
+# Some tests open thousands of connections.
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+# Ends a hung test. Each test asserts its own time limits.
+TEST_TIMEOUT = 420
+
+
+@pytest.fixture
+def limit_duration():
+    def raise_timeout(*_):
+        raise SetupError(f"the test did not end within {TEST_TIMEOUT} s")
+
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.alarm(TEST_TIMEOUT)
+    yield
+    signal.alarm(0)
+
+
+@pytest.fixture
+def testbed(tmp_path, limit_duration):
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, tmp_path / "store", ignore_errors=True)
+        yield Testbed(tmp_path, stack)
+
+
+@pytest.fixture
+def node(testbed):
+    """The query node of a new cluster that has the default timers."""
+    return testbed.start_cluster()
 
 
 @pytest.fixture(scope="session")

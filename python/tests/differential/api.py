@@ -4,7 +4,7 @@ import json
 from typing import Any
 
 import urllib3
-from cluster import API_KEY
+from harness import API_KEY
 
 MAX_LOGGED_CHARACTERS = 600
 

@@ -12,7 +12,7 @@ import subprocess
 import venv
 
 import pytest
-from cluster import REPOSITORY, start_process
+from harness import REPOSITORY, start_process
 
 TARGET_DIRECTORY = os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")
 # Every install shares one release build. The one from git reuses what the first test compiled from

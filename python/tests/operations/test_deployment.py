@@ -9,7 +9,7 @@ import kubernetes_validate
 import pytest
 import stagedex
 import yaml
-from cluster import EXECUTABLE, REPOSITORY, find_free_port, is_listening, start_process, wait_until
+from harness import EXECUTABLE, REPOSITORY, find_free_port, is_listening, start_process, wait_until
 
 KEYS = {"STAGEDEX_API_KEY": "test-api-key", "STAGEDEX_CLUSTER_KEY": "test-cluster-key"}
 

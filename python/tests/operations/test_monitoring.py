@@ -10,7 +10,7 @@ import pytest
 import stagedex
 import urllib3
 import yaml
-from cluster import (
+from harness import (
     API_KEY,
     READ_API_KEY,
     REPOSITORY,

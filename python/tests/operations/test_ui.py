@@ -4,7 +4,7 @@ import re
 import shutil
 
 import pytest
-from cluster import READ_API_KEY, build_with_lost_lease, pause_processes
+from harness import READ_API_KEY, build_with_lost_lease, pause_processes
 from playwright.sync_api import expect, sync_playwright
 from stagedex import ScalarIndex, TextIndex
 

@@ -1,0 +1,1 @@
+"""Input formats, types and imports."""

@@ -1,0 +1,159 @@
+"""Open bugs in the subject of `query_tier/test_query_tier.py`."""
+
+import random
+import shutil
+import threading
+import time
+
+import psutil
+import pyarrow as pa
+import pytest
+from harness import (
+    REPOSITORY,
+    create_products,
+    create_vectors,
+    poll_until,
+    run_concurrently,
+    wait_for,
+)
+from query_tier import test_query_tier
+from query_tier.test_query_tier import INDEXES, rebuild_without_later_loads
+
+from . import mark_known_issue
+
+full_tier = test_query_tier.full_tier
+
+
+def assert_queries_need_no_store(nodes):
+    """A query that reads the slow store times out. On a large tier, such reads cause overload."""
+    vectors = create_vectors(24, 64).to_pylist()
+
+    def send_query(index):
+        node = nodes[index % len(nodes)]
+        return node.send_query(vector=vectors[index], nprobes=4, timeout_ms=900).status
+
+    assert run_concurrently(send_query, range(24), 6) == [200] * 24
+
+
+@mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
+def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
+    table, nodes = full_tier
+    version = rebuild_without_later_loads(table, nodes, 4)
+    for node in nodes:
+        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
+    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
+    nodes.pop().stop()
+    assert_queries_need_no_store(nodes)
+
+
+@mark_known_issue("H3: no owner holds the old version until the nodes have read the new head")
+def test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count(full_tier):
+    table, nodes = full_tier
+    table.rebuild_indexes(shard_count=2).wait()
+    assert_queries_need_no_store(nodes)
+
+
+@mark_known_issue("H4: appends add segments without limit while merges are slow")
+def test_appends_during_a_rebuild_leave_room_for_two_thirds_of_the_query_rate(testbed):
+    coordinator = testbed.start_coordinator()
+    worker = testbed.start_worker(store_proxy=True)
+    node = testbed.start_query_node()
+    table = coordinator.create_table(create_products(0, 20_000), *INDEXES)
+    process, vectors = psutil.Process(node.child.pid), create_vectors(1000, 8).to_pylist()
+
+    def measure_cpu_seconds():
+        start_seconds = sum(process.cpu_times()[:2])
+        for vector in vectors:
+            node.send_query(vector=vector, text="word5").require_success()
+        return sum(process.cpu_times()[:2]) - start_seconds
+
+    idle_seconds = min(measure_cpu_seconds() for _ in range(2))
+    # As on a saturated tier, merges commit later than appends arrive.
+    worker.store_proxy.delay_requests(60, "PUT")
+    table.rebuild_indexes()
+    rows = create_products(20_000, 3000)
+    appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(15)])
+    poll_until(appends.done, 30)
+    assert measure_cpu_seconds() <= 1.5 * idle_seconds
+
+
+@pytest.mark.parametrize(
+    "limit",
+    [
+        pytest.param(
+            6000, marks=mark_known_issue("H33: a large result waits behind an uncached one")
+        )
+    ],
+)
+def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(testbed, limit):
+    test_query_tier.test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(
+        testbed, limit
+    )
+
+
+@mark_known_issue("H33: an expensive cached query waits behind an uncached one of its class")
+def test_cached_query_with_columns_does_not_wait_for_an_uncached_one(testbed):
+    node, coordinator = testbed.start_cluster(store_proxy=True), testbed.coordinator
+    coordinator.create_table(create_products(0, 8000), INDEXES[1])
+    is_read_stalled = threading.Event()
+
+    def stall_file_read(request):
+        if "/files/" not in request.path:
+            return request.forward()
+        is_read_stalled.set()
+        time.sleep(1)
+        return None
+
+    node.store_proxy.intercept_requests("GET", "/archive/", stall_file_read)
+    bodies = [random.Random(key).randbytes(8000).hex() for key in range(3000)]
+    coordinator.create_table(pa.table({"id": range(3000), "body": bodies}), name="archive")
+    query = {"columns": ["title"], "limit": 500, "timeout_ms": 4000}
+    node.send_query(**query, consistency="strong").require_success()
+    export = {"columns": ["body"], "limit": 3000, "timeout_ms": 60_000}
+    testbed.start_thread(node.send_request, "POST", "/v1/tables/archive/query", export)
+    wait_for("a stalled read", is_read_stalled.is_set)
+    time.sleep(1)
+    node.send_query(**query | {"limit": 10}).require_success()
+    response = node.send_query(**query)
+    assert response.status == 200, response
+
+
+@mark_known_issue("H17: the blocks of a query's ranges cover most of a small part")
+def test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1(testbed):
+    testbed.store.stop()
+    shutil.rmtree(testbed.directory / "store")
+    fixture = REPOSITORY / "crates/stagedex/tests/fixtures/format-1/store"
+    shutil.copytree(fixture, testbed.directory / "store")
+    testbed.store.start()
+    # The index has one part of 247 kB. The cache holds ranges of it, but not its converted form.
+    node = testbed.start_cluster(cache_size="400KiB", store_proxy=True)
+    read_sizes = node.store_proxy.record_read_sizes("/files/")
+
+    def count_bytes_of_query():
+        read_sizes.clear()
+        node.send_query(text="shoes", consistency="strong").require_success()
+        return sum(read_sizes)
+
+    count_bytes_of_query()
+    assert poll_until(lambda: count_bytes_of_query() < 200_000, 10), sum(read_sizes)
+
+
+@mark_known_issue("K13: nothing moves a shard off a node that is slow but answers")
+def test_shards_of_a_node_that_cannot_load_them_get_two_other_owners(testbed):
+    nodes = [testbed.start_cluster("--lease-timeout=3s"), testbed.start_query_node()]
+    table = testbed.coordinator.create_table()
+    for first_key in range(0, 24_000, 2000):
+        table.add(create_products(first_key, 2000))
+    slow_node = testbed.start_query_node(store_proxy=True)
+    slow_node.store_proxy.delay_requests(60, "GET", "/files/")
+    table.create_index(INDEXES[1], shard_count=12).wait()
+    nodes[0].send_query(text="word1").require_success()
+
+    def sum_loaded_bytes():
+        return sum(node.sum_metric("share_bytes", '"loaded"') for node in nodes)
+
+    time.sleep(15)
+    loaded_bytes = sum_loaded_bytes()
+    # If the other nodes already hold every shard, the slow node's loss leaves nothing to load.
+    slow_node.stop()
+    assert not poll_until(lambda: sum_loaded_bytes() > 1.1 * loaded_bytes, 15)

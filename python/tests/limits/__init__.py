@@ -1,0 +1,1 @@
+"""The limits on requests and memory."""

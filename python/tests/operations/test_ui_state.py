@@ -1,0 +1,119 @@
+"""/ui in a real browser."""
+
+import re
+import signal
+
+import pytest
+from harness import TABLE, create_products, pause_processes, wait_for
+from operations import test_ui
+from playwright.sync_api import expect
+from stagedex import TextIndex
+
+browser, page = test_ui.browser, test_ui.page
+# The page refreshes every 3 s.
+REFRESH_TIMEOUT_MS = 10_000
+
+
+@pytest.fixture
+def table_page(products, page):
+    test_ui.open_table(page, products.name)
+    page.locator("#cluster", has_text="Leader").wait_for()
+    return page
+
+
+def run_query(page, **fields):
+    test_ui.submit_query(page, **fields)
+    page.locator("#query-summary", has_text="from version").wait_for()
+
+
+def test_query_box_uses_the_oldest_index_by_default(products, table_page):
+    products.create_index(TextIndex("title", name="plain")).wait()
+    products.create_index(TextIndex("title", name="stems", tokenizer="english")).wait()
+    table_page.locator("#indexes", has_text="stems").wait_for()
+    run_query(table_page, text="hats")
+    keys = table_page.locator("#rows td:first-child").all_inner_texts()
+    assert keys == [str(row["id"]) for row in products.search("hats").to_list()]
+
+
+def test_chosen_index_stays_selected_when_an_index_is_added(products, table_page):
+    products.create_index(
+        TextIndex("title", name="first"), TextIndex("title", name="second")
+    ).wait()
+    table_page.get_by_label("Text index").select_option("first")
+    products.create_index(TextIndex("title", name="third")).wait()
+    table_page.locator("#indexes", has_text="third").wait_for()
+    assert table_page.get_by_label("Text index").input_value() == "first"
+
+
+def test_header_shows_no_cluster_state_while_the_page_asks_for_a_key(table_page):
+    table_page.evaluate("sessionStorage.setItem('stagedex-api-key', 'revoked')")
+    table_page.get_by_label("API key").wait_for()
+    leader = table_page.locator("#cluster", has_text="Leader")
+    expect(leader).to_be_hidden(timeout=REFRESH_TIMEOUT_MS)
+
+
+def test_results_disappear_when_their_table_is_replaced(connection, products, table_page):
+    run_query(table_page, text="hat")
+    # No refresh sees the time without the table.
+    table_page.context.set_offline(True)
+    connection.drop_table(products.name)
+    connection.create_table(products.name)
+    table_page.context.set_offline(False)
+    table_page.locator("#table-summary", has_text="Version 1 ").wait_for()
+    expect(table_page.locator("#rows")).to_be_empty(timeout=REFRESH_TIMEOUT_MS)
+
+
+def test_timeline_does_not_deny_leases_that_were_lost_before_a_failover(testbed, browser):
+    node = testbed.start_cluster("--lease-timeout=2s")
+    table = node.create_table(create_products(0, 200))
+    testbed.worker.pause()
+    job = table.create_index(TextIndex("title"), task_row_count=20)
+    wait_for("a lease", lambda: job.status()["attempt_count"])
+    wait_for(
+        "a lost lease", lambda: "lost" in str(node.get_body(f"builds/{job.build_id}/timeline"))
+    )
+    testbed.worker.stop()
+    testbed.coordinator.restart(signal.SIGTERM)
+    testbed.start_worker()
+    job.wait()
+    with browser.new_page() as page:
+        page.goto(f"{node.url}/ui#table={TABLE}")
+        page.locator("#build-state", has_text="committed").wait_for()
+        legend = page.locator("#stages li", has_text="lost lease").inner_text()
+        assert legend.endswith(("among the attempts shown", "under this leader"))
+
+
+def test_stale_notice_is_in_view_at_the_end_of_the_page(table_page):
+    run_query(table_page, limit="100")
+    table_page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    table_page.context.set_offline(True)
+    table_page.locator("#error", has_text="stale since").wait_for()
+    expect(table_page.locator("#error")).to_be_in_viewport(timeout=REFRESH_TIMEOUT_MS)
+
+
+def test_stale_notice_does_not_blame_the_node_for_a_paused_store(cluster, table_page):
+    with pause_processes(cluster.list_processes("store")):
+        table_page.locator("#error", has_text="stale since").wait_for()
+        assert "the node does not answer" not in table_page.locator("#error").inner_text()
+
+
+def test_page_is_not_stale_while_each_request_takes_a_second(node, browser):
+    node.create_table(create_products(0, 10), TextIndex("title"))
+    with browser.new_page() as page:
+        # Only `run_for` advances the page's clock, so the machine's load adds no latency.
+        page.clock.install(time=0)
+        page.clock.pause_at(86_400)
+        page.goto(f"{node.url}/ui#table={TABLE}")
+        page.locator("#build-state", has_text="committed").wait_for()
+        page.locator("#versions td").first.wait_for()
+        routes = []
+        page.route(re.compile("/(cluster|builds|timeline)$"), lambda route: routes.append(route))
+        page.clock.run_for(1000)
+        for name in ("cluster", "builds", "timeline"):
+            # Playwright runs the route handler only during one of its calls.
+            wait_for(f"the request for {name}", lambda: page.title() and routes)
+            route = routes.pop()
+            assert route.request.url.endswith(name)
+            page.clock.run_for(1000)
+            assert page.locator("#error").is_hidden()
+            route.continue_()

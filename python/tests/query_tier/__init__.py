@@ -1,0 +1,1 @@
+"""The freshness and availability of queries."""

@@ -1,0 +1,86 @@
+"""A fault of one table's objects does not reach the cleanup of another table."""
+
+import random
+import threading
+import time
+
+import pytest
+from harness import TABLE, poll_until, wait_for
+from harness.proxies import create_store_error
+
+TIMERS = ("--pin-ttl=1s", "--cleanup-interval=500ms", "--version-retention=0s")
+
+
+@pytest.mark.parametrize("path_part", ["/heads/other", "%2Fother%2F"])
+def test_versions_expire_while_requests_for_another_table_are_retried(testbed, path_part):
+    """The store's client retries for 60 s, which makes each pass over the other table that long."""
+    coordinator = testbed.start_coordinator(*TIMERS, store_proxy=True)
+    coordinator.create_table(name="other")
+    table, has_failed = coordinator.create_table(name=TABLE), threading.Event()
+
+    def fail_request(_):
+        has_failed.set()
+        return create_store_error(500, "InternalError")
+
+    coordinator.store_proxy.intercept_requests("GET", path_part, fail_request)
+    wait_for("a failed request", has_failed.is_set)
+    table.add([{"id": 1}])
+    assert poll_until(lambda: len(table.list_versions()) == 1, 30)
+
+
+def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed):
+    coordinator = testbed.start_coordinator(*TIMERS, store_proxy=True)
+    for index in range(20):
+        coordinator.create_table(name=f"other{index}")
+    table, failure = coordinator.create_table(name=TABLE), create_store_error(500, "InternalError")
+    coordinator.store_proxy.intercept_requests("GET", "%2Fother", lambda _: failure)
+    time.sleep(2)
+    table.add([{"id": 1}])
+    assert poll_until(lambda: len(table.list_versions()) == 1, 15)
+
+
+@pytest.mark.parametrize(
+    ("key_length", "memory_limit_mib"),
+    [(500, 1280)],
+)
+def test_stalled_load_of_long_keys_blocks_no_other_table(testbed, key_length, memory_limit_mib):
+    node = testbed.start_cluster(store_proxy=True, memory_limit_mib=memory_limit_mib)
+    generator = random.Random(0)
+    rows = [{"id": generator.randbytes(key_length // 2).hex()} for _ in range(20_000)]
+    for name in ("first", "second"):
+        testbed.coordinator.create_table([{"id": "key"}], name=name)
+        node.send_post(f"/v1/tables/{name}/query", {"consistency": "strong"}).require_success()
+    has_stalled, is_released = threading.Event(), threading.Event()
+
+    def hold_key_read(request):
+        reply = request.forward()
+        if len(reply.body) > 512 << 10:
+            has_stalled.set()
+            is_released.wait()
+        return reply
+
+    node.store_proxy.intercept_requests("GET", "/tables/first/", hold_key_read)
+    send_post = testbed.coordinator.send_post
+    try:
+        testbed.start_thread(send_post, "/v1/tables/first/append", rows)
+        wait_for("a stalled read", has_stalled.is_set)
+        assert poll_until(testbed.start_thread(send_post, "/v1/tables/second/append", rows).done, 5)
+    finally:
+        is_released.set()
+
+
+def test_starting_node_polls_no_unindexed_table_on_a_slow_store(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    node.stop()
+    testbed.coordinator.create_table()
+    head_reads = []
+
+    def delay_head_read(request):
+        head_reads.append(request.path)
+        time.sleep(1.2)
+        return request.forward()
+
+    node.store_proxy.intercept_requests("GET", f"/heads/{TABLE}", delay_head_read)
+    node.start().wait_until_ready()
+    # The start takes 4 reads, each of which may be repeated. Polls would add 4 per second.
+    assert not poll_until(lambda: len(head_reads) > 20, 6)

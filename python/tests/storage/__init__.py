@@ -1,0 +1,1 @@
+"""Object stores, damage, cleanup and recovery."""

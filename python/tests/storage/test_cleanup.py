@@ -1,0 +1,136 @@
+"""Expiry, the size of the bucket, and the leader's metrics."""
+
+import signal
+import time
+
+from harness import (
+    TABLE,
+    create_products,
+    poll_until,
+    run_concurrently,
+    wait_for,
+)
+from stagedex import TextIndex, VectorIndex
+
+NO_RETENTION = ("--cleanup-interval=500ms", "--version-retention=0s")
+
+
+def list_versions(table):
+    return [entry["version"] for entry in table.list_versions()]
+
+
+def test_versions_expire_after_the_last_worker_leaves_during_a_merge(testbed):
+    node = testbed.start_cluster(*NO_RETENTION, "--pin-ttl=2s", "--orphan-timeout=5s")
+    table = node.create_table(create_products(0, 1), TextIndex("title"))
+    testbed.worker.pause()
+    for key in range(1, 6):
+        table.add(create_products(key, 1))
+    time.sleep(3)
+    testbed.worker.stop()
+    for key in range(6, 10):
+        table.add(create_products(key, 1))
+    assert poll_until(lambda: len(list_versions(table)) == 1, 20), list_versions(table)
+
+
+def test_versions_expire_under_frequent_leader_changes(testbed):
+    coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=3s")
+    table = coordinator.create_table([{"id": 1}])
+    for _ in range(6):
+        time.sleep(2.5)
+        coordinator.restart(signal.SIGTERM)
+    assert list_versions(table) == [2]
+
+
+def test_versions_expire_although_each_leader_runs_one_pass(testbed):
+    timers = ("--cleanup-interval=1h", "--version-retention=0s", "--pin-ttl=1s")
+    coordinator = testbed.start_coordinator(*timers)
+    table = coordinator.create_table([{"id": 1}])
+    for _ in range(5):
+        coordinator.restart(signal.SIGTERM)
+        time.sleep(1)
+    assert list_versions(table) == [2]
+
+
+def test_version_that_was_written_after_pin_ttl_was_lowered_expires(testbed):
+    testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
+    testbed.coordinator.stop(signal.SIGTERM)
+    table = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=1s").connect().open_table(TABLE)
+    version = table.add([{"id": 2}])["version"]
+    table.add([{"id": 3}])
+    assert poll_until(lambda: version not in list_versions(table), 10)
+
+
+def test_version_after_a_long_history_expires_after_pin_ttl_was_lowered(testbed):
+    coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d")
+    coordinator.create_table([{"id": 1}])
+    # Restores keep the manifest small.
+    run_concurrently(
+        lambda body: coordinator.send_post("restore", body).require_success(),
+        [{"version": 2}] * 4100,
+        64,
+    )
+    coordinator.stop(signal.SIGTERM)
+    table = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=1s").connect().open_table(TABLE)
+    version = table.add([{"id": 2}])["version"]
+    table.add([{"id": 3}])
+    assert poll_until(lambda: version not in list_versions(table), 20)
+
+
+def test_versions_expire_under_frequent_leader_changes_after_pin_ttl_was_lowered(testbed):
+    testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=7d").create_table([{"id": 1}])
+    testbed.coordinator.stop(signal.SIGTERM)
+    coordinator = testbed.start_coordinator(*NO_RETENTION, "--pin-ttl=3s")
+    table = coordinator.connect().open_table(TABLE)
+    version = table.add([{"id": 2}])["version"]
+    table.add([{"id": 3}])
+    for _ in range(6):
+        coordinator.restart(signal.SIGTERM)
+        time.sleep(2.5)
+    assert version not in list_versions(table)
+
+
+def test_one_row_appends_do_not_multiply_the_size_of_the_bucket(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 12_000, 256), VectorIndex("embedding"))
+
+    def measure_bucket_bytes():
+        coordinator.send_post("/v1/cleanup", {"dry_run": False}).require_success()
+        return sum(testbed.list_objects("data/tables").values())
+
+    initial_bytes = measure_bucket_bytes()
+    for key in range(12_000, 12_030):
+        table.add(create_products(key, 1, 256))
+        time.sleep(0.5)
+    assert measure_bucket_bytes() <= 2 * initial_bytes
+
+
+def test_small_appends_keep_the_shards_balanced(node):
+    table = node.create_table()
+    for first_key in range(0, 80_000, 20_000):
+        table.add(create_products(first_key, 20_000))
+    table.create_index(TextIndex("title")).wait()
+    table.create_index(VectorIndex("embedding"), shard_count=2).wait()
+    for first_key in range(80_000, 80_300, 10):
+        table.add(create_products(first_key, 10))
+    time.sleep(5)
+    response = node.send_query(vector=[1] * 8, exhaustive=True, profile=True, consistency="strong")
+    steps = response.require_success()["profile"]["steps"]
+    assert (
+        max(step["scanned_row_count"] for step in steps if step["name"] == "vector_scan") < 45_000
+    )
+
+
+def test_query_metrics_escape_the_table_label_once(node):
+    node.create_table([{"id": 1}], name="shop\\products").search().execute()
+    assert node.sum_metric("query_duration_seconds_count", r'table="shop\\products"') > 0
+
+
+def test_idle_time_of_a_stalled_build_survives_a_leader_change(testbed):
+    coordinator = testbed.start_coordinator()
+    coordinator.create_table(create_products(0, 10)).create_index(TextIndex("title"))
+    wait_for("an idle build", lambda: coordinator.sum_metric("build_idle_seconds") >= 10)
+    restart_time = time.monotonic()
+    coordinator.restart(signal.SIGTERM)
+    idle_seconds = wait_for("the metric", lambda: coordinator.sum_metric("build_idle_seconds"))
+    assert idle_seconds >= time.monotonic() - restart_time + 5

@@ -1,0 +1,1 @@
+"""Appends, row changes, compaction and the names of tables."""
