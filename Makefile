@@ -27,8 +27,8 @@ test-python: executable python-client
 test-install: python-client
 	$(PYTEST) python/tests/install
 
-# The tests of /ui, the alerts and the deployment files. They need chromium, prometheus, kubectl
-# and docker-compose on PATH.
+# The tests of /ui, the alerts and the deployment files. They need chromium, prometheus, kubectl,
+# promtool and docker-compose on PATH.
 test-operations: executable python-client
 	$(PYTEST) python/tests/operations
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import math
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -31,6 +32,7 @@ TABLE_NAME = 'a "quoted" \\ name'
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     flags = ["--cleanup-interval=200ms", "--max-publish-wait=6s"]
+    flags.append("--import-prefixes=s3://stagedex/incoming")
     with start_cluster(tmp_path_factory.mktemp("cluster"), *flags) as cluster:
         yield cluster
 
@@ -81,6 +83,11 @@ def scale_alert(name, threshold):
     expression, count = re.subn(r"> [\d.]+$", f"> {threshold}", ALERTS[name])
     assert count == 1
     return expression
+
+
+def test_rules_pass_their_promtool_tests():
+    command = ["promtool", "test", "rules", "alerts_test.yaml"]
+    assert subprocess.run(command, cwd=MONITORING_DIRECTORY, check=False).returncode == 0
 
 
 def test_no_alert_fires_on_a_healthy_cluster(evaluate, table):
@@ -140,6 +147,33 @@ def test_no_leader_alert(cluster, evaluate):
     with pause_processes(cluster.list_processes("coordinator")):
         wait_until(lambda: evaluate(ALERTS["StagedexNoLeader"]))
     wait_until(lambda: not evaluate(ALERTS["StagedexNoLeader"]))
+
+
+def test_no_query_node_alert(cluster, evaluate):
+    with pause_processes(cluster.list_processes("query-node")):
+        wait_until(lambda: evaluate(ALERTS["StagedexNoQueryNode"]))
+    wait_until(lambda: not evaluate(ALERTS["StagedexNoQueryNode"]))
+
+
+def test_failed_import_alert(evaluate, table):
+    with pytest.raises(stagedex.BuildError):
+        table.import_parquet("s3://stagedex/incoming/missing").wait()
+    [series] = wait_until(lambda: evaluate(ALERTS["StagedexImportFailed"]))
+    assert series["metric"] == {"table": TABLE_NAME}
+    assert evaluate(scale_alert("StagedexBuildFailed", -1))[0]["value"][1] == "0"
+
+
+def test_old_index_alert(evaluate, table):
+    alert = ALERTS["StagedexIndexOld"].replace("offset 30h", "offset 1s")
+    [series] = wait_until(lambda: evaluate(alert))
+    assert series["metric"] == {"table": TABLE_NAME, "index": "title_text"}
+    [index] = table.describe()["indexes"]
+    wait_until(lambda: evaluate(f"({alert}) == {index['build_id'].split('-')[0]}"))
+
+
+def test_query_nodes_export_the_series_of_the_capacity_alert(evaluate, table):
+    [series] = wait_until(lambda: evaluate(scale_alert("StagedexTableDoesNotFit", -1)))
+    assert (series["metric"], series["value"][1]) == ({"table": TABLE_NAME}, "0")
 
 
 def test_commit_not_loaded_alert(cluster, evaluate, table):
