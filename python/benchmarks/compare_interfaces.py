@@ -91,7 +91,8 @@ def create_cases(cluster: Cluster, table: stagedex.Table, rows: pa.Table) -> Ite
     path = write_inputs(cluster, tag_rows, "tags")["arrows"]
     yield create_write_case("Add a column", row_count, "add_column", "tags", "List(Utf8)")
     yield create_write_case("Update all", row_count, "write_file", "update", path)
-    table.create_index(*INDEXES, stagedex.ScalarIndex("tags"), stagedex.TextIndex("tags")).wait()
+    table.create_index(*INDEXES, stagedex.ScalarIndex("tags")).wait()
+    table.create_index(stagedex.TextIndex("tags")).wait()
     version = table.describe()["version"]
     path = write_inputs(cluster, tag_rows.slice(1, 1), "tags")["arrows"]
     yield create_write_case("Update one", 1, "write_file", "update", path)

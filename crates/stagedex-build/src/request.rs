@@ -88,7 +88,9 @@ impl BuildRequest {
                 definition.inherit_options(&existing.spec.kind);
             }
         }
-        Ok(definitions.into_iter().map(IndexSpec::from).collect())
+        let specs: Vec<_> = definitions.into_iter().map(IndexSpec::from).collect();
+        base.check_type_changes(specs.iter())?;
+        Ok(specs)
     }
 
     /// Prepares the retry, on `latest`, of a build that was resolved to `first_indexes`. It keeps

@@ -106,6 +106,28 @@ impl IndexKind {
             Self::Text { columns, .. } => columns,
         }
     }
+
+    /// Returns the metric of a vector index.
+    pub fn metric(&self) -> Option<Metric> {
+        match self {
+            Self::Vector { metric, .. } => Some(*metric),
+            _ => None,
+        }
+    }
+
+    /// Returns the name of the tokenizer of a text index.
+    pub fn tokenizer(&self) -> Option<&str> {
+        match self {
+            Self::Text { tokenizer, .. } => Some(tokenizer.as_deref().unwrap_or("default")),
+            _ => None,
+        }
+    }
+
+    /// Whether this is a text index with all of `text_columns`, and with positions if `is_phrase`.
+    pub fn can_search_text(&self, text_columns: &[String], is_phrase: bool) -> bool {
+        matches!(self, Self::Text { columns, positions, .. }
+            if (*positions || !is_phrase) && text_columns.iter().all(|name| columns.contains(name)))
+    }
 }
 
 /// Maps the fragment ordinals in a segment's files to fragment ids. The default is the identity.

@@ -80,7 +80,8 @@ pub struct QueryRequest {
     /// Required if the table has several vector columns and no vector index selects one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector_column: Option<String>,
-    /// The default is the oldest text index that has `text_columns`, and positions for a `phrase`.
+    /// The default is the oldest text index that has `text_columns`, and positions for a `phrase`. A query
+    /// searches several if they have equal age, or if no index has all of `text_columns`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text_index: Option<String>,
     /// The default is the index's columns, or all string columns but the key without an index.
@@ -262,6 +263,10 @@ pub struct IndexDescription {
     /// The revision of the tokenizers. A rebuild takes the current one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokenizer_version: Option<u32>,
+    /// Whether no index of its type is older.
+    #[serde(default)]
+    #[schema(required)]
+    pub is_default: bool,
     pub build_id: String,
     pub indexed_row_count: u64,
     pub unindexed_row_count: u64,

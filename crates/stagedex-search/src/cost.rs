@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use stagedex_core::{Result, RowAddress};
-use stagedex_text::estimate_text_cost;
+use stagedex_text::{estimate_sum_cost, estimate_text_cost};
 use stagedex_vector::{estimate_exact_nanoseconds, estimate_search_cost};
 
 use crate::describe::get_indexed_columns;
 use crate::local_segment::BUILD_MEMORY_BYTES;
-use crate::plan::{Plan, TextPlan, VectorPlan};
+use crate::plan::{Plan, VectorPlan};
 use crate::result_limit::{MAX_COLUMN_BYTES, check_column_bytes};
 use crate::snapshot::{ShardView, Snapshot, sum_column_bytes};
+use crate::text_plan::TextPlan;
 
 /// The most that a scan of fragments or of scalar parts reads at once.
 const SCAN_BUFFER_BYTES: u64 = 24 << 20;
@@ -127,16 +128,22 @@ impl Cost {
 
     fn add_text_search(&mut self, snapshot: &Snapshot, view: &ShardView, plan: &TextPlan) {
         let row_count = view.fragments.row_count();
-        let cost = estimate_text_cost(&plan.request, row_count);
-        self.cpu_time += cost.cpu_time;
-        self.memory_bytes += cost.memory_bytes;
-        let count_uncovered =
-            |position: usize| view.indexes[position].coverage.uncovered_row_count();
-        let columns = get_indexed_columns(&plan.kind);
-        let row_bytes =
-            sum_column_bytes(snapshot.schema(), &view.column_bytes, columns) / row_count.max(1);
-        let uncovered_bytes = row_bytes * plan.index_position.map_or(row_count, count_uncovered);
-        self.store_memory_bytes += BUILD_MEMORY_BYTES.min(TEXT_COPY_COUNT * uncovered_bytes);
+        for source in &plan.sources {
+            let cost = match plan.sources.len() {
+                1 => estimate_text_cost(&source.request, row_count),
+                _ => estimate_sum_cost(&source.request, row_count),
+            };
+            self.cpu_time += cost.cpu_time;
+            self.memory_bytes += cost.memory_bytes;
+            let count_uncovered =
+                |position: usize| view.indexes[position].coverage.uncovered_row_count();
+            let columns = get_indexed_columns(&source.kind);
+            let row_bytes =
+                sum_column_bytes(snapshot.schema(), &view.column_bytes, columns) / row_count.max(1);
+            let uncovered_bytes =
+                row_bytes * source.index_position.map_or(row_count, count_uncovered);
+            self.store_memory_bytes += BUILD_MEMORY_BYTES.min(TEXT_COPY_COUNT * uncovered_bytes);
+        }
     }
 
     /// The selectivity is not known here. A filter without any index is charged for its worst case,

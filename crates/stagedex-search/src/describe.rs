@@ -73,13 +73,12 @@ fn describe_definition(spec: &IndexSpec) -> IndexDescription {
             ..common
         },
         IndexKind::Text {
-            tokenizer,
             positions,
             tokenizer_version,
             ..
         } => IndexDescription {
             index_type: "text".into(),
-            tokenizer: tokenizer.or_else(|| Some("default".into())),
+            tokenizer: spec.kind.tokenizer().map(Into::into),
             positions: Some(positions),
             tokenizer_version: Some(tokenizer_version),
             ..common
@@ -99,6 +98,7 @@ fn describe_index(manifest: &Manifest, index: &Index) -> IndexDescription {
     files.sort_unstable();
     files.dedup();
     IndexDescription {
+        is_default: manifest.is_default_index(index),
         build_id: index.build_id.to_string(),
         indexed_row_count: manifest.count_live_rows() - unindexed_row_count,
         unindexed_row_count,

@@ -5,9 +5,9 @@
 //! | --- | --- |
 //! | Prepare what all queries of a version share | `snapshot` |
 //! | List and load what a shard's queries need | `resource_list`, `resource` |
-//! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `cost` |
+//! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `text_plan`, `cost` |
 //! | Search some shards, or read their rows | `task`, `shard` |
-//! | Merge the shards' results and encode the response | `query`, `ranking`, `pages`, `output` |
+//! | Merge the shards' results and encode the response | `query`, `ranking`, `text_ranking`, `pages`, `output` |
 
 pub mod api;
 mod context;
@@ -29,6 +29,8 @@ mod searcher;
 mod shard;
 mod snapshot;
 mod task;
+mod text_plan;
+mod text_ranking;
 
 pub use api::*;
 pub use cost::Cost;

@@ -1,16 +1,15 @@
 //! Checks a query against one version and chooses its indexes.
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{
-    Column, ColumnType, Error, IndexKind, Metric, Result, Schema, TOKENIZER_VERSION,
-};
+use stagedex_core::{Column, ColumnType, Error, IndexKind, Metric, Result, Schema};
 use stagedex_scalar::Filter;
 use stagedex_table::Manifest;
-use stagedex_text::{MatchMode, TextQuery, TextRequest};
+use stagedex_text::MatchMode;
 use stagedex_vector::{Route, VectorQuery};
 
 use crate::api::QueryRequest;
 use crate::output::ValueField;
+use crate::text_plan::{TextPlan, TextSource};
 
 /// The default `candidate_count` of a hybrid query is at least this.
 pub(crate) const MIN_FUSED_ROW_COUNT: usize = 100;
@@ -41,14 +40,6 @@ pub(crate) struct VectorPlan {
     pub route: Option<Route>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct TextPlan {
-    pub index_position: Option<usize>,
-    /// How the rows that no index covers are tokenized.
-    pub kind: IndexKind,
-    pub request: TextRequest,
-}
-
 impl Plan {
     pub fn new(manifest: &Manifest, request: &QueryRequest) -> Result<Self> {
         let schema = &manifest.schema;
@@ -72,7 +63,7 @@ impl Plan {
             .vector
             .as_deref()
             .map(|vector| planner.plan_vector_search(vector));
-        let text = text.map(|(mode, text)| planner.plan_text_search(mode, text));
+        let text = text.map(|text| TextPlan::new(manifest, request, text, candidate_count));
         let filter = request
             .filter
             .as_deref()
@@ -101,6 +92,10 @@ impl Plan {
     pub fn get_value_field(&self) -> Option<ValueField> {
         let field = self.text.as_ref().map(|_| ValueField::Score);
         field.or(self.vector.as_ref().map(|_| ValueField::Distance))
+    }
+
+    pub fn get_text_sources(&self) -> &[TextSource] {
+        self.text.as_ref().map_or(&[], |text| &text.sources)
     }
 
     /// Returns each column of the filter, with the positions of its scalar indexes.
@@ -176,13 +171,11 @@ impl Planner<'_> {
             }
         };
         let choose_plan = |allows_other_metric| {
-            self.choose_index("vector_index", &request.vector_index, |position, kind| {
-                plan_with_index(position, kind, allows_other_metric)
-            })
+            self.choose_index(|position, kind| plan_with_index(position, kind, allows_other_metric))
         };
         // `exhaustive` must not change the column of a query that is valid without it.
-        let plan = match choose_plan(false) {
-            Some(Err(_)) if is_exhaustive => choose_plan(true),
+        let plan = match choose_plan(false)? {
+            Some(Err(_)) if is_exhaustive => choose_plan(true)?,
             plan => plan,
         };
         if let Some(plan) = plan {
@@ -193,73 +186,47 @@ impl Planner<'_> {
         create_plan(None, column, request.metric.unwrap_or_default())
     }
 
-    fn plan_text_search(&self, mode: MatchMode, text: &str) -> Result<TextPlan> {
-        let columns = self.request.text_columns.as_deref();
-        let create_plan = |index_position, kind: IndexKind| {
-            let query = TextQuery::new(&kind, mode, text, columns)?;
-            let request = TextRequest::new(query, self.candidate_count);
-            Ok(TextPlan {
-                index_position,
-                kind,
-                request,
-            })
-        };
-        let plan_with_index = |position, kind: &IndexKind| {
-            let IndexKind::Text {
-                columns: indexed_columns,
-                ..
-            } = kind
-            else {
-                return None;
-            };
-            let mut requested_columns = columns.into_iter().flatten();
-            let has_columns = requested_columns.all(|name| indexed_columns.contains(name));
-            (has_columns || self.request.text_index.is_some())
-                .then(|| create_plan(Some(position), kind.clone()))
-        };
-        if let Some(plan) =
-            self.choose_index("text_index", &self.request.text_index, plan_with_index)
-        {
-            return plan;
-        }
-        let kind = IndexKind::Text {
-            columns: select_text_columns(&self.manifest.schema, columns)?,
-            tokenizer: None,
-            positions: true,
-            tokenizer_version: TOKENIZER_VERSION,
-        };
-        create_plan(None, kind)
-    }
-
-    /// Plans with the index that `parameter` names, or else with the oldest that fits the request.
+    /// Plans with the index that `vector_index` names, or else with the oldest that fits the request.
     /// If none fits, the error is the oldest one's. `plan_with_index` returns `None` for an index of
-    /// another type or column, and so does this function if there are only such.
-    fn choose_index<T>(
+    /// another type or column, and so does this function if there are only such. The outer error means
+    /// that different indexes of equal age fit.
+    fn choose_index(
         &self,
-        parameter: &str,
-        name: &Option<String>,
-        plan_with_index: impl Fn(usize, &IndexKind) -> Option<Result<T>>,
-    ) -> Option<Result<T>> {
+        plan_with_index: impl Fn(usize, &IndexKind) -> Option<Result<VectorPlan>>,
+    ) -> Result<Option<Result<VectorPlan>>> {
+        let name = self.request.vector_index.as_ref();
         let mut indexes: Vec<_> = self.manifest.indexes.iter().enumerate().collect();
         indexes.sort_by_key(|(_, index)| index.creation_version);
         let (mut first_error, mut other_names) = (None, Vec::new());
-        for (position, index) in indexes {
-            let is_allowed = name.as_ref().is_none_or(|name| *name == index.spec.name);
-            match plan_with_index(position, &index.spec.kind) {
-                None => {}
-                Some(_) if !is_allowed => other_names.push(&index.spec.name),
-                Some(Ok(plan)) => return Some(Ok(plan)),
-                Some(Err(error)) => first_error = first_error.or(Some(error)),
+        for group in indexes.chunk_by(|a, b| a.1.creation_version == b.1.creation_version) {
+            let mut plans = Vec::new();
+            for &(position, index) in group {
+                let is_allowed = name.is_none_or(|name| *name == index.spec.name);
+                match plan_with_index(position, &index.spec.kind) {
+                    None => {}
+                    Some(_) if !is_allowed => other_names.push(&index.spec.name),
+                    Some(Ok(plan)) => plans.push((&index.spec.name, plan)),
+                    Some(Err(error)) => first_error = first_error.or(Some(error)),
+                }
+            }
+            for [(left_name, left), (right_name, right)] in plans.array_windows() {
+                if (&left.column, left.metric) != (&right.column, right.metric) {
+                    return Err(Error::invalid_input(format!(
+                        "vector_index is required, because the indexes {left_name:?} and \
+                         {right_name:?} have equal age and different columns or metrics"
+                    )));
+                }
+            }
+            if let Some((_, plan)) = plans.into_iter().next() {
+                return Ok(Some(Ok(plan)));
             }
         }
         let describe_name = |name| {
             Error::invalid_input(format!(
-                "{parameter} is {name:?}; it must be one of {other_names:?}"
+                "vector_index is {name:?}; it must be one of {other_names:?}"
             ))
         };
-        first_error
-            .or_else(|| name.as_ref().map(describe_name))
-            .map(Err)
+        Ok(first_error.or_else(|| name.map(describe_name)).map(Err))
     }
 }
 
@@ -306,33 +273,4 @@ fn check_vector(schema: &Schema, column: &str, vector: &[f32], metric: Metric) -
         _ => format!("column {column:?} is not a vector column; {VECTOR_TYPE_HINT}"),
     };
     Err(Error::invalid_input(message))
-}
-
-/// Returns the columns of a text search without an index, in schema order.
-fn select_text_columns(schema: &Schema, requested: Option<&[String]>) -> Result<Vec<String>> {
-    for name in requested.into_iter().flatten() {
-        let (_, column) = schema
-            .find_column(name)
-            .map_err(|error| error.with_context("text_columns"))?;
-        if !stagedex_text::is_text_type(&column.column_type) {
-            let message = format!(
-                "text_columns lists {name:?}, which is not a string column or a list of strings"
-            );
-            return Err(Error::invalid_input(message));
-        }
-    }
-    let is_selected = |name: &String| requested.map_or(*name != schema.key, |r| r.contains(name));
-    let columns: Vec<_> = schema
-        .columns
-        .iter()
-        .filter(|column| requested.is_some() || column.column_type == ColumnType::Text)
-        .filter(|column| is_selected(&column.name))
-        .map(|column| column.name.clone())
-        .collect();
-    if columns.is_empty() {
-        return Err(Error::invalid_input(
-            "the table has no string column to search, other than the key",
-        ));
-    }
-    Ok(columns)
 }

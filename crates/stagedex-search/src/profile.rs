@@ -24,6 +24,9 @@ pub struct PlanProfile {
     pub vector_index: Option<String>,
     /// Null if the query has no text, or scans the table's text.
     pub text_index: Option<String>,
+    /// Present if the query's columns span several text indexes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_text_indexes: Vec<String>,
     /// The indexes of the filter's columns.
     pub scalar_indexes: Vec<String>,
     /// The filter's columns without an index, other than the key.

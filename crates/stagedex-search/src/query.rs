@@ -278,7 +278,7 @@ impl Query {
     fn count_uncovered_rows(&self, plan: &Plan) -> u64 {
         let snapshot = &self.snapshot;
         let vector_position = plan.vector.iter().map(|vector| vector.index_position);
-        let text_position = plan.text.iter().map(|text| text.index_position);
+        let text_position = plan.get_text_sources().iter().map(|it| it.index_position);
         let mut positions: Vec<_> = vector_position.chain(text_position).collect();
         if positions.is_empty() {
             for (_, indexes) in plan.list_filter_indexes(snapshot.manifest()) {
@@ -313,11 +313,10 @@ impl Query {
             .as_ref()
             .and_then(|it| it.index_position)
             .map(get_name);
-        profile.text_index = plan
-            .text
-            .as_ref()
-            .and_then(|it| it.index_position)
-            .map(get_name);
+        let sources = plan.get_text_sources().iter();
+        let mut text_indexes = sources.filter_map(|it| it.index_position).map(get_name);
+        profile.text_index = text_indexes.next();
+        profile.other_text_indexes = text_indexes.collect();
         profile.candidate_count = plan.candidate_count as u64;
         for (column, positions) in plan.list_filter_indexes(manifest) {
             if positions.is_empty() && column != manifest.schema.key {

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Metric, Result, RowAddress};
 use stagedex_index::Hit;
-use stagedex_text::{TextOutcome, TextRequest, TextResult, merge_text_results};
+use stagedex_text::TextRequest;
 use stagedex_vector::{RepeatOptions, ShardEstimates};
 
 use crate::plan::Plan;
+use crate::text_ranking::{TextCandidates, TextRanking};
 
 const RANK_OFFSET: f64 = 60.0;
 
@@ -19,21 +20,21 @@ pub(crate) struct Candidates {
     pub hits: Vec<Hit>,
     /// With the index of each shard, if a vector index was searched.
     pub estimates: Vec<(u32, ShardEstimates)>,
-    pub text_results: Vec<TextResult>,
+    pub text: TextCandidates,
 }
 
 /// A search that must run again, because the merged results of the shards do not decide the hits.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RepeatedRequest {
     Vector(RepeatOptions),
-    /// It has exact statistics.
-    Text(TextRequest),
+    /// The request of each source, with exact statistics.
+    Text(Vec<TextRequest>),
 }
 
 #[derive(Default)]
 pub(crate) struct Ranking {
     hits: Vec<Hit>,
-    text_results: Vec<TextResult>,
+    text: TextCandidates,
     vector_options: RepeatOptions,
     pub repeated_request: Option<RepeatedRequest>,
 }
@@ -50,7 +51,7 @@ impl Ranking {
         for candidates in shards {
             self.hits.extend(candidates.hits);
             estimates.extend(candidates.estimates);
-            self.text_results.extend(candidates.text_results);
+            self.text.add_candidates(candidates.text);
         }
         if let Some(options) = self
             .vector_options
@@ -63,14 +64,10 @@ impl Ranking {
         }
         let mut text_hits = None;
         if let Some(text) = &plan.text {
-            let request = match &self.repeated_request {
-                Some(RepeatedRequest::Text(request)) => request,
-                _ => &text.request,
-            };
-            match merge_text_results(request, std::mem::take(&mut self.text_results))? {
-                TextOutcome::Hits(hits) => text_hits = Some(hits),
-                TextOutcome::Repeat(request) => {
-                    self.repeated_request = Some(RepeatedRequest::Text(request));
+            match std::mem::take(&mut self.text).rank_rows(text, plan.candidate_count)? {
+                TextRanking::Hits(hits) => text_hits = Some(hits),
+                TextRanking::Repeat(requests) => {
+                    self.repeated_request = Some(RepeatedRequest::Text(requests));
                     return Ok(None);
                 }
             }

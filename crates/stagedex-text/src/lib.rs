@@ -13,9 +13,10 @@ mod memory;
 mod search;
 mod tokenizer;
 
-pub use definition::is_text_type;
+pub use definition::{check_column_list, is_text_type};
 pub use index_type::TextIndex;
 pub use search::{
     DeletedRows, MatchMode, TextCost, TextOutcome, TextQuery, TextRequest, TextResult, TextScope,
-    TextSegment, estimate_text_cost, merge_text_results, search_text,
+    TextSegment, estimate_sum_cost, estimate_text_cost, find_best_sums, keep_best_hits,
+    merge_text_results, search_text,
 };

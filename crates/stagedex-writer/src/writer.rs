@@ -202,17 +202,21 @@ impl Writer {
             .version)
     }
 
-    /// Commits a version without the index `name`, and returns its number.
+    /// Commits a version without the index `name`, and returns its number. The index `next_default`
+    /// inherits its age.
     pub async fn drop_index(
         &self,
         table: &str,
         name: &str,
+        next_default: Option<String>,
         idempotency_key: Option<&str>,
     ) -> Result<u64> {
-        let change = RowChange::Metadata(
-            Operation::DropIndex,
-            Change::DropIndex { name: name.into() },
-        );
+        let name = name.into();
+        let change = match next_default {
+            Some(next_default) => Change::DropDefaultIndex { name, next_default },
+            None => Change::DropIndex { name },
+        };
+        let change = RowChange::Metadata(Operation::DropIndex, change);
         Ok(self
             .change_rows(table, &change, idempotency_key)
             .await?

@@ -28,6 +28,7 @@ class IndexDescription(TypedDict):
     tokenizer: NotRequired[str]
     positions: NotRequired[bool]
     tokenizer_version: NotRequired[int]
+    is_default: bool
     build_id: str
     indexed_row_count: int
     unindexed_row_count: int

@@ -160,9 +160,16 @@ class Table:
         }
         return dict(self._transport.post_json(self._format_path("builds"), fields))
 
-    def drop_index(self, name: str, *, idempotency_key: str | None = None) -> int:
-        """Commit a version without the index `name`, and return its number."""
-        path, headers = self._format_path("indexes", name), create_write_headers(idempotency_key)
+    def drop_index(
+        self, name: str, *, next_default: str | None = None, idempotency_key: str | None = None
+    ) -> int:
+        """Commit a version without the index `name`, and return its number.
+
+        The index `next_default` inherits its age. It is required if queries that name no index
+        would move to an index of another column, metric or tokenizer.
+        """
+        path = self._format_path("indexes", name, next_default=next_default)
+        headers = create_write_headers(idempotency_key)
         response = self._transport.send_request("DELETE", path, headers=headers)
         new_version: int = json.loads(response)["version"]
         self._tracker.record_version(new_version)

@@ -105,20 +105,17 @@ fn find_candidates(
     let all_rows = Filter::default();
     let shards = &select_rows(context, plan.filter.as_ref(), &all_rows)?;
     let default_options = RepeatOptions::default();
-    let (vector_options, text_request) = match repeated_request {
-        None => (
-            Some(&default_options),
-            plan.text.as_ref().map(|it| &it.request),
-        ),
-        Some(RepeatedRequest::Vector(options)) => (Some(options), None),
-        Some(RepeatedRequest::Text(request)) => (None, Some(request)),
+    let vector_options = match repeated_request {
+        None => Some(&default_options),
+        Some(RepeatedRequest::Vector(options)) => Some(options),
+        Some(RepeatedRequest::Text(_)) => None,
     };
     let mut candidates = Candidates::default();
     if let Some((vector, options)) = plan.vector.as_ref().zip(vector_options) {
         candidates = vector::search_vectors(context, shards, vector, options)?;
     }
-    if let Some((text, request)) = plan.text.as_ref().zip(text_request) {
-        candidates.text_results = text::search_shards(context, shards, text, request)?;
+    if let Some(text) = &plan.text {
+        candidates.text = text::search_sources(context, shards, text, repeated_request)?;
     }
     if plan.vector.is_none() && plan.text.is_none() {
         candidates.hits = key_order::list_smallest_keys(context, shards, plan, reservation)?;

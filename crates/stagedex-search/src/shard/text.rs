@@ -6,13 +6,17 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, IndexKind, Result, RowAddress, split_by_bytes};
 use stagedex_index::{RowFilter, get_file_key, scan_in_parallel};
-use stagedex_text::{DeletedRows, TextRequest, TextResult, TextScope, TextSegment, search_text};
+use stagedex_text::{
+    DeletedRows, TextRequest, TextResult, TextScope, TextSegment, find_best_sums, search_text,
+};
 
 use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
 use crate::local_segment::{LocalContext, LocalSegment};
-use crate::plan::TextPlan;
+use crate::ranking::RepeatedRequest;
+use crate::text_plan::{TextPlan, TextSource};
+use crate::text_ranking::TextCandidates;
 
 /// Bounds the text whose segments a task builds and holds at once, beyond one fragment.
 const MAX_GROUP_BYTES: u64 = 64 << 20;
@@ -54,23 +58,50 @@ impl DeletedRows for UncoveredRows<'_> {
     }
 }
 
-pub(super) fn search_shards<'a>(
+/// Returns no candidates if `repeated_request` repeats another search.
+pub(super) fn search_sources<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
     plan: &TextPlan,
+    repeated_request: Option<&RepeatedRequest>,
+) -> Result<TextCandidates> {
+    let search_source = |index: usize, request: &TextRequest| {
+        search_shards(context, shards, &plan.sources[index], request)
+    };
+    let mut candidates = TextCandidates::default();
+    if let Some(RepeatedRequest::Text(requests)) = repeated_request {
+        match &requests[..] {
+            [request] => candidates.source_results = vec![search_source(0, request)?],
+            _ => candidates.summed_hits = find_best_sums(requests, &search_source)?,
+        }
+    } else if repeated_request.is_none() {
+        let sources = plan.sources.iter().enumerate();
+        let results = sources.map(|(index, source)| search_source(index, &source.request));
+        candidates.source_results = results.collect::<Result<_>>()?;
+    }
+    Ok(candidates)
+}
+
+fn search_shards<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &TextSource,
     request: &TextRequest,
 ) -> Result<Vec<TextResult>> {
     let (snapshot, cache) = (context.snapshot, context.cache.as_dyn());
     let (mut filters, mut replicated_files) = (Vec::new(), &[][..]);
-    if let Some(position) = plan.index_position {
+    if let Some(position) = source.index_position {
         filters = SegmentFilter::create_all(context, shards, position)?;
         replicated_files = &snapshot.replicated_files[position];
     }
-    let definition_key = LocalSegment::compute_definition_key(&plan.kind, snapshot.schema());
+    let definition_key = LocalSegment::compute_definition_key(&source.kind, snapshot.schema());
     let get_key = |fragment: &Fragment| LocalSegment::get_key(definition_key, fragment);
     let (mut built, mut missing) = (Vec::new(), Vec::new());
     for shard in shards {
-        for fragment in shard.view.list_uncovered_fragments(plan.index_position) {
+        for fragment in shard.view.list_uncovered_fragments(source.index_position) {
+            if !request.needs_fragment(fragment.id) {
+                continue;
+            }
             let rows = UncoveredRows {
                 shard,
                 fragment,
@@ -83,11 +114,11 @@ pub(super) fn search_shards<'a>(
         }
     }
     let count_bytes = |rows: &UncoveredRows<'_>| {
-        LocalSegment::estimate_bytes(&plan.kind, snapshot.schema(), rows.fragment)
+        LocalSegment::estimate_bytes(&source.kind, snapshot.schema(), rows.fragment)
     };
     let build_segment = |&rows: &UncoveredRows<'a>| {
         let segment = cache.get_typed_object(rows.segment_key, |_| {
-            LocalSegment::build(&plan.kind, rows.fragment, &context.scanned_rows)
+            LocalSegment::build(&source.kind, rows.fragment, &context.scanned_rows)
         });
         Ok((rows, segment?))
     };
@@ -118,7 +149,7 @@ pub(super) fn search_shards<'a>(
             TextScope::Partial { replicated_files }
         };
         results.push(search_segments(
-            context, plan, request, scope, &filters, &built,
+            context, source, request, scope, &filters, &built,
         )?);
         filters.clear();
         built.clear();
@@ -128,14 +159,14 @@ pub(super) fn search_shards<'a>(
 
 fn search_segments(
     context: &TaskContext<'_>,
-    plan: &TextPlan,
+    source: &TextSource,
     request: &TextRequest,
     scope: TextScope<'_>,
     filters: &[SegmentFilter<'_>],
     local_segments: &[(UncoveredRows<'_>, Arc<LocalSegment>)],
 ) -> Result<TextResult> {
     let (step, job) = (context.start_step(), context.cache.as_dyn());
-    let has_exact_lengths = matches!(plan.kind, IndexKind::Text { tokenizer_version, .. }
+    let has_exact_lengths = matches!(source.kind, IndexKind::Text { tokenizer_version, .. }
         if tokenizer_version >= MIN_EXACT_LENGTH_VERSION);
     let committed = filters.iter().map(|filter| TextSegment {
         segment: &filter.view.segment,

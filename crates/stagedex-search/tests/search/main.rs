@@ -9,4 +9,5 @@ mod requests;
 mod resources;
 mod results;
 mod routing;
+mod text_sources;
 mod vector_recall;

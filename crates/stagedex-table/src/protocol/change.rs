@@ -170,9 +170,23 @@ pub enum Change {
     /// For [`Operation::Restore`]: a restore of whichever version is the latest, which like any
     /// other gives it [valid column ids](crate::Manifest::has_valid_column_ids).
     RepairColumnIds,
+    /// For [`Operation::DropIndex`]. It is separate from `DropIndex`, whose encoding stored fingerprints
+    /// depend on.
+    DropDefaultIndex {
+        name: String,
+        next_default: String,
+    },
 }
 
 impl Change {
+    /// Returns the index that inherits the age of the one that this change drops.
+    pub(super) fn get_next_default(&self) -> Option<&str> {
+        match self {
+            Self::DropDefaultIndex { next_default, .. } => Some(next_default),
+            _ => None,
+        }
+    }
+
     pub fn list_new_segments(&self) -> Vec<&Segment> {
         match self {
             Self::Build(indexes) => indexes.iter().flat_map(|index| &index.segments).collect(),

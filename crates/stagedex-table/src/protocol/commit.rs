@@ -306,8 +306,11 @@ impl Head {
             (Operation::AddColumn, Change::AddColumn { name, column_type }) => {
                 start_rebase()?.apply_column_addition(name, column_type)?
             }
-            (Operation::DropIndex, Change::DropIndex { name }) => {
-                let manifest = start_rebase()?.apply_index_drop(name)?;
+            (
+                Operation::DropIndex,
+                change @ (Change::DropIndex { name } | Change::DropDefaultIndex { name, .. }),
+            ) => {
+                let manifest = start_rebase()?.apply_index_drop(name, change.get_next_default())?;
                 self.dropped_indexes.insert(name.clone(), manifest.version);
                 manifest
             }

@@ -32,7 +32,8 @@ pub struct Index {
     pub build_id: TransactionId,
     /// The number of the version that this build committed.
     pub build_version: u64,
-    /// The number of the first version with an index of this name and type. A rebuild keeps it.
+    /// The number of the first version with an index of this name and type. A rebuild keeps it, and the
+    /// `next_default` of a dropped index inherits it.
     pub creation_version: u64,
     /// Segments that cover disjoint sets of fragments, oldest first.
     pub segments: Vec<IndexSegment>,

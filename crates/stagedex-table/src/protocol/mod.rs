@@ -5,6 +5,7 @@ mod change;
 mod column_ids;
 mod commit;
 mod compaction;
+mod default_index;
 mod expiry;
 mod head;
 mod index_restore;

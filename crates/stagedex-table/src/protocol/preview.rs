@@ -63,7 +63,9 @@ impl Manifest {
                 };
                 Rebase::new_preview(transaction, &base).apply_compaction(compaction, index_change)
             }
-            Change::DropIndex { name } => start_rebase(self).apply_index_drop(name),
+            Change::DropIndex { name } | Change::DropDefaultIndex { name, .. } => {
+                start_rebase(self).apply_index_drop(name, change.get_next_default())
+            }
             _ => return self.clone(),
         };
         preview.unwrap_or_else(|_| self.clone())

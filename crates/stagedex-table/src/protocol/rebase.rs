@@ -12,7 +12,7 @@
 //! | `auto_index` | rebase | conflict if same name | conflict if same segment or fragment | conflict |
 //! | restore | replace | replace | replace | replace |
 //! | restore of indexes | stale | replace | replace | stale |
-//! | `drop_index` | rebase | name recheck | rebase | name recheck |
+//! | `drop_index` | rebase | name and successor recheck | rebase | name and successor recheck |
 //! | `add_column` | name recheck | rebase | rebase | name recheck |
 
 use std::collections::BTreeSet;
@@ -249,16 +249,15 @@ impl<'a> Rebase<'a> {
         }
     }
 
-    pub fn apply_index_drop(mut self, name: &str) -> Result<Manifest> {
-        if self.next.find_index(name).is_none() {
-            return Err(Error::not_found(format!("the table has no index {name:?}")));
-        }
-        self.next.indexes.retain(|index| index.spec.name != name);
+    pub fn apply_index_drop(mut self, name: &str, next_default: Option<&str>) -> Result<Manifest> {
+        self.next.remove_index(name, next_default)?;
         Ok(self.next)
     }
 
     /// The caller has checked that the build has no conflict.
     pub fn apply_build(mut self, indexes: &[NewIndex]) -> Result<Manifest> {
+        self.latest
+            .check_type_changes(indexes.iter().map(|index| &index.spec))?;
         for new_index in indexes {
             let replaced = self.latest.find_index(&new_index.spec.name);
             let index_type = discriminant(&new_index.spec.kind);

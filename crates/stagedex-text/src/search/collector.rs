@@ -55,12 +55,12 @@ pub struct HitCollector {
 
 impl HitCollector {
     /// `hit_count` replaces `limit` under estimated statistics.
-    pub fn new(limit: usize, hit_count: Option<usize>) -> Self {
+    pub fn new(limit: usize, hit_count: Option<usize>, min_score: f32) -> Self {
         Self {
             limit,
             is_estimated: hit_count.is_some(),
             hit_count: hit_count.unwrap_or(limit),
-            threshold: 0.0,
+            threshold: min_score,
             omitted_score: 0.0,
             scores: BinaryHeap::with_capacity(INITIAL_CAPACITY),
             unfiltered: Vec::new(),

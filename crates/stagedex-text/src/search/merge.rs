@@ -4,11 +4,11 @@ use stagedex_core::Result;
 use stagedex_index::Hit;
 
 use super::bm25::Weights;
-use super::request::{Estimate, TextRequest, TextResult, compare_hits};
+use super::request::{Estimate, TextRequest, TextResult, keep_best_hits};
 use super::statistics::TextStatistics;
 
 /// Covers the rounding of `f32` scores.
-const ROUNDING_FACTOR: f64 = 1.0 + 1e-5;
+pub(super) const ROUNDING_FACTOR: f64 = 1.0 + 1e-5;
 
 /// With fewer local rows, the estimate of a term's frequency on other nodes is unreliable.
 const MIN_RELIABLE_FREQUENCY: u64 = 1024;
@@ -53,10 +53,7 @@ pub enum TextOutcome {
 
 /// `results` must together cover every segment of the version.
 pub fn merge_text_results(request: &TextRequest, results: Vec<TextResult>) -> Result<TextOutcome> {
-    let mut statistics = TextStatistics::new(&request.query);
-    results
-        .iter()
-        .for_each(|result| statistics += &result.counts);
+    let statistics = request.sum_counts(&results);
     let weights = Weights::new(&request.query, &statistics)?;
     let (mut hits, mut estimates) = (Vec::new(), Vec::new());
     for result in results {
@@ -68,8 +65,7 @@ pub fn merge_text_results(request: &TextRequest, results: Vec<TextResult>) -> Re
         }
         estimates.extend(result.estimate);
     }
-    hits.sort_unstable_by(compare_hits);
-    hits.truncate(request.limit);
+    keep_best_hits(&mut hits, request.limit);
     let last_score = hits
         .last()
         .filter(|_| hits.len() == request.limit)

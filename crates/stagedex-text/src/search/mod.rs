@@ -8,6 +8,7 @@ mod clause;
 mod collector;
 mod deleted_rows;
 mod factors;
+mod index_sums;
 mod kernels;
 mod merge;
 mod open_part;
@@ -15,6 +16,7 @@ mod part_search;
 mod phrase;
 mod query;
 mod request;
+mod row_subset;
 mod scorer;
 mod segment_search;
 mod selection;
@@ -25,9 +27,11 @@ mod stored_part;
 mod window_sums;
 
 pub use self::deleted_rows::DeletedRows;
+pub use self::index_sums::find_best_sums;
 pub use self::merge::{TextOutcome, merge_text_results};
 pub use self::query::{MatchMode, TextQuery};
 pub use self::request::{
-    TextCost, TextRequest, TextResult, TextScope, TextSegment, estimate_text_cost,
+    TextCost, TextRequest, TextResult, TextScope, TextSegment, estimate_sum_cost,
+    estimate_text_cost, keep_best_hits,
 };
 pub use self::segment_search::search_text;

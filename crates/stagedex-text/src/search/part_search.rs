@@ -68,7 +68,7 @@ impl<'a> PartSearch<'a> {
             weights,
             context,
             bounds: BoundSearch::new(weights, &request.query, bound_buffers),
-            collector: HitCollector::new(request.limit, hit_count),
+            collector: HitCollector::new(request.limit, hit_count, request.min_score),
             buffers,
         }
     }

@@ -1,14 +1,17 @@
 //! The inputs and the result of a search on one node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{FileRef, Segment};
+use stagedex_core::{FileRef, FragmentId, Segment};
 use stagedex_index::{Hit, RowFilter, SearchContext};
 
 use super::bm25::RowMatches;
 use super::deleted_rows::DeletedRows;
+use super::index_sums::MAX_LISTED_COUNT;
 use super::query::TextQuery;
+use super::row_subset::RowSubset;
 use super::statistics::TextStatistics;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,15 +20,50 @@ pub struct TextRequest {
     pub(super) limit: usize,
     /// Those of the whole version, in a repeated request.
     pub(super) statistics: Option<TextStatistics>,
+    /// Rows with a lower score are omitted. Like `rows`, it needs `statistics`, and stays on one node.
+    #[serde(skip)]
+    pub(super) min_score: f32,
+    /// If it is set, other rows are omitted.
+    #[serde(skip)]
+    pub(super) rows: Option<Arc<RowSubset>>,
 }
 
 impl TextRequest {
+    /// With a `limit` of 0, a search only collects statistics.
     pub fn new(query: TextQuery, limit: usize) -> Self {
         Self {
             query,
             limit,
             statistics: None,
+            min_score: 0.0,
+            rows: None,
         }
+    }
+
+    /// Returns a request with exact statistics. `results` must together cover every segment of the
+    /// version.
+    #[must_use]
+    pub fn with_statistics(&self, results: &[TextResult], limit: usize) -> Self {
+        Self {
+            limit,
+            statistics: Some(self.sum_counts(results)),
+            ..self.clone()
+        }
+    }
+
+    pub(super) fn sum_counts(&self, results: &[TextResult]) -> TextStatistics {
+        let mut statistics = TextStatistics::new(&self.query);
+        results
+            .iter()
+            .for_each(|result| statistics += &result.counts);
+        statistics
+    }
+
+    /// Whether a search needs a segment of only the fragment `id`.
+    pub fn needs_fragment(&self, id: FragmentId) -> bool {
+        self.rows
+            .as_ref()
+            .is_none_or(|rows| rows.overlaps_fragment(id))
     }
 }
 
@@ -68,6 +106,12 @@ pub fn compare_hits(left: &Hit, right: &Hit) -> std::cmp::Ordering {
     by_score.then_with(|| (&left.key, left.address).cmp(&(&right.key, right.address)))
 }
 
+/// Sorts `hits` by descending score, then key, then address, and keeps the first `limit`.
+pub fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) {
+    hits.sort_unstable_by(compare_hits);
+    hits.truncate(limit);
+}
+
 /// Describes a search that used estimated statistics.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Estimate {
@@ -81,7 +125,7 @@ pub struct Estimate {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TextResult {
-    /// The exact statistics of the counted segments.
+    /// The exact statistics of the counted segments, unless the request had statistics.
     pub(super) counts: TextStatistics,
     pub(super) hits: Vec<TextHit>,
     pub(super) estimate: Option<Estimate>,
@@ -110,5 +154,14 @@ pub fn estimate_text_cost(request: &TextRequest, row_count: u64) -> TextCost {
             10_000 + limit * list_count * 500 + row_count * list_count * list_count.min(250) / 1000,
         ),
         memory_bytes: (3 << 20) + list_count * 4096 + limit * 512,
+    }
+}
+
+/// Like [`estimate_text_cost`], for the share of one index in a search for the best sums of several.
+pub fn estimate_sum_cost(request: &TextRequest, row_count: u64) -> TextCost {
+    let cost = estimate_text_cost(request, row_count);
+    TextCost {
+        cpu_time: 4 * cost.cpu_time + Duration::from_nanos(2 * row_count),
+        memory_bytes: cost.memory_bytes + row_count.min(MAX_LISTED_COUNT as u64) * 512,
     }
 }

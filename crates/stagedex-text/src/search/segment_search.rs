@@ -13,6 +13,7 @@ use super::open_part::{OpenPart, PartLocation};
 use super::part_search::PartSearch;
 use super::query::TextQuery;
 use super::request::{Estimate, TextRequest, TextResult, TextScope, TextSegment};
+use super::row_subset::SubsetFilter;
 use super::statistics::TextStatistics;
 use super::stored_part::StoredPart;
 use crate::format::dictionary::find_payloads;
@@ -34,19 +35,39 @@ pub fn search_text(
     context: &dyn SearchContext,
 ) -> Result<TextResult> {
     let query = &request.query;
-    if query.terms.is_empty() || request.limit == 0 {
+    if query.terms.is_empty() {
         return Ok(TextResult::default());
     }
+    let filters = request.rows.iter().flat_map(|subset| {
+        segments
+            .iter()
+            .map(|&segment| SubsetFilter { subset, segment })
+    });
+    let filters = Vec::from_iter(filters);
+    let restricted = Vec::from_iter(filters.iter().map(|filter| TextSegment {
+        filter,
+        ..filter.segment
+    }));
+    let segments = if request.rows.is_some() {
+        &restricted
+    } else {
+        segments
+    };
     let parts = PartSet::open(query, segments)?;
     let payloads = find_loaded_payloads(&parts.loaded, query);
     let loaded_parts = open_loaded_parts(&parts.loaded, &payloads, query);
-    let [mut counts, mut statistics] = parts.count_terms(&loaded_parts)?;
-    counts -= &parts.count_deleted_terms(&loaded_parts, context)?;
-    statistics += &counts;
+    let [counts, mut statistics] = match &request.statistics {
+        Some(exact) => [TextStatistics::default(), exact.clone()],
+        None => parts.collect_statistics(&loaded_parts, context)?,
+    };
+    if request.limit == 0 {
+        return Ok(TextResult {
+            counts,
+            ..TextResult::default()
+        });
+    }
     let (mut match_counts, mut hit_count) = (None, None);
-    if let Some(exact) = &request.statistics {
-        statistics.clone_from(exact);
-    } else if let TextScope::Partial { replicated_files } = scope {
+    if let (TextScope::Partial { replicated_files }, None) = (scope, &request.statistics) {
         match_counts = Some(statistics.bound_match_counts(query));
         let tables = find_remote_tables(replicated_files, segments, context);
         let total =
@@ -175,6 +196,18 @@ impl<'a> PartSet<'a> {
             unconverted,
             stored,
         })
+    }
+
+    /// Returns the statistics of the live rows of the counted segments, and those of all segments.
+    fn collect_statistics(
+        &self,
+        loaded_parts: &[OpenPart<'_>],
+        cache: &dyn SearchContext,
+    ) -> Result<[TextStatistics; 2]> {
+        let [mut counts, mut statistics] = self.count_terms(loaded_parts)?;
+        counts -= &self.count_deleted_terms(loaded_parts, cache)?;
+        statistics += &counts;
+        Ok([counts, statistics])
     }
 
     /// Returns the statistics of the counted segments, and those of the others.

@@ -200,8 +200,14 @@ impl Client {
         self.send(request).await
     }
 
-    pub async fn drop_index(&self, table: &str, name: &str) -> Result<DropIndexResponse> {
+    pub async fn drop_index(
+        &self,
+        table: &str,
+        name: &str,
+        next_default: Option<&str>,
+    ) -> Result<DropIndexResponse> {
         let request = Request::new(Method::DELETE, &["v1", "tables", table, "indexes", name]);
+        let request = request.with_parameter("next_default", next_default);
         self.send(request.without_timeout()).await
     }
 

@@ -203,6 +203,7 @@ fn format_profile(QueryProfile { plan, steps }: &QueryProfile) -> String {
         .vector_index
         .iter()
         .chain(&plan.text_index)
+        .chain(&plan.other_text_indexes)
         .chain(&plan.scalar_indexes);
     let mut summary = format!(
         "Plan: {}, candidate count {}, shard count {}, indexes {:?}",

@@ -61,7 +61,14 @@ enum TableCommand {
     /// Delete a table and abort its builds
     Drop { table: String },
     /// Commit a version without an index; a running build of it ends in a conflict
-    DropIndex { table: String, index: String },
+    DropIndex {
+        table: String,
+        index: String,
+        /// The index that inherits its age; required if queries would move to another column, metric or
+        /// tokenizer
+        #[arg(long, value_name = "INDEX")]
+        next_default: Option<String>,
+    },
     /// List a table's retained versions
     Versions { table: String },
     /// Commit a new version that equals an old one
@@ -115,10 +122,16 @@ pub(crate) async fn run(args: TableArgs) -> Result<()> {
             client.drop_table(&table).await?;
             args.print_response(&serde_json::json!({}), |_| format!("Dropped table {table}"))
         }
-        TableCommand::DropIndex { table, index } => args
-            .print_response(&client.drop_index(&table, &index).await?, |response| {
-                format!("Dropped index {index} in version {}", response.version)
-            }),
+        TableCommand::DropIndex {
+            table,
+            index,
+            next_default,
+        } => args.print_response(
+            &client
+                .drop_index(&table, &index, next_default.as_deref())
+                .await?,
+            |response| format!("Dropped index {index} in version {}", response.version),
+        ),
         TableCommand::Versions { table } => {
             args.print_response(&client.list_versions(&table).await?, format_versions)
         }
@@ -194,6 +207,7 @@ fn format_description(table: &TableDescription) -> String {
             [
                 index.name.clone(),
                 index.index_type.clone(),
+                if index.is_default { "yes" } else { "no" }.into(),
                 index.build_id.clone(),
                 format_count(index.indexed_row_count),
                 format_count(index.unindexed_row_count),
@@ -204,6 +218,7 @@ fn format_description(table: &TableDescription) -> String {
         let header = [
             "INDEX",
             "TYPE",
+            "DEFAULT",
             "BUILD",
             "INDEXED",
             "UNINDEXED",

@@ -31,6 +31,15 @@ struct WaitParameter {
     wait_ms: Option<u64>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct NextDefaultParameter {
+    /// The index that inherits the age of the dropped one. Without it, a drop that would move queries to
+    /// an index of another column, metric or tokenizer gets a 409.
+    next_default: Option<String>,
+}
+
 pub(super) fn create_routes() -> NodeRouter {
     NodeRouter::new()
         .routes(routes!(list_builds, create_build))
@@ -179,15 +188,16 @@ async fn retry_build(
 
 /// Commits a version without the index. A running build of that index ends in `conflict`.
 #[utoipa::path(delete, path = "/v1/tables/{table}/indexes/{name}", tag = "builds",
-    params(IdempotencyHeader), responses((status = 200, body = DropIndexResponse)))]
+    params(IdempotencyHeader, NextDefaultParameter), responses((status = 200, body = DropIndexResponse)))]
 async fn drop_index(
     node: NodeState,
     Path((table, name)): Path<(String, String)>,
     IdempotencyHeader(key): IdempotencyHeader,
+    Query(parameter): Query<NextDefaultParameter>,
 ) -> ApiResult<Json<DropIndexResponse>> {
     let version = node
         .writer
-        .drop_index(&table, &name, key.as_deref())
+        .drop_index(&table, &name, parameter.next_default, key.as_deref())
         .await?;
     node.refresh_table(&table).await;
     Ok(Json(DropIndexResponse { version }))
