@@ -58,7 +58,7 @@ impl Scorer {
     fn new(statistics: &Statistics) -> Self {
         let compute_inverse_frequency = |&containing_count: &usize| {
             let other_count = statistics.row_count - containing_count;
-            (1.0 + (other_count as f32 + 0.5) / (containing_count as f32 + 0.5)).ln()
+            ((other_count as f32 + 0.5) / (containing_count as f32 + 0.5)).ln_1p()
         };
         let frequencies = statistics.document_frequencies.iter();
         Self {

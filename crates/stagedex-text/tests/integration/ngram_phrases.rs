@@ -119,10 +119,11 @@ fn phrase_matches_and_scores_equal_those_of_a_string_search() {
             .collect();
         let compute_saturation = |row: usize, frequency: usize| {
             use tantivy::fieldnorm::FieldNormReader;
-            let total_count: usize = token_counts[row % 2..].iter().step_by(2).sum();
+            let column_counts = token_counts[row % 2..].iter().step_by(2);
+            let (row_count, total_count) = (column_counts.len(), column_counts.sum::<usize>());
             let norm = FieldNormReader::fieldnorm_to_id(token_counts[row] as u32);
             let length = FieldNormReader::id_to_fieldnorm(norm) as usize;
-            let length_ratio = (length * rows.len()) as f64 / total_count as f64;
+            let length_ratio = (length * row_count) as f64 / total_count as f64;
             frequency as f64 / (frequency as f64 + 1.2 * (0.25 + 0.75 * length_ratio))
         };
         for row in &rows {
