@@ -33,8 +33,26 @@ pub struct RecordedQuery {
 pub fn copy_objects(source: &Path, destination: &Path) {
     fs::create_dir_all(destination.join(OBJECTS)).unwrap();
     for entry in fs::read_dir(source.join(OBJECTS)).unwrap() {
-        let name = Path::new(OBJECTS).join(entry.unwrap().file_name());
-        fs::copy(source.join(&name), destination.join(&name)).unwrap();
+        let mut name = Path::new(OBJECTS).join(entry.unwrap().file_name());
+        let mut content = fs::read(source.join(&name)).unwrap();
+        if name.extension().is_some_and(|extension| extension == "zst") {
+            content = zstd::decode_all(&content[..]).unwrap();
+            name.set_extension("");
+        }
+        fs::write(destination.join(&name), content).unwrap();
+    }
+}
+
+/// Compresses the large objects of `fixture`. [`copy_objects`] decompresses them.
+pub fn compress_objects(fixture: &Path) {
+    for entry in fs::read_dir(fixture.join(OBJECTS)).unwrap() {
+        let path = entry.unwrap().path();
+        let content = fs::read(&path).unwrap();
+        if path.extension().is_none() && content.len() > 64 << 10 {
+            let compressed = zstd::encode_all(&content[..], 9).unwrap();
+            fs::write(path.with_extension("zst"), compressed).unwrap();
+            fs::remove_file(path).unwrap();
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Stores written by released versions. Every later release must open them unchanged.
 
+mod documents;
 mod fixture;
 mod writer;
 
@@ -146,6 +147,13 @@ async fn check_fixture(fixture: &Path, format_version: u16) {
     }
     check_queries(client, &expected.queries).await;
     check_transactions(client, &expected, format_version).await;
+    if expected
+        .histories
+        .iter()
+        .any(|(table, _)| table == documents::DOCUMENTS)
+    {
+        documents::check_merge(client).await;
+    }
     let queries = change_and_restore(client, expected.queries).await;
     drop(cluster);
 
@@ -170,6 +178,11 @@ async fn every_released_format_opens() {
     for format_version in 1..=RELEASED_FORMAT_VERSION {
         check_fixture(&get_catalog_directory(format_version), format_version).await;
     }
+}
+
+#[tokio::test]
+async fn store_of_release_0_4_0_opens() {
+    check_fixture(&get_fixture_directory("release-0.4.0"), 2).await;
 }
 
 #[tokio::test]

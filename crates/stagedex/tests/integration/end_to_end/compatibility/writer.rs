@@ -9,6 +9,7 @@ use stagedex::client::{Client, Rows};
 use stagedex::local_cluster::Role;
 use stagedex_table::Fingerprint;
 
+use super::documents::{DOCUMENTS, list_document_queries, write_documents};
 use super::fixture::*;
 use crate::common::wait::wait_for;
 
@@ -42,7 +43,7 @@ const TEXT_QUERIES: [(&str, &str); 3] = [
 ];
 
 /// Returns a pseudo-random vector of multiples of 1/64.
-fn create_vector(seed: u32, dimension: u32) -> Vec<f64> {
+pub fn create_vector(seed: u32, dimension: u32) -> Vec<f64> {
     let create_element = |index| {
         let Fingerprint(hash) = Fingerprint::compute(format!("{seed} {index}").as_bytes());
         f64::from(hash[0]) / 64.0 - 2.0
@@ -76,7 +77,7 @@ fn create_event_rows(ids: Range<u32>) -> Rows {
 }
 
 /// Returns the id of a new build, once it is planned.
-async fn submit_build(client: &Client, table: &str, indexes: &Value) -> String {
+pub async fn submit_build(client: &Client, table: &str, indexes: &Value) -> String {
     let request = json!({"indexes": indexes, "task_row_count": 200});
     let build = post_json(client, &[table, "builds"], &request).await;
     let id = build["build_id"].as_str().unwrap();
@@ -242,6 +243,11 @@ pub async fn write_fixture(executable: &str, output_directory: &Path) {
     for (table, versions, requests) in [
         (CATALOG, write_catalog(client).await, list_catalog_queries()),
         (EVENTS, write_events(client).await, list_event_queries()),
+        (
+            DOCUMENTS,
+            write_documents(client).await,
+            list_document_queries(),
+        ),
     ] {
         for version in versions {
             for mut request in requests.clone() {
@@ -270,7 +276,7 @@ pub async fn write_fixture(executable: &str, output_directory: &Path) {
     .await;
     let closed_builds = get_json(client, &[CATALOG, "builds"], None).await["builds"].take();
     let mut histories = Vec::new();
-    for table in [CATALOG, EVENTS] {
+    for table in [CATALOG, EVENTS, DOCUMENTS] {
         histories.push((table.into(), describe_history(client, table).await));
     }
     let expected = ExpectedResults {
@@ -284,6 +290,7 @@ pub async fn write_fixture(executable: &str, output_directory: &Path) {
     client.run_cleanup(false).await.unwrap();
     drop(cluster);
     copy_objects(directory.path(), output_directory);
+    compress_objects(output_directory);
     let content = serde_json::to_vec(&expected).unwrap();
     fs::write(output_directory.join(EXPECTED_RESULTS), content).unwrap();
 }
