@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [known issues](../../docs/known-issues.md), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75, M10 and H70 are Rust tests. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [known issues](../../docs/known-issues.md), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of H51, M10 and H70 are Rust tests. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -76,7 +76,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L72 | An update stores row numbers of float32 or of a category | Fixed | [1](l72-float-index-in-an-update.md) |
 | L73 | A named pandas index rounds integers beside a null | Fixed | [1](l73-named-index-with-a-null.md) |
 | L74 | Categorical times lose their zone with pyarrow before 25 | Fixed | [1](l74-categorical-times.md) |
-| L75 | A metadata object with another one's content is trusted | Partly fixed | [1](l75-metadata-object-with-other-content.md), [2](l75-chunk-without-a-pinned-version.md) |
+| L75 | A metadata object with another one's content is trusted | Fixed | [1](l75-metadata-object-with-other-content.md), [2](l75-chunk-without-a-pinned-version.md), [3](l75-records-bound-to-keys.md) |
 | L80 | A JSON map stores one key twice | Fixed | [1](l80-json-map-with-equal-keys.md) |
 | L81 | A nested pandas `Period` is stored as its ordinal | Fixed | [1](l81-nested-period.md) |
 | L82 | A Python write with an idempotency key shifts nested fixed-size lists | Fixed | [1](l82-keyed-write-of-nested-fixed-size-lists.md) |
@@ -129,7 +129,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | A54 | A paused list of files reports an expired version as damaged | Fixed | [1](a54-file-list-of-an-expired-version.md) |
 | A56 | A delayed deletion hides a node that serves a dropped table | Fixed | [1](a56-delayed-deletion-of-a-node-record.md) |
 | A57 | A damaged listing hides a node that serves a dropped table | Fixed | [1](a57-damaged-listing-of-nodes.md) |
-| A60 | A damaged record hides a node that serves a dropped table | Partly fixed | [1](a60-damaged-node-record.md) |
+| A60 | A damaged record hides a node that serves a dropped table | Fixed | [1](a60-damaged-node-record.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -198,7 +198,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H48 | A read of a data file with a wrong layout never returns | Fixed | [1](h48-layout-marks-vectors-as-generic.md) |
 | H49 | A former leader's delayed log record replaces a lost one, and a build mixes task outputs | Fixed | [1](h49-delayed-record-replaces-a-lost-fence.md) |
 | H50 | One damaged ETag disables a table on a node, or stalls its writes | Fixed | [1](h50-damaged-etag.md) |
-| H51 | One damaged status fails a build or a write | Partly fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md) |
+| H51 | One damaged status fails a build or a write | Partly fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md), [3](h51-missing-head.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |

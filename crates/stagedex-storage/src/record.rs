@@ -19,6 +19,9 @@ use crate::store::Location;
 const MAGIC: &[u8; 4] = b"SDXR";
 const HEADER_LENGTH: usize = 22;
 const CHECKSUM_LENGTH: usize = 8;
+const PATH_HASH_LENGTH: usize = 8;
+/// From this format on, a record has the hash of its path, and is valid at no other.
+const FIRST_BOUND_FORMAT_VERSION: u16 = 3;
 
 /// Identifies one write of an object: its ETag, and on GCS its generation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -106,13 +109,16 @@ struct Envelope {
 }
 
 impl Envelope {
-    fn encode(&self) -> Bytes {
-        let mut bytes =
-            Vec::with_capacity(HEADER_LENGTH + self.payload.bytes.len() + CHECKSUM_LENGTH);
+    fn encode(&self, path: &str) -> Bytes {
+        let overhead = HEADER_LENGTH + PATH_HASH_LENGTH + CHECKSUM_LENGTH;
+        let mut bytes = Vec::with_capacity(overhead + self.payload.bytes.len());
         bytes.put_slice(MAGIC);
         bytes.put_u16_le(self.payload.format_version);
         bytes.put_u64_le(self.write_id);
         bytes.put_u64_le(self.condition_hash);
+        if self.payload.format_version >= FIRST_BOUND_FORMAT_VERSION {
+            bytes.put_u64_le(XxHash3_64::oneshot(path.as_bytes()));
+        }
         bytes.put_slice(&self.payload.bytes);
         bytes.put_u64_le(XxHash3_64::oneshot(&bytes));
         bytes.into()
@@ -129,9 +135,16 @@ impl Envelope {
         bytes.advance(MAGIC.len());
         let format_version = bytes.get_u16_le();
         check_format_version(path, format_version)?;
+        let (write_id, condition_hash) = (bytes.get_u64_le(), bytes.get_u64_le());
+        if format_version >= FIRST_BOUND_FORMAT_VERSION
+            && bytes.try_get_u64_le().ok() != Some(XxHash3_64::oneshot(path.as_bytes()))
+        {
+            let cause = "it has the content of an object with another key";
+            return Err(Error::damaged_file(path, cause));
+        }
         Ok(Self {
-            write_id: bytes.get_u64_le(),
-            condition_hash: bytes.get_u64_le(),
+            write_id,
+            condition_hash,
             payload: Payload {
                 format_version,
                 bytes,
@@ -248,31 +261,31 @@ impl Store {
 
     /// Like [`Self::put_record`], for an encoded value.
     pub async fn put_payload(&self, path: &str, payload: Payload) -> Result<()> {
-        let object = self.encode_unconditional(payload);
+        let object = self.encode_unconditional(path, payload);
         self.upload(&self.locate(path)?, object.into()).await
     }
 
     /// Like [`Self::put_payload`], but reads the stored copy, and writes the record again if that
     /// copy differs. No other content may ever be written to `path`.
     pub async fn put_verified_payload(&self, path: &str, payload: Payload) -> Result<()> {
-        let object = self.encode_unconditional(payload);
+        let object = self.encode_unconditional(path, payload);
         self.upload_verified_object(&self.locate(path)?, object.into())
             .await
     }
 
     /// Writes an empty record to renew its timestamp. A throttled renewal may be skipped.
     pub async fn touch_record(&self, path: &str) -> Result<()> {
-        let object = self.encode_unconditional(Payload::encode(&()));
+        let object = self.encode_unconditional(path, Payload::encode(&()));
         self.touch_object(&self.locate(path)?, object).await
     }
 
-    fn encode_unconditional(&self, payload: Payload) -> Bytes {
+    fn encode_unconditional(&self, path: &str, payload: Payload) -> Bytes {
         let envelope = Envelope {
             write_id: self.environment().generate_random(),
             condition_hash: 0,
             payload,
         };
-        envelope.encode()
+        envelope.encode(path)
     }
 
     pub(crate) async fn read_payload_at(
@@ -360,7 +373,7 @@ impl Store {
             condition_hash: XxHash3_64::oneshot(&codec::encode(&expected_etag)),
             payload,
         };
-        let object = envelope.encode();
+        let object = envelope.encode(location.path);
         let create_update = |version: &ObjectVersion| {
             PutMode::Update(UpdateVersion {
                 e_tag: version.etag.clone(),
@@ -477,7 +490,9 @@ mod tests {
             condition_hash: 2,
             payload,
         }
-        .encode();
+        .encode("path");
+        let error = decode_record::<String>("other", &record).unwrap_err();
+        assert!(error.message.contains("another key"), "{error}");
         assert_eq!(decode_record::<String>("path", &record).unwrap(), "value");
         for damaged in list_mutations(&record) {
             assert_eq!(

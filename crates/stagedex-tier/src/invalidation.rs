@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use stagedex_core::Result;
 
 use crate::peer::Peer;
 use crate::peers::Peers;
 use crate::protocol::Request;
 use crate::publisher::broadcast_request;
+use crate::registration::Registration;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -24,35 +25,56 @@ impl Peers {
     }
 
     /// Tells every node that may still be running that `table` was dropped. Returns the URLs of
-    /// those that have not confirmed it after `timeout`.
+    /// those that have not confirmed it after `timeout`, or the paths of their unreadable records.
     pub async fn confirm_drop(
         self: &Arc<Self>,
         table: &str,
         timeout: Duration,
     ) -> Result<BTreeSet<String>> {
-        // A listing has no checksum, so a damaged one can hide a node.
-        futures::try_join!(self.discover_peers(), self.discover_peers())?;
-        let request = &Request::InvalidateTable(table.into());
-        let confirmations = self.list_known_peers().into_iter().map(async |peer| {
-            let delivery = async {
-                tokio::select! {
-                    biased;
-                    () = self.deliver_request(&peer, request) => {}
-                    () = self.wait_until_unregistered(&peer) => {}
-                }
-            };
-            let is_delivered = self
-                .environment()
-                .timeout(timeout, delivery)
-                .await
-                .is_some();
-            (!is_delivered).then(|| peer.address.url.clone())
+        let objects = self
+            .store
+            .list_confirmed(&self.get_record_directory())
+            .await?;
+        let unreadable_paths = self.add_listed_peers(objects).await?;
+        let (request, environment) = (&Request::InvalidateTable(table.into()), self.environment());
+        let known_nodes = self.list_known_peers().into_iter().map(async |peer| {
+            let result = environment
+                .timeout(timeout, self.invalidate_peer(&peer, request))
+                .await;
+            result.is_none().then(|| peer.address.url.clone())
         });
-        Ok(join_all(confirmations)
-            .await
-            .into_iter()
-            .flatten()
-            .collect())
+        let unknown_nodes = unreadable_paths.into_iter().map(async |path| {
+            let result = environment
+                .timeout(timeout, self.invalidate_unknown_peer(&path, request))
+                .await;
+            result.is_none().then_some(path)
+        });
+        let (urls, paths) = join(join_all(known_nodes), join_all(unknown_nodes)).await;
+        Ok(urls.into_iter().chain(paths).flatten().collect())
+    }
+
+    /// Returns once `peer` has received `request`, or can no longer serve a stale version.
+    async fn invalidate_peer(&self, peer: &Peer, request: &Request) {
+        tokio::select! {
+            biased;
+            () = self.deliver_request(peer, request) => {}
+            () = self.wait_until_unregistered(peer) => {}
+        }
+    }
+
+    /// Like [`Self::invalidate_peer`], for the node whose record at `path` is unreadable.
+    async fn invalidate_unknown_peer(self: &Arc<Self>, path: &str, request: &Request) {
+        loop {
+            self.environment().sleep(REGISTRATION_CHECK_INTERVAL).await;
+            match self.read_registration(path).await {
+                Ok(Registration::Readable(record)) => {
+                    let peer = self.add_peer(&record.address);
+                    return self.invalidate_peer(&peer, request).await;
+                }
+                Ok(Registration::Absent) => return,
+                Ok(Registration::Unreadable) | Err(_) => {}
+            }
+        }
     }
 
     /// Returns once `peer` has answered `request`, or another process has.

@@ -13,13 +13,14 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use stagedex_core::{Result, SharedEnvironment};
-use stagedex_storage::Store;
+use stagedex_storage::{ObjectInfo, Store};
 use stagedex_table::Settings;
 use tokio::sync::Notify;
 
 use crate::metrics::TierMetrics;
 use crate::peer::{Health, Peer, Transport};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
+use crate::registration::Registration;
 
 /// Where the tier keeps its records in the store. It has the protocol version, because nodes that
 /// cannot reach each other would delete each other's records and compete for the assignment.
@@ -48,7 +49,8 @@ pub struct Peers {
     /// `None` if this process is no query node.
     own_address: Option<NodeAddress>,
     transport: Arc<dyn Transport>,
-    settings: Mutex<Settings>,
+    /// `None` until those of the coordinators are known.
+    pub(crate) settings: Mutex<Option<Settings>>,
     has_listed: AtomicBool,
     is_stopped: AtomicBool,
     /// By `instance_id`. A query node is among its own peers.
@@ -92,7 +94,7 @@ impl Peers {
 
     /// Replaces the default settings with those of the coordinators.
     pub fn set_settings(&self, settings: Settings) {
-        *self.settings.lock() = settings;
+        *self.settings.lock() = Some(settings);
     }
 
     /// Returns the URLs of the nodes that have answered within a lease timeout, in order.
@@ -128,7 +130,7 @@ impl Peers {
     }
 
     pub(crate) fn get_settings(&self) -> Settings {
-        *self.settings.lock()
+        self.settings.lock().unwrap_or_default()
     }
 
     /// Returns the nodes that have not been suspected for a whole lease timeout.
@@ -221,18 +223,33 @@ impl Peers {
 
     /// Adds the nodes that have a record.
     pub(crate) async fn discover_peers(self: &Arc<Self>) -> Result<()> {
-        let directory = format!("{}/nodes", self.directory);
-        let mut objects = self.store.list(&directory).await?;
+        let objects = self.store.list(&self.get_record_directory()).await?;
+        self.add_listed_peers(objects).await.map(drop)
+    }
+
+    /// Adds the nodes whose records are `objects`. Returns the paths of the unreadable records of
+    /// unknown nodes that may be running.
+    pub(crate) async fn add_listed_peers(
+        self: &Arc<Self>,
+        mut objects: Vec<ObjectInfo>,
+    ) -> Result<Vec<String>> {
         for &instance_id in self.peers.read().keys() {
             let prefix = self.get_record_prefix(instance_id);
             objects.retain(|object| !object.path.starts_with(&prefix));
         }
-        let reads = objects.iter().map(|object| self.read_record(&object.path));
-        for record in try_join_all(reads).await?.iter().flatten() {
-            self.add_peer(&record.address);
+        let reads = objects
+            .iter()
+            .map(|object| self.read_registration(&object.path));
+        let (registrations, mut unreadable_paths) = (try_join_all(reads).await?, Vec::new());
+        for (registration, object) in registrations.into_iter().zip(objects) {
+            match registration {
+                Registration::Readable(record) => drop(self.add_peer(&record.address)),
+                Registration::Unreadable => unreadable_paths.push(object.path),
+                Registration::Absent => {}
+            }
         }
         self.has_listed.store(true, Relaxed);
-        Ok(())
+        Ok(unreadable_paths)
     }
 
     fn is_isolated(&self) -> bool {

@@ -6,13 +6,13 @@
 //!
 //! The deletion of an expired record can be delayed, so a node never relies on its path again.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_table::Settings;
 
 use crate::peer::Peer;
 use crate::peers::Peers;
@@ -25,7 +25,19 @@ const MIN_EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Long enough for a very slow store.
 const RENEWAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
-const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+
+/// A record outlasts the leases that its node can take before the next renewal.
+fn compute_validity(settings: Settings) -> Duration {
+    settings.pin_ttl / 2 + RENEWAL_INTERVAL + RENEWAL_MARGIN
+}
+
+/// What the record of an unknown node shows.
+pub(crate) enum Registration {
+    Readable(NodeRecord),
+    /// A node with an unknown address may be running.
+    Unreadable,
+    Absent,
+}
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NodeRecord {
@@ -42,7 +54,6 @@ impl Peers {
         Some(self.environment().now()) < *self.registration_deadline.lock()
     }
 
-    /// Its validity outlasts the leases that the node can take before its next renewal.
     pub(crate) fn create_record(
         &self,
         address: &NodeAddress,
@@ -51,7 +62,7 @@ impl Peers {
         NodeRecord {
             address: address.clone(),
             has_loopback_url,
-            validity: self.get_settings().pin_ttl / 2 + RENEWAL_INTERVAL + RENEWAL_MARGIN,
+            validity: compute_validity(self.get_settings()),
         }
     }
 
@@ -88,33 +99,43 @@ impl Peers {
         format!("{prefix}-{}", self.record_generation.load(Relaxed))
     }
 
-    /// A listing has no checksum, so this returns the union of two.
     async fn list_record_paths(&self, address: &NodeAddress) -> Result<Vec<String>> {
-        let directory = format!("{}/nodes", self.directory);
-        let (first, second) =
-            futures::try_join!(self.store.list(&directory), self.store.list(&directory))?;
+        let objects = self
+            .store
+            .list_confirmed(&self.get_record_directory())
+            .await?;
         let prefix = self.get_record_prefix(address.instance_id);
-        let paths = first.into_iter().chain(second).map(|object| object.path);
-        let paths = BTreeSet::from_iter(paths.filter(|path| path.starts_with(&prefix)));
-        Ok(Vec::from_iter(paths))
+        let paths = objects.into_iter().map(|object| object.path);
+        Ok(paths.filter(|path| path.starts_with(&prefix)).collect())
     }
 
     /// The inner error is that of a damaged or undecodable record.
     async fn decode_record(&self, path: &str) -> Result<Result<Option<NodeRecord>>> {
-        Ok(match self.store.read_payload(path).await {
+        Ok(match self.store.read_confirmed_payload(path).await {
             Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Err(error),
             result => result?.map(|record| record.value.decode()).transpose(),
         })
     }
 
-    /// Deletes a damaged or undecodable record. If its node is alive, it writes the record again.
-    pub(crate) async fn read_record(&self, path: &str) -> Result<Option<NodeRecord>> {
-        let result = self.decode_record(path).await?;
-        if let Err(error) = &result {
-            tracing::warn!(%error, path, "deleting the unreadable record of a query node");
-            return self.store.delete(&[path]).await.map(|()| None);
+    /// Deletes a damaged or undecodable record once it has expired. A node that reaches the store
+    /// writes it again before that.
+    pub(crate) async fn read_registration(&self, path: &str) -> Result<Registration> {
+        let error = match self.decode_record(path).await? {
+            Ok(record) => return Ok(record.map_or(Registration::Absent, Registration::Readable)),
+            Err(error) => error,
+        };
+        let remaining_time = self.measure_validity(path, self.estimate_validity()).await;
+        if remaining_time != Ok(Duration::ZERO) {
+            return Ok(Registration::Unreadable);
         }
-        result
+        tracing::warn!(%error, path, "deleting the unreadable record of a query node");
+        self.store.delete(&[path]).await?;
+        Ok(Registration::Absent)
+    }
+
+    /// Returns the validity of an unreadable record, which has no limit while `pin_ttl` is unknown.
+    fn estimate_validity(&self) -> Duration {
+        self.settings.lock().map_or(Duration::MAX, compute_validity)
     }
 
     /// Returns for how much longer `peer` may serve stale versions, unless it renews its record. That
@@ -136,34 +157,30 @@ impl Peers {
         if peer.is_replaced() {
             return Ok(Duration::ZERO);
         }
-        // An unreadable record does not show an exit, so it has the usual validity.
-        let assume_record = |_| Some(self.create_record(&peer.address, false));
-        let Some(record) = self
-            .decode_record(path)
-            .await?
-            .unwrap_or_else(assume_record)
-        else {
-            return Ok(Duration::ZERO);
+        let validity = match self.decode_record(path).await? {
+            Ok(None) => return Ok(Duration::ZERO),
+            Ok(Some(record)) if record.has_loopback_url && peer.probe_vacancy().await => {
+                return Ok(Duration::ZERO);
+            }
+            Ok(Some(record)) => record.validity,
+            Err(_) => self.estimate_validity(),
         };
-        if record.has_loopback_url && peer.probe_vacancy().await {
-            return Ok(Duration::ZERO);
-        }
-        // Timestamps have no checksum, so two readings must show the expiry.
-        match self.measure_validity(path, &record).await? {
-            Duration::ZERO => self.measure_validity(path, &record).await,
-            duration => Ok(duration),
-        }
+        self.measure_validity(path, validity).await
     }
 
-    async fn measure_validity(&self, path: &str, record: &NodeRecord) -> Result<Duration> {
-        let now = self.store.get_store_time(path).await?;
-        let object = self.store.get_object_info(path).await?;
-        Ok(object.map_or(Duration::ZERO, |object| {
-            let write_time = object.modified_time + STORE_CLOCK_RESOLUTION;
-            write_time
-                .saturating_add(record.validity)
-                .saturating_sub(now)
-        }))
+    async fn measure_validity(&self, path: &str, validity: Duration) -> Result<Duration> {
+        let Some(write_time) = self.store.read_modified_time(path).await? else {
+            return Ok(Duration::ZERO);
+        };
+        let duration = self
+            .store
+            .measure_remaining_time(path, write_time, validity)
+            .await?;
+        // The node may have renewed the record before the clock was read.
+        if duration.is_zero() && self.store.read_modified_time(path).await? > Some(write_time) {
+            return Ok(validity);
+        }
+        Ok(duration)
     }
 
     /// Returns once the record of `peer` has been deleted, because it expired or `peer` exited.
@@ -188,8 +205,12 @@ impl Peers {
         Ok(duration)
     }
 
+    pub(crate) fn get_record_directory(&self) -> String {
+        format!("{}/nodes", self.directory)
+    }
+
     pub(crate) fn get_record_prefix(&self, instance_id: u64) -> String {
-        format!("{}/nodes/{instance_id:016x}", self.directory)
+        format!("{}/{instance_id:016x}", self.get_record_directory())
     }
 }
 

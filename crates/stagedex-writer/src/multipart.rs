@@ -19,7 +19,7 @@ use stagedex_table::{
 };
 
 use crate::fragment_upload::UploadedRows;
-use crate::part_seals::{PART_DIRECTORY_NAME, create_part_count_error};
+use crate::part_seals::{ListingMode, PART_DIRECTORY_NAME, create_part_count_error};
 use crate::row_segments::limit_segments;
 use crate::transaction::WriteTransaction;
 use crate::{RowBody, WriteResult, Writer};
@@ -286,7 +286,9 @@ impl WriteTransaction<'_> {
         let environment = self.writer.store.environment();
         let deadline = environment.now() + SEAL_TIMEOUT;
         loop {
-            let sealed_count = self.find_excluding_seal(part_index, 2).await?;
+            let sealed_count = self
+                .find_excluding_seal(part_index, ListingMode::Confirmed)
+                .await?;
             // The seals and the records of a closed transaction may have been swept.
             if let Err(outcome) = self.writer.resume_append(self.table, self.id()).await? {
                 return find_committed_part(&outcome, part_index);
@@ -308,7 +310,9 @@ impl WriteTransaction<'_> {
     /// Returns the summary of whichever attempt at this part was recorded first.
     async fn store_part(&self, part_index: u32, input: &Input) -> Result<PartSummary> {
         let path = self.get_part_path(part_index);
-        let sealed_count = self.find_excluding_seal(part_index, 1).await?;
+        let sealed_count = self
+            .find_excluding_seal(part_index, ListingMode::Single)
+            .await?;
         if let Some(PartRecord { summary, .. }) = self.read_record(&path).await? {
             return Ok(summary);
         }
@@ -406,7 +410,8 @@ impl WriteTransaction<'_> {
 
     async fn collect_parts(&self, part_count: u32) -> Result<CommitRequest> {
         // A commit that is refused here writes no seal, and so refuses no part.
-        self.check_excluded_parts(part_count, 1).await?;
+        self.check_excluded_parts(part_count, ListingMode::Single)
+            .await?;
         let reads = stream::iter(0..part_count).map(|part_index| async move {
             let record = self
                 .read_record::<PartRecord>(&self.get_part_path(part_index))

@@ -2,12 +2,9 @@
 //!
 //! A commit writes a seal and then lists the parts. A part writes its record and then lists the
 //! seals. So if a commit excludes a part, at least one of the two sees the other.
-//!
-//! A listing has no checksum, so each of those two is read twice, and what either shows counts.
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
 use stagedex_core::{Error, Result};
 
 use crate::transaction::WriteTransaction;
@@ -19,6 +16,13 @@ const SEAL_DIRECTORY_NAME: &str = "seals";
 /// An object with a seal's name and this suffix cancels it, also if a delayed write restores the seal.
 const CANCELLATION_SUFFIX: &str = "-cancelled";
 
+#[derive(Clone, Copy)]
+pub(crate) enum ListingMode {
+    /// For an early refusal, which a later listing repeats.
+    Single,
+    Confirmed,
+}
+
 pub(crate) fn create_part_count_error(part_count: u32, part_index: u32, state: &str) -> Error {
     Error::invalid_input(format!(
         "part_count is {part_count}, but part {part_index} {state}"
@@ -26,27 +30,28 @@ pub(crate) fn create_part_count_error(part_count: u32, part_index: u32, state: &
 }
 
 impl WriteTransaction<'_> {
-    /// Returns each object that one of `listing_count` listings of `directory_name` shows: the number
+    /// Returns each object that a listing of `directory_name` shows: the number
     /// with which its name starts, and its path.
     async fn list_numbers(
         &self,
         directory_name: &str,
-        listing_count: usize,
+        mode: ListingMode,
     ) -> Result<Vec<(u32, String)>> {
         let directory = self.get_file_path(directory_name);
-        let listings = try_join_all((0..listing_count).map(|_| self.writer.store.list(&directory)));
+        let objects = match mode {
+            ListingMode::Single => self.writer.store.list(&directory).await?,
+            ListingMode::Confirmed => self.writer.store.list_confirmed(&directory).await?,
+        };
         let parse_number = |path: &str| path.rsplit('/').next()?.split('-').next()?.parse().ok();
-        let objects = listings.await?.into_iter().flatten();
         Ok(objects
+            .into_iter()
             .filter_map(|object| Some((parse_number(&object.path)?, object.path)))
             .collect())
     }
 
     /// Returns the `part_count` and the path of each seal that is not cancelled.
-    async fn list_active_seals(&self, listing_count: usize) -> Result<Vec<(u32, String)>> {
-        let mut objects = self
-            .list_numbers(SEAL_DIRECTORY_NAME, listing_count)
-            .await?;
+    async fn list_active_seals(&self, mode: ListingMode) -> Result<Vec<(u32, String)>> {
+        let mut objects = self.list_numbers(SEAL_DIRECTORY_NAME, mode).await?;
         let paths = objects.iter().map(|(_, path)| path);
         let cancelled_paths = paths.filter_map(|path| path.strip_suffix(CANCELLATION_SUFFIX));
         let cancelled_paths = BTreeSet::from_iter(cancelled_paths.map(String::from));
@@ -59,7 +64,7 @@ impl WriteTransaction<'_> {
     /// Fails if another attempt to commit `part_count` parts may still take effect. It may have listed
     /// the parts before the one for which this attempt is refused.
     pub async fn check_concurrent_commit(&self, part_count: u32, refusal: &Error) -> Result<()> {
-        let seals = self.list_active_seals(2).await?;
+        let seals = self.list_active_seals(ListingMode::Confirmed).await?;
         if seals.iter().all(|&(count, _)| count != part_count) {
             return Ok(());
         }
@@ -75,9 +80,9 @@ impl WriteTransaction<'_> {
     pub async fn find_excluding_seal(
         &self,
         part_index: u32,
-        listing_count: usize,
+        mode: ListingMode,
     ) -> Result<Option<u32>> {
-        let seals = self.list_active_seals(listing_count).await?;
+        let seals = self.list_active_seals(mode).await?;
         if let Some(&(part_count, _)) = seals.iter().find(|(count, _)| *count <= part_index) {
             return Ok(Some(part_count));
         }
@@ -93,10 +98,8 @@ impl WriteTransaction<'_> {
     }
 
     /// Fails if a part from `part_count` on has a record.
-    pub async fn check_excluded_parts(&self, part_count: u32, listing_count: usize) -> Result<()> {
-        let indexes = self
-            .list_numbers(PART_DIRECTORY_NAME, listing_count)
-            .await?;
+    pub async fn check_excluded_parts(&self, part_count: u32, mode: ListingMode) -> Result<()> {
+        let indexes = self.list_numbers(PART_DIRECTORY_NAME, mode).await?;
         match indexes
             .into_iter()
             .map(|(index, _)| index)
@@ -119,7 +122,9 @@ impl WriteTransaction<'_> {
         let directory = self.get_file_path(SEAL_DIRECTORY_NAME);
         let path = format!("{directory}/{part_count}-{nonce:016x}");
         store.put_record(&path, &()).await?;
-        let result = self.check_excluded_parts(part_count, 2).await;
+        let result = self
+            .check_excluded_parts(part_count, ListingMode::Confirmed)
+            .await;
         if result.is_err() {
             let cancellation_path = format!("{path}{CANCELLATION_SUFFIX}");
             store.put_record(&cancellation_path, &()).await?;

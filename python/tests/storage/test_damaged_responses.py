@@ -258,10 +258,7 @@ def test_damaged_status_fails_no_build(testbed, path_part, status):
     assert is_damaged.is_set()
 
 
-@pytest.mark.parametrize(
-    "status",
-    [304, 412],
-)
+@pytest.mark.parametrize("status", [304, 404, 412])
 def test_damaged_status_fails_no_first_query(testbed, status):
     coordinator, node = testbed.start_coordinator(), testbed.start_query_node(store_proxy=True)
     is_damaged = damage_one_reply(

@@ -201,10 +201,7 @@ def test_one_damaged_listing_does_not_hide_a_cut_off_node(testbed):
     assert_dropped_rows_are_not_served(node)
 
 
-@pytest.mark.parametrize(
-    "restarts_creator",
-    [False],
-)
+@pytest.mark.parametrize("restarts_creator", [False, True])
 def test_damaged_record_does_not_hide_a_cut_off_node(testbed, restarts_creator):
     node = start_cut_off_node(testbed)
     (key,) = list_node_records(testbed)

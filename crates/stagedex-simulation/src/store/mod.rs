@@ -160,6 +160,14 @@ impl SimulatedStore {
         true
     }
 
+    /// Replaces the bytes of the object at `path`, which must exist, and returns the previous ones.
+    pub fn replace_object(&self, path: &str, body: Bytes) -> Bytes {
+        let mut state = self.state.lock();
+        let object = state.objects.get_mut(path).expect("the object exists");
+        object.metadata.size = body.len() as u64;
+        std::mem::replace(&mut object.body, body)
+    }
+
     /// Loses the object at `path`. Returns whether there was one.
     pub fn remove_object(&self, path: &str) -> bool {
         self.executor.log(format_args!("{path} is lost"));

@@ -72,7 +72,7 @@ impl MetadataStore {
             }
         }
         if errors.is_empty() {
-            // Each object is intact, but one may have the content of another.
+            // Each object is intact, but one of format 1 or 2 may have the content of another.
             let read = |stored: StoredHead| async move { list_versions(self, &stored.head).await };
             return match self.read_with_head(None, read).await {
                 Err(error) if is_damage(&error) => Ok(vec![error]),
@@ -259,17 +259,6 @@ fn check_chunk_serials(
     Ok(())
 }
 
-/// Whether the last of `chunks`, which are [`ArchiveRecord::versions`], was written while `head`'s
-/// first recent version was the latest. A record with an earlier list of versions has no such chunk.
-fn has_latest_chunk(head: &Head, chunks: &[(u64, ObjectId)]) -> bool {
-    let (Some(record_id), Some(first), Some((_, chunk_id))) =
-        (head.archive, head.recent_versions.first(), chunks.last())
-    else {
-        return false;
-    };
-    (first.manifest.sequence..=record_id.sequence).contains(&chunk_id.sequence)
-}
-
 /// A whole archive, as the leader keeps it in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Archive {
@@ -311,7 +300,7 @@ impl Archive {
     pub async fn reload_intact(&self, metadata: &MetadataStore, head: &Head) -> Result<Self> {
         let record = ArchiveRecord::read(metadata, head).await?;
         let version_ids = record.versions.iter().map(|(_, id)| *id).collect();
-        let ((mut versions, mut version_errors), builds, others) = try_join3(
+        let ((versions, mut version_errors), builds, others) = try_join3(
             self.versions.reload_intact(metadata, version_ids),
             self.build_outcomes
                 .reload_intact(metadata, record.build_outcomes),
@@ -324,15 +313,6 @@ impl Archive {
             let path = metadata.layout.get_metadata_path(*id);
             if metadata.store.get_object_info(&path).await?.is_none() {
                 return Err(error.clone());
-            }
-        }
-        if has_latest_chunk(head, &record.versions) {
-            for (index, (id, records)) in versions.0.iter_mut().enumerate() {
-                let result = check_chunk_serials(metadata, head, &record.versions, index, records);
-                if let Err(error) = result {
-                    version_errors.insert(*id, error);
-                    *records = Arc::default();
-                }
             }
         }
         let mut outcome_error = None;

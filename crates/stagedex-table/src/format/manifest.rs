@@ -1,15 +1,12 @@
 //! A manifest as a small record and immutable chunks that versions share.
 
 use std::collections::BTreeMap;
-use std::hash::Hasher;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{FileRef, Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
-use twox_hash::XxHash3_64;
+use stagedex_core::{Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
 
 use super::{MetadataStore, NewObjects, map_concurrently};
 use crate::{
@@ -33,7 +30,8 @@ pub(crate) struct ManifestRecord {
     /// The fragments that follow the last chunk.
     pub inline_fragments: Vec<Arc<Fragment>>,
     pub indexes: Vec<IndexRecord>,
-    /// See [`StoredManifest::hash_chunks`]. A chunk from before release 0.4.0 has none.
+    /// By position in [`StoredManifest::list_objects`], after the record. Only a chunk of release
+    /// 0.4.0 has one, and the list is empty without such a chunk.
     #[serde(default)]
     pub chunk_hashes: Vec<Option<u64>>,
 }
@@ -48,7 +46,7 @@ pub(crate) struct IndexRecord {
     pub segments: Vec<(SegmentId, ObjectId)>,
 }
 
-/// A checksum does not cover the key, so these reads also check that the content fits the key.
+/// Formats 1 and 2 do not bind an object to its key, so these reads check that its content fits.
 impl MetadataStore {
     pub async fn read_manifest_record(
         &self,
@@ -84,19 +82,6 @@ impl MetadataStore {
         self.check_file_paths(id, segment.files.iter())?;
         Ok(segment)
     }
-
-    fn check_file_paths<'a>(
-        &self,
-        id: ObjectId,
-        mut files: impl Iterator<Item = &'a FileRef>,
-    ) -> Result<()> {
-        let prefix = self.layout.get_prefix() + "/";
-        let Some(file) = files.find(|file| !file.path.starts_with(&prefix)) else {
-            return Ok(());
-        };
-        let cause = format!("it refers to {}, a file of another table", file.path);
-        Err(self.create_damage_error(id, cause))
-    }
 }
 
 impl ManifestRecord {
@@ -129,10 +114,10 @@ pub(crate) struct StoredManifest {
     pub id: ObjectId,
     pub manifest: Arc<Manifest>,
     /// Each chunk, with the range of `manifest.fragments` that it holds.
-    fragment_chunks: Vec<(ObjectId, Range<usize>)>,
-    segment_chunks: BTreeMap<SegmentId, (ObjectId, Arc<Segment>)>,
-    /// The hash that each chunk had when it was written, if that was recorded.
-    chunk_hashes: BTreeMap<ObjectId, Option<u64>>,
+    pub(super) fragment_chunks: Vec<(ObjectId, Range<usize>)>,
+    pub(super) segment_chunks: BTreeMap<SegmentId, (ObjectId, Arc<Segment>)>,
+    /// See [`ManifestRecord::chunk_hashes`].
+    pub(super) chunk_hashes: BTreeMap<ObjectId, u64>,
 }
 
 impl StoredManifest {
@@ -167,12 +152,9 @@ impl StoredManifest {
             fragment_chunks,
             chunk_hashes: BTreeMap::new(),
         };
-        // A shared chunk without a hash gets none, since nothing has confirmed its loaded content.
-        let hashes = stored.hash_chunks().map(|(chunk, hash)| {
-            let shared = predecessors
-                .iter()
-                .find_map(|other| other.chunk_hashes.get(&chunk));
-            (chunk, shared.copied().unwrap_or(Some(hash)))
+        let hashes = stored.list_objects().into_iter().filter_map(|chunk| {
+            let find_hash = |other: &&Self| other.chunk_hashes.get(&chunk).copied();
+            Some((chunk, predecessors.iter().find_map(find_hash)?))
         });
         stored.chunk_hashes = hashes.collect();
         objects.insert(id, &stored.create_record());
@@ -205,23 +187,10 @@ impl StoredManifest {
             indexes: indexes.collect(),
             chunk_hashes: self.list_objects()[1..]
                 .iter()
-                .map(|id| self.chunk_hashes[id])
+                .filter(|_| !self.chunk_hashes.is_empty())
+                .map(|id| self.chunk_hashes.get(id).copied())
                 .collect(),
         }
-    }
-
-    /// Returns the hash of each chunk's file paths and column counts.
-    fn hash_chunks(&self) -> impl Iterator<Item = (ObjectId, u64)> {
-        let fragment_hashes = self.fragment_chunks.iter().map(|(id, range)| {
-            let fragments = self.manifest.fragments[range.clone()].iter();
-            let column_count: u64 = fragments.clone().map(|f| f.column_bytes.len() as u64).sum();
-            (
-                *id,
-                hash_paths(fragments.flat_map(|f| f.iterate_files())) ^ column_count,
-            )
-        });
-        let segments = self.segment_chunks.values();
-        fragment_hashes.chain(segments.map(|(id, segment)| (*id, hash_paths(segment.files.iter()))))
     }
 
     /// Reads the manifest of `version`, except for the chunks that `cached` has.
@@ -257,58 +226,9 @@ impl StoredManifest {
         };
         let stored =
             Self::apply_delta(&delta, cached).expect("every chunk that `cached` lacks was read");
-        for (chunk, hash) in stored.hash_chunks() {
-            if stored.chunk_hashes[&chunk].is_some_and(|expected| hash != expected) {
-                let cause = "it has other files or columns than its manifest records".into();
-                return Err(metadata.create_damage_error(chunk, cause));
-            }
-        }
+        stored.check_chunk_hashes(metadata)?;
         stored.check_chunks(metadata)?;
         Ok(stored)
-    }
-
-    /// Fails if a chunk violates an invariant of every commit, and so has another chunk's content.
-    fn check_chunks(&self, metadata: &MetadataStore) -> Result<()> {
-        let (fragments, end_id) = (&self.manifest.fragments, self.manifest.next_fragment_id);
-        let create_error = |id, other_id| {
-            let other_path = metadata.layout.get_metadata_path(other_id);
-            let cause = format!(
-                "its fragment ids contradict those of {other_path}, so one of the two has the \
-                 content of another object"
-            );
-            Err(metadata.create_damage_error(id, cause))
-        };
-        let find_chunk_id = |index: usize| {
-            let mut chunks = self.fragment_chunks.iter();
-            let chunk = chunks.find(|(_, range)| range.contains(&index));
-            chunk.map_or(self.id, |(id, _)| *id)
-        };
-        for (index, fragment) in fragments.iter().enumerate() {
-            if fragment.id >= fragments.get(index + 1).map_or(end_id, |next| next.id) {
-                return create_error(find_chunk_id(index), find_chunk_id(index + 1));
-            }
-        }
-        for index in &self.manifest.indexes {
-            let mut coverage = RoaringBitmap::new();
-            for entry in &index.segments {
-                let (id, fragment_ids) = (
-                    self.segment_chunks[&entry.id].0,
-                    &entry.segment.fragment_ids,
-                );
-                if fragment_ids.max() >= Some(end_id) {
-                    return create_error(id, self.id);
-                }
-                let overlaps =
-                    |other: &&IndexSegment| !other.segment.fragment_ids.is_disjoint(fragment_ids);
-                if !coverage.is_disjoint(fragment_ids)
-                    && let Some(other) = index.segments.iter().find(overlaps)
-                {
-                    return create_error(id, self.segment_chunks[&other.id].0);
-                }
-                coverage |= fragment_ids;
-            }
-        }
-        Ok(())
     }
 
     /// Returns the record, and the chunks that `base` lacks.
@@ -376,16 +296,9 @@ impl StoredManifest {
             segment_chunks,
             chunk_hashes: BTreeMap::new(),
         };
-        let hashes = record
-            .chunk_hashes
-            .into_iter()
-            .chain(std::iter::repeat(None));
-        stored.chunk_hashes = stored
-            .list_objects()
-            .into_iter()
-            .skip(1)
-            .zip(hashes)
-            .collect();
+        let chunks = stored.list_objects().into_iter().skip(1);
+        let hashes = chunks.zip(record.chunk_hashes);
+        stored.chunk_hashes = hashes.filter_map(|(id, hash)| Some((id, hash?))).collect();
         Some(stored)
     }
 
@@ -416,12 +329,6 @@ impl StoredManifest {
         let (id, range) = &self.fragment_chunks[index];
         (own[range.clone()] == *fragments).then_some(*id)
     }
-}
-
-fn hash_paths<'a>(files: impl Iterator<Item = &'a FileRef>) -> u64 {
-    let mut hasher = XxHash3_64::new();
-    files.for_each(|file| hasher.write(file.path.as_bytes()));
-    hasher.finish()
 }
 
 /// Returns the non-empty ranges of `manifest.fragments` that are stored as chunks.

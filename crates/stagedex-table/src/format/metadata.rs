@@ -1,10 +1,8 @@
 //! Reads and writes of a table's head and of its immutable metadata objects.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::vec::IntoIter;
 
-use futures::future::try_join;
 use futures::stream::{Buffered, Iter, TryCollect};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -26,17 +24,23 @@ pub(crate) fn map_concurrently<T, F: Future<Output = Result<T>>>(
     (stream::iter(futures).buffered(MAX_CONCURRENT_REQUESTS)).try_collect()
 }
 
-/// Returns the union of two listings, since one may be damaged. So a path may have no object.
+/// A path may have no object.
 pub(crate) async fn list_head_paths(store: &Store) -> Result<Vec<String>> {
-    let (first, second) = try_join(store.list(HEAD_PREFIX), store.list(HEAD_PREFIX)).await?;
-    let paths = first.into_iter().chain(second).map(|object| object.path);
-    Ok(Vec::from_iter(BTreeSet::from_iter(paths)))
+    let objects = store.list_confirmed(HEAD_PREFIX).await?;
+    Ok(objects.into_iter().map(|object| object.path).collect())
 }
 
 /// Returns `None` if there is no object at `path`.
 pub(crate) async fn read_listed_head(store: &Store, path: &str) -> Result<Option<Head>> {
-    let record = store.read_versioned_record::<format_1::Head, Head>(path);
-    Ok(record.await?.map(|record| record.value))
+    let record = store.read_confirmed_payload(path).await?;
+    record
+        .map(|record| decode_head(path, &record.value))
+        .transpose()
+}
+
+fn decode_head(path: &str, payload: &Payload) -> Result<Head> {
+    let head = payload.decode_versioned::<format_1::Head, Head>();
+    head.map_err(|error| error.with_context(path))
 }
 
 /// Returns the name of every table that is not dropped, in order. One whose head is damaged has its
@@ -141,7 +145,7 @@ impl MetadataStore {
     pub async fn read_head(&self, previous: Option<&StoredHead>) -> Result<StoredHead> {
         let path = self.layout.get_head_path();
         let record = match previous.and_then(|head| Some((head, head.version.as_ref()?))) {
-            None => self.store.read_payload(&path).await?,
+            None => self.store.read_confirmed_payload(&path).await?,
             Some((head, version)) => {
                 match self.store.read_payload_if_changed(&path, version).await? {
                     RecordChange::Unchanged => return Ok(head.clone()),
@@ -153,9 +157,8 @@ impl MetadataStore {
         let Some(record) = record else {
             return Ok(StoredHead::new(Head::new(&self.table)));
         };
-        let head = record.value.decode_versioned::<format_1::Head, Head>();
         Ok(StoredHead {
-            head: Arc::new(head.map_err(|error| error.with_context(&path))?),
+            head: Arc::new(decode_head(&path, &record.value)?),
             version: Some(record.version),
             legacy_payload: (record.value.format_version < FORMAT_VERSION).then_some(record.value),
         })
@@ -212,7 +215,7 @@ impl MetadataStore {
 
     pub async fn read_object<T: MetadataObject>(&self, id: ObjectId) -> Result<T> {
         let path = self.layout.get_metadata_path(id);
-        let record = self.store.read_payload(&path).await?;
+        let record = self.store.read_confirmed_payload(&path).await?;
         let record = record.ok_or_else(|| create_missing_error(&path))?;
         let payload = format_1::unwrap_object(record.value);
         let value = payload.and_then(|payload| payload.decode_versioned::<T::Format1, T>());

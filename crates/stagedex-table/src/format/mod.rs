@@ -6,6 +6,7 @@ mod lineage;
 mod loader;
 mod manifest;
 mod metadata;
+mod unbound_objects;
 
 pub(crate) use archive::{Archive, find_version, list_versions};
 pub use loader::ManifestLoader;

@@ -264,12 +264,7 @@ impl Planner<'_> {
             return Ok(None);
         }
         let path = metadata.layout.get_head_path();
-        // A timestamp has no checksum, and one that is too early would shorten the wait of a reuse.
-        let mut drop_time = None;
-        for _ in 0..2 {
-            let object = metadata.store.get_object_info(&path).await?;
-            drop_time = drop_time.max(object.map(|object| object.modified_time));
-        }
+        let drop_time = metadata.store.read_modified_time(&path).await?;
         Ok(drop_time.map(|time| (head.next_serial, time)))
     }
 

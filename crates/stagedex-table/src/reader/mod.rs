@@ -27,7 +27,6 @@ const HEAD_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A store that does not answer a read of the head within this time counts as unreachable. With a
 /// shorter time, a store that is only slow would lift the limit on staleness.
 const HEAD_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
-const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 const MIN_VERSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -153,18 +152,16 @@ impl TableReader {
             return Ok(None);
         }
         let (head, path) = (&stored.head, metadata.layout.get_head_path());
-        let mut remaining_duration = Duration::ZERO;
-        // Timestamps have no checksum, so the longer of two readings counts.
-        for _ in 0..2 {
-            let now = self.store.get_store_time(&path).await?;
-            let object = self.store.get_object_info(&path).await?;
-            let swap_time = object.map_or(now, |object| object.modified_time);
-            let drop_time = head
-                .get_drop_time()
-                .map_or(swap_time, |it| it.min(swap_time));
-            let end_time = drop_time + STORE_CLOCK_RESOLUTION + head.get_max_lease_duration();
-            remaining_duration = remaining_duration.max(end_time.saturating_sub(now));
-        }
+        let swap_time = self.store.read_modified_time(&path).await?;
+        let duration = head.get_max_lease_duration();
+        let remaining_duration = match head.get_drop_time().into_iter().chain(swap_time).min() {
+            Some(time) => {
+                self.store
+                    .measure_remaining_time(&path, time, duration)
+                    .await?
+            }
+            None => duration,
+        };
         Ok(Some((head.next_serial, remaining_duration)))
     }
 

@@ -59,6 +59,16 @@ impl Cluster {
         previous
     }
 
+    /// Copies the stored bytes of `source` to the key of `id`, and starts a leader without a cache.
+    /// Returns the previous content.
+    async fn copy_metadata(&self, source: ObjectId, id: ObjectId) -> Payload {
+        let (previous, objects) = (self.read_metadata(id).await, self.simulation.object_store());
+        let body = objects.get_object(&self.layout.get_metadata_path(source));
+        objects.replace_object(&self.layout.get_metadata_path(id), body.unwrap());
+        self.start_leader(create_settings());
+        previous
+    }
+
     fn assert_damaged<T: std::fmt::Debug>(&self, result: Result<T>, id: ObjectId) {
         let error = result.unwrap_err();
         assert!(
@@ -123,10 +133,38 @@ fn create_outdated_chunk(
     (id, Payload::encode(&fragments))
 }
 
+/// A manifest of format 2, without indexes.
+#[derive(serde::Serialize, Deserialize)]
+struct EarlierRecord {
+    version: VersionId,
+    schema: stagedex_core::Schema,
+    auto_index: bool,
+    next_fragment_id: u32,
+    row_version: u64,
+    restore_version: u64,
+    fragment_chunks: Vec<ObjectId>,
+    inline_fragments: Vec<stagedex_core::Fragment>,
+    indexes: Vec<()>,
+    chunk_hashes: Vec<Option<u64>>,
+}
+
 #[test]
 fn chunk_from_before_an_added_column_is_damaged() {
     run_scenario(async |cluster| {
         cluster.append_fragments(9).await;
+        // The hash that release 0.4.0 records must pass to later versions.
+        let manifest_id = cluster.get_head().latest.unwrap().manifest;
+        let mut record: EarlierRecord = cluster.get_metadata(manifest_id);
+        let chunk: Vec<stagedex_core::Fragment> = cluster.get_metadata(record.fragment_chunks[0]);
+        let paths = String::from_iter(chunk.iter().map(|fragment| &*fragment.file.path));
+        let column_count = 2 * chunk.len() as u64;
+        record.chunk_hashes = vec![Some(
+            twox_hash::XxHash3_64::oneshot(paths.as_bytes()) ^ column_count,
+        )];
+        cluster
+            .replace_metadata(manifest_id, Payload::encode(&record))
+            .await;
+        cluster.append_rows(1).await;
         let (id, content) = create_outdated_chunk(&cluster, |chunk| chunk[0].column_bytes.clear());
         let original = cluster.replace_metadata(id, content).await;
         let loader = ManifestLoader::new(cluster.simulation.store());
@@ -138,19 +176,6 @@ fn chunk_from_before_an_added_column_is_damaged() {
 
 #[test]
 fn repaired_chunk_of_an_earlier_release_is_intact_in_later_versions() {
-    /// A manifest without `chunk_hashes`.
-    #[derive(serde::Serialize, Deserialize)]
-    struct EarlierRecord {
-        version: VersionId,
-        schema: stagedex_core::Schema,
-        auto_index: bool,
-        next_fragment_id: u32,
-        row_version: u64,
-        restore_version: u64,
-        fragment_chunks: Vec<ObjectId>,
-        inline_fragments: Vec<stagedex_core::Fragment>,
-        indexes: Vec<()>,
-    }
     run_scenario(async |cluster| {
         cluster.append_fragments(8).await;
         let manifest_id = cluster.get_head().latest.unwrap().manifest;
@@ -276,12 +301,10 @@ fn earlier_archive_record_whose_chunk_was_swept_stops_writes() {
 fn version_chunk_with_the_content_of_its_predecessor_stops_only_the_sweep() {
     run_scenario(async |cluster| {
         cluster.append_fragments(40).await;
-        let earlier = cluster
-            .read_metadata(cluster.get_archive().versions[0].1)
-            .await;
+        let earlier = cluster.get_archive().versions[0].1;
         cluster.append_fragments(40).await;
         let id = cluster.get_archive().versions[0].1;
-        cluster.replace_metadata(id, earlier).await;
+        cluster.copy_metadata(earlier, id).await;
         cluster.append_fragments(40).await;
         cluster.start_leader(create_settings());
         cluster.assert_cleanup_fails(id).await;
@@ -303,6 +326,13 @@ fn version_chunk_that_lacks_a_pinned_version_stops_the_sweep() {
         let earlier = cluster
             .read_metadata(cluster.get_archive().versions[0].1)
             .await;
+        let objects = cluster.simulation.object_store();
+        let get_path = || {
+            cluster
+                .layout
+                .get_metadata_path(cluster.get_archive().versions[0].1)
+        };
+        let earlier_body = objects.get_object(&get_path()).unwrap();
         cluster.append_fragments(40).await;
         let id = cluster.get_archive().versions[0].1;
         let (_, reader) = cluster.start_reader();
@@ -316,7 +346,11 @@ fn version_chunk_that_lacks_a_pinned_version_stops_the_sweep() {
                     .held_serials
                     .contains(&lease.record().id.serial())
             );
+            // This content is valid at its new key, like that of format 2. The stored bytes are not.
             let original = cluster.replace_metadata(id, earlier).await;
+            cluster.assert_cleanup_fails(id).await;
+            assert_eq!(cluster.verify_archive().await.len(), 1);
+            objects.replace_object(&get_path(), earlier_body);
             cluster.assert_cleanup_fails(id).await;
             assert_eq!(cluster.verify_archive().await.len(), 1);
             cluster.append_rows(1).await;
@@ -393,19 +427,31 @@ fn verify_lists_the_later_objects_of_an_older_head_whose_archive_was_swept() {
     });
 }
 
-/// The rest of L75.
 #[test]
-#[should_panic(expected = "the chunk of outcomes was trusted")]
 fn outcome_chunk_with_the_content_of_its_predecessor_is_damaged() {
-    run_seed(0, async |cluster| {
+    run_scenario(async |cluster| {
         cluster.append_fragments(40).await;
         let earlier_id = cluster.get_archive().other_outcomes[0];
-        let other = cluster.read_metadata(earlier_id).await;
         cluster.append_fragments(40).await;
         let id = cluster.get_archive().other_outcomes[0];
-        assert_ne!(id, earlier_id);
-        cluster.replace_metadata(id, other).await;
-        let errors = cluster.verify_archive().await;
-        assert!(!errors.is_empty(), "the chunk of outcomes was trusted");
+        cluster.copy_metadata(earlier_id, id).await;
+        assert_eq!(cluster.verify_archive().await.len(), 1);
+        let request = OpenRequest::new(Operation::Append, Some("key"));
+        cluster.assert_damaged(cluster.client.open(TABLE, request).await, id);
+    });
+}
+
+#[test]
+fn fragment_chunk_with_the_content_of_another_stops_the_sweep() {
+    run_scenario(async |cluster| {
+        cluster.append_fragments(16).await;
+        let record: ManifestRecord =
+            cluster.get_metadata(cluster.get_head().latest.unwrap().manifest);
+        // Only cleanup reads the chunks of a superseded version.
+        cluster.replace_rows().await;
+        let (id, other_id) = (record.fragment_chunks[0], record.fragment_chunks[1]);
+        let original = cluster.copy_metadata(other_id, id).await;
+        cluster.assert_cleanup_fails(id).await;
+        cluster.write_metadata(id, original).await;
     });
 }

@@ -341,6 +341,12 @@ fn node_starts_beside_a_record_that_has_only_an_address() {
             .environment()
             .timeout(10 * SECOND, cluster.start_node(6));
         assert!(start.await.is_some(), "the node did not join the tier");
+        // The record expires after 91 s, and the next listing follows within 32 s.
+        cluster.get_node(1).tier.peers().set_settings(Settings {
+            pin_ttl: 2 * SECOND,
+            ..Settings::default()
+        });
+        cluster.simulation.sleep(125 * SECOND).await;
         assert_eq!(store.get_object_info(PATH).await.unwrap().map(drop), None);
     });
 }

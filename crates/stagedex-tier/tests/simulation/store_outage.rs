@@ -203,3 +203,30 @@ fn undecodable_node_record_stops_no_node_from_joining() {
         assert_eq!(result, Some(Ok(())));
     });
 }
+
+#[test]
+fn unreadable_record_of_an_unknown_node_delays_a_drop_until_it_expires() {
+    run_scenario(async |cluster, _| {
+        let (simulation, peers) = (
+            &cluster.simulation,
+            cluster.get_node(1).tier.peers().clone(),
+        );
+        let path = format!("{DEFAULT_TIER_DIRECTORY}/nodes/0123456789abcdef-1");
+        simulation
+            .store()
+            .put_record(&path, "record")
+            .await
+            .unwrap();
+        simulation.object_store().corrupt_object(&path);
+        // The record is valid for 690 s. The other nodes do not know `pin_ttl`, and must keep it.
+        peers.set_settings(stagedex_table::Settings {
+            pin_ttl: 1200 * SECOND,
+            ..Default::default()
+        });
+        let unconfirmed = peers.confirm_drop(TABLE, 685 * SECOND).await.unwrap();
+        assert_eq!(unconfirmed, [path.clone()].into());
+        let unconfirmed = peers.confirm_drop(TABLE, 15 * SECOND).await.unwrap();
+        assert_eq!(unconfirmed, [].into());
+        assert!(simulation.object_store().get_object(&path).is_none());
+    });
+}

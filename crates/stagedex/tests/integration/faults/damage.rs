@@ -244,6 +244,6 @@ async fn damaged_record_of_a_dead_query_node_stops_no_other_node() {
     let request = serde_json::from_value(request).unwrap();
     client.query(TABLE, &request).await.unwrap();
     assert_eq!(client.get_cluster().await.unwrap().query_nodes.len(), 1);
-    let is_deleted = async || !cluster.bucket.has_key(KEY).await;
-    wait_until("the deletion of the damaged record", is_deleted).await;
+    // It counts until it expires, which the simulation of the tier checks.
+    assert!(cluster.bucket.has_key(KEY).await);
 }

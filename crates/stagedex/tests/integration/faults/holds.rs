@@ -20,7 +20,9 @@ pub fn parse_attempt(key: &str) -> Option<AttemptId> {
 
 /// Whether `request` swaps in a head in which the transaction `id` is closed.
 pub fn is_closing_swap(request: &ProxiedRequest, id: &str) -> bool {
-    let decode_head = || decode_record::<Head>(request.get_key(), &request.body).unwrap();
+    let decode_head = || {
+        decode_record::<Head>(request.get_key().trim_start_matches("data/"), &request.body).unwrap()
+    };
     request.is_put("/heads/") && decode_head().is_closed(id.parse().unwrap())
 }
 
@@ -44,7 +46,9 @@ impl FaultCluster {
         let mut held_key = None;
         self.hold_requests(move |request| {
             let key = request.get_key();
-            let decode_log = || decode_record::<LogRecord>(key, &request.body).unwrap();
+            let decode_log = || {
+                decode_record::<LogRecord>(key.trim_start_matches("data/"), &request.body).unwrap()
+            };
             request.is_put("/logs/")
                 && decode_log().entries.contains(&LogEntry::Seal)
                 && held_key.get_or_insert_with(|| key.to_owned()) == key

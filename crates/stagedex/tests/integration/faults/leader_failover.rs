@@ -46,7 +46,7 @@ async fn read_log(scenario: &Scenario, build_id: &str) -> (BTreeSet<TaskId>, u64
         .await
     {
         let object = scenario.bucket.read_object(&key).await;
-        let record: LogRecord = decode_record(&key, &object).unwrap();
+        let record: LogRecord = decode_record(key.trim_start_matches("data/"), &object).unwrap();
         epoch = epoch.max(record.epoch);
         for entry in record.entries {
             if let LogEntry::Accept(accepted) = entry {

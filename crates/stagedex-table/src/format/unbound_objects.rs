@@ -1,0 +1,109 @@
+//! Checks that an object of format 1 or 2, which is not bound to its key, has the right content.
+
+use std::hash::Hasher;
+
+use roaring::RoaringBitmap;
+use stagedex_core::{FileRef, Result};
+use twox_hash::XxHash3_64;
+
+use super::{MetadataStore, StoredManifest};
+use crate::{IndexSegment, ObjectId};
+
+impl MetadataStore {
+    pub(super) fn check_file_paths<'a>(
+        &self,
+        id: ObjectId,
+        mut files: impl Iterator<Item = &'a FileRef>,
+    ) -> Result<()> {
+        let prefix = self.layout.get_prefix() + "/";
+        let Some(file) = files.find(|file| !file.path.starts_with(&prefix)) else {
+            return Ok(());
+        };
+        let cause = format!("it refers to {}, a file of another table", file.path);
+        Err(self.create_damage_error(id, cause))
+    }
+}
+
+impl StoredManifest {
+    /// Fails if a chunk differs from the hash that release 0.4.0 recorded for it.
+    pub(super) fn check_chunk_hashes(&self, metadata: &MetadataStore) -> Result<()> {
+        if self.chunk_hashes.is_empty() {
+            return Ok(());
+        }
+        for (chunk, hash) in self.hash_chunks() {
+            if self
+                .chunk_hashes
+                .get(&chunk)
+                .is_some_and(|&expected| hash != expected)
+            {
+                let cause = "it has other files or columns than its manifest records".into();
+                return Err(metadata.create_damage_error(chunk, cause));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the hash of each chunk's file paths and column counts.
+    fn hash_chunks(&self) -> impl Iterator<Item = (ObjectId, u64)> {
+        let fragment_hashes = self.fragment_chunks.iter().map(|(id, range)| {
+            let fragments = self.manifest.fragments[range.clone()].iter();
+            let column_count: u64 = fragments.clone().map(|f| f.column_bytes.len() as u64).sum();
+            (
+                *id,
+                hash_paths(fragments.flat_map(|f| f.iterate_files())) ^ column_count,
+            )
+        });
+        let segments = self.segment_chunks.values();
+        fragment_hashes.chain(segments.map(|(id, segment)| (*id, hash_paths(segment.files.iter()))))
+    }
+
+    /// Fails if a chunk violates an invariant of every commit, and so has another chunk's content.
+    pub(super) fn check_chunks(&self, metadata: &MetadataStore) -> Result<()> {
+        let (fragments, end_id) = (&self.manifest.fragments, self.manifest.next_fragment_id);
+        let create_error = |id, other_id| {
+            let other_path = metadata.layout.get_metadata_path(other_id);
+            let cause = format!(
+                "its fragment ids contradict those of {other_path}, so one of the two has the \
+                 content of another object"
+            );
+            Err(metadata.create_damage_error(id, cause))
+        };
+        let find_chunk_id = |index: usize| {
+            let mut chunks = self.fragment_chunks.iter();
+            let chunk = chunks.find(|(_, range)| range.contains(&index));
+            chunk.map_or(self.id, |(id, _)| *id)
+        };
+        for (index, fragment) in fragments.iter().enumerate() {
+            if fragment.id >= fragments.get(index + 1).map_or(end_id, |next| next.id) {
+                return create_error(find_chunk_id(index), find_chunk_id(index + 1));
+            }
+        }
+        for index in &self.manifest.indexes {
+            let mut coverage = RoaringBitmap::new();
+            for entry in &index.segments {
+                let (id, fragment_ids) = (
+                    self.segment_chunks[&entry.id].0,
+                    &entry.segment.fragment_ids,
+                );
+                if fragment_ids.max() >= Some(end_id) {
+                    return create_error(id, self.id);
+                }
+                let overlaps =
+                    |other: &&IndexSegment| !other.segment.fragment_ids.is_disjoint(fragment_ids);
+                if !coverage.is_disjoint(fragment_ids)
+                    && let Some(other) = index.segments.iter().find(overlaps)
+                {
+                    return create_error(id, self.segment_chunks[&other.id].0);
+                }
+                coverage |= fragment_ids;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn hash_paths<'a>(files: impl Iterator<Item = &'a FileRef>) -> u64 {
+    let mut hasher = XxHash3_64::new();
+    files.for_each(|file| hasher.write(file.path.as_bytes()));
+    hasher.finish()
+}
