@@ -44,6 +44,13 @@ pub struct ShardResult {
 }
 
 impl ShardResult {
+    /// Removes the profile, which is all that differs between attempts of a task.
+    #[must_use]
+    pub fn without_profile(mut self) -> Self {
+        self.steps.clear();
+        self
+    }
+
     /// Adds the time for which the task waited in the queue of `class` to its profile.
     pub fn record_queue_time(&mut self, shard_indexes: &[u32], class: &str, time: Duration) {
         let mut step = StepProfile::for_wait(&format!("wait_in_{class}_queue"), time);

@@ -31,7 +31,10 @@ fn a_node_without_the_model_sends_no_route_and_gets_the_same_results() {
         let [routed, unrouted] = [&warm_node, &cold_node].map(|node| plan_task(node, &request));
         assert!(codec::encode(&routed).len() > codec::encode(&unrouted).len());
         for shard_index in 0..warm_node.snapshot.shard_count() {
-            let run_task = |task| codec::encode(&warm_node.run_task(task, &[shard_index]).unwrap());
+            let run_task = |task| {
+                let result = warm_node.run_task(task, &[shard_index]).unwrap();
+                codec::encode(&result.without_profile())
+            };
             assert_eq!(run_task(&routed), run_task(&unrouted));
         }
     }
