@@ -5,22 +5,25 @@
 
 mod array_size;
 mod column_type;
+mod commits;
 mod fragment;
 mod input;
 mod json_output;
 mod leaves;
+mod paths;
 mod stored_dates;
 
 pub use array_size::measure_array;
 pub use column_type::{create_arrow_schema, format_column_type, replace_view_types};
+pub use commits::{FileTree, is_listed_path, list_parent_markers, select_committed_files};
 pub use fragment::{
     EncodedFragment, EncoderOptions, FragmentCache, FragmentEncoder, FragmentFooter,
     FragmentMetadata, MAX_ORDINARY_WINDOW_BYTES, RowReader, create_memory_fragment,
 };
 pub use input::{
     DecoderDemand, FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool, Omissions,
-    PartialRows, declare_schema, find_field_values, is_input_path, join_input_path,
-    limit_decoder_memory, list_transaction_log_names, parse_column_type,
+    PartialRows, declare_schema, find_field_values, join_input_path,
+    limit_decoder_memory, parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json};
 pub use stored_dates::{check_stored_dates, list_unchecked_date_columns};

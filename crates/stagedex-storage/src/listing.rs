@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta};
 use stagedex_core::{Error, Result};
@@ -112,6 +112,26 @@ impl Store {
         };
         let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
         objects.map_err(|failure| failure.into_error("list", directory))
+    }
+
+    /// Returns up to `max_count` objects whose paths start with `prefix`, which may end within a
+    /// segment. It relies on the order of the listing, and reads no later page.
+    pub(crate) async fn list_key_prefix(&self, prefix: &str, max_count: usize) -> Result<Vec<ObjectMeta>> {
+        let (directory, name_prefix) = prefix.rsplit_once('/').unwrap_or(("", prefix));
+        let (directory, offset) = (&self.parse_key(directory)?, &self.parse_key(prefix.trim_end_matches('/'))?);
+        let client = &self.shared.endpoints[0].listing_client;
+        let attempt = |timeout| {
+            let objects = match name_prefix {
+                "" => client.list(Some(directory)),
+                _ => client.list_with_offset(Some(directory), offset),
+            };
+            let objects = objects.try_take_while(move |object| {
+                ready(Ok(object.location.as_ref().starts_with(offset.as_ref())))
+            });
+            self.await_response(timeout, objects.take(max_count).try_collect())
+        };
+        let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
+        objects.map_err(|failure| failure.into_error("list", prefix))
     }
 
     async fn get_object_info_at(&self, location: &Location<'_>) -> Result<Option<ObjectInfo>> {

@@ -173,16 +173,12 @@ impl SourceBucket {
         Ok(object.is_some())
     }
 
-    /// Whether any key is below `directory`. It is false if the store denies the listing, as a policy
-    /// may outside the URL.
-    pub async fn has_directory(&self, directory: &str) -> Result<bool> {
-        match self
-            .store
-            .select_objects(0, directory, 0, &|_| Some(()))
-            .await
-        {
+    /// Returns up to `max_count` objects whose keys start with `prefix`, which may end within a
+    /// segment. There are none if the store denies the listing, as a policy may outside the URL.
+    pub async fn probe_prefix(&self, prefix: &str, max_count: usize) -> Result<Vec<SourceObject>> {
+        match self.store.list_key_prefix(prefix, max_count).await {
             Err(error) if error.is_retryable() => Err(Error::internal(error)),
-            listing => Ok(listing.is_ok_and(|objects| !objects.is_empty())),
+            listing => Ok(listing.iter().flatten().map(SourceObject::from).collect()),
         }
     }
 

@@ -19,44 +19,11 @@ use super::normalizer::MissingColumns;
 use super::schema_inference::check_schema;
 use super::survey::{find_columns, has_values};
 use super::{Input, RawBatches};
+use crate::paths::is_partition_name;
 
-/// Beside these logs lie files whose rows were deleted, rewritten or never committed.
-const TRANSACTION_LOGS: [(&str, &str); 3] = [
-    ("_delta_log", "Delta Lake"),
-    (".hoodie", "Hudi"),
-    ("_spark_metadata", "Spark Structured Streaming"),
-];
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 /// In the name of an input, it ends the directory that the user named.
 const ROOT_MARKER: &str = "/./";
-
-/// Whether the file or directory at `relative_path`, below a directory of inputs, is read. Spark
-/// and Hadoop write `_SUCCESS`, `_temporary/` and `.NAME.crc` beside their output, but `_NAME=VALUE`
-/// is a partition.
-pub fn is_input_path(relative_path: &str) -> Result<bool> {
-    let Some(hidden_name) = relative_path
-        .split('/')
-        .find(|name| name.starts_with(['.', '_']) && parse_partition(name).is_none())
-    else {
-        return Ok(true);
-    };
-    match TRANSACTION_LOGS
-        .iter()
-        .find(|(name, _)| *name == hidden_name)
-    {
-        Some((name, format)) => Err(Error::invalid_input(format!(
-            "{name} marks a {format} table, whose files also hold deleted, replaced or uncommitted rows; \
-             export its current rows as Parquet first"
-        ))),
-        None => Ok(false),
-    }
-}
-
-/// Returns the names that [`is_input_path`] refuses. A directory above the inputs must not have them
-/// either.
-pub fn list_transaction_log_names() -> impl Iterator<Item = &'static str> {
-    TRANSACTION_LOGS.iter().map(|(name, _)| *name)
-}
 
 /// Returns the path of a file below `root`, the directory that the user named, as the name of an input.
 pub fn join_input_path(root: &Path, relative_path: &Path) -> PathBuf {
@@ -135,7 +102,7 @@ fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
     let (name, value) = directory.split_once('=')?;
     // A name that is not UTF-8 stays encoded.
     let name = urlencoding::decode(name).unwrap_or(name.into());
-    (!name.is_empty() && !name.starts_with('.')).then_some((name, value))
+    is_partition_name(directory).then_some((name, value))
 }
 
 pub(super) fn has_partition(input: &Input, name: &str) -> bool {

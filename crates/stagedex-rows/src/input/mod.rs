@@ -49,7 +49,7 @@ use stagedex_core::{ColumnType, Error, Result, Schema};
 
 pub(crate) use conversion::{convert_exactly, is_64_bit_integer};
 pub use declared_schema::{declare_schema, parse_column_type};
-pub use directories::{is_input_path, join_input_path, list_transaction_log_names};
+pub use directories::join_input_path;
 use inferred_columns::{align_inferred_columns, align_typed_columns};
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};

@@ -7,6 +7,7 @@
 //! `list` fixes the objects and their ETags, `inspect` splits each at row groups, `import` writes
 //! the fragments, and `recheck` confirms that no listed object has changed since.
 
+mod listing;
 mod object_reader;
 mod planner;
 mod tasks;

@@ -1,7 +1,5 @@
 //! Runs the tasks of an import.
 
-use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +7,14 @@ use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Error, Result, Schema, TaskOutput, codec};
 use stagedex_rows::{
-    Input, InputFormat, InputPart, check_stored_dates, is_input_path, list_transaction_log_names,
+    Input, InputPart, check_stored_dates,
     list_unchecked_date_columns,
 };
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
 use stagedex_table::{NewFragment, ReadTarget, TableReader};
 use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes};
 
+use super::listing::SourceListing;
 use super::object_reader::{MIN_BLOCK_BYTES, ObjectReader, choose_block_bytes};
 use super::{
     DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_FRAGMENT_BYTES,
@@ -25,8 +24,6 @@ use crate::context::{AttemptFiles, FragmentFiles};
 use crate::fragment_writer::{FragmentWriter, list_fragment_files};
 use crate::memory::MIB;
 
-/// The listing passes through the leader and its log.
-const MAX_OBJECT_COUNT: usize = 100_000;
 const VERSION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Runs the attempt on the calling thread.
@@ -45,10 +42,11 @@ pub(crate) fn run_import_task(
         schema,
     };
     attempt.files.resume_computing()?;
+    let listing = SourceListing::new(&attempt.bucket, &attempt.files);
     let mut output = TaskOutput::default();
     output.metadata = match codec::decode(&lease.assignment.task.parameters)? {
         ImportTask::List { ignore_extensions } => {
-            codec::encode(&attempt.list_objects(ignore_extensions)?)
+            codec::encode(&listing.list_objects(ignore_extensions)?)
         }
         ImportTask::Inspect(objects) => codec::encode(&attempt.inspect_objects(&objects)?),
         ImportTask::Import(parts) => {
@@ -56,7 +54,7 @@ pub(crate) fn run_import_task(
             output.files = list_fragment_files(&fragments);
             codec::encode(&fragments)
         }
-        ImportTask::Recheck(objects) => attempt.recheck_objects(&objects).map(|()| Bytes::new())?,
+        ImportTask::Recheck(objects) => listing.recheck_objects(&objects).map(|()| Bytes::new())?,
     };
     Ok(output)
 }
@@ -69,86 +67,6 @@ struct ImportAttempt<'a> {
 }
 
 impl ImportAttempt<'_> {
-    fn list_objects(&self, ignore_extensions: bool) -> Result<Vec<SourceObject>> {
-        let url = self.bucket.url();
-        self.check_parent_directories()?;
-        let has_extension = |object: &SourceObject| {
-            InputFormat::from_path(Path::new(&object.key)) == Some(InputFormat::Parquet)
-        };
-        let mut objects = self
-            .files
-            .block_on(self.bucket.list_objects(MAX_OBJECT_COUNT, is_input_path))?;
-        // Consoles and Hadoop represent a directory by an object of zero bytes, and Spark's
-        // directories often end in `.parquet`.
-        let directories: BTreeSet<String> = objects
-            .iter()
-            .flat_map(|object| {
-                object
-                    .key
-                    .match_indices('/')
-                    .map(|(end, _)| object.key[..end].into())
-            })
-            .collect();
-        objects.retain(|object| {
-            object.size_bytes > 0 || (has_extension(object) && !directories.contains(&object.key))
-        });
-        // A marker may also have content, or only skipped objects below it.
-        let mut markers = BTreeSet::new();
-        for SourceObject {
-            key, size_bytes, ..
-        } in &objects
-        {
-            if (*size_bytes == 0 || directories.contains(key))
-                && !self.files.block_on(self.bucket.has_object(key))?
-            {
-                markers.insert(key.clone());
-            }
-        }
-        objects.retain(|object| !markers.contains(&object.key));
-        if objects.is_empty() {
-            return Err(Error::invalid_input(format!("{url} has no data files")));
-        }
-        if objects.len() > 1 && objects[0].key == url.key() {
-            return Err(Error::invalid_input(format!(
-                "{url} is both an object and a prefix of {}; move or delete the ones that are not the source",
-                url.format_object(&objects[1].key)
-            )));
-        }
-        match objects
-            .iter()
-            .find(|object| !ignore_extensions && !has_extension(object))
-        {
-            Some(object) => Err(Error::invalid_input(format!(
-                "{} does not end in .parquet; if it is Parquet, pass --format parquet or set \
-                 ignore_extensions",
-                url.format_object(&object.key)
-            ))),
-            None => Ok(objects),
-        }
-    }
-
-    /// Refuses a part of a table that has a transaction log.
-    fn check_parent_directories(&self) -> Result<()> {
-        let url = self.bucket.url();
-        for directory in Path::new(url.key()).ancestors().skip(1) {
-            let directory = &*directory.to_string_lossy();
-            let checks = list_transaction_log_names().map(|name| async move {
-                let log_path = format!("{directory}/{name}");
-                if self
-                    .bucket
-                    .has_directory(log_path.trim_start_matches('/'))
-                    .await?
-                {
-                    is_input_path(name)
-                        .map_err(|error| error.with_context(url.format_object(directory)))?;
-                }
-                Ok(())
-            });
-            self.files.block_on(futures::future::try_join_all(checks))?;
-        }
-        Ok(())
-    }
-
     fn inspect_objects(&self, objects: &[SourceObject]) -> Result<Inspection> {
         let mut inspection = Inspection::default();
         for object in objects {
@@ -217,21 +135,6 @@ impl ImportAttempt<'_> {
             })?;
         }
         writer.finish()
-    }
-
-    /// Fails if one of `objects` has changed. Otherwise a data set that was rewritten during the
-    /// first listing could be imported partly old and partly new.
-    fn recheck_objects(&self, objects: &[SourceObject]) -> Result<()> {
-        // The higher limit leaves room for objects that were added since, which are ignored.
-        let current = self.files.block_on(
-            self.bucket
-                .list_objects(2 * MAX_OBJECT_COUNT, is_input_path),
-        )?;
-        let current = BTreeSet::from_iter(current);
-        match objects.iter().find(|object| !current.contains(object)) {
-            Some(object) => Err(self.bucket.create_change_error(object)),
-            None => Ok(()),
-        }
     }
 
     fn decode_object<T>(

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use arrow_array::Int64Array;
-use stagedex_rows::is_input_path;
+use stagedex_rows::is_listed_path;
 
 use super::*;
 
@@ -158,17 +158,18 @@ fn partition_that_its_column_would_round_is_refused() {
 
 #[test]
 fn markers_are_skipped_and_transaction_logs_refused() {
-    assert_eq!(is_input_path("day=1/_source=a/a_b.parquet"), Ok(true));
-    for path in ["_SUCCESS", "day=1/.a.crc", "_temporary/_delta_log/0.json"] {
-        assert_eq!(is_input_path(path), Ok(false), "{path}");
+    assert_eq!(is_listed_path("day=1/_source=a/a_b.parquet"), Ok(true));
+    for path in ["_SUCCESS", "day=1/.a.crc", "_backup/_delta_log/0.json"] {
+        assert_eq!(is_listed_path(path), Ok(false), "{path}");
     }
     for path in [
         "_delta_log",
         "sales/_delta_log/0.json",
         ".hoodie/hoodie.properties",
         "_spark_metadata/0",
+        "_temporary/0/a.parquet",
     ] {
-        assert!(is_input_path(path).is_err(), "{path}");
+        assert!(is_listed_path(path).is_err(), "{path}");
     }
 }
 

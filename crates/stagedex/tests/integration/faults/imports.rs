@@ -135,7 +135,7 @@ async fn append_command_imports_a_prefix_without_its_hidden_objects() {
     for (name, content) in [
         ("rows/_SUCCESS", Bytes::new()),
         ("rows/.part-000.parquet.crc", "checksum".into()),
-        ("rows/_temporary/0.parquet", encode_parquet([Some(1)])),
+        ("rows/_backup/0.parquet", encode_parquet([Some(1)])),
         ("rows/a-no-rows.parquet", encode_parquet([])),
         ("rows-2/0.parquet", encode_parquet([Some(1)])),
     ] {
