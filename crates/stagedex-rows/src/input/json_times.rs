@@ -1,12 +1,15 @@
 //! Recognizes dates and timestamps among JSON strings.
 
+use std::sync::LazyLock;
+
 use arrow_array::timezone::Tz;
 use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit};
+use regex::bytes::Regex;
 use serde_json::Value;
 use stagedex_core::{Error, Result};
 use stagedex_index::time_text::{
-    DATE_LENGTH, get_zone, is_skipped_time, parse_instant, parse_standard_instant,
+    DATE_LENGTH, get_zone, is_skipped_time, is_zone_abbreviation, parse_instant, parse_standard_instant,
 };
 
 use crate::column_type::is_instant_type;
@@ -15,7 +18,7 @@ const MICROSECOND_DIGIT_COUNT: usize = 6;
 const NANOSECOND_DIGIT_COUNT: usize = 9;
 
 /// What programs write for a missing time, in lowercase.
-const PLACEHOLDERS: [&str; 12] = [
+const PLACEHOLDERS: [&str; 14] = [
     "-",
     "n/a",
     "na",
@@ -26,6 +29,8 @@ const PLACEHOLDERS: [&str; 12] = [
     "null",
     "unknown",
     "infinity",
+    "-infinity",
+    r"\n",
     "0000-00-00",
     "0000-00-00 00:00:00",
 ];
@@ -42,8 +47,9 @@ pub(super) struct TimeParts {
 }
 
 impl TimeParts {
-    /// Adds the parts of `text`. Returns `None` if it is ordinary text. A placeholder is not, so that
-    /// a column of times is refused for it instead of being compared as text.
+    /// Adds the parts of `text`. Returns `None` if it is ordinary text. A placeholder or a timestamp
+    /// that no column holds is not, so that a column of times is refused for it instead of
+    /// being compared as text.
     pub fn add_text(mut self, text: &str) -> Option<Self> {
         if text.is_empty()
             || PLACEHOLDERS
@@ -54,7 +60,7 @@ impl TimeParts {
             self.has_empty_text |= text.is_empty();
             return Some(self);
         }
-        parse_standard_instant(text).filter(|_| !exceeds_nanoseconds(text))?;
+        (parse_standard_instant(text).is_some() || has_timestamp_syntax(text)).then_some(())?;
         Some(Self {
             has_time: self.has_time || text.len() > DATE_LENGTH,
             has_zone: self.has_zone || !get_zone(text).is_empty(),
@@ -87,6 +93,19 @@ impl TimeParts {
         };
         DataType::Timestamp(unit, self.has_zone.then(|| "UTC".into()))
     }
+}
+
+/// Whether `text` is spelled as a timestamp, even with an era, a year after 9999, a field that is out
+/// of range, or the abbreviation of a zone.
+fn has_timestamp_syntax(text: &str) -> bool {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let (date, era) = (r"[-+]?\d{4,6}-\d\d-\d\d", r"(?: BC| \(BC\))");
+        let time = r"[T ]\d\d:\d\d:\d\d(?:\.\d+)?(?: ?(?:Z|[-+]\d\d(?::?\d\d){0,2}))?";
+        let pattern = format!("(?-u)^{date}(?:{era}|{era}?{time}{era}?)$");
+        Regex::new(&pattern).expect("the pattern is valid")
+    });
+    let with_abbreviation = text.rsplit_once(' ').filter(|(_, word)| is_zone_abbreviation(word));
+    PATTERN.is_match(with_abbreviation.map_or(text, |(time, _)| time).as_bytes())
 }
 
 /// Replaces each empty string in `value` with null where `data_type` has a date or a timestamp.

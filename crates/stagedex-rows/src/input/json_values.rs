@@ -10,7 +10,7 @@ use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
 use bigdecimal::{BigDecimal, Zero};
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::{has_invalid_offset, parse_instant};
+use stagedex_index::time_text::{has_invalid_offset, is_repeated_time, normalize_spelling, parse_instant};
 
 use super::ValueError;
 use super::conversion::keeps_digits;
@@ -18,7 +18,7 @@ use super::extra_casts::check_decoded_keys;
 use super::json_times::{
     exceeds_nanosecond_range, exceeds_nanoseconds, has_offset, is_nonexistent_time,
 };
-use super::local_times::{cast_strictly, has_zoned_timestamp};
+use super::local_times::{cast_strictly, has_timestamp};
 use super::vectors::is_exact_element;
 use crate::column_type::is_instant_type;
 use crate::leaves::{list_child_types, map_leaf_types};
@@ -88,6 +88,9 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
         Some(text) if parse_instant(text).is_none() => "send an RFC 3339 time or null",
         Some(text) if is_nonexistent_time(text, data_type) => {
             "send a time that is no leap second and that its zone does not skip"
+        }
+        Some(text) if is_repeated_time(text) => {
+            "this local time occurs twice in its zone, so send it in UTC or with an offset"
         }
         Some(text) if has_nanoseconds && exceeds_nanosecond_range(text) => {
             "nanoseconds cover only the years 1678 to 2261, so send null for this time"
@@ -176,7 +179,7 @@ pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
     }
     // The parsers of times skip the whitespace around them.
     let text = if data_type.is_temporal() {
-        text.trim()
+        &*normalize_spelling(text.trim())
     } else {
         text
     };
@@ -186,6 +189,7 @@ pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
         _ if data_type.is_temporal() && exceeds_nanoseconds(text) => false,
         _ if data_type.is_temporal() && is_nonexistent_time(text, data_type) => false,
         _ if is_instant_type(data_type) && has_invalid_offset(text) => false,
+        _ if is_instant_type(data_type) && is_repeated_time(text) => false,
         _ if lacks_zone(data_type) && has_offset(text) => false,
         DataType::Timestamp(unit, _) => has_precision(*unit),
         DataType::Date64 => has_precision(TimeUnit::Millisecond),
@@ -275,9 +279,9 @@ pub(super) fn create_array(field: &FieldRef, values: &[Value]) -> Result<ArrayRe
 }
 
 fn decode_values(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ArrowError> {
-    if has_zoned_timestamp(field.data_type()) {
+    if has_timestamp(field.data_type()) {
         let text_type = map_leaf_types(field.data_type(), &mut |leaf| match leaf {
-            DataType::Timestamp(_, Some(_)) => DataType::Utf8View,
+            DataType::Timestamp(..) => DataType::Utf8View,
             _ => leaf.clone(),
         });
         let text_field = Arc::new(field.as_ref().clone().with_data_type(text_type));

@@ -1,4 +1,4 @@
-//! Casts text to timestamps without the outdated zone rules of Arrow.
+//! Casts text to timestamps in spellings that Arrow lacks, and without its outdated zone rules.
 
 use arrow_array::{Array, ArrayRef, StringViewArray, cast::AsArray, make_array};
 use arrow_cast::{CastOptions, cast_with_options};
@@ -16,14 +16,15 @@ pub(super) fn cast_strictly(array: &ArrayRef, target: &DataType) -> Result<Array
     cast_with_options(&resolve_local_times(array, target)?, target, &options)
 }
 
-pub(super) fn has_zoned_timestamp(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Timestamp(_, Some(_)))
-        || list_child_types(data_type).any(has_zoned_timestamp)
+pub(super) fn has_timestamp(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(..))
+        || list_child_types(data_type).any(has_timestamp)
 }
 
 fn resolve_local_times(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
-    if let (Some(texts), DataType::Timestamp(_, Some(zone))) = (array.as_string_view_opt(), target)
+    if let (Some(texts), DataType::Timestamp(_, zone)) = (array.as_string_view_opt(), target)
     {
+        let zone = zone.as_deref().unwrap_or("UTC");
         let texts = texts
             .iter()
             .map(|text| Some(resolve_local_time(text?, zone)));
@@ -33,7 +34,7 @@ fn resolve_local_times(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, 
         array.data_type(),
         DataType::List(_) | DataType::Struct(_) | DataType::Map(..)
     );
-    if !is_container || !has_zoned_timestamp(target) || array.data_type() == target {
+    if !is_container || !has_timestamp(target) || array.data_type() == target {
         return Ok(array.clone());
     }
     let data = array.to_data();

@@ -3,14 +3,12 @@
 use std::fmt::Display;
 use std::ops::Range;
 
-use arrow_array::timezone::Tz;
-use arrow_cast::base64::{BASE64_STANDARD, Engine};
 use arrow_schema::{DataType, FieldRef, Fields, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups,
 };
 use parquet::arrow::{
-    ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels,
+    FieldLevels, ProjectionMask, parquet_to_arrow_field_levels,
 };
 use parquet::basic::Type as PhysicalType;
 use parquet::column::page::{PageIterator, PageReader};
@@ -18,12 +16,14 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use stagedex_core::{Error, Result};
 
-use super::pandas_metadata::{check_range_index, read_time_zones};
+use super::pandas_metadata::check_range_index;
+use super::parquet_calendars::LegacyColumns;
 use super::parquet_int96::Int96Survey;
 use super::parquet_pages::{
     BoundedPageReader, DECODED_VALUE_BYTES, MAX_BATCH_ROW_COUNT, PageBudget,
 };
 use super::parquet_schema::read_schema;
+use super::parquet_zones::restore_time_zones;
 use super::source::Source;
 use super::{InputPart, RawBatch, RawBatches};
 use crate::column_type::{canonicalize_type, get_item_type};
@@ -42,74 +42,6 @@ fn read_metadata(source: &Source) -> Result<(ArrowReaderMetadata, u64)> {
     let options = ArrowReaderOptions::new().with_parquet_schema(schema);
     let metadata = ArrowReaderMetadata::load(source, options).map_err(report_invalid)?;
     Ok((metadata, footer_bytes))
-}
-
-/// Returns the Arrow schema that the file's writer stored in the footer.
-fn decode_writer_schema(metadata: &ParquetMetaData) -> Option<Schema> {
-    let mut entries = metadata.file_metadata().key_value_metadata()?.iter();
-    let entry = entries.rfind(|entry| entry.key == ARROW_SCHEMA_META_KEY)?;
-    let bytes = BASE64_STANDARD.decode(entry.value.as_ref()?).ok()?;
-    // A continuation marker and a length may precede the message.
-    let offset = if bytes.starts_with(&[0xff; 4]) { 8 } else { 0 };
-    let message = arrow_ipc::root_as_message(bytes.get(offset..)?).ok()?;
-    arrow_ipc::convert::try_fb_to_schema(message.header_as_schema()?).ok()
-}
-
-/// Returns the file's fields with the time zones of the writer's schema. The parquet crate reports
-/// UTC for a timestamp that was written in another unit than that schema has.
-fn restore_time_zones(metadata: &ArrowReaderMetadata) -> Fields {
-    let fields = metadata.schema().fields();
-    match decode_writer_schema(metadata.metadata()) {
-        Some(schema) if schema.fields().len() == fields.len() => fields
-            .iter()
-            .zip(schema.fields())
-            .map(|(field, writer_field)| restore_field_zones(field, writer_field.data_type()))
-            .collect(),
-        _ => restore_pandas_zones(metadata),
-    }
-}
-
-/// fastparquet stores no Arrow schema, and has the zones only in the metadata of pandas.
-fn restore_pandas_zones(metadata: &ArrowReaderMetadata) -> Fields {
-    let zones = read_time_zones(metadata.schema());
-    let mut fields = metadata.schema().fields().to_vec();
-    let parquet_schema = metadata.parquet_schema();
-    for (leaf, column) in parquet_schema.columns().iter().enumerate() {
-        if let Some(field) = fields.get_mut(parquet_schema.get_column_root_idx(leaf))
-            && let DataType::Timestamp(unit, file_zone) = field.data_type()
-            // Any other timestamp declares that it holds local times.
-            && (file_zone.is_some() || column.physical_type() == PhysicalType::INT96)
-            && let Some(zone) = zones.get(field.name())
-            && zone.parse::<Tz>().is_ok()
-        {
-            let data_type = DataType::Timestamp(*unit, Some(zone.as_str().into()));
-            *field = field.as_ref().clone().with_data_type(data_type).into();
-        }
-    }
-    fields.into()
-}
-
-fn restore_field_zones(field: &FieldRef, writer_type: &DataType) -> FieldRef {
-    let mut zones = Vec::new();
-    map_leaf_types(writer_type, &mut |leaf| {
-        zones.push(match canonicalize_type(leaf, &DataType::Null) {
-            Ok(DataType::Timestamp(_, zone)) => zone.filter(|zone| zone.parse::<Tz>().is_ok()),
-            _ => None,
-        });
-        leaf.clone()
-    });
-    if zones.len() != count_leaves(field.data_type()) {
-        return field.clone();
-    }
-    let mut zones = zones.into_iter();
-    let data_type = map_leaf_types(field.data_type(), &mut |leaf| match (
-        leaf,
-        zones.next().flatten(),
-    ) {
-        (DataType::Timestamp(unit, Some(_)), Some(zone)) => DataType::Timestamp(*unit, Some(zone)),
-        _ => leaf.clone(),
-    });
-    field.as_ref().clone().with_data_type(data_type).into()
 }
 
 pub(super) fn read_arrow_schema(source: &Source) -> Result<SchemaRef> {
@@ -178,8 +110,9 @@ pub(super) fn read_batches(
         .collect();
     let levels = parquet_to_arrow_field_levels(metadata.parquet_schema(), projection, Some(&hints))
         .map_err(report_invalid)?;
+    let legacy_columns = LegacyColumns::new(metadata.metadata().file_metadata(), &fields);
     let source = source.clone();
-    Ok(Box::new(row_groups.flat_map(move |index| {
+    let batches = row_groups.flat_map(move |index| {
         let row_group = RowGroupPages {
             source: &source,
             metadata: metadata.metadata(),
@@ -189,6 +122,9 @@ pub(super) fn read_batches(
         row_group
             .read_batches(&levels)
             .unwrap_or_else(|error| Box::new(std::iter::once(Err(report_invalid(error)))))
+    });
+    Ok(Box::new(batches.map(move |batch| {
+        batch.and_then(|batch| legacy_columns.check_rows(&batch.rows).map(|()| batch))
     })))
 }
 

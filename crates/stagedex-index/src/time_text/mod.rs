@@ -1,5 +1,7 @@
 //! Recognizes dates and timestamps in text, in the same way for input and for filters.
 
+mod spelling;
+
 use std::borrow::Cow;
 
 use arrow_array::timezone::Tz;
@@ -7,10 +9,13 @@ use arrow_cast::parse::string_to_datetime;
 use jiff::SignedDuration;
 use jiff::tz::{AmbiguousOffset, AmbiguousTimestamp, TimeZone};
 
+pub use spelling::{get_zone, is_zone_abbreviation, normalize_spelling};
+
 pub const DATE_LENGTH: usize = "2024-01-31".len();
 
 /// Returns the nanoseconds since the Unix epoch of any spelling of a time. No zone means UTC.
 pub fn parse_instant(text: &str) -> Option<i128> {
+    let text = &resolve_local_time(text, "UTC");
     if has_invalid_offset(text) {
         return None;
     }
@@ -33,27 +38,22 @@ pub fn parse_standard_instant(text: &str) -> Option<i128> {
     if text.as_bytes().get(4) != Some(&b'-') {
         return None;
     }
+    let text = &normalize_spelling(text);
     let zone = get_zone(text);
     // The parser also takes a zone's name, which may be an ordinary word such as `Japan`.
-    let is_standard_zone = matches!(zone, "" | "Z" | "z" | "UTC") || zone.starts_with(['+', '-']);
+    let is_standard_zone = matches!(zone, "" | "Z" | "z" | "UTC" | "GMT") || zone.starts_with(['+', '-']) || zone.contains('/');
     // It also takes `2024-01-31 120000`, which may be a date and a serial number.
     let has_standard_time =
         text.len() == DATE_LENGTH || text[..text.len() - zone.len()].contains(':');
     parse_instant(text).filter(|_| is_standard_zone && has_standard_time)
 }
 
-/// Returns what follows the time of day in a timestamp.
-pub fn get_zone(text: &str) -> &str {
-    let time = text.get(DATE_LENGTH + 1..).unwrap_or_default();
-    time.trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.')
-        .trim_start()
-}
-
 /// Returns `text` with an offset if it is a local time of a named zone, its own or else `default_zone`, and
-/// otherwise unchanged. Arrow's parser would apply older rules. Of two instants, both take the later.
+/// otherwise normalized. Arrow's parser would apply older rules. Of two instants, both take the later.
 pub fn resolve_local_time<'a>(text: &'a str, default_zone: &str) -> Cow<'a, str> {
-    let resolved = parse_local_time(text, default_zone).and_then(format_with_offset);
-    resolved.map_or(text.into(), Cow::Owned)
+    let text = normalize_spelling(text);
+    let resolved = parse_local_time(&text, default_zone).and_then(format_with_offset);
+    resolved.map_or(text, Cow::Owned)
 }
 
 /// An instant of `jiff` cannot hold the last day of 9999, and an offset of Arrow has no seconds.
@@ -76,6 +76,12 @@ fn format_with_offset(time: AmbiguousTimestamp) -> Option<String> {
 pub fn is_skipped_time(text: &str, default_zone: &str) -> bool {
     parse_local_time(text, default_zone)
         .is_some_and(|time| matches!(time.offset(), AmbiguousOffset::Gap { .. }))
+}
+
+/// Whether `text` names a zone in which its local time occurs twice.
+pub fn is_repeated_time(text: &str) -> bool {
+    parse_local_time(text, "UTC")
+        .is_some_and(|time| matches!(time.offset(), AmbiguousOffset::Fold { .. }))
 }
 
 fn parse_local_time(text: &str, default_zone: &str) -> Option<AmbiguousTimestamp> {
