@@ -66,6 +66,9 @@ pub struct Column {
     pub is_optional: bool,
     #[serde(default)]
     pub widening_limits: WideningLimits,
+    /// Whether the type was inferred from the names of partition directories.
+    #[serde(default)]
+    pub is_inferred_partition: bool,
 }
 
 /// Values that a column has held while it could widen, and that exclude some wider types.
@@ -218,6 +221,7 @@ impl Schema {
             can_widen: false,
             is_optional: false,
             widening_limits: WideningLimits::default(),
+            is_inferred_partition: false,
         });
         self.next_column_id += 1;
     }

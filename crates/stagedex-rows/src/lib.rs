@@ -22,7 +22,7 @@ pub use fragment::{
 };
 pub use input::{
     DecoderDemand, FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool, Omissions,
-    PartialRows, declare_schema, find_field_values, join_input_path,
+    PartialRows, PartitionTypes, declare_schema, find_field_values, join_input_path,
     limit_decoder_memory, parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use stagedex_core::Result;
-use stagedex_rows::{Input, InputFormat, InputSpool};
+use stagedex_rows::{Input, InputFormat, InputSpool, PartitionTypes};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{Writer, run_blocking};
@@ -14,6 +14,8 @@ const SPOOL_WRITE_BYTES: usize = 256 << 10;
 pub struct RowBody {
     /// Identifies the body in error messages, such as a file's name.
     pub name: String,
+    /// The types of the partitions of all bodies of an append, for a table without a schema.
+    pub partition_types: PartitionTypes,
     pub format: InputFormat,
     /// The caller limits its length. An error in it fails the request.
     pub chunks: BoxStream<'static, Result<Bytes>>,
@@ -23,6 +25,7 @@ impl RowBody {
     pub fn from_bytes(name: &str, format: InputFormat, content: Bytes) -> Self {
         Self {
             name: name.into(),
+            partition_types: PartitionTypes::default(),
             format,
             chunks: stream::iter([Ok(content)]).boxed(),
         }
@@ -67,7 +70,8 @@ impl Writer {
                 permits.retain(|_| spool.is_in_memory());
             }
             if is_complete {
-                return Ok((spool.finish(&body.name, body.format), permits));
+                let input = spool.finish(&body.name, body.format);
+return Ok((input.with_partition_types(body.partition_types), permits));
             }
         }
     }

@@ -1,14 +1,12 @@
-//! What the directories above an input file say about it.
+//! The columns that the partition directories above an input file supply.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
 use arrow_schema::{DataType, Field};
 use serde_json::Value;
-use stagedex_core::{ColumnType, Error, Result, Schema};
+use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
 use super::extra_casts::apply_extra_casts;
@@ -16,113 +14,53 @@ use super::json_numbers::keeps_integer;
 use super::json_values::{check_value, report_unexpected};
 use super::local_times::cast_strictly;
 use super::normalizer::MissingColumns;
+use super::partition_paths::{NULL_PARTITION, Partition, parse_partitions};
+use super::partition_types::{PartitionTypes, check_inferred_integer};
 use super::schema_inference::check_schema;
 use super::survey::{find_columns, has_values};
 use super::{Input, RawBatches};
-use crate::paths::is_partition_name;
-
-const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
-/// In the name of an input, it ends the directory that the user named.
-const ROOT_MARKER: &str = "/./";
-
-/// Returns the path of a file below `root`, the directory that the user named, as the name of an input.
-pub fn join_input_path(root: &Path, relative_path: &Path) -> PathBuf {
-    // A segment `.` would be taken for the marker.
-    let segments = relative_path.components();
-    let relative_path: PathBuf = segments.filter(|it| *it != Component::CurDir).collect();
-    let root_text = root.to_string_lossy();
-    if root_text
-        .split('/')
-        .any(|name| parse_partition(name).is_some())
-    {
-        return root.join(".").join(relative_path);
-    }
-    root.join(relative_path)
-}
-
-/// A directory `NAME=VALUE`. Writers of such a Hive partition leave its column out of the files.
-struct Partition<'a> {
-    name: Cow<'a, str>,
-    text: &'a str,
-    /// Whether it is in the root, as in `sales/day=5`. It may then also be a name such as `run=5`, so
-    /// a table that has a schema need not have its column.
-    is_root: bool,
-    /// Whether an ordinary directory of the root is below it, as in `/data/owner=sales/export`. Its
-    /// name may then be unrelated to the rows.
-    is_distant: bool,
-}
 
 /// Extends `hash` by each partition of `input`. Without any it stays the same, as it was stored before.
 pub(super) fn hash_partitions(input: &Input, hash: u128) -> u128 {
-    parse_partitions(input).fold(hash, |hash, partition| {
+    list_partitions(input).fold(hash, |hash, partition| {
         let text = format!("{hash}/{}/{}", partition.name, partition.text);
         twox_hash::XxHash3_128::oneshot(text.as_bytes())
     })
 }
 
 /// Returns the partitions of `input`, innermost first.
-fn parse_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
-    let path = if input.has_partitions {
-        input.name.as_str()
-    } else {
-        ""
-    };
-    let (root, path) = path.rsplit_once(ROOT_MARKER).unwrap_or(("", path));
-    let mut is_distant = false;
-    list_directories(root, path).filter_map(move |(directory, is_root)| {
-        let partition = parse_partition(directory);
-        is_distant |= is_root && partition.is_none();
-        partition.map(|(name, text)| Partition {
-            name,
-            text,
-            is_root,
-            is_distant,
-        })
-    })
-}
-
-/// Returns the directories above the file `path` below `root`, innermost first, without those that `..`
-/// leaves. The flag says that the directory is in `root`.
-fn list_directories<'a>(root: &'a str, path: &'a str) -> impl Iterator<Item = (&'a str, bool)> {
-    let mut directories = Vec::new();
-    let parent = path.rsplit_once('/').unwrap_or_default().0;
-    for (names, is_root) in [(root, true), (parent, false)] {
-        for name in names.split('/') {
-            match name {
-                "" | "." => {}
-                ".." => drop(directories.pop()),
-                _ => directories.push((name, is_root)),
-            }
-        }
-    }
-    directories.into_iter().rev()
-}
-
-fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
-    let (name, value) = directory.split_once('=')?;
-    // A name that is not UTF-8 stays encoded.
-    let name = urlencoding::decode(name).unwrap_or(name.into());
-    is_partition_name(directory).then_some((name, value))
+fn list_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
+    parse_partitions(if input.has_partitions { &input.name } else { "" })
 }
 
 pub(super) fn has_partition(input: &Input, name: &str) -> bool {
-    parse_partitions(input).any(|partition| partition.name == name)
+    list_partitions(input).any(|partition| partition.name == name)
 }
 
-/// Adds a text column for each partition that the file lacks.
+/// Adds a column for each partition that the file lacks, and types those that it has as untyped nulls.
 pub(super) fn add_partition_columns(mut schema: Schema, input: &Input) -> Result<Schema> {
-    for Partition { name, .. } in parse_partitions(input) {
-        if schema.find_column(&name).is_err() {
-            schema.add_column(name, ColumnType::Text);
-        }
+    for Partition { name, .. } in list_partitions(input) {
+        let index = match schema.find_column(&name) {
+            Ok((index, column))
+                if column.can_widen && column.column_type == ColumnType::Text && !has_values(input, &name)? => index,
+            Ok(_) => continue,
+            Err(_) => {
+                schema.add_column(name, ColumnType::Text);
+                schema.columns.len() - 1
+            }
+        };
+        schema.columns[index].is_inferred_partition = true;
+        schema.columns[index].can_widen = false;
     }
+    PartitionTypes::from_input_names([&input.name]).apply_to_schema(&mut schema);
+    input.partition_types.apply_to_schema(&mut schema);
     check_schema(schema)
 }
 
 /// Ends the widening of each column of `schema` to which a partition gives a value, which no survey
 /// reads.
 pub(super) fn fix_partition_types(schema: &mut Schema, input: &Input) {
-    for Partition { name, .. } in parse_partitions(input) {
+    for Partition { name, .. } in list_partitions(input) {
         for column in &mut schema.columns {
             column.can_widen &= column.name != name;
         }
@@ -143,7 +81,7 @@ pub(super) fn fill_partition_columns(
         text,
         is_root,
         is_distant,
-    } in parse_partitions(input)
+    } in list_partitions(input)
     {
         if !names.insert(name.clone()) {
             continue;
@@ -164,7 +102,7 @@ pub(super) fn fill_partition_columns(
                      value, remove the column from the file"
                 )))
             }
-            Ok((_, column)) => parse_value(text, &column.column_type),
+            Ok((_, column)) => parse_value(text, column),
             Err(_) if is_root => match find_column_ignoring_case(schema, &name) {
                 Some(column) if !has_partition(input, column) && !has_values(input, column)? => {
                     Err(Error::invalid_input(format!(
@@ -205,11 +143,12 @@ fn find_column_ignoring_case<'a>(schema: &'a Schema, name: &str) -> Option<&'a s
 }
 
 /// Returns an array of one row.
-fn parse_value(text: &str, column_type: &ColumnType) -> Result<ArrayRef> {
+fn parse_value(text: &str, column: &Column) -> Result<ArrayRef> {
     let text = urlencoding::decode(text).map_err(Error::invalid_input)?;
     let value = StringViewArray::from(vec![(text != NULL_PARTITION).then_some(&*text)]);
-    let data_type = get_arrow_type(column_type)?;
+    let data_type = get_arrow_type(&column.column_type)?;
     if text != NULL_PARTITION {
+        check_inferred_integer(column, &text)?;
         check_text(&text, &data_type)?;
     }
     let value = arrow_array::make_array(value.into());

@@ -26,6 +26,10 @@ mod parquet_file;
 mod parquet_int96;
 mod parquet_pages;
 mod parquet_schema;
+mod parquet_calendars;
+mod parquet_zones;
+mod partition_paths;
+mod partition_types;
 mod process_memory;
 mod schema_inference;
 mod source;
@@ -49,7 +53,8 @@ use stagedex_core::{ColumnType, Error, Result, Schema};
 
 pub(crate) use conversion::{convert_exactly, is_64_bit_integer};
 pub use declared_schema::{declare_schema, parse_column_type};
-pub use directories::join_input_path;
+pub use partition_paths::join_input_path;
+pub use partition_types::PartitionTypes;
 use inferred_columns::{align_inferred_columns, align_typed_columns};
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
@@ -168,6 +173,7 @@ pub struct Input {
     /// A path, whose directories of the form `NAME=VALUE` supply columns; see [`join_input_path`].
     name: String,
     has_partitions: bool,
+    partition_types: PartitionTypes,
     keeps_pandas_index: bool,
     format: InputFormat,
     source: Source,
@@ -177,31 +183,35 @@ pub struct Input {
 }
 
 impl Input {
-    /// `name` identifies the input in error messages.
-    pub fn from_bytes(name: &str, format: InputFormat, content: Bytes) -> Self {
+    fn new(name: &str, format: InputFormat, source: Source, fingerprint: u128) -> Self {
         Self {
             name: name.into(),
             has_partitions: true,
+            partition_types: PartitionTypes::default(),
             keeps_pandas_index: true,
             format,
-            fingerprint: twox_hash::XxHash3_128::oneshot(&content),
-            source: Source::Memory(content),
+            source,
+            fingerprint,
             exact_vector_names: Vec::new(),
         }
+    }
+
+    /// `name` identifies the input in error messages.
+    pub fn from_bytes(name: &str, format: InputFormat, content: Bytes) -> Self {
+        let fingerprint = twox_hash::XxHash3_128::oneshot(&content);
+        Self::new(name, format, Source::Memory(content), fingerprint)
     }
 
     /// Returns a Parquet input of `size_bytes` that is read on demand. Its fingerprint is 0. Its
     /// errors quote no value of a row, because an import stores them.
     pub fn from_reader(name: &str, reader: Arc<dyn InputReader>, size_bytes: u64) -> Self {
-        Self {
-            name: name.into(),
-            has_partitions: true,
-            keeps_pandas_index: true,
-            format: InputFormat::Parquet,
-            fingerprint: 0,
-            source: Source::Remote(reader, size_bytes),
-            exact_vector_names: Vec::new(),
-        }
+        Self::new(name, InputFormat::Parquet, Source::Remote(reader, size_bytes), 0)
+    }
+
+    /// Returns this input as one of several, whose partitions give a new table `partition_types`.
+    #[must_use]
+    pub fn with_partition_types(self, partition_types: PartitionTypes) -> Self {
+        Self { partition_types, ..self }
     }
 
     /// Returns this input with no values from the directories in its name.
@@ -285,7 +295,7 @@ impl Input {
                 }
             };
             let complete =
-                |schema| directories::add_partition_columns(self.widen_schema(schema)?, self);
+                |schema| self.widen_schema(directories::add_partition_columns(schema, self)?);
             schema.map(complete).transpose()
         })
     }

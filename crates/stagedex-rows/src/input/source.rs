@@ -73,18 +73,11 @@ impl InputSpool {
 
     /// `name` identifies the input in error messages.
     pub fn finish(self, name: &str, format: InputFormat) -> Input {
-        Input {
-            name: name.into(),
-            has_partitions: true,
-            keeps_pandas_index: true,
-            format,
-            fingerprint: self.hasher.finish_128(),
-            exact_vector_names: Vec::new(),
-            source: match self.file {
-                Some(file) => Source::File(Arc::new(file), self.length),
-                None => Source::Memory(self.buffer.into()),
-            },
-        }
+        let source = match self.file {
+            Some(file) => Source::File(Arc::new(file), self.length),
+            None => Source::Memory(self.buffer.into()),
+        };
+        Input::new(name, format, source, self.hasher.finish_128())
     }
 }
 

@@ -3,6 +3,7 @@
 use serde::de::DeserializeOwned;
 use stagedex_build::{ImportPlanner, ImportRequest, RoundOutputs};
 use stagedex_core::{Error, ErrorKind, Result, Schema, Stage, TaskGraph, TaskSpec, codec};
+use stagedex_rows::PartitionTypes;
 use stagedex_storage::{SourceObject, SourceUrl};
 use stagedex_table::{NewFragment, NewRows, TABLE_PREFIX};
 use stagedex_writer::FRAGMENT_BYTES;
@@ -67,7 +68,7 @@ impl ImportPlanner for ParquetImportPlanner {
         let inspections: Vec<Inspection> = decode_outputs(rounds, INSPECT_ROUND)?;
         let parameters = RoundParameters {
             source: request.source.parse()?,
-            schema: choose_schema(schema, &inspections)?,
+            schema: choose_schema(schema, &objects, &inspections)?,
         };
         let mut memory_bytes = DECODER_MEMORY_BYTES;
         let tasks = match rounds.len() {
@@ -107,8 +108,9 @@ impl ImportPlanner for ParquetImportPlanner {
     }
 
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {
+        let objects = decode_outputs::<Vec<SourceObject>>(rounds, LIST_ROUND)?.concat();
         Ok(NewRows {
-            schema: choose_schema(schema, &decode_outputs(rounds, INSPECT_ROUND)?)?,
+            schema: choose_schema(schema, &objects, &decode_outputs(rounds, INSPECT_ROUND)?)?,
             fragments: decode_outputs::<Vec<NewFragment>>(rounds, IMPORT_ROUND)?.concat(),
             segments: Vec::new(),
         })
@@ -124,8 +126,8 @@ fn decode_outputs<T: DeserializeOwned>(rounds: &[RoundOutputs], round: usize) ->
 }
 
 /// Returns the table's schema, widened as the objects require, or, if it has none, that of the first
-/// object with rows, in which later objects give untyped columns their types.
-fn choose_schema(table_schema: &Schema, inspections: &[Inspection]) -> Result<Schema> {
+/// object with rows, in which later objects give untyped columns and partitions their types.
+fn choose_schema(table_schema: &Schema, objects: &[SourceObject], inspections: &[Inspection]) -> Result<Schema> {
     if !table_schema.columns.is_empty() {
         let mut schemas = inspections
             .iter()
@@ -158,6 +160,8 @@ fn choose_schema(table_schema: &Schema, inspections: &[Inspection]) -> Result<Sc
         // Only an untyped column was compared with all objects.
         column.can_widen = column.is_untyped();
     }
+    let keys = objects.iter().map(|object| &object.key);
+    PartitionTypes::from_input_names(keys).apply_to_schema(&mut schema);
     Ok(schema)
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
+use stagedex_rows::PartitionTypes;
 
 use super::{Client, ClientError, Request, Result, Rows};
 use crate::api::{
@@ -19,6 +20,11 @@ use crate::api::{
 const BUILD_WAIT_MS: u64 = 100;
 /// The time that the server has, beyond a query's own timeout, to report that timeout.
 const QUERY_TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
+
+fn create_part_request(table: &str, id: &str, index: u32, rows: Rows) -> Request {
+    let index = &index.to_string();
+    Request::post(&["v1", "tables", table, "transactions", id, "parts", index]).with_rows(rows)
+}
 
 impl Client {
     pub async fn check_readiness(&self) -> Result<()> {
@@ -126,8 +132,12 @@ impl Client {
         let transaction_id = &self.open_transaction(table).await?.transaction_id;
         let on_part = &on_part;
         let part_count = parts.len() as u32;
+        let types = PartitionTypes::from_input_names(parts.iter().filter_map(Rows::get_file_name));
+        let types = &(!has_schema && !types.is_empty()).then(|| serde_json::json!(types));
         let mut uploads = (0..).zip(parts).map(|(index, rows)| async move {
-            let response = self.upload_part(table, transaction_id, index, rows).await?;
+            let request = create_part_request(table, transaction_id, index, rows);
+            let request = request.with_parameter("partition_types", types.as_ref());
+            let response: PartResult = self.send(request).await?;
             on_part(response.row_count);
             Result::<u64>::Ok(response.row_count)
         });
@@ -163,9 +173,7 @@ impl Client {
         index: u32,
         rows: Rows,
     ) -> Result<PartResult> {
-        let index = &index.to_string();
-        let request = Request::post(&["v1", "tables", table, "transactions", id, "parts", index]);
-        self.send(request.with_rows(rows)).await
+        self.send(create_part_request(table, id, index, rows)).await
     }
 
     pub async fn commit_transaction(

@@ -30,6 +30,14 @@ impl Rows {
         let lines: String = rows.into_iter().map(|row| format!("{row}\n")).collect();
         Self::Memory(RowFormat::JsonLines, lines.into())
     }
+
+    pub(super) fn get_file_name(&self) -> Option<String> {
+        match self {
+            Self::Memory(..) => None,
+            Self::File(_, path) => Some(format_input_path(path)),
+            Self::FilePart(part) => Some(part.get_name()),
+        }
+    }
 }
 
 /// Percent-encodes the bytes that are not UTF-8, so that a node refuses them in a partition's value.
@@ -103,11 +111,7 @@ impl Request {
 
     #[must_use]
     pub fn with_rows(mut self, rows: Rows) -> Self {
-        let file_name = match &rows {
-            Rows::Memory(..) => None,
-            Rows::File(_, path) => Some(format_input_path(path)),
-            Rows::FilePart(part) => Some(part.get_name()),
-        };
+        let file_name = rows.get_file_name();
         self.body = Body::Rows(rows);
         self.with_parameter("file_name", file_name)
             .without_timeout()

@@ -22,10 +22,13 @@ use crate::http::{
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-struct FileNameParameter {
+struct RowParameters {
     /// The path of the body. Error messages name it, and its directories of the form `NAME=VALUE`
     /// supply the columns of a Hive partition.
     file_name: Option<String>,
+    /// For a table without a schema, a JSON object that gives partitions the type `Int64`, `Date32` or
+    /// `string`. By default, the `file_name` of the first rows implies the types.
+    partition_types: Option<String>,
 }
 
 /// A streamed body of rows, in the format that `Content-Type` names.
@@ -37,11 +40,14 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
     async fn from_request(request: Request, node: &std::sync::Arc<ApiNode>) -> ApiResult<Self> {
         let (parts, body) = request.into_parts();
         let body = LimitedBody::new(body, node.max_body_bytes)?;
-        let Query(FileNameParameter { file_name }) = Query::parse_uri(&parts.uri)?;
+        let Query(RowParameters { file_name, partition_types }) = Query::parse_uri(&parts.uri)?;
+        let partition_types = serde_json::from_str(partition_types.as_deref().unwrap_or("{}"))
+            .map_err(|error| stagedex_core::Error::invalid_input(error).with_context("partition_types"))?;
         let transfer = parts.extensions.get::<std::sync::Arc<Transfer>>().cloned();
         let transfer = transfer.expect("admission knows every route that receives rows");
         Ok(Self(RowBody {
             name: file_name.unwrap_or_else(|| "request body".into()),
+            partition_types,
             format: InputFormat::from_content_type(get_media_type(&parts.headers))?,
             chunks: transfer.track_upload(body.into_stream().boxed()),
         }))
@@ -63,7 +69,7 @@ pub(super) fn create_routes() -> NodeRouter {
 
 /// Appends the rows of the body, as one version.
 #[utoipa::path(post, path = "/v1/tables/{table}/append", tag = "rows",
-    params(IdempotencyHeader, FileNameParameter),
+    params(IdempotencyHeader, RowParameters),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
     responses((status = 200, body = WriteResult)))]
 async fn append_rows(
@@ -79,7 +85,7 @@ async fn append_rows(
 
 /// Writes the rows of the body, and deletes every other row that has one of their keys.
 #[utoipa::path(post, path = "/v1/tables/{table}/upsert", tag = "rows",
-    params(IdempotencyHeader, FileNameParameter),
+    params(IdempotencyHeader, RowParameters),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
     responses((status = 200, body = WriteResult)))]
 async fn upsert_rows(
@@ -95,7 +101,7 @@ async fn upsert_rows(
 
 /// Changes the rows that have the keys of the body. Omitted values are kept, and unknown keys are skipped.
 #[utoipa::path(post, path = "/v1/tables/{table}/update", tag = "rows",
-    params(IdempotencyHeader, FileNameParameter),
+    params(IdempotencyHeader, RowParameters),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
     responses((status = 200, body = WriteResult)))]
 async fn update_rows(
@@ -147,7 +153,7 @@ async fn open_transaction(
 
 /// Uploads one part, numbered from 0. A repeat with the same body has no second effect.
 #[utoipa::path(post, path = "/v1/tables/{table}/transactions/{id}/parts/{index}", tag = "rows",
-    params(FileNameParameter),
+    params(RowParameters),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
     responses((status = 200, body = PartResult)))]
 async fn upload_part(
