@@ -44,7 +44,7 @@ impl WriteTransaction<'_> {
         table_schema: &Arc<Schema>,
     ) -> Result<UpdateInput> {
         // An update keeps every value that its rows omit.
-        let input = &input.without_partitions().without_pandas_index();
+        let input = &input.without_partitions();
         let options = &self.limits.options;
         let schema = self.adapt_schema(table_schema.clone(), input).await?;
         let part_bytes = compute_part_bytes(options.fragment_bytes);

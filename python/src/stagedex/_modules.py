@@ -11,3 +11,10 @@ def get_imported_module(name: str) -> ModuleType | None:
         return importlib.import_module(name) if sys.modules.get(name) else None
     except ImportError:
         return None
+
+
+def is_instance(rows: object, module_name: str, class_name: str) -> bool:
+    module = get_imported_module(module_name)
+    return module is not None and isinstance(rows, getattr(module, class_name))
+
+

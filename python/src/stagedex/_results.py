@@ -20,8 +20,6 @@ if TYPE_CHECKING:
 # polars knows only the offsets that have a zone `Etc/GMT+N`.
 _POLARS_ZONE_PATTERN = re.compile(r"[^+-].*|(\+(0\d|1[0-4])|-(0\d|1[0-2])):00")
 _POLARS_DECIMAL_PRECISION = 38
-# The key in `DataFrame.attrs` of a result. pandas passes it on to sorted and filtered frames.
-RESULT_ATTRIBUTE = "stagedex:result"
 _MILLISECONDS_PER_DAY = 86_400_000
 
 # The threads that have disabled the garbage collector, and will enable it again.
@@ -82,7 +80,6 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
         elif pa.types.is_integer(column.type) and column.null_count:
             prefix = "Int" if pa.types.is_signed_integer(column.type) else "UInt"
             frame[name] = frame[name].astype(f"{prefix}{column.type.bit_width}")
-    frame.attrs[RESULT_ATTRIBUTE] = True
     return frame
 
 

@@ -11,8 +11,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._map_paths import ValuePath, list_map_paths
-from ._modules import get_imported_module
-from ._results import RESULT_ATTRIBUTE
+from ._modules import is_instance
+from ._pandas_index import list_sent_levels, reset_named_index
 from ._values import convert_values
 from .errors import InvalidInputError
 from .responses import ColumnDescription
@@ -29,7 +29,6 @@ _OMISSION_METADATA_KEY = "stagedex:omits"
 _OMITTED_FIELD_METADATA_KEY = "stagedex:omits_field"
 # A slice of a view array is serialized with the buffers of the whole array.
 _VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
-_PANDAS_INDEX_NAME = "__index_level_0__"
 # DuckDB exports the values of these types as other numbers, without their offsets, or as its bytes.
 _LOSSY_DUCKDB_TYPES = {"bignum", "bit", "time with time zone", "uhugeint", "varint"}
 # Earlier IPC writers shift the strings of a slice whose first value offset is not 0.
@@ -58,7 +57,7 @@ def read_batches(
 
     With `is_repeatable`, the bytes depend on `rows` alone, as the caller's idempotency key needs.
     """
-    reader = _convert_to_arrow(rows, functools.cache(get_columns), is_repeatable)
+    reader = _convert_to_arrow(rows, get_columns, is_repeatable)
     # The C stream interface passes only the buffers of a batch, and would hide its own schema.
     if not isinstance(reader, pa.RecordBatchReader):
         reader = pa.RecordBatchReader.from_stream(reader)
@@ -81,21 +80,6 @@ def read_batches(
             yield _clear_null_slots(batch_slice) if is_repeatable else batch_slice
     if is_empty:
         yield pa.RecordBatch.from_pylist([], schema)
-
-
-def check_result_index(rows: Any, get_columns: Callable[[], list[ColumnDescription]]) -> None:
-    """Refuse a query's pandas frame if its row numbers would replace the table's stored index."""
-    if not _is_instance(rows, "pandas", "DataFrame") or RESULT_ATTRIBUTE not in rows.attrs:
-        return
-    levels = _list_sent_levels(_reset_named_index(rows))
-    if any(level.dtype.kind == "i" for level in levels) and any(
-        column["name"] == _PANDAS_INDEX_NAME for column in get_columns()
-    ):
-        raise InvalidInputError(
-            f"the row numbers of a query result would replace the column {_PANDAS_INDEX_NAME!r}; "
-            "select that column and call reset_index(drop=True), or, to store the frame's index, "
-            f"call rename_axis({_PANDAS_INDEX_NAME!r})"
-        )
 
 
 def _check_batch_schema(actual: pa.Schema, expected: pa.Schema) -> None:
@@ -175,22 +159,17 @@ def _clear_null_slots(batch: pa.RecordBatch) -> pa.RecordBatch:
     return pa.RecordBatch.from_arrays(columns, schema=batch.schema)
 
 
-def _is_instance(rows: object, module_name: str, class_name: str) -> bool:
-    module = get_imported_module(module_name)
-    return module is not None and isinstance(rows, getattr(module, class_name))
-
-
 def _convert_to_arrow(
     rows: Any, get_columns: Callable[[], list[ColumnDescription]], is_repeatable: bool
 ) -> Any:
     try:
-        if _is_instance(rows, "pandas", "DataFrame"):
-            return _convert_pandas(_reset_named_index(rows), get_columns)
-        if _is_instance(rows, "polars", "DataFrame"):
+        if is_instance(rows, "pandas", "DataFrame"):
+            return _convert_pandas(reset_named_index(rows), get_columns)
+        if is_instance(rows, "polars", "DataFrame"):
             return _convert_polars(rows, get_columns)
     except (pa.ArrowException, OverflowError, ValueError) as error:
         raise InvalidInputError("; ".join(map(str, error.args))) from error
-    if _is_instance(rows, "duckdb", "DuckDBPyRelation"):
+    if is_instance(rows, "duckdb", "DuckDBPyRelation"):
         for name, data_type in zip(rows.columns, rows.types, strict=True):
             _check_duckdb_type(name, data_type)
     if hasattr(rows, "__arrow_c_stream__") and not _has_objects(rows):
@@ -225,11 +204,11 @@ def _check_opaque_type(column_name: str, data_type: pa.DataType) -> None:
 
 def _has_objects(values: Any) -> bool:
     """Whether `values` is a series or an index of Python objects, which have no Arrow type yet."""
-    if _is_instance(values, "polars", "Series"):
+    if is_instance(values, "polars", "Series"):
         import polars
 
         return bool(values.dtype == polars.Object)
-    if _is_instance(values, "pandas", "Series") or _is_instance(values, "pandas", "Index"):
+    if is_instance(values, "pandas", "Series") or is_instance(values, "pandas", "Index"):
         return bool(getattr(values.dtype, "categories", values).dtype == object)
     return False
 
@@ -237,12 +216,10 @@ def _has_objects(values: Any) -> bool:
 def _convert_pandas(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
     columns = [values for _, values in frame.items()]
     typed_frame = frame.copy(deep=False)
-    # pyarrow would send it, and so change the fingerprint of a repeated request.
-    typed_frame.attrs.pop(RESULT_ATTRIBUTE, None)
     for index, values in enumerate(columns):
         if _has_objects(values):
             typed_frame.isetitem(index, False)
-    columns += _list_sent_levels(frame)
+    columns += list_sent_levels(frame)
     object_columns = _convert_object_columns(columns, get_columns, is_nan_null=True)
     for index, values in enumerate(columns):
         categories = getattr(values.dtype, "categories", None)
@@ -251,12 +228,6 @@ def _convert_pandas(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
             object_columns[index] = [], pa.array(values.astype(values.dtype.categories.dtype))
     # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
     return _replace_columns(pa.Table.from_pandas(typed_frame), object_columns)
-
-
-def _list_sent_levels(frame: Any) -> list[Any]:
-    """Return the levels of a pandas index that pyarrow makes columns, which are all but ranges."""
-    levels = map(frame.index.get_level_values, range(frame.index.nlevels))
-    return [level for level in levels if not _is_instance(level, "pandas", "RangeIndex")]
 
 
 def _convert_polars(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
@@ -296,53 +267,6 @@ def _has_struct(data_type: pa.DataType) -> bool:
     if pa.types.is_list(data_type):
         return _has_struct(data_type.value_type)
     return bool(pa.types.is_struct(data_type))
-
-
-def _reset_named_index(frame: Any) -> Any:
-    """Turn each named level of a pandas index into a column, unless an equal column exists."""
-    import pandas
-
-    names = {position: name for position, name in enumerate(frame.index.names) if name is not None}
-    if not names:
-        return frame
-    # pandas would confuse an integer name with the position of another level.
-    original_index = frame.index.set_names([None] * frame.index.nlevels)
-    frame = frame.copy(deep=False)
-    frame.index = original_index
-    if isinstance(frame.index, pandas.MultiIndex):
-        for index, level in enumerate(frame.index.levels):
-            is_nullable = pandas.api.types.is_extension_array_dtype(level.dtype)
-            # pandas would make integers beside a missing label floats, which round them.
-            if (
-                level.dtype.kind in "iu"
-                and not is_nullable
-                and (frame.index.codes[index] < 0).any()
-            ):
-                levels = list(frame.index.levels)
-                levels[index] = level.astype(object)
-                frame = frame.set_axis(frame.index.set_levels(levels))
-    level_index = frame.index
-    frame = frame.reset_index(list(names), drop=True)
-    for position, name in names.items():
-        if name not in frame.columns:
-            values = _convert_level_labels(level_index.get_level_values(position))
-            frame.insert(0, name, values.set_axis(frame.index))
-        elif not any(
-            frame[name].equals(each.to_frame().iloc[:, position].set_axis(frame.index))
-            for each in (level_index, original_index)
-        ):
-            raise InvalidInputError(f"the index and the column {name!r} have different values")
-    return frame
-
-
-def _convert_level_labels(labels: Any) -> Any:
-    """Return the series that `reset_index` makes of `labels`, unless that could round integers."""
-    import pandas
-
-    values = pandas.DataFrame(index=labels).reset_index().iloc[:, 0]
-    if labels.dtype == object and values.dtype.kind == "f":
-        return pandas.Series(labels, dtype=object)
-    return values
 
 
 def _convert_dicts(

@@ -1,5 +1,6 @@
 """The handle of a table."""
 
+import functools
 import json
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -7,7 +8,8 @@ from typing import Any
 import pyarrow as pa
 
 from ._filters import bind_values
-from ._rows import Rows, check_result_index, read_batches
+from ._pandas_index import select_index
+from ._rows import Rows, read_batches
 from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
 from ._upload import append_batches, post_rows
 from ._versions import VersionTracker
@@ -28,6 +30,9 @@ class Table:
 
     Each write takes effect once, however often it is retried. Pass `idempotency_key` to extend
     that to a repeated call, such as one from a restarted process.
+
+    For a pandas frame, `index=True` stores its index and `index=False` ignores it. One of them is
+    required for an unnamed index other than the default one, if the table has `__index_level_0__`.
     """
 
     def __init__(self, transport: Transport, tracker: VersionTracker, name: str) -> None:
@@ -38,9 +43,9 @@ class Table:
     def __repr__(self) -> str:
         return f"Table(name={self.name!r})"
 
-    def add(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+    def add(self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None) -> WriteResult:
         """Append `rows` as one version. Keys are not checked for uniqueness."""
-        batches = self._read_batches(rows, idempotency_key)
+        batches = self._read_batches(rows, index, idempotency_key)
         return self._record_write(
             append_batches(self._transport, self.name, batches, idempotency_key)
         )
@@ -56,20 +61,19 @@ class Table:
         status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
         return self.get_build(status["build_id"])
 
-    def upsert(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+    def upsert(self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None) -> WriteResult:
         """Write `rows`, and delete every other row that has one of their keys.
 
         It is refused if a row omits a column whose stored value is not null; `None` clears a value.
         """
-        check_result_index(rows, lambda: self.describe()["schema"])
-        return self._post_rows("upsert", rows, idempotency_key)
+        return self._post_rows("upsert", rows, index, idempotency_key)
 
-    def update(self, rows: Rows, *, idempotency_key: str | None = None) -> WriteResult:
+    def update(self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None) -> WriteResult:
         """Change the rows that have the keys of `rows`, and keep the values that `rows` omit.
 
         `None` clears a value. A key that does not exist is skipped.
         """
-        return self._post_rows("update", rows, idempotency_key)
+        return self._post_rows("update", rows, index, idempotency_key)
 
     def add_column(self, name: str, column_type: str, *, idempotency_key: str | None = None) -> int:
         """Add a column that is null in the existing rows, and return the new version.
@@ -217,15 +221,20 @@ class Table:
     def _format_path(self, *segments: str, **parameters: object) -> str:
         return format_path("tables", self.name, *segments, **parameters)
 
-    def _post_rows(self, route: str, rows: Rows, idempotency_key: str | None) -> WriteResult:
+    def _post_rows(self, route: str, rows: Rows, index: bool | None, idempotency_key: str | None) -> WriteResult:
         path = self._format_path(route, file_name="rows")
         headers = create_write_headers(idempotency_key)
-        batches = list(self._read_batches(rows, idempotency_key))
+        batches = list(self._read_batches(rows, index, idempotency_key))
+        if index:
+            # The service replaces a stored index only with columns that no metadata marks as one.
+            batches = [batch.replace_schema_metadata() for batch in batches]
         return self._record_write(post_rows(self._transport, path, batches, headers))
 
-    def _read_batches(self, rows: Rows, idempotency_key: str | None) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, rows: Rows, index: bool | None, idempotency_key: str | None) -> Iterator[pa.RecordBatch]:
         is_repeatable = idempotency_key is not None
-        return read_batches(rows, lambda: self.describe()["schema"], is_repeatable=is_repeatable)
+        get_columns = functools.cache(lambda: self.describe()["schema"])
+        rows = select_index(rows, index, get_columns)
+        return read_batches(rows, get_columns, is_repeatable=is_repeatable)
 
     def _record_write(self, result: WriteResult) -> WriteResult:
         self._tracker.record_version(result["version"])

@@ -174,7 +174,6 @@ pub struct Input {
     name: String,
     has_partitions: bool,
     partition_types: PartitionTypes,
-    keeps_pandas_index: bool,
     format: InputFormat,
     source: Source,
     fingerprint: u128,
@@ -188,7 +187,6 @@ impl Input {
             name: name.into(),
             has_partitions: true,
             partition_types: PartitionTypes::default(),
-            keeps_pandas_index: true,
             format,
             source,
             fingerprint,
@@ -219,17 +217,6 @@ impl Input {
     pub fn without_partitions(&self) -> Self {
         Self {
             has_partitions: false,
-            ..self.clone()
-        }
-    }
-
-    /// Returns this input without the unnamed integer index of its pandas frame, which may be the row
-    /// numbers of a filtered result. A column of the frame with that index's name stays, and so
-    /// does an index that holds the table's key.
-    #[must_use]
-    pub fn without_pandas_index(&self) -> Self {
-        Self {
-            keeps_pandas_index: false,
             ..self.clone()
         }
     }
@@ -360,8 +347,8 @@ impl Input {
                 InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
             };
             batches = align_typed_columns(batches, schema);
-            if !self.keeps_pandas_index {
-                batches = self.remove_pandas_index(batches, schema);
+            if missing_columns == MissingColumns::Allow {
+ self.check_pandas_index(schema)?;
             }
             Normalizer::new(
                 directories::fill_partition_columns(batches, self, schema, missing_columns)?,
@@ -379,26 +366,11 @@ impl Input {
         }))
     }
 
-    fn remove_pandas_index(&self, batches: RawBatches, table_schema: &Schema) -> RawBatches {
-        let (input, table_schema) = (self.clone(), table_schema.clone());
-        let mut level_names = None;
-        Box::new(batches.map(move |batch| {
-            let mut batch = batch?;
-            // Only an input that may have such an index is decoded again for its metadata.
-            let mut fields = batch.rows.schema_ref().fields().iter();
-            if level_names.is_none() && fields.any(|it| pandas_metadata::is_level_name(it.name())) {
-                level_names = Some(input.list_ignored_levels(&table_schema)?);
-            }
-            for name in level_names.iter().flatten() {
-                if let Some((index, _)) = batch.rows.schema_ref().fields().find(name) {
-                    batch.rows.remove_column(index);
-                }
-            }
-            Ok(batch)
-        }))
-    }
-
-    fn list_ignored_levels(&self, table_schema: &Schema) -> Result<Vec<String>> {
+    /// Fails if the unnamed index of this input's frame would replace the one that the table stores.
+    fn check_pandas_index(&self, table_schema: &Schema) -> Result<()> {
+        if !table_schema.columns.iter().any(|column| pandas_metadata::is_level_name(&column.name)) {
+            return Ok(());
+        }
         let schema = match self.format {
             InputFormat::JsonLines => None,
             InputFormat::Parquet => Some(parquet_file::read_arrow_schema(&self.source)?),
@@ -407,8 +379,7 @@ impl Input {
                 batch.map(|batch| batch.rows.schema())
             }
         };
-        let names = schema.map(|it| pandas_metadata::list_ignored_levels(&it, table_schema));
-        Ok(names.unwrap_or_default())
+        schema.map_or(Ok(()), |schema| pandas_metadata::check_unnamed_levels(&schema))
     }
 
     /// Compression is recognized by the first bytes, so only the name shows that all are missing.

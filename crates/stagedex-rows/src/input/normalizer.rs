@@ -7,7 +7,6 @@ use stagedex_core::{Error, ErrorKind, Result, Schema};
 
 use super::conversion::{ConversionRules, convert_column, is_convertible};
 use super::expansion::TOTAL_LIMIT;
-use super::pandas_metadata::check_row_numbers;
 use super::schema_inference::{check_unique_field_names, check_unique_names, is_pandas_index};
 use super::source::Source;
 use super::{
@@ -111,13 +110,6 @@ impl Normalizer {
                 self.missing_columns,
                 self.format,
             )?;
-        }
-        let mut fields = raw.rows.schema_ref().fields().iter();
-        if start == 0
-            && let Some(index) = fields.position(|field| is_pandas_index(field))
-            && self.sources.iter().all(|it| it.index != Some(index))
-        {
-            check_row_numbers(raw.rows.column(index))?;
         }
         let locate = |row: usize, column: Option<&str>| {
             let line_number = raw.line_numbers.get(start + row).copied();

@@ -3,20 +3,12 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use arrow_array::Array;
-use arrow_array::cast::AsArray;
-use arrow_array::types::Int64Type;
-use arrow_schema::{DataType, Schema};
+use arrow_schema::Schema;
 use regex::{Captures, Regex};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use stagedex_core::{ColumnType, Error, Result};
-
-use super::schema_inference::PANDAS_INDEX_NAME;
-
-/// No frame has this many rows. Times in milliseconds since 2005, and most generated ids, are higher.
-const MAX_ROW_NUMBER: i64 = 1 << 40;
+use stagedex_core::{Error, Result};
 
 #[derive(Deserialize)]
 struct PandasMetadata {
@@ -73,57 +65,24 @@ fn list_index_levels(schema: &Schema) -> Vec<Value> {
 }
 
 /// Whether pyarrow may have given `name` to an unnamed index level. It skips the numbers of the
-/// frame's own columns, such as [`PANDAS_INDEX_NAME`].
+/// frame's own columns, such as `__index_level_0__`.
 pub(super) fn is_level_name(name: &str) -> bool {
     name.starts_with("__index_level_")
 }
 
-/// Returns the columns of `schema` that an update of a table with `table_schema` ignores: the levels of
-/// an unnamed index that may hold row numbers. No level is updated without the others.
-pub(super) fn list_ignored_levels(
-    schema: &Schema,
-    table_schema: &stagedex_core::Schema,
-) -> Vec<String> {
+/// Fails if a column of `schema` is a level of an unnamed index, which may hold labels or the row numbers
+/// of a sorted or filtered frame. Both are the same input.
+pub(super) fn check_unnamed_levels(schema: &Schema) -> Result<()> {
     let levels = list_index_levels(schema);
-    let mut names: Vec<_> = levels.iter().filter_map(Value::as_str).collect();
-    names.retain(|name| is_level_name(name));
-    let is_stored_as_integer = |name: &str| {
-        let column_type = table_schema
-            .find_column(name)
-            .map(|(_, column)| &column.column_type);
-        matches!(column_type, Ok(ColumnType::Arrow(text)) if text.parse().is_ok_and(|it: DataType| it.is_integer()))
-    };
-    let is_integer = |name: &str| {
-        let field = schema.field_with_name(name);
-        field.is_ok_and(|field| {
-            let data_type = match field.data_type() {
-                DataType::Dictionary(_, value_type) => value_type,
-                data_type => data_type,
-            };
-            // A join makes row numbers floats or nulls if some are missing.
-            data_type.is_integer()
-                || ((data_type.is_floating() || data_type.is_null()) && is_stored_as_integer(name))
-        })
-    };
-    if names.contains(&table_schema.key.as_str()) || !names.iter().any(|name| is_integer(name)) {
-        return Vec::new();
+    let mut names = levels.iter().filter_map(Value::as_str);
+    match names.find(|name| is_level_name(name) && schema.fields().find(name).is_some()) {
+        Some(name) => Err(Error::invalid_input(format!(
+            "the table stores a pandas index, and the unnamed index {name:?} of the input may hold row \
+             numbers; write the frame with index=False or preserve_index=False, and to store the index, \
+             first make it a column with reset_index(names={name:?})"
+        ))),
+        None => Ok(()),
     }
-    // A level of other labels that the table lacks is refused like any unknown column.
-    names.retain(|name| is_integer(name) || table_schema.find_column(name).is_ok());
-    names.into_iter().map(String::from).collect()
-}
-
-/// Fails unless `labels`, an unnamed integer index that the table does not store, can be row numbers.
-pub(super) fn check_row_numbers(labels: &dyn Array) -> Result<()> {
-    let labels = arrow_cast::cast(labels, &DataType::Int64).map_err(Error::internal)?;
-    let mut labels = labels.as_primitive::<Int64Type>().iter();
-    if labels.all(|label| label.is_some_and(|label| (0..=MAX_ROW_NUMBER).contains(&label))) {
-        return Ok(());
-    }
-    Err(Error::invalid_input(format!(
-        "the table has no column {PANDAS_INDEX_NAME:?}, and the pandas index holds values that are \
-         not row numbers; name the index after a column, or discard it with reset_index(drop=True)"
-    )))
 }
 
 /// pandas writes only the bounds of a `RangeIndex`. They cannot replace its values, because Arrow

@@ -26,13 +26,13 @@ use crate::{convert_to_json, format_column_type};
 
 /// Query results add these names to a row's columns.
 const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
-pub(super) const PANDAS_INDEX_NAME: &str = "__index_level_0__";
+const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 /// Every manifest holds the names, and a leader caches many manifests.
 const MAX_NAME_BYTES: usize = 4096;
 
 /// Whether `field` is pandas' unnamed integer index, which only filtered or shuffled frames have
-/// unless it holds data. The first append stores it. In later ones it is optional, and it is taken
-/// for row numbers if the table lacks it.
+/// unless it holds data. The first append stores it. In later ones it is optional, and it is ignored
+/// if the table lacks it.
 pub(super) fn is_pandas_index(field: &Field) -> bool {
     field.name() == PANDAS_INDEX_NAME && field.data_type().is_integer()
 }
