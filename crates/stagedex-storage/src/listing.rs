@@ -116,9 +116,16 @@ impl Store {
 
     /// Returns up to `max_count` objects whose paths start with `prefix`, which may end within a
     /// segment. It relies on the order of the listing, and reads no later page.
-    pub(crate) async fn list_key_prefix(&self, prefix: &str, max_count: usize) -> Result<Vec<ObjectMeta>> {
+    pub(crate) async fn list_key_prefix(
+        &self,
+        prefix: &str,
+        max_count: usize,
+    ) -> Result<Vec<ObjectMeta>> {
         let (directory, name_prefix) = prefix.rsplit_once('/').unwrap_or(("", prefix));
-        let (directory, offset) = (&self.parse_key(directory)?, &self.parse_key(prefix.trim_end_matches('/'))?);
+        let (directory, offset) = (
+            &self.parse_key(directory)?,
+            &self.parse_key(prefix.trim_end_matches('/'))?,
+        );
         let client = &self.shared.endpoints[0].listing_client;
         let attempt = |timeout| {
             let objects = match name_prefix {

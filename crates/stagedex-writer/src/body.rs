@@ -71,7 +71,7 @@ impl Writer {
             }
             if is_complete {
                 let input = spool.finish(&body.name, body.format);
-return Ok((input.with_partition_types(body.partition_types), permits));
+                return Ok((input.with_partition_types(body.partition_types), permits));
             }
         }
     }

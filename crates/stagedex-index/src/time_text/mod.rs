@@ -41,7 +41,9 @@ pub fn parse_standard_instant(text: &str) -> Option<i128> {
     let text = &normalize_spelling(text);
     let zone = get_zone(text);
     // The parser also takes a zone's name, which may be an ordinary word such as `Japan`.
-    let is_standard_zone = matches!(zone, "" | "Z" | "z" | "UTC" | "GMT") || zone.starts_with(['+', '-']) || zone.contains('/');
+    let is_standard_zone = matches!(zone, "" | "Z" | "z" | "UTC" | "GMT")
+        || zone.starts_with(['+', '-'])
+        || zone.contains('/');
     // It also takes `2024-01-31 120000`, which may be a date and a serial number.
     let has_standard_time =
         text.len() == DATE_LENGTH || text[..text.len() - zone.len()].contains(':');

@@ -18,9 +18,13 @@ fn matches_template(text: &str, template: &str) -> bool {
 /// Returns what follows the time of day in a timestamp.
 pub fn get_zone(text: &str) -> &str {
     // A year with a sign may have more than four digits.
-    let signed_year_length = text.strip_prefix(['+', '-']).and_then(|rest| rest.find('-'));
+    let signed_year_length = text
+        .strip_prefix(['+', '-'])
+        .and_then(|rest| rest.find('-'));
     let year_length = signed_year_length.map_or(4, |digit_count| digit_count + 1);
-    let time = text.get(year_length + "-01-31T".len()..).unwrap_or_default();
+    let time = text
+        .get(year_length + "-01-31T".len()..)
+        .unwrap_or_default();
     time.trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.')
         .trim_start()
 }
@@ -49,13 +53,18 @@ fn rewrite_spelling(text: &str) -> Option<String> {
         .strip_prefix(['+', '-'])
         .is_some_and(|offset| matches_template(offset, "00:00:00"));
     let has_separate_z = matches!(zone, "Z" | "z") && local_text.len() + 1 < text.len();
-    let is_rewritten = lacks_seconds || has_offset_seconds || has_separate_z || zone != original_zone;
+    let is_rewritten =
+        lacks_seconds || has_offset_seconds || has_separate_z || zone != original_zone;
     if !is_rewritten || !matches_template(date, "0000-00-00") {
         return None;
     }
     let local_text = format!("{local_text}{}", if lacks_seconds { ":00" } else { "" });
     if !has_offset_seconds {
-        let separator = if matches!(zone, "" | "Z" | "z") { "" } else { " " };
+        let separator = if matches!(zone, "" | "Z" | "z") {
+            ""
+        } else {
+            " "
+        };
         return Some(format!("{local_text}{separator}{zone}"));
     }
     let (offset, seconds) = zone.rsplit_once(':')?;
@@ -63,7 +72,9 @@ fn rewrite_spelling(text: &str) -> Option<String> {
     // `jiff` would read a leap second as the one before it.
     (seconds.abs() < 60 && !time.contains(":60")).then_some(())?;
     let local_time: DateTime = local_text.parse().ok()?;
-    let local_time = local_time.checked_sub(SignedDuration::from_secs(seconds)).ok()?;
+    let local_time = local_time
+        .checked_sub(SignedDuration::from_secs(seconds))
+        .ok()?;
     Some(format!("{local_time}{offset}"))
 }
 
@@ -76,7 +87,11 @@ fn strip_zone_name(zone: &str) -> &str {
         Some(name) => name.parse::<Tz>().is_ok(),
         None => is_zone_abbreviation(name),
     };
-    if is_name && (offset == "Z" || offset.starts_with(['+', '-'])) { offset } else { zone }
+    if is_name && (offset == "Z" || offset.starts_with(['+', '-'])) {
+        offset
+    } else {
+        zone
+    }
 }
 
 /// Whether `word` abbreviates a zone in the time zone database. Some, such as `CST` and `IST`, stand
@@ -85,5 +100,7 @@ pub fn is_zone_abbreviation(word: &str) -> bool {
     const ABBREVIATIONS: &str = "ACDT ACST ADT AEDT AEST AKDT AKST AST AWST BST CAT CDT CEST CET CST \
         ChST EAT EDT EEST EET EST GMT HDT HKT HST IDT IST JST KST MDT MSK MST NDT NST NZDT NZST PDT \
         PKT PST SAST SST UTC WAT WEST WET WIB WIT WITA";
-    ABBREVIATIONS.split(' ').any(|abbreviation| abbreviation == word)
+    ABBREVIATIONS
+        .split(' ')
+        .any(|abbreviation| abbreviation == word)
 }

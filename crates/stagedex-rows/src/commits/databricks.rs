@@ -24,11 +24,14 @@ struct Commit {
 
 /// Returns the transaction id that follows `prefix` in the file name `name`.
 fn parse_marker<'a>(name: &'a str, prefix: &str) -> Option<&'a str> {
-    name.strip_prefix(prefix).filter(|id| id.parse::<u64>().is_ok())
+    name.strip_prefix(prefix)
+        .filter(|id| id.parse::<u64>().is_ok())
 }
 
 pub(super) fn is_marker_name(name: &str) -> bool {
-    PREFIXES.iter().any(|prefix| parse_marker(name, prefix).is_some())
+    PREFIXES
+        .iter()
+        .any(|prefix| parse_marker(name, prefix).is_some())
 }
 
 /// Returns the path of each marker with `prefix`, by its transaction id and its directory.
@@ -46,7 +49,10 @@ pub fn select_committed_files(tree: &dyn FileTree, paths: &[&str]) -> Result<BTr
     pending.retain(|key, _| !committed.contains_key(key));
     let committed_ids = BTreeSet::from_iter(committed.keys().map(|(id, _)| id));
     // A commit is atomic only within one directory.
-    if let Some((_, path)) = pending.iter().find(|((id, _), _)| committed_ids.contains(id)) {
+    if let Some((_, path)) = pending
+        .iter()
+        .find(|((id, _), _)| committed_ids.contains(id))
+    {
         return Err(Error::invalid_input(format!(
             "{path} marks a job of Databricks that has committed only some of its directories; wait \
              for the job or run it again"
@@ -70,8 +76,15 @@ pub fn select_committed_files(tree: &dyn FileTree, paths: &[&str]) -> Result<BTr
         let (_, rest) = name.split_once("-tid-").unwrap_or_default();
         let key = (rest.split('-').next().unwrap_or_default(), directory);
         // `VACUUM` deletes both markers of an old transaction.
-        let is_added = added_names.get(&key).map_or(!pending.contains_key(&key), |it| it.contains(name));
+        let is_added = added_names
+            .get(&key)
+            .map_or(!pending.contains_key(&key), |it| it.contains(name));
         is_added && !removed_paths.contains(*path) && !is_marker_name(name)
     };
-    Ok(paths.iter().copied().filter(is_committed).map(String::from).collect())
+    Ok(paths
+        .iter()
+        .copied()
+        .filter(is_committed)
+        .map(String::from)
+        .collect())
 }

@@ -13,4 +13,3 @@ pub trait FileTree {
     /// Returns the content of each of `paths`, which were listed.
     fn read_files(&self, paths: &[&str]) -> Result<Vec<Bytes>>;
 }
-

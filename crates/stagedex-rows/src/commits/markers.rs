@@ -100,7 +100,11 @@ pub(super) fn check_markers(directory: &str, relative_path: &str) -> Result<()> 
         let patterns = RegexSetBuilder::new(patterns).unicode(false).build();
         patterns.expect("the patterns are valid")
     });
-    let Some(index) = PATTERNS.matches(relative_path.as_bytes()).into_iter().next() else {
+    let Some(index) = PATTERNS
+        .matches(relative_path.as_bytes())
+        .into_iter()
+        .next()
+    else {
         return Ok(());
     };
     let Marker { kind, writer, .. } = MARKERS[index];

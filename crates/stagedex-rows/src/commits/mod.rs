@@ -55,21 +55,29 @@ pub fn list_parent_markers(tree: &dyn FileTree, sources: &[String]) -> Result<Ve
             }
             check_markers(directory, rest)?;
             // A job writes only to its own directory and to partitions below it.
-            let may_be_job_output = parent[offset..].split_terminator('/').all(is_partition_name);
+            let may_be_job_output = parent[offset..]
+                .split_terminator('/')
+                .all(is_partition_name);
             probes.extend(list_marker_prefixes(may_be_job_output).map(|it| (directory, it)));
         }
         if !file_name.is_empty() {
             sibling_prefixes.extend(databricks::PREFIXES.map(|it| format!("{parent}{it}")));
         }
     }
-    let prefixes = Vec::from_iter(probes.iter().map(|(path, prefix)| format!("{path}{prefix}")));
+    let prefixes = Vec::from_iter(
+        probes
+            .iter()
+            .map(|(path, prefix)| format!("{path}{prefix}")),
+    );
     let listings = tree.list_paths(&prefixes, PROBED_PATH_COUNT)?;
     for ((directory, _), paths) in probes.iter().zip(listings) {
         for rest in paths.iter().filter_map(|path| path.strip_prefix(directory)) {
             check_markers(directory, rest)?;
         }
     }
-    let mut markers = tree.list_paths(&Vec::from_iter(sibling_prefixes), usize::MAX)?.concat();
+    let mut markers = tree
+        .list_paths(&Vec::from_iter(sibling_prefixes), usize::MAX)?
+        .concat();
     markers.retain(|path| databricks::is_marker_name(split_file_name(path).1));
     Ok(markers)
 }

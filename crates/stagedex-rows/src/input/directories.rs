@@ -30,7 +30,11 @@ pub(super) fn hash_partitions(input: &Input, hash: u128) -> u128 {
 
 /// Returns the partitions of `input`, innermost first.
 fn list_partitions(input: &Input) -> impl Iterator<Item = Partition<'_>> {
-    parse_partitions(if input.has_partitions { &input.name } else { "" })
+    parse_partitions(if input.has_partitions {
+        &input.name
+    } else {
+        ""
+    })
 }
 
 pub(super) fn has_partition(input: &Input, name: &str) -> bool {
@@ -42,7 +46,12 @@ pub(super) fn add_partition_columns(mut schema: Schema, input: &Input) -> Result
     for Partition { name, .. } in list_partitions(input) {
         let index = match schema.find_column(&name) {
             Ok((index, column))
-                if column.can_widen && column.column_type == ColumnType::Text && !has_values(input, &name)? => index,
+                if column.can_widen
+                    && column.column_type == ColumnType::Text
+                    && !has_values(input, &name)? =>
+            {
+                index
+            }
             Ok(_) => continue,
             Err(_) => {
                 schema.add_column(name, ColumnType::Text);

@@ -9,7 +9,8 @@ use regex::bytes::Regex;
 use serde_json::Value;
 use stagedex_core::{Error, Result};
 use stagedex_index::time_text::{
-    DATE_LENGTH, get_zone, is_skipped_time, is_zone_abbreviation, parse_instant, parse_standard_instant,
+    DATE_LENGTH, get_zone, is_skipped_time, is_zone_abbreviation, parse_instant,
+    parse_standard_instant,
 };
 
 use crate::column_type::is_instant_type;
@@ -104,7 +105,9 @@ fn has_timestamp_syntax(text: &str) -> bool {
         let pattern = format!("(?-u)^{date}(?:{era}|{era}?{time}{era}?)$");
         Regex::new(&pattern).expect("the pattern is valid")
     });
-    let with_abbreviation = text.rsplit_once(' ').filter(|(_, word)| is_zone_abbreviation(word));
+    let with_abbreviation = text
+        .rsplit_once(' ')
+        .filter(|(_, word)| is_zone_abbreviation(word));
     PATTERN.is_match(with_abbreviation.map_or(text, |(time, _)| time).as_bytes())
 }
 

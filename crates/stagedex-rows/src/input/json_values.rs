@@ -10,7 +10,9 @@ use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
 use bigdecimal::{BigDecimal, Zero};
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::{has_invalid_offset, is_repeated_time, normalize_spelling, parse_instant};
+use stagedex_index::time_text::{
+    has_invalid_offset, is_repeated_time, normalize_spelling, parse_instant,
+};
 
 use super::ValueError;
 use super::conversion::keeps_digits;

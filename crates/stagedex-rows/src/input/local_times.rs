@@ -17,13 +17,11 @@ pub(super) fn cast_strictly(array: &ArrayRef, target: &DataType) -> Result<Array
 }
 
 pub(super) fn has_timestamp(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Timestamp(..))
-        || list_child_types(data_type).any(has_timestamp)
+    matches!(data_type, DataType::Timestamp(..)) || list_child_types(data_type).any(has_timestamp)
 }
 
 fn resolve_local_times(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
-    if let (Some(texts), DataType::Timestamp(_, zone)) = (array.as_string_view_opt(), target)
-    {
+    if let (Some(texts), DataType::Timestamp(_, zone)) = (array.as_string_view_opt(), target) {
         let zone = zone.as_deref().unwrap_or("UTC");
         let texts = texts
             .iter()

@@ -20,13 +20,13 @@ mod local_times;
 mod normalizer;
 mod omissions;
 mod pandas_metadata;
+mod parquet_calendars;
 mod parquet_codecs;
 mod parquet_deltas;
 mod parquet_file;
 mod parquet_int96;
 mod parquet_pages;
 mod parquet_schema;
-mod parquet_calendars;
 mod parquet_zones;
 mod partition_paths;
 mod partition_types;
@@ -53,11 +53,11 @@ use stagedex_core::{ColumnType, Error, Result, Schema};
 
 pub(crate) use conversion::{convert_exactly, is_64_bit_integer};
 pub use declared_schema::{declare_schema, parse_column_type};
-pub use partition_paths::join_input_path;
-pub use partition_types::PartitionTypes;
 use inferred_columns::{align_inferred_columns, align_typed_columns};
 use normalizer::{MissingColumns, Normalizer};
 pub use omissions::{FieldPath, Omissions, PartialRows, find_field_values};
+pub use partition_paths::join_input_path;
+pub use partition_types::PartitionTypes;
 pub use process_memory::{DecoderDemand, limit_decoder_memory};
 use source::Source;
 pub use source::{InputReader, InputSpool};
@@ -203,13 +203,21 @@ impl Input {
     /// Returns a Parquet input of `size_bytes` that is read on demand. Its fingerprint is 0. Its
     /// errors quote no value of a row, because an import stores them.
     pub fn from_reader(name: &str, reader: Arc<dyn InputReader>, size_bytes: u64) -> Self {
-        Self::new(name, InputFormat::Parquet, Source::Remote(reader, size_bytes), 0)
+        Self::new(
+            name,
+            InputFormat::Parquet,
+            Source::Remote(reader, size_bytes),
+            0,
+        )
     }
 
     /// Returns this input as one of several, whose partitions give a new table `partition_types`.
     #[must_use]
     pub fn with_partition_types(self, partition_types: PartitionTypes) -> Self {
-        Self { partition_types, ..self }
+        Self {
+            partition_types,
+            ..self
+        }
     }
 
     /// Returns this input with no values from the directories in its name.
@@ -348,7 +356,7 @@ impl Input {
             };
             batches = align_typed_columns(batches, schema);
             if missing_columns == MissingColumns::Allow {
- self.check_pandas_index(schema)?;
+                self.check_pandas_index(schema)?;
             }
             Normalizer::new(
                 directories::fill_partition_columns(batches, self, schema, missing_columns)?,
@@ -368,7 +376,11 @@ impl Input {
 
     /// Fails if the unnamed index of this input's frame would replace the one that the table stores.
     fn check_pandas_index(&self, table_schema: &Schema) -> Result<()> {
-        if !table_schema.columns.iter().any(|column| pandas_metadata::is_level_name(&column.name)) {
+        if !table_schema
+            .columns
+            .iter()
+            .any(|column| pandas_metadata::is_level_name(&column.name))
+        {
             return Ok(());
         }
         let schema = match self.format {
@@ -379,7 +391,9 @@ impl Input {
                 batch.map(|batch| batch.rows.schema())
             }
         };
-        schema.map_or(Ok(()), |schema| pandas_metadata::check_unnamed_levels(&schema))
+        schema.map_or(Ok(()), |schema| {
+            pandas_metadata::check_unnamed_levels(&schema)
+        })
     }
 
     /// Compression is recognized by the first bytes, so only the name shows that all are missing.

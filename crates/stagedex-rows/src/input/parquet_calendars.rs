@@ -22,7 +22,10 @@ const FIRST_UNCHANGED_SECOND: i64 = -2_208_988_800;
 
 /// Returns the value of the footer's entry `key`. A flag has an empty one.
 fn find_entry<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
-    let entry = metadata.key_value_metadata()?.iter().rfind(|entry| entry.key == key)?;
+    let entry = metadata
+        .key_value_metadata()?
+        .iter()
+        .rfind(|entry| entry.key == key)?;
     Some(entry.value.as_deref().unwrap_or_default())
 }
 
@@ -39,7 +42,10 @@ pub(super) fn find_writer_zone(metadata: &FileMetaData) -> Option<&str> {
 fn has_legacy_calendar(metadata: &FileMetaData, flag: &str, first_version: [u32; 2]) -> bool {
     let has_entry = |key| find_entry(metadata, key).is_some();
     let is_earlier_spark = match find_entry(metadata, "org.apache.spark.version") {
-        Some(version) => version.split('.').map_while(|it| it.parse::<u32>().ok()).lt(first_version),
+        Some(version) => version
+            .split('.')
+            .map_while(|it| it.parse::<u32>().ok())
+            .lt(first_version),
         None => has_entry("org.apache.spark.sql.parquet.row.metadata"),
     };
     let is_legacy_hive = find_entry(metadata, "writer.date.proleptic") == Some("false");
@@ -105,6 +111,10 @@ fn contains_early_time(values: &dyn arrow_array::Array) -> bool {
         _ => FIRST_GREGORIAN_DAY,
     };
     arrow_cast::cast(values, &DataType::Int64).is_ok_and(|times| {
-        times.as_primitive::<Int64Type>().iter().flatten().any(|time| time < minimum)
+        times
+            .as_primitive::<Int64Type>()
+            .iter()
+            .flatten()
+            .any(|time| time < minimum)
     })
 }

@@ -7,9 +7,7 @@ use arrow_schema::{DataType, FieldRef, Fields, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups,
 };
-use parquet::arrow::{
-    FieldLevels, ProjectionMask, parquet_to_arrow_field_levels,
-};
+use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Type as PhysicalType;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::ParquetError;
@@ -27,7 +25,7 @@ use super::parquet_zones::restore_time_zones;
 use super::source::Source;
 use super::{InputPart, RawBatch, RawBatches};
 use crate::column_type::{canonicalize_type, get_item_type};
-use crate::leaves::{count_leaves, map_leaf_types};
+use crate::leaves::map_leaf_types;
 
 const BATCH_BYTES: u64 = 4 << 20;
 

@@ -75,4 +75,3 @@ fn parse_partition(directory: &str) -> Option<(Cow<'_, str>, &str)> {
     let name = urlencoding::decode(name).unwrap_or(name.into());
     is_partition_name(directory).then_some((name, value))
 }
-

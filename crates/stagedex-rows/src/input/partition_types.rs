@@ -9,8 +9,9 @@ use stagedex_index::time_text::{DATE_LENGTH, parse_standard_instant};
 use super::partition_paths::{NULL_PARTITION, parse_partitions};
 
 /// Writers pad these to two digits, and a first append in October has no month that shows it.
-const CALENDAR_FIELDS: [&str; 9] =
-    ["month", "week", "day", "hour", "minute", "second", "mm", "dd", "hh"];
+const CALENDAR_FIELDS: [&str; 9] = [
+    "month", "week", "day", "hour", "minute", "second", "mm", "dd", "hh",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum PartitionType {
@@ -23,7 +24,10 @@ enum PartitionType {
 impl PartitionType {
     /// Returns the type from which `text` can be restored exactly, so `007` and `+7` are text.
     fn from_value(text: &str) -> Self {
-        if text.parse::<i64>().is_ok_and(|number| number.to_string() == text) {
+        if text
+            .parse::<i64>()
+            .is_ok_and(|number| number.to_string() == text)
+        {
             Self::Int64
         } else if text.len() == DATE_LENGTH && parse_standard_instant(text).is_some() {
             Self::Date32
@@ -69,7 +73,11 @@ impl PartitionTypes {
 
     /// Sets the types of the inferred partition columns of `schema`, which no table has yet.
     pub fn apply_to_schema(&self, schema: &mut Schema) {
-        for column in schema.columns.iter_mut().filter(|it| it.is_inferred_partition) {
+        for column in schema
+            .columns
+            .iter_mut()
+            .filter(|it| it.is_inferred_partition)
+        {
             column.column_type = match self.0.get(&column.name) {
                 Some(PartitionType::Date32) if column.name == schema.key => ColumnType::Text,
                 Some(partition_type) => partition_type.to_column_type(),
@@ -81,11 +89,17 @@ impl PartitionTypes {
 
 /// Fails if `column` was inferred as integers and would not keep `text`, such as the postal code `01234`.
 pub(super) fn check_inferred_integer(column: &Column, text: &str) -> Result<()> {
-    let last_word = column.name.rsplit('_').next().unwrap_or_default().to_lowercase();
+    let last_word = column
+        .name
+        .rsplit('_')
+        .next()
+        .unwrap_or_default()
+        .to_lowercase();
     if column.is_inferred_partition
         && column.column_type == PartitionType::Int64.to_column_type()
         && PartitionType::from_value(text) != PartitionType::Int64
-        && !(CALENDAR_FIELDS.contains(&&*last_word) && matches!(text.as_bytes(), [b'0', b'0'..=b'9']))
+        && !(CALENDAR_FIELDS.contains(&&*last_word)
+            && matches!(text.as_bytes(), [b'0', b'0'..=b'9']))
     {
         return Err(Error::invalid_input(format!(
             "the first append inferred Int64 for column {:?}, which cannot hold {text:?} unchanged; \

@@ -29,29 +29,43 @@ pub(super) struct SourceListing<'a> {
 
 impl FileTree for SourceListing<'_> {
     fn list_paths(&self, prefixes: &[String], max_count: usize) -> Result<Vec<Vec<String>>> {
-        let requests = prefixes.iter().map(|prefix| self.bucket.probe_prefix(prefix, max_count));
+        let requests = prefixes
+            .iter()
+            .map(|prefix| self.bucket.probe_prefix(prefix, max_count));
         let listings = self.run_requests(requests)?;
-        Ok(listings.iter().map(|objects| self.record_objects(objects)).collect())
+        Ok(listings
+            .iter()
+            .map(|objects| self.record_objects(objects))
+            .collect())
     }
 
     fn read_files(&self, paths: &[&str]) -> Result<Vec<Bytes>> {
         let objects = self.objects.borrow();
-        self.run_requests(paths.iter().map(|&path| &objects[path]).map(|object| async move {
-            match object.size_bytes {
-                0 => Ok(Bytes::new()),
-                size @ ..=MAX_MARKER_BYTES => self.bucket.read_range(object, 0..size).await,
-                _ => Err(Error::invalid_input(format!(
-                    "{} has more than {MAX_MARKER_BYTES} bytes",
-                    object.key
-                ))),
-            }
-        }))
+        self.run_requests(
+            paths
+                .iter()
+                .map(|&path| &objects[path])
+                .map(|object| async move {
+                    match object.size_bytes {
+                        0 => Ok(Bytes::new()),
+                        size @ ..=MAX_MARKER_BYTES => self.bucket.read_range(object, 0..size).await,
+                        _ => Err(Error::invalid_input(format!(
+                            "{} has more than {MAX_MARKER_BYTES} bytes",
+                            object.key
+                        ))),
+                    }
+                }),
+        )
     }
 }
 
 impl<'a> SourceListing<'a> {
     pub fn new(bucket: &'a SourceBucket, files: &'a AttemptFiles) -> Self {
-        Self { bucket, files, objects: RefCell::default() }
+        Self {
+            bucket,
+            files,
+            objects: RefCell::default(),
+        }
     }
 
     fn run_requests<T>(
@@ -64,7 +78,9 @@ impl<'a> SourceListing<'a> {
 
     /// Returns the keys of `objects`.
     fn record_objects(&self, objects: &[SourceObject]) -> Vec<String> {
-        let entries = objects.iter().map(|object| (object.key.clone(), object.clone()));
+        let entries = objects
+            .iter()
+            .map(|object| (object.key.clone(), object.clone()));
         self.objects.borrow_mut().extend(entries);
         objects.iter().map(|object| object.key.clone()).collect()
     }
@@ -74,7 +90,11 @@ impl<'a> SourceListing<'a> {
         let listing = self.bucket.list_objects(MAX_OBJECT_COUNT, is_listed_path);
         let mut objects = self.files.block_on(listing)?;
         let is_object = matches!(&objects[..], [object] if object.key == url.key());
-        let suffix = if is_object || url.key().is_empty() { "" } else { "/" };
+        let suffix = if is_object || url.key().is_empty() {
+            ""
+        } else {
+            "/"
+        };
         let select_keys = || {
             let mut keys = list_parent_markers(self, &[format!("{}{suffix}", url.key())])?;
             keys.extend(self.record_objects(&objects));
@@ -149,15 +169,15 @@ impl<'a> SourceListing<'a> {
     /// first listing could be imported partly old and partly new.
     pub fn recheck_objects(&self, objects: &[SourceObject]) -> Result<()> {
         // The higher limit leaves room for objects that were added since, which are ignored.
-        let current = self.files.block_on(
-            self.bucket
-                .list_objects(2 * MAX_OBJECT_COUNT, |path| Ok(is_listed_path(path) == Ok(true))),
-        )?;
+        let current =
+            self.files
+                .block_on(self.bucket.list_objects(2 * MAX_OBJECT_COUNT, |path| {
+                    Ok(is_listed_path(path) == Ok(true))
+                }))?;
         let current = BTreeSet::from_iter(current);
         match objects.iter().find(|object| !current.contains(object)) {
             Some(object) => Err(self.bucket.create_change_error(object)),
             None => Ok(()),
         }
     }
-
 }

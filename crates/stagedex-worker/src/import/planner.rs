@@ -127,7 +127,11 @@ fn decode_outputs<T: DeserializeOwned>(rounds: &[RoundOutputs], round: usize) ->
 
 /// Returns the table's schema, widened as the objects require, or, if it has none, that of the first
 /// object with rows, in which later objects give untyped columns and partitions their types.
-fn choose_schema(table_schema: &Schema, objects: &[SourceObject], inspections: &[Inspection]) -> Result<Schema> {
+fn choose_schema(
+    table_schema: &Schema,
+    objects: &[SourceObject],
+    inspections: &[Inspection],
+) -> Result<Schema> {
     if !table_schema.columns.is_empty() {
         let mut schemas = inspections
             .iter()

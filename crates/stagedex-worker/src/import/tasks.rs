@@ -6,10 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Error, Result, Schema, TaskOutput, codec};
-use stagedex_rows::{
-    Input, InputPart, check_stored_dates,
-    list_unchecked_date_columns,
-};
+use stagedex_rows::{Input, InputPart, check_stored_dates, list_unchecked_date_columns};
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
 use stagedex_table::{NewFragment, ReadTarget, TableReader};
 use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes};

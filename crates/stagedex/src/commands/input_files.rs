@@ -26,7 +26,10 @@ impl FileTree for LocalFiles {
             let directory = Path::new("/").join(prefix.rsplit_once('/').unwrap_or_default().0);
             let entries = WalkDir::new(directory).max_depth(1).into_iter().flatten();
             let paths = entries.map(|entry| format_key(entry.path(), entry.depth() == 0));
-            paths.filter(|path| path.starts_with(prefix)).take(max_count).collect()
+            paths
+                .filter(|path| path.starts_with(prefix))
+                .take(max_count)
+                .collect()
         };
         Ok(prefixes.iter().map(list_prefix).collect())
     }
@@ -36,14 +39,19 @@ impl FileTree for LocalFiles {
             Ok(content) => Ok(content.into()),
             Err(error) => Err(Error::invalid_input(format!("cannot read {path}: {error}"))),
         };
-        paths.iter().map(|path| read_file(format!("/{path}"))).collect()
+        paths
+            .iter()
+            .map(|path| read_file(format!("/{path}")))
+            .collect()
     }
 }
 
 /// Returns the path in [`LocalFiles`] of the absolute `path`.
 fn format_key(path: &Path, is_directory: bool) -> String {
     let suffix = if is_directory { "/" } else { "" };
-    format!("{}{suffix}", path.display()).trim_start_matches('/').into()
+    format!("{}{suffix}", path.display())
+        .trim_start_matches('/')
+        .into()
 }
 
 /// Returns the files at or below `paths`, in the order of their names within each directory.
@@ -65,11 +73,18 @@ pub(super) fn describe_single_file(path: &Path, format: Option<RowFormat>) -> Re
 
 fn list_committed_files(arguments: &[PathBuf]) -> Result<Vec<DirEntry>> {
     let mut sources = Vec::new();
-    let listings = arguments.iter().map(|argument| walk_argument(argument, &mut sources));
+    let listings = arguments
+        .iter()
+        .map(|argument| walk_argument(argument, &mut sources));
     let listings = listings.collect::<Result<Vec<_>>>()?;
     let markers = list_parent_markers(&LocalFiles, &sources)?;
-    let keys = listings.iter().flatten().map(|(key, _)| key).chain(&markers);
-    let committed_keys = select_committed_files(&LocalFiles, &Vec::from_iter(keys.map(String::as_str)))?;
+    let keys = listings
+        .iter()
+        .flatten()
+        .map(|(key, _)| key)
+        .chain(&markers);
+    let committed_keys =
+        select_committed_files(&LocalFiles, &Vec::from_iter(keys.map(String::as_str)))?;
     let mut entries = Vec::new();
     for (argument, mut files) in arguments.iter().zip(listings) {
         let name = argument.display();
@@ -88,7 +103,10 @@ fn list_committed_files(arguments: &[PathBuf]) -> Result<Vec<DirEntry>> {
 /// `argument` and the targets of symbolic links to `sources`, since their parents are not walked.
 fn walk_argument(argument: &Path, sources: &mut Vec<String>) -> Result<Vec<(String, DirEntry)>> {
     let mut files = Vec::new();
-    let mut entries = WalkDir::new(argument).follow_links(true).sort_by_file_name().into_iter();
+    let mut entries = WalkDir::new(argument)
+        .follow_links(true)
+        .sort_by_file_name()
+        .into_iter();
     while let Some(entry) = entries.next() {
         let entry = entry.map_err(|error| anyhow::anyhow!("{error}"))?;
         let (path, is_directory) = (entry.path(), entry.file_type().is_dir());

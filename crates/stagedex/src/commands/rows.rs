@@ -154,4 +154,3 @@ fn print_result(args: &ClientArgs, verb: &str, response: &WriteResult) -> Result
         )
     })
 }
-

@@ -40,9 +40,14 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
     async fn from_request(request: Request, node: &std::sync::Arc<ApiNode>) -> ApiResult<Self> {
         let (parts, body) = request.into_parts();
         let body = LimitedBody::new(body, node.max_body_bytes)?;
-        let Query(RowParameters { file_name, partition_types }) = Query::parse_uri(&parts.uri)?;
+        let Query(RowParameters {
+            file_name,
+            partition_types,
+        }) = Query::parse_uri(&parts.uri)?;
         let partition_types = serde_json::from_str(partition_types.as_deref().unwrap_or("{}"))
-            .map_err(|error| stagedex_core::Error::invalid_input(error).with_context("partition_types"))?;
+            .map_err(|error| {
+                stagedex_core::Error::invalid_input(error).with_context("partition_types")
+            })?;
         let transfer = parts.extensions.get::<std::sync::Arc<Transfer>>().cloned();
         let transfer = transfer.expect("admission knows every route that receives rows");
         Ok(Self(RowBody {
