@@ -72,7 +72,9 @@ def test_string_column_compares_exported_timestamps_as_times(table):
     table.add(pa.table({"id": range(len(SPELLINGS)), "time": SPELLINGS}))
     for _ in ("scan", "index"):
         assert table.delete("time < '2024-01-31T06:00:00Z'")["row_count"] == 0
-        assert read_column(table, "time", "time = '2024-01-31T12:00:00Z' AND id < 9") == SPELLINGS[:9]
+        assert (
+            read_column(table, "time", "time = '2024-01-31T12:00:00Z' AND id < 9") == SPELLINGS[:9]
+        )
         assert read_column(table, "time", "time <> '2024-01-31T12:00:00Z'") == []
         table.create_index(stagedex.ScalarIndex("time")).wait()
 
@@ -81,7 +83,7 @@ def test_column_without_a_zone_takes_utc_and_refuses_an_offset(table, append_row
     append_rows([{"id": 1, "time": "2024-01-31 12:00"}])
     append_rows([{"id": 2, "time": "2024-01-31 12:00:00.000 Z"}])
     with pytest.raises(stagedex.InvalidInputError):
-        append_rows([{"id": 3, "time": "2024-01-31 12:00:10+00:00:10"}])
+        append_rows([{"id": 3, "time": "2024-01-31 17:21:10+05:21:10"}])
     assert read_column(table, "time") == [NOON.replace(tzinfo=None)] * 2
 
 
@@ -109,7 +111,13 @@ def test_timestamp_without_one_instant_is_refused(table, append_rows, text):
 
 
 def test_text_that_starts_with_a_date_stays_text(table, append_rows):
-    suffixes = ["12:00:00 ERROR", "09:00-10:00", "12:00:00 Japan", "12:00:00 a/b", "12:00:00 +0100 OK"]
+    suffixes = [
+        "12:00:00 ERROR",
+        "09:00-10:00",
+        "12:00:00 Japan",
+        "12:00:00 a/b",
+        "12:00:00 +0100 OK",
+    ]
     row = {f"text_{index}": f"2024-01-31 {suffix}" for index, suffix in enumerate(suffixes)}
     append_rows([{"id": 1, **row}])
     assert table.search().select(*row).to_list() == [{"id": 1, **row}]

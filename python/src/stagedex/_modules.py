@@ -16,5 +16,3 @@ def get_imported_module(name: str) -> ModuleType | None:
 def is_instance(rows: object, module_name: str, class_name: str) -> bool:
     module = get_imported_module(module_name)
     return module is not None and isinstance(rows, getattr(module, class_name))
-
-

@@ -90,9 +90,8 @@ def reset_named_index(frame: Any) -> Any:
     frame = frame.reset_index(list(names), drop=True)
     for position, name in names.items():
         if name not in frame.columns:
-            labels = level_index.get_level_values(position)
-            # Without `dtype`, pandas would infer one for objects, and round them to it.
-            frame.insert(0, name, pandas.Series(labels, frame.index, dtype=labels.dtype))
+            values = _convert_level_labels(level_index.get_level_values(position))
+            frame.insert(0, name, values.set_axis(frame.index))
         elif not any(
             frame[name].equals(each.to_frame().iloc[:, position].set_axis(frame.index))
             for each in (level_index, original_index)
@@ -106,3 +105,16 @@ def _has_large_bounds(intervals: Any) -> bool:
     return intervals.dtype.subtype.kind in "iu" and any(
         abs(bound) > 2**53 for bound in (*intervals.left.tolist(), *intervals.right.tolist())
     )
+
+
+def _convert_level_labels(labels: Any) -> Any:
+    """Return `labels` as a series. Objects get the dtype that pandas infers, if none changes."""
+    import pandas
+
+    values = pandas.Series(labels, dtype=labels.dtype)
+    inferred = values.infer_objects()
+    # A comparison of the values would round the original as the inference does.
+    is_exact = inferred.dtype == values.dtype or (
+        list(map(str, inferred.dropna())) == list(map(str, values.dropna()))
+    )
+    return inferred if is_exact else values

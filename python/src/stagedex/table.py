@@ -43,7 +43,9 @@ class Table:
     def __repr__(self) -> str:
         return f"Table(name={self.name!r})"
 
-    def add(self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None) -> WriteResult:
+    def add(
+        self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None
+    ) -> WriteResult:
         """Append `rows` as one version. Keys are not checked for uniqueness."""
         batches = self._read_batches(rows, index, idempotency_key)
         return self._record_write(
@@ -61,14 +63,18 @@ class Table:
         status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
         return self.get_build(status["build_id"])
 
-    def upsert(self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None) -> WriteResult:
+    def upsert(
+        self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None
+    ) -> WriteResult:
         """Write `rows`, and delete every other row that has one of their keys.
 
         It is refused if a row omits a column whose stored value is not null; `None` clears a value.
         """
         return self._post_rows("upsert", rows, index, idempotency_key)
 
-    def update(self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None) -> WriteResult:
+    def update(
+        self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None
+    ) -> WriteResult:
         """Change the rows that have the keys of `rows`, and keep the values that `rows` omit.
 
         `None` clears a value. A key that does not exist is skipped.
@@ -221,7 +227,9 @@ class Table:
     def _format_path(self, *segments: str, **parameters: object) -> str:
         return format_path("tables", self.name, *segments, **parameters)
 
-    def _post_rows(self, route: str, rows: Rows, index: bool | None, idempotency_key: str | None) -> WriteResult:
+    def _post_rows(
+        self, route: str, rows: Rows, index: bool | None, idempotency_key: str | None
+    ) -> WriteResult:
         path = self._format_path(route, file_name="rows")
         headers = create_write_headers(idempotency_key)
         batches = list(self._read_batches(rows, index, idempotency_key))
@@ -230,7 +238,9 @@ class Table:
             batches = [batch.replace_schema_metadata() for batch in batches]
         return self._record_write(post_rows(self._transport, path, batches, headers))
 
-    def _read_batches(self, rows: Rows, index: bool | None, idempotency_key: str | None) -> Iterator[pa.RecordBatch]:
+    def _read_batches(
+        self, rows: Rows, index: bool | None, idempotency_key: str | None
+    ) -> Iterator[pa.RecordBatch]:
         is_repeatable = idempotency_key is not None
         get_columns = functools.cache(lambda: self.describe()["schema"])
         rows = select_index(rows, index, get_columns)

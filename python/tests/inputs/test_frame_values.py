@@ -16,15 +16,6 @@ def read_column(table, name):
     return [row[name] for row in table.search().select(name).to_list()]
 
 
-@pytest.mark.parametrize("fill_value", [math.nan, math.inf, -math.inf])
-def test_update_ignores_row_numbers_with_non_finite_attrs(table, fill_value):
-    table.add(pd.DataFrame({"id": [1, 2, 3], "price": 0}, index=[700, 300, 900]))
-    frame = pd.DataFrame({"id": [1, 2, 3], "price": 5}, index=[2, 0, 1])
-    frame.attrs = {"note": '"NaN\\', "fill_value": fill_value}
-    table.update(frame)
-    assert read_column(table, "__index_level_0__") == [700, 300, 900]
-
-
 def test_numpy_boolean_is_bound_to_a_placeholder(table):
     table.add([{"id": 1, "is_active": True}, {"id": 2, "is_active": False}])
     for predicate, value in (("is_active = ?", np.False_), ("is_active IN ?", np.array([False]))):

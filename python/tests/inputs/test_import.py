@@ -53,7 +53,7 @@ def test_objects_of_any_codec_and_name_are_one_version(table, write_object):
     assert (status["committed_version"], status["row_count"]) == (2, 6000)
     rows = table.search().select("title", "vector").limit(10_000).to_list()
     assert rows == create_rows(range(6000)).to_pylist()
-    rows = table.search().where("day = ?", "4").limit(10_000).to_list()
+    rows = table.search().where("day = ?", 4).limit(10_000).to_list()
     assert [row["id"] for row in rows] == list(range(4000, 5000))
 
     assert table.import_parquet(source, idempotency_key="nightly").build_id == job.build_id
@@ -152,7 +152,7 @@ def test_partitions_are_below_the_source(cluster, table, source_root, write_file
     append_path("later/day=2/region=eu/")
     append_path("later/day=2/region=eu/a.parquet")
     rows = table.search().select("day").consistency("strong").to_list()
-    assert rows == [{"id": 1, "day": "1"}, {"id": 2, "day": "2"}, {"id": 2, "day": "2"}]
+    assert rows == [{"id": 1, "day": 1}, {"id": 2, "day": 2}, {"id": 2, "day": 2}]
 
 
 def test_first_append_of_a_partition_creates_its_column(cluster, table, source_root, write_file):
@@ -160,7 +160,7 @@ def test_first_append_of_a_partition_creates_its_column(cluster, table, source_r
     cluster.run_command("append", table.name, f"{source_root}/run=5/sales/day=1/")
     assert [column["name"] for column in table.describe()["schema"]] == ["id", "day", "run"]
     rows = table.search().select("day", "run").consistency("strong").to_list()
-    assert rows == [{"id": 1, "day": "1", "run": "5"}]
+    assert rows == [{"id": 1, "day": 1, "run": 5}]
 
 
 def test_source_that_is_an_object_and_a_prefix_is_refused(table, write_object):

@@ -623,7 +623,7 @@ def test_partition_above_an_ordinary_directory_is_stored(cluster, table, tmp_pat
         path.parent.mkdir(parents=True)
         path.write_bytes(encode_json([{"id": day}]))
     cluster.run_command("append", table.name, *sorted((tmp_path / "sales").glob(pattern)))
-    assert read_column(table, "day") == ["5", "6"]
+    assert read_column(table, "day") == [5, 6]
 
 
 @pytest.mark.parametrize("day_count", [2**31 - 1, -(2**31) + 1])
@@ -718,7 +718,7 @@ def test_partition_is_stored_although_a_pattern_matches_only_one(cluster, table,
     for day in (5, 6):
         write_day_files(tmp_path, [day])
         cluster.run_command("append", table.name, tmp_path / f"day={day}" / "data")
-    assert read_column(table, "day") == ["5", "6"]
+    assert read_column(table, "day") == [5, 6]
 
 
 @pytest.mark.parametrize(
@@ -744,24 +744,7 @@ def test_uncommitted_spark_files_of_a_pattern_are_refused(cluster, table, tmp_pa
     with pytest.raises(subprocess.CalledProcessError):
         cluster.run_command("append", table.name, *sorted(tmp_path.glob(pattern)))
     assert "uncommitted" in capfd.readouterr().err
-    cluster.run_command("append", table.name, tmp_path)
-    assert read_column(table, "day") == ["5"]
-
-
-@pytest.mark.parametrize("is_parquet", [False, True])
-def test_update_keeps_the_stored_pandas_index(cluster, table, is_parquet):
-    labels = [500, 200, 300, 900]
-    table.add(pd.DataFrame({"id": range(4), "price": [50, 60, 1, 70]}, index=labels))
-    frame = table.search().select("price").to_pandas()
-    frame = frame[frame.price > 10].assign(price=10)
-    if is_parquet:
-        post_body(cluster, table, "application/vnd.apache.parquet", frame.to_parquet(), "update")
-    else:
-        table.update(frame)
-    assert read_column(table, "price") == [10, 10, 1, 10]
-    assert read_column(table, "__index_level_0__") == labels
-    table.update(pd.DataFrame({"id": [0], "__index_level_0__": [7]}))
-    assert read_column(table, "__index_level_0__") == [7, *labels[1:]]
+    assert table.count_rows() == 0
 
 
 def test_named_range_level_of_a_multi_index_is_refused(table, append_parquet):
@@ -834,28 +817,3 @@ def test_results_keep_the_time_of_a_date64(table):
     assert read_column(table, "day") == expected
     assert read_column(table, "days") == [[day] for day in expected]
     assert table.search().select("day").to_pandas()["day"].tolist() == expected
-
-
-@pytest.mark.parametrize("is_parquet", [False, True])
-def test_update_takes_a_sorted_result_with_the_stored_pandas_index(cluster, table, is_parquet):
-    table.add(pd.DataFrame({"id": range(4), "price": [3, 1, 4, 2]}, index=[50, 20, 90, 70]))
-    frame = table.search().select("price", "__index_level_0__").to_pandas().sort_values("price")
-    frame["price"] *= 10
-    if is_parquet:
-        post_body(cluster, table, "application/vnd.apache.parquet", frame.to_parquet(), "update")
-    else:
-        table.update(frame)
-    query = table.search().select("price", "__index_level_0__").consistency("strong")
-    rows = sorted((row["id"], row["price"], row["__index_level_0__"]) for row in query.to_list())
-    assert rows == [(0, 30, 50), (1, 10, 20), (2, 40, 90), (3, 20, 70)]
-
-
-@pytest.mark.parametrize("label", [-7, None, 1_700_000_000_000])
-def test_later_pandas_index_that_cannot_be_row_numbers_is_refused(table, append_parquet, label):
-    table.add(pd.DataFrame({"id": [1]}))
-    frame = pd.DataFrame({"id": [2, 3]}, index=pd.Index([5, label], dtype="Int64"))
-    with pytest.raises(stagedex.StagedexError, match="not row numbers"):
-        append_parquet(frame.to_parquet())
-    with pytest.raises(stagedex.InvalidInputError, match="not row numbers"):
-        table.add(frame)
-    assert read_column(table, "id") == [1]

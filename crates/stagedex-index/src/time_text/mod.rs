@@ -47,7 +47,9 @@ pub fn parse_standard_instant(text: &str) -> Option<i128> {
     // It also takes `2024-01-31 120000`, which may be a date and a serial number.
     let has_standard_time =
         text.len() == DATE_LENGTH || text[..text.len() - zone.len()].contains(':');
-    parse_instant(text).filter(|_| is_standard_zone && has_standard_time)
+    // It also takes the end of `2024-01-31 09:00-10:00` for an offset.
+    let is_hour_range = text.get(10..11) == Some(" ") && text.get(16..17) == Some("-");
+    parse_instant(text).filter(|_| is_standard_zone && has_standard_time && !is_hour_range)
 }
 
 /// Returns `text` with an offset if it is a local time of a named zone, its own or else `default_zone`, and

@@ -35,7 +35,7 @@ pub fn get_zone(text: &str) -> &str {
 /// | --- | --- |
 /// | `12:00:00.000 Z` | Snowflake |
 /// | `12:00:00+05:21:10` | PostgreSQL and DuckDB, for times before a zone's standard time |
-/// | `12:00Z`, `12:00:00+01:00[Europe/Paris]` | Java |
+/// | `12:00:00+01:00[Europe/Paris]` | Java |
 /// | `12:00:00 +0100 CET` | Go |
 pub fn normalize_spelling(text: &str) -> Cow<'_, str> {
     rewrite_spelling(text).map_or(text.into(), Cow::Owned)
@@ -46,25 +46,16 @@ fn rewrite_spelling(text: &str) -> Option<String> {
     let local_text = text[..text.len() - original_zone.len()].trim_end();
     let (date, time) = (local_text.get(..10)?, local_text.get(11..)?);
     let zone = strip_zone_name(original_zone);
-    // `2024-01-31 09:00-10:00` is a range of hours.
-    let lacks_seconds =
-        matches_template(time, "00:00") && (local_text.contains('T') || !zone.starts_with('-'));
     let has_offset_seconds = zone
         .strip_prefix(['+', '-'])
         .is_some_and(|offset| matches_template(offset, "00:00:00"));
     let has_separate_z = matches!(zone, "Z" | "z") && local_text.len() + 1 < text.len();
-    let is_rewritten =
-        lacks_seconds || has_offset_seconds || has_separate_z || zone != original_zone;
+    let is_rewritten = has_offset_seconds || has_separate_z || zone != original_zone;
     if !is_rewritten || !matches_template(date, "0000-00-00") {
         return None;
     }
-    let local_text = format!("{local_text}{}", if lacks_seconds { ":00" } else { "" });
     if !has_offset_seconds {
-        let separator = if matches!(zone, "" | "Z" | "z") {
-            ""
-        } else {
-            " "
-        };
+        let separator = if matches!(zone, "Z" | "z") { "" } else { " " };
         return Some(format!("{local_text}{separator}{zone}"));
     }
     let (offset, seconds) = zone.rsplit_once(':')?;

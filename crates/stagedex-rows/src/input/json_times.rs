@@ -101,7 +101,7 @@ impl TimeParts {
 fn has_timestamp_syntax(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let (date, era) = (r"[-+]?\d{4,6}-\d\d-\d\d", r"(?: BC| \(BC\))");
-        let time = r"[T ]\d\d:\d\d:\d\d(?:\.\d+)?(?: ?(?:Z|[-+]\d\d(?::?\d\d){0,2}))?";
+        let time = r"[T ]\d\d:\d\d:\d\d(?:\.\d+)?(?: ?(?:Z|[-+]\d\d(?::?[0-5]\d){0,2}))?";
         let pattern = format!("(?-u)^{date}(?:{era}|{era}?{time}{era}?)$");
         Regex::new(&pattern).expect("the pattern is valid")
     });

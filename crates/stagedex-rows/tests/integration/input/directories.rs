@@ -25,14 +25,14 @@ fn infer_schema(line: &str) -> Schema {
 }
 
 #[test]
-fn partitions_become_text_columns_of_a_new_table() {
+fn partitions_become_columns_of_a_new_table() {
     for input in create_files(
         "s3://b/.x=0/x-y%20z=1/_source=a/id=9/city=S%C3%A3o Paulo/day=__HIVE_DEFAULT_PARTITION__",
     ) {
         let (_, rows) = load_first(&input).unwrap();
         assert_eq!(
             rows,
-            json!([{"id": 1, "city": "São Paulo", "day": null, "x-y z": "1", "_source": "a"}])
+            json!([{"id": 1, "city": "São Paulo", "day": null, "x-y z": 1, "_source": "a"}])
         );
     }
 }
@@ -62,7 +62,7 @@ fn root_of_the_input_supplies_its_partitions() {
     for input in create_files("year=2024/run=5/./export") {
         assert_eq!(
             load_first(&input).unwrap().1,
-            json!([{"id": 1, "run": "5", "year": "2024"}])
+            json!([{"id": 1, "run": 5, "year": 2024}])
         );
         assert_eq!(
             load_rows(&input, &schema),
@@ -84,7 +84,7 @@ fn parent_segments_in_the_root_are_resolved() {
         "year=2024/month=1/./../month=2",
     ] {
         for input in create_files(directory) {
-            let expected = json!([{"id": 1, "year": "2024", "month": "2"}]);
+            let expected = json!([{"id": 1, "year": 2024, "month": 2}]);
             assert_eq!(load_first(&input).unwrap().1, expected, "{directory}");
         }
     }
