@@ -113,7 +113,7 @@ def test_update_takes_its_keys_from_the_index(connection):
     frame = pd.DataFrame({"price": [1, 2, 3]}, index=[10, 7, 30])
     table.add(frame)
     table.update(frame * 2, index=True)
-    assert read_column(table, "price") == [4, 2, 6]
+    assert read_column(table, "price", "price > 0") == [4, 2, 6]
 
 
 def test_first_append_is_repeated_with_index_true(table):
