@@ -116,19 +116,13 @@ impl SourceBucket {
 
     /// Returns the objects at and below the URL, in the order of a directory walk.
     /// `is_selected` receives the part of each key that follows the URL.
-    ///
-    /// A listing has no checksum, so it is repeated, and a third one settles any difference.
     pub async fn list_objects(
         &self,
         max_count: usize,
         is_selected: fn(&str) -> Result<bool>,
     ) -> Result<Vec<SourceObject>> {
         let read_listing = || self.read_listing(max_count, is_selected);
-        let (mut objects, second) = (read_listing().await?, read_listing().await?);
-        if objects != second {
-            let listings = [objects, second, read_listing().await?];
-            objects = select_majority(listings, |object| object.key.clone());
-        }
+        let mut objects = confirm_listing(read_listing).await?;
         objects.sort_by(|left, right| left.key.split('/').cmp(right.key.split('/')));
         Ok(objects)
     }
@@ -176,10 +170,13 @@ impl SourceBucket {
     /// Returns up to `max_count` objects whose keys start with `prefix`, which may end within a
     /// segment. There are none if the store denies the listing, as a policy may outside the URL.
     pub async fn probe_prefix(&self, prefix: &str, max_count: usize) -> Result<Vec<SourceObject>> {
-        match self.store.list_key_prefix(prefix, max_count).await {
-            Err(error) if error.is_retryable() => Err(Error::internal(error)),
-            listing => Ok(listing.iter().flatten().map(SourceObject::from).collect()),
-        }
+        confirm_listing(|| async {
+            match self.store.list_key_prefix(prefix, max_count).await {
+                Err(error) if error.is_retryable() => Err(Error::internal(error)),
+                listing => Ok(listing.iter().flatten().map(SourceObject::from).collect()),
+            }
+        })
+        .await
     }
 
     /// Fails if the object is no longer the version that was listed.
@@ -255,4 +252,16 @@ impl SourceBucket {
             Err(failure) => Err(failure),
         }
     }
+}
+
+/// A listing has no checksum, so it is repeated, and a third one settles any difference.
+async fn confirm_listing<Listing: Future<Output = Result<Vec<SourceObject>>>>(
+    read_listing: impl Fn() -> Listing,
+) -> Result<Vec<SourceObject>> {
+    let (mut objects, second) = (read_listing().await?, read_listing().await?);
+    if objects != second {
+        let listings = [objects, second, read_listing().await?];
+        objects = select_majority(listings, |object| object.key.clone());
+    }
+    Ok(objects)
 }

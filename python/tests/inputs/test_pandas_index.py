@@ -9,7 +9,8 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 import stagedex
-from test_input_types import post_body, read_column
+
+from inputs.test_input_types import post_body, read_column
 
 LABELS = [900_000_017, 700_000_003, 800_000_000]
 COLUMN = "__index_level_0__"

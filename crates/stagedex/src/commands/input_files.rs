@@ -17,13 +17,13 @@ use crate::client::{FilePart, Rows};
 const MAX_WHOLE_FILE_BYTES: u64 = 4 << 30;
 const PART_BYTES: u64 = 256 << 20;
 
-/// The local file system, by absolute paths without their first `/`.
+/// The local file system, by absolute paths.
 struct LocalFiles;
 
 impl FileTree for LocalFiles {
     fn list_paths(&self, prefixes: &[String], max_count: usize) -> Result<Vec<Vec<String>>, Error> {
         let list_prefix = |prefix: &String| {
-            let directory = Path::new("/").join(prefix.rsplit_once('/').unwrap_or_default().0);
+            let directory = prefix.trim_end_matches(|character| character != '/');
             let entries = WalkDir::new(directory).max_depth(1).into_iter().flatten();
             let paths = entries.map(|entry| format_key(entry.path(), entry.depth() == 0));
             paths
@@ -35,23 +35,18 @@ impl FileTree for LocalFiles {
     }
 
     fn read_files(&self, paths: &[&str]) -> Result<Vec<Bytes>, Error> {
-        let read_file = |path: String| match std::fs::read(&path) {
+        let read_file = |path: &&str| match std::fs::read(path) {
             Ok(content) => Ok(content.into()),
             Err(error) => Err(Error::invalid_input(format!("cannot read {path}: {error}"))),
         };
-        paths
-            .iter()
-            .map(|path| read_file(format!("/{path}")))
-            .collect()
+        paths.iter().map(read_file).collect()
     }
 }
 
 /// Returns the path in [`LocalFiles`] of the absolute `path`.
 fn format_key(path: &Path, is_directory: bool) -> String {
     let suffix = if is_directory { "/" } else { "" };
-    format!("{}{suffix}", path.display())
-        .trim_start_matches('/')
-        .into()
+    format!("{}{suffix}", path.to_string_lossy().trim_end_matches('/'))
 }
 
 /// Returns the files at or below `paths`, in the order of their names within each directory.
@@ -117,17 +112,23 @@ fn walk_argument(argument: &Path, sources: &mut Vec<String>) -> Result<Vec<(Stri
             }
             continue;
         }
-        // A pipe has no canonical path, nor has a file below a directory without search permission.
-        let resolved = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let key = format_key(&resolved, is_directory);
-        if entry.depth() == 0 || entry.path_is_symlink() {
-            sources.push(key.clone());
+        if entry.path_is_symlink() || (is_directory && entry.depth() == 0) {
+            sources.push(format_key(&resolve_links(path)?, is_directory));
         }
         if !is_directory {
+            // The markers beside a link describe it by its own name.
+            let parent = resolve_links(Path::new(".").join(path).parent().unwrap_or(path))?;
+            let key = format_key(&parent.join(entry.file_name()), false);
+            sources.extend((entry.depth() == 0).then(|| key.clone()));
             files.push((key, entry));
         }
     }
     Ok(files)
+}
+
+/// A pipe has no canonical path, nor has a file below a directory without search permission.
+fn resolve_links(path: &Path) -> std::io::Result<PathBuf> {
+    path.canonicalize().or_else(|_| std::path::absolute(path))
 }
 
 /// Returns the name of the file `path`, which is `depth` levels below one of the command's `arguments`.

@@ -7,7 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import stagedex
-from test_input_types import encode_json, post_body, read_column
+
+from inputs.test_input_types import encode_json, post_body, read_column
 
 NOON = datetime(2024, 1, 31, 12, tzinfo=UTC)
 SPELLINGS = [

@@ -1,14 +1,15 @@
 """Which files of a directory appends and imports load, and the types of its partitions."""
 
-import io
 import json
 import subprocess
 
 import duckdb
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
-from test_input_types import read_column
+from harness import IMPORT_PREFIX, encode_parquet
+from harness.proxies import create_store_error
+
+from inputs.test_input_types import read_column
 
 NULL = "__HIVE_DEFAULT_PARTITION__"
 UUID = "b83340f3-b98a-4207-a257-a6225a19cd02"
@@ -46,9 +47,7 @@ class Source:
             stream.write(content)
 
     def write_row(self, name, key):
-        content = io.BytesIO()
-        pq.write_table(pa.table({"id": [key]}), content)
-        self.write_file(name, content.getvalue())
+        self.write_file(name, encode_parquet(pa.table({"id": [key]})))
 
     def append_path(self, path):
         """Return the keys of the table afterwards."""
@@ -97,6 +96,23 @@ def test_ordinary_directory_beside_similar_names_loads(source):
         source.write_row(f"export/_source=web/{name}/rows.parquet", key)
     source.write_file("export/_temporary_notes/_delta_log/0.json")
     assert source.append_path("export") == [0, 1, 2, 3]
+
+
+def test_import_needs_no_permission_to_list_a_parent(testbed):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
+    testbed.write_object("incoming/export/rows.parquet", encode_parquet(pa.table({"id": [1]})))
+    denied_paths = []
+
+    def deny_parents(request):
+        if "prefix=incoming%2Fexport%2F" in request.path:
+            return request.forward()
+        denied_paths.append(request.path)
+        return create_store_error(403, "AccessDenied")
+
+    worker.store_proxy.intercept_requests("GET", "list-type=2", deny_parents)
+    job = coordinator.create_table().import_parquet(f"{IMPORT_PREFIX}/export")
+    assert job.wait()["row_count"] == 1
+    assert denied_paths
 
 
 def test_symbolic_link_and_upsert_into_a_table_are_refused(cluster, table, tmp_path, capfd):
