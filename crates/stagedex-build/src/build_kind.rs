@@ -25,6 +25,11 @@ pub(crate) trait BuildKind: Send + Sync {
         Vec::new()
     }
 
+    /// Returns the `replica_count` that the commit gives the table.
+    fn get_replica_count(&self) -> Option<u32> {
+        None
+    }
+
     /// Returns the row ranges that the request's `task_row_count` makes of the base version. Fails
     /// if the leader cannot hold that many tasks.
     fn count_row_ranges(&self, _options: &CoordinatorOptions) -> Result<u32> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{IndexSpec, Result, codec};
@@ -43,10 +44,41 @@ impl<Request: StoredRequest> From<(Request::Format1, Duration)> for BuildDescrip
 pub(crate) trait StoredRequest: Serialize + DeserializeOwned {
     /// The type that format 1 stored.
     type Format1: DeserializeOwned + Into<Self>;
+
+    /// Returns the bytes that identify a repeat of the request, also one of an earlier release.
+    fn encode_identity(&self) -> Bytes {
+        codec::encode_stored(self)
+    }
 }
 
 impl StoredRequest for BuildRequest {
     type Format1 = format_1::BuildRequest;
+
+    fn encode_identity(&self) -> Bytes {
+        #[derive(Serialize)]
+        struct Identity<'a> {
+            indexes: &'a [crate::IndexDefinition],
+            task_row_count: Option<u64>,
+            shard_count: Option<u32>,
+            purge: bool,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            replica_count: Option<u32>,
+        }
+        let Self {
+            ref indexes,
+            task_row_count,
+            shard_count,
+            purge,
+            replica_count,
+        } = *self;
+        codec::encode_stored(&Identity {
+            indexes,
+            task_row_count,
+            shard_count,
+            purge,
+            replica_count,
+        })
+    }
 }
 
 impl StoredRequest for ImportRequest {

@@ -250,6 +250,10 @@ impl BuildKind for IndexBuild {
         self.specs.iter().map(|spec| spec.name.as_str()).collect()
     }
 
+    fn get_replica_count(&self) -> Option<u32> {
+        self.request.replica_count
+    }
+
     fn list_adopted_index_names(&self, logged: &LoggedBuild) -> Vec<String> {
         let own_names = self.list_index_names();
         let names = logged.list_index_jobs().map(|job| &job.plan.spec.name);

@@ -22,6 +22,8 @@ pub struct BuildRequest {
     /// Whether every fragment with a deleted row is rewritten.
     #[serde(default)]
     pub purge: bool,
+    /// Replaces the table's `replica_count` at the commit.
+    pub replica_count: Option<u32>,
 }
 
 impl BuildRequest {
@@ -44,6 +46,7 @@ impl BuildRequest {
                 "shard_count must be from 1 to {MAX_SHARD_COUNT}, but is {count}"
             )));
         }
+        Manifest::validate_replica_count(self.replica_count)?;
         let names: Vec<&str> = self.indexes.iter().map(IndexDefinition::name).collect();
         for (position, name) in names.iter().enumerate() {
             if !(1..=MAX_INDEX_NAME_BYTES).contains(&name.len()) {

@@ -266,7 +266,7 @@ impl Submission<'_> {
         // The request of a retry depends on the table, so only the retried build identifies it.
         let fingerprint = match self.retried_build {
             Some(retried) => compute_retry_fingerprint(retried.transaction.id),
-            None => Fingerprint::compute(&codec::encode_stored(&request)),
+            None => Fingerprint::compute(&request.encode_identity()),
         };
         let description = BuildDescription {
             request,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stagedex_core::{Cancellation, FileRef, FileSource, Result, copy_aligned};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, PendingOperations};
 use crate::extents::{ExtentMap, LoadedContent, MAX_REQUEST_BYTES};
 use crate::memory::{Evictable, Memory};
 use crate::objects::{CreateObject, ObjectMap};
@@ -137,12 +137,11 @@ impl Cache {
         self.0.memory.has_room(size_bytes)
     }
 
-    /// Returns for how long the oldest running write of the local disk has lasted.
-    pub fn measure_disk_stall(&self) -> Duration {
-        self.0
-            .disk
-            .as_deref()
-            .map_or(Duration::ZERO, Disk::measure_stall)
+    /// Returns the ages of the oldest pending read and of the oldest pending write of the disk.
+    pub fn measure_disk_delays(&self) -> [Duration; 2] {
+        let measure =
+            |disk: &Disk| [&disk.reads, &disk.writes].map(PendingOperations::measure_oldest_age);
+        self.0.disk.as_deref().map(measure).unwrap_or_default()
     }
 
     /// Creates the object of `key`, unless it is cached.

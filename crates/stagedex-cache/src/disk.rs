@@ -39,14 +39,39 @@ struct State {
     user_count: u64,
 }
 
+/// The start of each running operation, the oldest first.
+#[derive(Default)]
+pub(crate) struct PendingOperations(Mutex<Vec<Instant>>);
+
+impl PendingOperations {
+    /// Runs `operation`, which a faulty disk may block for any time.
+    pub fn track_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let start_time = Instant::now();
+        self.0.lock().push(start_time);
+        let result = operation();
+        let mut times = self.0.lock();
+        if let Some(index) = times.iter().position(|&time| time == start_time) {
+            times.remove(index);
+        }
+        result
+    }
+
+    pub fn measure_oldest_age(&self) -> Duration {
+        self.0
+            .lock()
+            .first()
+            .map_or(Duration::ZERO, Instant::elapsed)
+    }
+}
+
 pub(crate) struct Disk {
     directory: PathBuf,
     capacity_bytes: u64,
     /// Further files are opened for each read.
     max_descriptor_count: u64,
     state: Mutex<State>,
-    /// The start of each running write, the oldest first.
-    write_times: Mutex<Vec<Instant>>,
+    pub reads: PendingOperations,
+    pub writes: PendingOperations,
 }
 
 impl Disk {
@@ -56,7 +81,8 @@ impl Disk {
             capacity_bytes,
             max_descriptor_count: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4,
             state: Mutex::default(),
-            write_times: Mutex::default(),
+            reads: PendingOperations::default(),
+            writes: PendingOperations::default(),
         };
         disk.adopt_files().map_err(|error| {
             let directory = disk.directory.display();
@@ -67,25 +93,6 @@ impl Disk {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.state.lock().used_bytes
-    }
-
-    /// Runs `write`, which a faulty disk may block for any time.
-    pub fn track_write<T>(&self, write: impl FnOnce() -> T) -> T {
-        let start_time = Instant::now();
-        self.write_times.lock().push(start_time);
-        let result = write();
-        let mut times = self.write_times.lock();
-        if let Some(index) = times.iter().position(|&time| time == start_time) {
-            times.remove(index);
-        }
-        result
-    }
-
-    pub fn measure_stall(&self) -> Duration {
-        self.write_times
-            .lock()
-            .first()
-            .map_or(Duration::ZERO, Instant::elapsed)
     }
 
     pub fn get_path(&self, key: u128) -> PathBuf {

@@ -52,7 +52,8 @@ impl DiskExtent {
         let convert_error = |error| Error::internal(format!("cannot write --cache-dir: {error}"));
         let local_file = extent
             .disk
-            .track_write(|| extent.open_file())
+            .writes
+            .track_operation(|| extent.open_file())
             .map_err(convert_error)?;
         if local_file.metadata().map_err(convert_error)?.len() != stored_length {
             let (mut offset, mut pending) = (0, Vec::new());
@@ -103,7 +104,9 @@ impl DiskExtent {
 
     /// Returns the content of `range`, unless it is damaged.
     pub fn read_range(&self, range: Range<usize>) -> Option<Bytes> {
-        self.read_and_verify(range, File::read_exact_at)
+        self.disk
+            .reads
+            .track_operation(|| self.read_and_verify(range, File::read_exact_at))
     }
 
     /// Returns the range of the blocks that hold `range`.
@@ -151,7 +154,8 @@ impl DiskExtent {
             stored.extend(self.compute_checksum(offset, block));
         }
         self.disk
-            .track_write(|| file.write_all_at(&stored, get_stored_offset(offset)))
+            .writes
+            .track_operation(|| file.write_all_at(&stored, get_stored_offset(offset)))
     }
 
     /// The seed binds a block to its file and position.

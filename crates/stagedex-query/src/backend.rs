@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -12,7 +11,7 @@ use stagedex_core::{FileRef, Result};
 use stagedex_search::{Job, Resource, ResourceKind, Searcher, ShardResult, ShardTask, Snapshot};
 use stagedex_storage::verify_object;
 use stagedex_table::Manifest;
-use stagedex_tier::{Backend, JobClass, Permit, Placement};
+use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement};
 use tokio::sync::Semaphore;
 
 use crate::thread_pools::ThreadPools;
@@ -150,8 +149,9 @@ impl Backend for SearchBackend {
         self.cache.get_statistics().store_read_bytes
     }
 
-    fn measure_disk_stall(&self) -> Duration {
-        self.cache.measure_disk_stall()
+    fn measure_disk_delays(&self) -> DiskDelays {
+        let [read, write] = self.cache.measure_disk_delays();
+        DiskDelays { read, write }
     }
 
     fn run_task(

@@ -13,7 +13,7 @@ use stagedex_search::{
 };
 use stagedex_storage::Store;
 use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
-use stagedex_tier::{Cost, Peers, Session, Tier};
+use stagedex_tier::{Cost, Impairment, Peers, Session, Tier};
 
 use crate::backend::SearchBackend;
 use crate::error::{CheckedVersion, QueryError};
@@ -247,6 +247,10 @@ impl QueryEngine {
     /// See [`Tier::is_ready`].
     pub fn is_ready(&self) -> bool {
         self.0.tier.is_ready()
+    }
+
+    pub fn list_impairments(&self) -> Vec<Impairment> {
+        self.0.tier.list_impairments()
     }
 
     pub fn get_cache_statistics(&self) -> CacheStatistics {

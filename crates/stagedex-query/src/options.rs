@@ -25,6 +25,8 @@ pub struct QueryEngineOptions {
     pub advertised_url: String,
     /// See [`TierOptions::has_loopback_url`].
     pub has_loopback_url: bool,
+    /// See [`TierOptions::zone`].
+    pub zone: Option<Arc<str>>,
     pub transport: Arc<dyn Transport>,
 }
 
@@ -37,6 +39,7 @@ impl QueryEngineOptions {
             directory: self.tier_directory.clone(),
             url: self.advertised_url.clone(),
             has_loopback_url: self.has_loopback_url,
+            zone: self.zone.clone(),
             transport: self.transport.clone(),
             capacity: Capacity {
                 memory_bytes: self.cache.memory_bytes / 16 * 15,

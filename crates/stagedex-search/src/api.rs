@@ -217,6 +217,8 @@ pub struct TableDescription {
     /// The name of the key column.
     pub key: String,
     pub auto_index: bool,
+    #[serde(default = "stagedex_table::Manifest::get_default_replica_count")]
+    pub replica_count: u32,
     /// The number of live rows.
     pub row_count: u64,
     /// Empty until the first append.

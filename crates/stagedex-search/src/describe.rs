@@ -13,6 +13,7 @@ pub fn describe_manifest(name: &str, manifest: &Manifest) -> TableDescription {
         version: manifest.version.number,
         key: manifest.schema.key.clone(),
         auto_index: manifest.auto_index,
+        replica_count: manifest.replica_count,
         row_count: manifest.count_live_rows(),
         schema: manifest
             .schema

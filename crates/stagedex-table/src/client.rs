@@ -169,8 +169,10 @@ impl TransactionClient {
         auto_index: bool,
         idempotency_key: Option<&str>,
     ) -> Result<Committed> {
-        self.create_table_after_drop(table, schema, auto_index, idempotency_key, async { Ok(()) })
-            .await
+        self.create_table_after_drop(table, schema, auto_index, None, idempotency_key, async {
+            Ok(())
+        })
+        .await
     }
 
     /// If an earlier table had the name, `drop_confirmation` must succeed before the commit. It
@@ -180,6 +182,7 @@ impl TransactionClient {
         table: &str,
         schema: Schema,
         auto_index: bool,
+        replica_count: Option<u32>,
         idempotency_key: Option<&str>,
         drop_confirmation: impl Future<Output = Result<()>>,
     ) -> Result<Committed> {
@@ -187,6 +190,7 @@ impl TransactionClient {
         if schema.key.is_empty() {
             return Err(Error::invalid_input("key must name a column"));
         }
+        crate::Manifest::validate_replica_count(replica_count)?;
         let change = Change::Create { schema, auto_index };
         let prepare = async |open: OpenTransaction| {
             if open.transaction.id.number == 0 {
@@ -205,8 +209,15 @@ impl TransactionClient {
             }
             result
         };
-        self.run_prepared_transaction(table, Operation::Create, change, idempotency_key, prepare)
-            .await
+        self.run_prepared_transaction(
+            table,
+            Operation::Create,
+            change,
+            replica_count,
+            idempotency_key,
+            prepare,
+        )
+        .await
     }
 
     pub async fn drop_table(
@@ -254,7 +265,7 @@ impl TransactionClient {
         idempotency_key: Option<&str>,
     ) -> Result<Committed> {
         let prepare = |_| std::future::ready(Ok(()));
-        self.run_prepared_transaction(table, operation, change, idempotency_key, prepare)
+        self.run_prepared_transaction(table, operation, change, None, idempotency_key, prepare)
             .await
     }
 
@@ -265,16 +276,22 @@ impl TransactionClient {
         table: &str,
         operation: Operation,
         change: Change,
+        replica_count: Option<u32>,
         idempotency_key: Option<&str>,
         prepare: impl FnOnce(OpenTransaction) -> F,
     ) -> Result<Committed> {
-        let fingerprint = Fingerprint::compute(&codec::encode(&change));
+        // Stored fingerprints of requests without `replica_count` must still match.
+        let fingerprint = Fingerprint::compute(&match replica_count {
+            Some(count) => codec::encode(&(&change, count)),
+            None => codec::encode(&change),
+        });
         let request = OpenRequest::new(operation, idempotency_key);
         match self.open(table, request).await? {
             TransactionStatus::Closed(first) => first.replay_result(fingerprint),
             TransactionStatus::Open(open) => {
                 let request = CommitRequest {
                     fingerprint: Some(fingerprint),
+                    replica_count,
                     ..CommitRequest::new(open.transaction.id, change)
                 };
                 prepare(open).await?;

@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
 use crate::metrics::{TierMetrics, create_labels};
+use crate::usage::{Usage, UsageMeter};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
@@ -87,7 +90,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.queue.release_job(&self.job, self.start_time);
+        self.queue.release_job(&self.job);
     }
 }
 
@@ -97,6 +100,13 @@ struct Job {
     cost: Cost,
     may_read_store: bool,
     arrival_time: Duration,
+}
+
+impl Job {
+    /// Includes the handover to a thread, so that no job is free.
+    fn estimate_time(&self) -> Duration {
+        self.cost.cpu_time + Duration::from_micros(50)
+    }
 }
 
 struct Flow {
@@ -117,15 +127,13 @@ struct State {
     running_count: usize,
     reserved_bytes: u64,
     virtual_time: Duration,
-    /// The time for which jobs have run since `measurement_time`.
-    busy_time: Duration,
-    measurement_time: Duration,
-    utilization: f64,
+    meter: UsageMeter,
 }
 
 struct Queue {
     class: JobClass,
     slot_count: usize,
+    thread_count: usize,
     memory_bytes: u64,
     environment: SharedEnvironment,
     metrics: TierMetrics,
@@ -232,6 +240,9 @@ impl Queue {
 
     fn start_job(self: &Arc<Self>, state: &mut State, job: Job, now: Duration) -> Permit {
         state.running_count += 1;
+        state
+            .meter
+            .set_busy_thread_count(state.running_count.min(self.thread_count), now);
         *state.running_counts.entry(job.table.clone()).or_default() += 1;
         state.reserved_bytes += job.cost.memory_bytes;
         Permit {
@@ -241,11 +252,13 @@ impl Queue {
         }
     }
 
-    fn release_job(self: &Arc<Self>, job: &Job, start_time: Duration) {
-        let mut state = self.state.lock();
+    fn release_job(self: &Arc<Self>, job: &Job) {
+        let (mut state, now) = (self.state.lock(), self.environment.now());
         state.running_count -= 1;
         state.reserved_bytes -= job.cost.memory_bytes;
-        state.busy_time += self.environment.now() - start_time;
+        let busy_count = state.running_count.min(self.thread_count);
+        state.meter.set_busy_thread_count(busy_count, now);
+        state.meter.record_job(job.estimate_time(), now);
         match state.running_counts.get_mut(&job.table) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(state.running_counts.remove(&job.table)),
@@ -277,7 +290,7 @@ impl Queue {
             flow.depth.dec();
             if !is_cancelled {
                 state.virtual_time = flow.virtual_time;
-                flow.virtual_time += job.cost.cpu_time + Duration::from_micros(50);
+                flow.virtual_time += job.estimate_time();
                 flow.dequeued_count = flow.dequeued_count.saturating_add(1);
             }
             if flow.waiters.is_empty() {
@@ -292,7 +305,8 @@ impl Queue {
 
 /// The queues of one node, which issue [`Permit`]s.
 pub struct Admission {
-    thread_count: usize,
+    job_count: AtomicU64,
+    failed_count: AtomicU64,
     cheap: Arc<Queue>,
     cold: Arc<Queue>,
     expensive: Arc<Queue>,
@@ -316,6 +330,7 @@ impl Admission {
             Arc::new(Queue {
                 class,
                 slot_count,
+                thread_count,
                 memory_bytes,
                 environment: environment.clone(),
                 metrics: metrics.clone(),
@@ -325,7 +340,8 @@ impl Admission {
         // With a second job for each thread, a thread need not wait for the next to be admitted.
         let slot_count = 2 * thread_count;
         Self {
-            thread_count,
+            job_count: AtomicU64::new(0),
+            failed_count: AtomicU64::new(0),
             cheap: create_queue(JobClass::Cheap, slot_count, memory_bytes / 4),
             cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT, memory_bytes / 16 * 5),
             expensive: create_queue(
@@ -342,13 +358,24 @@ impl Admission {
     /// Returns the share of the threads that cheap jobs used in the last second or so.
     pub fn measure_utilization(&self) -> f64 {
         let (mut state, now) = (self.cheap.state.lock(), self.cheap.environment.now());
-        let duration = now - state.measurement_time;
-        if duration >= Duration::from_secs(1) {
-            let busy_time = std::mem::take(&mut state.busy_time) / self.thread_count as u32;
-            state.utilization = busy_time.div_duration_f64(duration);
-            state.measurement_time = now;
+        state.meter.measure_thread_count(now) / self.cheap.thread_count as f64
+    }
+
+    /// Returns the counts of all jobs, and the times of the cheap ones, which never wait for the store.
+    pub(crate) fn get_usage(&self) -> Usage {
+        Usage {
+            job_count: self.job_count.load(Relaxed),
+            failed_count: self.failed_count.load(Relaxed),
+            ..self.cheap.state.lock().meter.total
         }
-        state.utilization
+    }
+
+    /// Returns how long a new cheap job would wait for a thread.
+    pub(crate) fn predict_queue_delay(&self) -> Duration {
+        let (state, now) = (self.cheap.state.lock(), self.cheap.environment.now());
+        let waiting_count: usize = state.flows.values().map(|flow| flow.waiters.len()).sum();
+        let job_count = (state.running_count + waiting_count) / self.cheap.thread_count;
+        state.meter.predict_wait(job_count, now)
     }
 
     /// Whether a job of `cost` starts in the cheap class.
@@ -413,7 +440,7 @@ impl Admission {
                 Err(error) if error.kind == ErrorKind::Cancelled => {
                     job.cost.cpu_time = 2 * JobClass::CHEAP_CPU_BUDGET;
                 }
-                result => return result,
+                result => return self.record_result(result),
             }
         }
         job.may_read_store = may_read_store();
@@ -425,6 +452,16 @@ impl Admission {
         }
         let labels = create_labels(&[("table", table), ("class", queue.class.as_str())]);
         queue.metrics.slow_jobs.get_or_create(&labels).inc();
-        run(queue.acquire_permit(job, deadline).await?).await
+        self.record_result(run(queue.acquire_permit(job, deadline).await?).await)
+    }
+
+    fn record_result<T>(&self, result: Result<T>) -> Result<T> {
+        self.job_count.fetch_add(1, Relaxed);
+        if let Err(error) = &result
+            && matches!(error.kind, ErrorKind::Internal | ErrorKind::Unavailable)
+        {
+            self.failed_count.fetch_add(1, Relaxed);
+        }
+        result
     }
 }

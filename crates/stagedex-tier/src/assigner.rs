@@ -15,7 +15,6 @@ use crate::backend::{Backend, ResourceKind};
 use crate::catalog::{TableViews, View};
 use crate::node::{MIN_HEALTHY_DURATION, Node};
 use crate::ownership::TierView;
-use crate::peer::Health;
 use crate::peers::POLL_DURATION;
 use crate::placement::{Member, place_shards};
 use crate::protocol::{NodeKey, Request};
@@ -31,8 +30,7 @@ pub(crate) async fn run_assignment_fetches<B: Backend>(node: Arc<Node<B>>) {
         let (changed, epoch) = (node.peers.changed.notified(), node.get_assignment().epoch);
         let source = node.peers.list_live_peers().into_iter().find(|peer| {
             let status = peer.get_status();
-            peer.get_health() == Health::Responsive
-                && status.is_some_and(|status| status.assignment_epoch > epoch)
+            !peer.is_suspected() && status.is_some_and(|status| status.assignment_epoch > epoch)
         });
         if let Some(peer) = source {
             let request = peer.send_request(&Request::GetAssignment, false);
@@ -61,12 +59,25 @@ pub(crate) async fn check_first_assignment<B: Backend>(node: Arc<Node<B>>) {
                 tracing::warn!(%error, "cannot list the tables to check the assignment of shards");
             }
         }
-        () = node.environment().sleep(MIN_HEALTHY_DURATION) => {
+        () = wait_for_reachable_store(&node) => {
             tracing::warn!("the assignment of shards may lack a table; it loads at its first query");
         }
     }
     node.is_assignment_checked.store(true, Release);
     node.catalog.changed.notify_waiters();
+}
+
+/// Returns once the store has answered for [`MIN_HEALTHY_DURATION`] in total.
+async fn wait_for_reachable_store<B: Backend>(node: &Node<B>) {
+    let (environment, path) = (node.environment(), get_record_path(node));
+    let mut duration = Duration::ZERO;
+    while duration < MIN_HEALTHY_DURATION {
+        let start_time = environment.now();
+        environment.sleep(2 * POLL_DURATION).await;
+        if node.peers.store.get_object_info(&path).await.is_ok() {
+            duration += environment.now() - start_time;
+        }
+    }
 }
 
 /// Lists the tables that the node follows, that have an index, or whose read fails. Following the
@@ -81,7 +92,13 @@ async fn list_tables_to_follow<B: Backend>(node: &Node<B>) -> Result<Vec<String>
         let result = environment.timeout(INDEX_CHECK_TIMEOUT, read).await;
         (result != Some(Ok(false))).then_some(name)
     };
-    let checks = Vec::from_iter(reader.list_tables().await?.into_iter().map(select_table));
+    let checks = Vec::from_iter(
+        reader
+            .list_head_names(INDEX_CHECK_TIMEOUT)
+            .await?
+            .into_iter()
+            .map(select_table),
+    );
     let checks = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_INDEX_CHECKS);
     let names: Vec<_> = checks.collect().await;
     Ok(names.into_iter().flatten().collect())
@@ -89,7 +106,12 @@ async fn list_tables_to_follow<B: Backend>(node: &Node<B>) -> Result<Vec<String>
 
 /// Returns once the assignment has each listed table that has an index.
 async fn wait_for_indexed_tables<B: Backend>(node: &Node<B>) -> Result<()> {
-    let names = list_tables_to_follow(node).await?;
+    let names = loop {
+        match list_tables_to_follow(node).await {
+            Err(error) if error.is_retryable() => node.environment().sleep(POLL_DURATION).await,
+            result => break result?,
+        }
+    };
     for name in &names {
         node.catalog.get_table(name);
     }
@@ -304,6 +326,8 @@ fn collect_members<B: Backend>(node: &Node<B>) -> BTreeMap<NodeKey, Member> {
             let member = Member {
                 capacity: status.capacity,
                 is_available: peer.is_available(),
+                needs_substitute: status.diagnosis.needs_substitute,
+                zone: peer.address.zone.clone(),
             };
             members.insert(peer.key, member);
         }
@@ -325,7 +349,12 @@ fn list_tables<B: Backend>(
     let mut tables = Vec::new();
     for (name, old_table) in old_tables.chain(new_names.map(|name| (name, None))) {
         let is_queried = queried.contains(name);
-        let layouts = match tier.tables.get(name).filter(|views| views.is_resolved) {
+        let views = tier.tables.get(name).filter(|views| views.is_resolved);
+        let replica_count = match views.and_then(|views| views.committed.as_ref()) {
+            Some(view) => view.manifest.replica_count as usize,
+            None => old_table.map_or(1, |table| table.replica_count),
+        };
+        let layouts = match views {
             Some(views) => list_layouts(views, old_table, is_queried, is_size_due),
             None => old_table.map_or(Vec::new(), |table| table.layouts.clone()),
         };
@@ -333,6 +362,7 @@ fn list_tables<B: Backend>(
             tables.push(AssignedTable {
                 name: name.clone(),
                 is_queried,
+                replica_count,
                 layouts,
             });
         }

@@ -56,6 +56,7 @@ impl PartialEq for AssignedShard {
 pub(crate) struct AssignedTable {
     pub name: Arc<str>,
     pub is_queried: bool,
+    pub replica_count: usize,
     /// A **layout** is the shards of one shard count. A rebuild may announce a second one.
     pub layouts: Vec<Vec<AssignedShard>>,
 }

@@ -50,6 +50,13 @@ pub enum Placement {
     Spilled,
 }
 
+/// The ages of the oldest pending operations of the local disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskDelays {
+    pub read: Duration,
+    pub write: Duration,
+}
+
 pub trait Backend: Send + Sync + 'static {
     type Snapshot: Send + Sync;
     /// Says how to load a resource.
@@ -100,10 +107,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the bytes that were read from the store so far, as evidence of progress.
     fn count_read_bytes(&self) -> u64;
 
-    /// Returns for how long the local disk has left a write unfinished.
-    fn measure_disk_stall(&self) -> Duration {
-        Duration::ZERO
-    }
+    fn measure_disk_delays(&self) -> DiskDelays;
 
     /// Runs `task` as `permit`'s class allows, and holds `permit` until the work has ended.
     fn run_task(

@@ -13,13 +13,12 @@ use tokio::sync::Notify;
 
 use crate::assignment::Assignment;
 use crate::backend::{Backend, Resource};
+use crate::health::MAX_IO_DELAY;
 
 /// A table counts as queried for this long after a query. One that the tier does not hold is also
 /// forgotten after this long without an event.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_mins(10);
 const HEAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A node whose view of a head is older than this probably cannot reach the store.
-const MAX_HEALTHY_STALENESS: Duration = Duration::from_secs(3);
 const MAX_VIEW_COUNT: usize = 16;
 const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// An announcement that its writer has not renewed for this long is withdrawn.
@@ -57,7 +56,7 @@ impl<B: Backend> View<B> {
 /// One table at one moment.
 pub(crate) struct TableViews<B: Backend> {
     pub is_resolved: bool,
-    /// Whether the node's view of the head is older than [`MAX_HEALTHY_STALENESS`].
+    /// Whether the node's view of the head is older than [`MAX_IO_DELAY`].
     pub is_stale: bool,
     /// For how long the node has followed the table.
     pub follow_duration: Duration,
@@ -348,11 +347,11 @@ impl<B: Backend> Table<B> {
             return;
         }
         let start_time = self.environment.now();
-        let read = reader.resolve_version(&self.name, ReadTarget::Bounded, MAX_HEALTHY_STALENESS);
+        let read = reader.resolve_version(&self.name, ReadTarget::Bounded, MAX_IO_DELAY);
         let is_stale = match read.await {
             Ok(lease) => {
                 self.confirm_version(lease.record(), lease.manifest());
-                lease.staleness() > MAX_HEALTHY_STALENESS
+                lease.staleness() > MAX_IO_DELAY
             }
             Err(error) if error.is_retryable() => true,
             Err(error) => {
@@ -425,6 +424,17 @@ impl<B: Backend> Catalog<B> {
         let tables = tables.into_iter();
         let views = tables.map(|(name, table)| (name, table.collect_views()));
         views.collect()
+    }
+
+    /// Whether tables are in use, and the node has no recent view of the head of any of them.
+    pub fn are_all_heads_stale(&self) -> bool {
+        let find_staleness = |table: &Arc<Table<B>>| {
+            let state = table.state.lock();
+            let is_in_use = state.activity.is_queried_anywhere || !state.announcements.is_empty();
+            let is_stale = state.activity.is_stale;
+            (state.latest.is_some() && (is_in_use || is_stale)).then_some(is_stale)
+        };
+        self.tables.read().values().filter_map(find_staleness).min() == Some(true)
     }
 
     pub fn list_queried_tables(&self) -> BTreeSet<Arc<str>> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either, select};
 use stagedex_core::{Error, ErrorKind, Result};
 
-use crate::peer::{Health, Peer};
+use crate::peer::Peer;
 use crate::peers::Peers;
 
 /// Ends a forwarded request that has no timeout, if its node stays unresponsive.
@@ -61,9 +61,11 @@ impl Peers {
         let _ = self.discover_if_isolated().await;
         let mut peers = self.list_live_peers();
         peers.sort_by_cached_key(|peer| {
-            let is_ready = peer.get_status().is_some_and(|status| status.is_ready);
+            let is_ready = peer
+                .get_status()
+                .is_some_and(|status| status.accepts_queries());
             let random = self.environment().generate_random();
-            (!peer.is_available(), peer.get_health(), !is_ready, random)
+            (!peer.is_available(), peer.is_suspected(), !is_ready, random)
         });
         self.try_peers(&peers, hedge_delay, send).await
     }
@@ -85,7 +87,7 @@ impl Peers {
                 return Err(Error::unavailable("no query node is running"));
             };
             let hedge = async {
-                let suspicion = peer.wait_for_health(Health::Suspect);
+                let suspicion = peer.ping_until(Peer::is_suspected);
                 self.environment().timeout(hedge_delay, suspicion).await;
             };
             let attempt = async {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 const HEDGES_PER_TASK: f64 = 0.1;
 const MAX_HEDGE_BURST: f64 = 100.0;
 /// Shorter delays are ordinary scheduling noise.
-const MIN_DELAY: Duration = Duration::from_millis(3);
+pub(crate) const MIN_DELAY: Duration = Duration::from_millis(3);
 const MEDIAN_STEP: f64 = 1.01;
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ struct State {
 pub(crate) struct HedgePolicy(Mutex<State>);
 
 impl HedgePolicy {
-    /// Records the round trip of a task on any peer.
+    /// Records the latency of a task.
     pub fn record_latency(&self, latency: Duration) {
         let mut state = self.0.lock();
         state.budget = MAX_HEDGE_BURST.min(state.budget + HEDGES_PER_TASK);

@@ -2,7 +2,8 @@
 //!
 //! | Job | Module |
 //! | --- | --- |
-//! | Find the nodes, and detect their failures | `peer`, `peers` |
+//! | Find the nodes, and detect their failures | `peer`, `peers`, `description` |
+//! | Decide whether this node is healthy | `health`, `usage` |
 //! | Map shards to nodes | `assignment`, `placement`, `assigner` |
 //! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `load_plan`, `loader`, `load_limit`, `pacing` |
 //! | Queue or refuse work | `admission` |
@@ -19,7 +20,9 @@ mod assigner;
 mod assignment;
 mod backend;
 mod catalog;
+mod description;
 mod failover;
+mod health;
 mod hedging;
 mod invalidation;
 mod load_limit;
@@ -40,15 +43,18 @@ mod routing;
 mod server;
 mod session;
 mod tier;
+mod usage;
 
 pub use admission::{Admission, COLD_SLOT_COUNT, Cost, JobClass, Permit};
-pub use backend::{Backend, Placement, Resource, ResourceKind};
+pub use backend::{Backend, DiskDelays, Placement, Resource, ResourceKind};
+pub use description::NodeDescription;
+pub use health::{Health, Impairment};
 pub use load_limit::MAX_RUNNING_LOAD_COUNT;
 pub use metrics::TierMetrics;
 pub use pacing::MAX_LOAD_STEP_BYTES;
 pub use peer::Transport;
 pub use peers::{DEFAULT_TIER_DIRECTORY, Peers};
-pub use protocol::Capacity;
+pub use protocol::{Capacity, ShardKey, ShardState};
 pub use publisher::TierPublisher;
 pub use session::Session;
 pub use tier::{Tier, TierOptions};

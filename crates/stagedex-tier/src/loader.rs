@@ -17,6 +17,7 @@ use crate::catalog::Resources;
 use crate::load_limit::{DemandClass, count_allowed_loads};
 use crate::load_plan::{Demand, DemandKey, Footprint, LoadPlan};
 use crate::protocol::{Capacity, ShardKey};
+use crate::usage::StallDetector;
 
 /// If there is room, a resource stays this long after its last use, for queries of older versions.
 pub(crate) const UNLOAD_DELAY: Duration = Duration::from_secs(10);
@@ -58,6 +59,8 @@ struct Entry<B: Backend> {
     footprint: Option<(Placement, Footprint)>,
     /// By how much a measurement has exceeded the resource's `memory_bytes`.
     excess_bytes: u64,
+    /// When the first attempt since the last success began.
+    start_time: Option<Duration>,
     /// Dropping it cancels the load.
     load: Option<RemoteHandle<()>>,
     loaded: Option<(Placement, B::Loaded)>,
@@ -142,8 +145,7 @@ struct State<B: Backend> {
     /// See [`MAX_UNPLANNED_BYTES`].
     unplanned_bytes: u64,
     completed_bytes: u64,
-    /// While loads run, when the loaded bytes were last seen to change, and their count then.
-    last_progress: Option<(Duration, u64)>,
+    stall_detector: StallDetector,
 }
 
 impl<B: Backend> State<B> {
@@ -181,6 +183,7 @@ impl<B: Backend> State<B> {
                     placement: None,
                     footprint: None,
                     excess_bytes: 0,
+                    start_time: None,
                     load: None,
                     loaded: None,
                     failure: None,
@@ -200,7 +203,7 @@ impl<B: Backend> State<B> {
         self.entries.retain(|id, entry| {
             let (started_placement, footprint) = entry.footprint.unzip();
             if entry.placement != started_placement {
-                entry.load = None;
+                (entry.load, entry.start_time) = (None, None);
                 self.running_loads.remove(id);
             }
             let is_demanded = !entry.demand_indexes.is_empty();
@@ -284,7 +287,7 @@ impl<B: Backend> Loader<B> {
                 replan_time: None,
                 unplanned_bytes: 0,
                 completed_bytes: 0,
-                last_progress: None,
+                stall_detector: StallDetector::default(),
             }),
         }
     }
@@ -357,19 +360,18 @@ impl<B: Backend> Loader<B> {
         self.state.lock().completed_bytes + self.backend.count_read_bytes()
     }
 
-    /// Returns for how long loads have run without progress, as sampled by the calls of this function.
-    pub fn measure_stall_duration(&self) -> Duration {
+    /// Whether a load has been pending for `interval`, in which the node has loaded almost nothing.
+    pub fn is_stalled(&self, interval: Duration) -> bool {
         let loaded_bytes = self.count_loaded_bytes();
-        let (mut state, now) = (self.state.lock(), self.environment.now());
-        if state.running_loads.is_empty() {
-            state.last_progress = None;
-            return Duration::ZERO;
-        }
+        let (state, now) = (&mut *self.state.lock(), self.environment.now());
+        let running = state.running_loads.keys();
+        let start_time = running
+            .filter_map(|id| state.entries.get(id)?.start_time)
+            .min();
         state
-            .last_progress
-            .take_if(|(_, bytes)| *bytes != loaded_bytes);
-        let (start_time, _) = *state.last_progress.get_or_insert((now, loaded_bytes));
-        now - start_time
+            .stall_detector
+            .detect_stall(loaded_bytes, interval, now)
+            && start_time.is_some_and(|time| now >= time + interval)
     }
 
     fn start_loads(self: &Arc<Self>, state: &mut State<B>) -> Option<()> {
@@ -389,6 +391,7 @@ impl<B: Backend> Loader<B> {
                 let footprint = Footprint::estimate(entry.resource(), placement)?;
                 entry.footprint = Some((placement, footprint));
             }
+            entry.start_time.get_or_insert(self.environment.now());
             entry.load = Some(self.spawn_load(entry, placement));
             state.running_loads.insert(id, entry.is_large());
             state.queue.pop_front();
@@ -469,6 +472,7 @@ impl<B: Backend> Loader<B> {
         match result {
             Ok((loaded, memory_bytes)) => {
                 (entry.loaded, entry.failure) = (Some((placement, loaded)), None);
+                entry.start_time = None;
                 if let Some((_, footprint)) = &mut entry.footprint {
                     footprint.record_memory(memory_bytes);
                 }

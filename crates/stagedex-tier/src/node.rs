@@ -15,6 +15,7 @@ use crate::admission::Admission;
 use crate::assignment::Assignment;
 use crate::backend::Backend;
 use crate::catalog::Catalog;
+use crate::health::HealthMonitor;
 use crate::hedging::HedgePolicy;
 use crate::load_plan::DemandKey;
 use crate::loader::{DemandProgress, Loader};
@@ -37,7 +38,8 @@ pub(crate) struct Node<B: Backend> {
     pub catalog: Catalog<B>,
     pub loader: Arc<Loader<B>>,
     pub admission: Admission,
-    pub hedge_policy: HedgePolicy,
+    pub local_hedge_policy: HedgePolicy,
+    pub remote_hedge_policy: HedgePolicy,
     pub status_lock: Mutex<()>,
     pub status_changed: Notify,
     pub assignment: RwLock<Arc<Assignment>>,
@@ -95,7 +97,7 @@ impl<B: Backend> Node<B> {
         }
     }
 
-    fn reconcile_state(&self, ownership: &mut Ownership) {
+    fn reconcile_state(&self, ownership: &mut Ownership, monitor: &mut HealthMonitor) {
         // Read first, so that `assignment` is at least as new as the checked one.
         let is_assignment_checked = self.is_assignment_checked.load(Acquire);
         let (assignment, peers) = (self.get_assignment(), self.peers.list_live_peers());
@@ -121,7 +123,13 @@ impl<B: Backend> Node<B> {
             .iter()
             .filter(|peer| peer.get_status().is_some_and(|status| !status.is_leaving));
         let addresses = known_peers.map(|peer| peer.address.clone()).collect();
+        let committed = progress.keys().filter(|key| key.revision.is_none());
+        let loading_shards = committed.filter(|key| !served_shards.contains_key(&key.shard));
+        let loading_shards = loading_shards.map(|key| key.shard.clone()).collect();
+        let diagnosis = monitor.diagnose_node(self);
         self.update_status(|status| {
+            status.diagnosis = diagnosis;
+            status.loading_shards = loading_shards;
             status.peers = addresses;
             status.queried_tables = queried_tables;
             status.served_shards = served_shards;
@@ -136,7 +144,6 @@ impl<B: Backend> Node<B> {
         let utilization = self.admission.measure_utilization();
         self.backend.record_query_load(utilization * thread_count);
         self.loader.record_utilization(utilization);
-        self.loader.measure_stall_duration();
         *self.view.write() = Some(Arc::new(view));
         self.reconciled.notify_waiters();
     }
@@ -165,7 +172,7 @@ impl<B: Backend> Node<B> {
 }
 
 pub(crate) async fn run_reconciliations<B: Backend>(node: Arc<Node<B>>) {
-    let mut ownership = Ownership::default();
+    let (mut ownership, mut monitor) = (Ownership::default(), HealthMonitor::default());
     loop {
         let sources = [
             &*node.catalog.changed,
@@ -174,7 +181,7 @@ pub(crate) async fn run_reconciliations<B: Backend>(node: Arc<Node<B>>) {
         ];
         let events = select_all(sources.map(|source| Box::pin(source.notified())));
         let (environment, start_time) = (node.environment(), node.environment().now());
-        node.reconcile_state(&mut ownership);
+        node.reconcile_state(&mut ownership, &mut monitor);
         // A stream of commits to a large table must not occupy a thread.
         let duration = environment.now() - start_time;
         if duration >= Duration::from_millis(1) {

@@ -7,10 +7,11 @@ use std::time::Duration;
 use crate::assignment::Assignment;
 use crate::backend::Backend;
 use crate::catalog::TableViews;
+use crate::health::Health;
 use crate::load_plan::{Demand, DemandKey};
 use crate::loader::{DemandProgress, UNLOAD_DELAY};
 use crate::node::MIN_HEALTHY_DURATION;
-use crate::peer::{Health, Peer};
+use crate::peer::Peer;
 use crate::protocol::{NodeKey, NodeStatus, ShardKey, ShardState};
 
 /// A shard that lags behind the latest version for less than this stays in the node's status.

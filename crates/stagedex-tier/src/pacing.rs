@@ -38,7 +38,7 @@ pub(crate) async fn run_pacing<B: Backend>(node: Arc<Node<B>>) {
             let start = environment.generate_random() as usize % peers.len();
             peers.rotate_left(start);
             let pings = peers.iter().take(PINGED_PEER_COUNT);
-            let pings = FuturesUnordered::from_iter(pings.map(|peer| peer.measure_queue_delay()));
+            let pings = FuturesUnordered::from_iter(pings.map(|peer| peer.measure_network_delay()));
             let is_prompt =
                 |delay: Option<Duration>| ready(delay.is_some_and(|it| it <= MAX_QUEUE_DELAY));
             may_grow = pings.any(is_prompt).await;

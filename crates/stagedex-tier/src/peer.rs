@@ -1,7 +1,7 @@
 //! One query node as another process sees it, and the tier's only failure detector.
 //!
 //! Every response shows that the node is alive. A node is suspected once a request and a ping have
-//! both gone unanswered for a few round-trip times. Its health then worsens with time alone.
+//! both gone unanswered for a few round-trip times. It is down once that has lasted.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stagedex_core::{Error, Result, SharedEnvironment, codec};
 
-use crate::admission::JobClass;
+use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(15);
@@ -34,15 +34,6 @@ pub trait Transport: Send + Sync + 'static {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Health {
-    Responsive,
-    /// Queries prefer other replicas.
-    Suspect,
-    /// Queries prefer reading from the store, and commits wait for it only if no replica is ready.
-    Down,
-}
-
 #[derive(Default)]
 struct State {
     status: Option<Arc<NodeStatus>>,
@@ -54,10 +45,12 @@ struct State {
     is_replaced: bool,
     /// The result of the last probe since the last response.
     is_vacant: bool,
-    /// Moving averages, of pings and of cheap tasks.
+    /// A moving average.
     round_trip_time: Duration,
-    task_latency: Duration,
     min_round_trip_time: Option<Duration>,
+    /// When the node will have run the cheap jobs that it last reported.
+    queue_end_time: Duration,
+    time_ratio: Option<f64>,
 }
 
 pub(crate) struct Peer {
@@ -93,12 +86,32 @@ impl Peer {
 
     pub fn get_health(&self) -> Health {
         let state = self.state.lock();
-        match state.suspicion_time {
-            None => Health::Responsive,
-            Some(_) if state.has_connection_failed => Health::Down,
-            Some(time) if self.environment.now() >= time + SUSPICION_TIMEOUT => Health::Down,
-            Some(_) => Health::Suspect,
+        let is_down = |time| {
+            state.has_connection_failed || self.environment.now() >= time + SUSPICION_TIMEOUT
+        };
+        if state.suspicion_time.is_some_and(is_down) {
+            Health::Down
+        } else if state
+            .status
+            .iter()
+            .all(|it| it.diagnosis.impairments.is_empty())
+        {
+            Health::Healthy
+        } else {
+            Health::Degraded
         }
+    }
+
+    /// Whether the node may be down, or runs no tasks. Queries then prefer other replicas.
+    pub fn is_suspected(&self) -> bool {
+        let is_silent = self.state.lock().suspicion_time.is_some();
+        is_silent || self.is_out_of_service()
+    }
+
+    /// Whether a read of the store is better than a task on this node.
+    pub fn is_out_of_service(&self) -> bool {
+        let is_blocked = |it: Arc<NodeStatus>| it.diagnosis.has_impairment(Impairment::DiskRead);
+        self.get_health() == Health::Down || self.get_status().is_some_and(is_blocked)
     }
 
     /// Whether the node answers, and intends to stay.
@@ -141,13 +154,30 @@ impl Peer {
         suspicion_time.map_or(Duration::ZERO, |time| self.environment.now() - time)
     }
 
-    pub fn get_task_latency(&self) -> Duration {
-        self.state.lock().task_latency
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.state.lock().round_trip_time
     }
 
-    pub fn record_task_latency(&self, latency: Duration) {
-        let latency = latency.min(JobClass::CHEAP_CPU_BUDGET);
-        update_average(&mut self.state.lock().task_latency, latency);
+    /// Returns how long a cheap task would wait for a thread. It falls with time, so a node that
+    /// queries avoid gets a task again.
+    pub fn predict_queue_delay(&self) -> Duration {
+        self.state
+            .lock()
+            .queue_end_time
+            .saturating_sub(self.environment.now())
+    }
+
+    pub fn record_queue_delay(&self, delay: Duration) {
+        self.state.lock().queue_end_time = self.environment.now() + delay;
+    }
+
+    /// See [`crate::usage::Usage::compute_time_ratio`].
+    pub fn get_time_ratio(&self) -> Option<f64> {
+        self.state.lock().time_ratio
+    }
+
+    pub fn set_time_ratio(&self, time_ratio: Option<f64>) {
+        self.state.lock().time_ratio = time_ratio;
     }
 
     /// Records that a request that was sent at `send_time` is still unanswered.
@@ -187,16 +217,16 @@ impl Peer {
         response?
     }
 
-    /// Returns once the node's health is `health` or worse. Poll it beside a request: a node that is
+    /// Returns once `predicate` holds for the node. Poll it beside a request: a node that is
     /// only busy with that request still answers pings.
-    pub async fn wait_for_health(self: &Arc<Self>, health: Health) {
+    pub async fn ping_until(self: &Arc<Self>, predicate: fn(&Self) -> bool) {
         let mut ping_time = None;
         loop {
             let timeout = MIN_PING_TIMEOUT.max(2 * self.state.lock().round_trip_time);
             let start_time = self.environment.now();
             self.environment.sleep(timeout).await;
             ping_time.inspect(|&time| self.record_timeout(time));
-            if self.get_health() >= health {
+            if predicate(self) {
                 return;
             }
             let has_responded = self.state.lock().response_time > start_time;
@@ -209,7 +239,7 @@ impl Peer {
         let (peer, start_time) = (self.clone(), self.environment.now());
         if !std::mem::replace(&mut self.state.lock().is_ping_pending, true) {
             self.environment.spawn(Box::pin(async move {
-                peer.measure_queue_delay().await;
+                peer.measure_network_delay().await;
                 peer.state.lock().is_ping_pending = false;
             }));
         }
@@ -217,21 +247,19 @@ impl Peer {
     }
 
     /// Returns by how much the round trip of a ping exceeds the least one so far.
-    pub async fn measure_queue_delay(&self) -> Option<Duration> {
+    pub async fn measure_network_delay(&self) -> Option<Duration> {
         let start_time = self.environment.now();
-        let ping = self.send_request::<()>(&Request::Ping, false);
-        self.environment
+        let ping = self.send_request(&Request::Ping, false);
+        let queue_delay = self
+            .environment
             .timeout(SUSPICION_TIMEOUT, ping)
             .await?
             .ok()?;
+        self.record_queue_delay(queue_delay);
         let (duration, mut state) = (self.environment.now() - start_time, self.state.lock());
-        update_average(&mut state.round_trip_time, duration);
+        state.round_trip_time = (state.round_trip_time * 7 + duration) / 8;
         let least = state.min_round_trip_time.get_or_insert(duration);
         *least = duration.min(*least);
         Some(duration - *least)
     }
-}
-
-fn update_average(average: &mut Duration, sample: Duration) {
-    *average = (*average * 7 + sample) / 8;
 }

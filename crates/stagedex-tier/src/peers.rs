@@ -17,9 +17,10 @@ use stagedex_storage::{ObjectInfo, Store};
 use stagedex_table::Settings;
 use tokio::sync::Notify;
 
+use crate::health::Health;
 use crate::metrics::TierMetrics;
-use crate::peer::{Health, Peer, Transport};
-use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
+use crate::peer::{Peer, Transport};
+use crate::protocol::{NodeAddress, NodeKey, PollResponse, Request};
 use crate::registration::Registration;
 
 /// Where the tier keeps its records in the store. It has the protocol version, because nodes that
@@ -95,30 +96,6 @@ impl Peers {
     /// Replaces the default settings with those of the coordinators.
     pub fn set_settings(&self, settings: Settings) {
         *self.settings.lock() = Some(settings);
-    }
-
-    /// Returns the URLs of the nodes that have answered within a lease timeout, in order.
-    pub async fn list_urls(self: &Arc<Self>) -> Result<Vec<String>> {
-        self.discover_if_isolated().await?;
-        let mut peers = self.list_live_peers();
-        peers.retain(|peer| match peer.get_status() {
-            Some(status) => !status.is_leaving,
-            None => peer.get_health() == Health::Responsive,
-        });
-        let mut urls: Vec<_> = peers.iter().map(|peer| peer.address.url.clone()).collect();
-        urls.sort_unstable();
-        urls.dedup();
-        Ok(urls)
-    }
-
-    /// Returns the release of the node at `url`. After a restart, that is the process that answers.
-    pub fn find_release(&self, url: &str) -> Option<String> {
-        let peers = self
-            .list_live_peers()
-            .into_iter()
-            .filter(|peer| peer.address.url == url);
-        let peer = peers.min_by_key(|peer| peer.get_outage_duration())?;
-        Some(peer.address.release.clone())
     }
 
     pub fn count_live_nodes(&self) -> u32 {
@@ -263,17 +240,23 @@ impl Peers {
             known_revision: peer.get_status().map(|status| status.revision),
         };
         let (send_time, health) = (self.environment().now(), peer.get_health());
-        let poll = peer.send_request::<Option<Arc<NodeStatus>>>(&request, false);
+        let poll = peer.send_request::<PollResponse>(&request, false);
         let response = self.environment().timeout(POLL_TIMEOUT, poll).await;
+        if let Some(Ok(response)) = &response {
+            peer.set_time_ratio(response.time_ratio);
+        }
         match &response {
-            Some(Ok(Some(status))) => {
+            Some(Ok(PollResponse {
+                status: Some(status),
+                ..
+            })) => {
                 peer.set_status(status.clone());
                 for address in &status.peers {
                     self.add_peer(address);
                 }
                 self.changed.notify_waiters();
             }
-            Some(Ok(None)) => drop(peer.measure_queue_delay().await),
+            Some(Ok(_)) => drop(peer.measure_network_delay().await),
             Some(Err(_)) => {}
             None => peer.record_timeout(send_time),
         }

@@ -1,18 +1,22 @@
 //! The pure function that gives shards their owners, and moves as few as it can.
 //!
-//! In order of importance: every shard has an owner, every shard has two, and every node has a
-//! shard of every table, so that all cores serve it. A replica is added only with room to spare and
+//! In order of importance: every shard has an owner, every shard has its table's `replica_count` in
+//! different zones, and every node has a shard of every table, so that all cores serve it.
+//!
+//! A replica is added only with room to spare and
 //! removed only from a full node, so sizes that vary move nothing.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::assignment::{AssignedShard, AssignedTable, ShardSize};
 use crate::protocol::{Capacity, NodeKey};
 
-const REPLICA_COUNT: usize = 2;
-/// The fill, in thousandths, up to which a node takes a first or second replica.
+mod zones;
+
+/// The fill, in thousandths, up to which a node takes a replica that `replica_count` requires.
 const MAX_REPLICA_FILL: u64 = 900;
 /// The same for further replicas, which must leave room for a rebuild.
 const MAX_SPREAD_FILL: u64 = 450;
@@ -30,11 +34,20 @@ const DEFAULT_CAPACITY: Capacity = Capacity {
     thread_count: 8,
 };
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Member {
     pub capacity: Capacity,
     /// A node that is down or leaving may return, so it keeps the shards that have another owner.
     pub is_available: bool,
+    /// Such a node keeps its shards, but does not count as their replica.
+    pub needs_substitute: bool,
+    pub zone: Option<Arc<str>>,
+}
+
+impl Member {
+    fn is_eligible(&self) -> bool {
+        self.is_available && !self.needs_substitute
+    }
 }
 
 /// Returns the thousandths of `capacity` that `size` takes.
@@ -74,26 +87,44 @@ pub(crate) fn choose_shard_count(
 
 /// Changes the owners in `tables`, which are in order of priority, to fit `members`.
 pub(crate) fn place_shards(tables: &mut [AssignedTable], members: &BTreeMap<NodeKey, Member>) {
-    let mut placement = Placement::new(tables, members);
+    let mut members = members.clone();
+    if !members.values().any(Member::is_eligible) {
+        for member in members.values_mut() {
+            member.needs_substitute = false;
+        }
+    }
+    let max_replica_count = tables.iter().map(|it| it.replica_count).max().unwrap_or(0);
+    let mut placement = Placement::new(tables, &members);
     placement.add_replicas(1);
     for index in 0..placement.shards.len() {
-        if placement.count_owners(index) == 0 {
+        if placement.shards[index].assigned.owners.is_empty() {
             placement.overcommit_shard(index);
         }
     }
     for &node in members.keys() {
         placement.shed_replicas(node);
     }
-    (1..=REPLICA_COUNT).for_each(|count| placement.add_replicas(count));
-    for layout in placement.layouts.clone() {
-        placement.spread_layout(&layout);
-        while placement.improve_balance(&layout).is_some() {}
+    let mut has_changed = true;
+    // A move can free the room that another replica needs.
+    while std::mem::take(&mut has_changed) {
+        (1..=max_replica_count).for_each(|count| placement.add_replicas(count));
+        for layout in placement.layouts.clone() {
+            placement.spread_layout(&layout);
+            while placement
+                .improve_balance(&layout)
+                .or_else(|| placement.improve_zones(&layout))
+                .is_some()
+            {
+                has_changed = true;
+            }
+        }
     }
 }
 
 struct Shard<'a> {
     assigned: &'a mut AssignedShard,
     layout_index: usize,
+    replica_count: usize,
     /// Whether it needs an owner even without room, since a partly loaded shard is better than none.
     is_required: bool,
 }
@@ -130,6 +161,7 @@ impl<'a> Placement<'a> {
                     placement.shards.push(Shard {
                         assigned,
                         layout_index: placement.layouts.len(),
+                        replica_count: table.replica_count,
                         is_required: table.is_queried || table_index == 0,
                     });
                     if owners.iter().any(is_available) {
@@ -147,6 +179,7 @@ impl<'a> Placement<'a> {
     fn add_replicas(&mut self, count: usize) {
         for index in 0..self.shards.len() {
             if self.count_owners(index) + 1 == count
+                && count <= self.shards[index].replica_count
                 && let Some(node) = self.find_node_with_room(index)
             {
                 self.add_owner(index, node);
@@ -159,7 +192,7 @@ impl<'a> Placement<'a> {
         let get_order = |node: NodeKey| {
             let owned = self.iterate_owned(node, &(0..self.shards.len()));
             let sole_indexes =
-                Vec::from_iter(owned.filter(|&it| self.count_available_owners(it) == 1));
+                Vec::from_iter(owned.filter(|&it| self.count_eligible_owners(it) == 1));
             let predict_fill = |includes_optional: bool| {
                 let others = sole_indexes.iter().map(|&other| &self.shards[other]);
                 let others = others.filter(|other| includes_optional || other.is_required);
@@ -171,7 +204,7 @@ impl<'a> Placement<'a> {
             let priority = Reverse(sole_indexes.first().copied().unwrap_or(usize::MAX));
             (displaces_table, predict_fill(false), priority, node)
         };
-        if let Some((displaces_table, .., node)) = self.iterate_available().map(get_order).min()
+        if let Some((displaces_table, .., node)) = self.iterate_eligible().map(get_order).min()
             && (self.shards[index].is_required || !displaces_table)
         {
             self.add_owner(index, node);
@@ -186,18 +219,18 @@ impl<'a> Placement<'a> {
         {
             let can_remove = |&index: &usize| {
                 let owners = &self.shards[index].assigned.owners;
-                let is_substitute = |key: &NodeKey| *key != node && self.members[key].is_available;
+                let is_substitute = |key: &NodeKey| *key != node && self.members[key].is_eligible();
                 owners.iter().any(is_substitute)
                     || !self.shards[index].is_required
                     || self.find_node_with_room(index).is_some()
             };
             let owned = self.iterate_owned(node, &(0..self.shards.len()));
             let removable = owned.filter(can_remove);
-            let Some(index) = removable.max_by_key(|&index| self.count_available_owners(index))
+            let Some(index) = removable.max_by_key(|&index| self.count_eligible_owners(index))
             else {
                 return;
             };
-            if self.count_available_owners(index) == 1
+            if self.count_eligible_owners(index) <= 1
                 && let Some(other_node) = self.find_node_with_room(index)
             {
                 self.add_owner(index, other_node);
@@ -207,16 +240,20 @@ impl<'a> Placement<'a> {
     }
 
     fn spread_layout(&mut self, layout: &Range<usize>) {
-        for node in Vec::from_iter(self.iterate_available()) {
+        for node in Vec::from_iter(self.iterate_eligible()) {
             let count_dedicated_owners = |index: usize| {
                 let owners = self.shards[index].assigned.owners.iter();
                 owners
                     .filter(|&&it| self.count_owned(it, layout) == 1)
                     .count()
             };
-            let index = layout
-                .clone()
-                .min_by_key(|&i| (self.count_owners(i), count_dedicated_owners(i)));
+            let index = layout.clone().min_by_key(|&i| {
+                (
+                    self.count_owners(i),
+                    count_dedicated_owners(i),
+                    self.count_zone_owners(i, node),
+                )
+            });
             if let Some(index) = index
                 && self.count_owned(node, layout) == 0
                 && self.has_room(node, index, MAX_SPREAD_FILL)
@@ -228,28 +265,31 @@ impl<'a> Placement<'a> {
 
     /// Makes one change that evens out the shards of nodes, or the owners of shards.
     fn improve_balance(&mut self, layout: &Range<usize>) -> Option<()> {
-        let mut nodes = Vec::from_iter(self.iterate_available());
+        let mut nodes = Vec::from_iter(self.iterate_eligible());
         nodes.sort_by_cached_key(|&node| Reverse(self.count_owned(node, layout)));
         let scarcest = layout.clone().min_by_key(|&i| self.count_owners(i))?;
         for &node in &nodes {
             let mut owned = Vec::from_iter(self.iterate_owned(node, layout));
             owned.sort_by_key(|&index| Reverse(self.count_owners(index)));
             for &index in &owned {
-                let owner_count = self.count_available_owners(index);
-                if owned.len() > 1 && owner_count > REPLICA_COUNT {
+                let owner_count = self.count_eligible_owners(index);
+                if owned.len() > 1 && self.is_spare_owner(index, node) {
                     self.remove_owner(index, node);
                     return Some(());
                 }
                 let can_take_over = |&&other: &&NodeKey| {
                     self.count_owned(other, layout) + 1 < owned.len()
                         && self.has_room(other, index, MAX_REPLICA_FILL)
+                        && self.keeps_zones(index, node, Some(other))
                 };
                 if let Some(&other_node) = nodes.iter().rfind(can_take_over) {
                     self.remove_owner(index, node);
                     self.add_owner(index, other_node);
                     return Some(());
                 }
-                if owner_count > self.count_owners(scarcest) + 1 {
+                if owner_count > self.count_owners(scarcest) + 1
+                    && self.keeps_zones(index, node, None)
+                {
                     self.remove_owner(index, node);
                     let has_room = self.has_room(node, scarcest, MAX_REPLICA_FILL);
                     self.add_owner(if has_room { scarcest } else { index }, node);
@@ -269,7 +309,8 @@ impl<'a> Placement<'a> {
         let moved_index = self.iterate_owned(source_node, layout).nth(1)?;
         for &node in nodes {
             if let [index] = Vec::from_iter(self.iterate_owned(node, layout))[..]
-                && self.count_available_owners(index) > REPLICA_COUNT
+                && self.is_spare_owner(index, node)
+                && self.keeps_zones(moved_index, source_node, Some(node))
             {
                 self.remove_owner(index, node);
                 if self.has_room(node, moved_index, MAX_REPLICA_FILL) {
@@ -283,12 +324,18 @@ impl<'a> Placement<'a> {
         None
     }
 
+    fn is_spare_owner(&self, index: usize, node: NodeKey) -> bool {
+        self.count_eligible_owners(index) > self.shards[index].replica_count
+            && self.keeps_zones(index, node, None)
+    }
+
     fn find_node_with_room(&self, index: usize) -> Option<NodeKey> {
         let layout = &self.layouts[self.shards[index].layout_index];
-        self.iterate_available()
+        self.iterate_eligible()
             .filter(|&node| self.has_room(node, index, MAX_REPLICA_FILL))
             .min_by_key(|&node| {
                 (
+                    self.count_zone_owners(index, node),
                     self.count_owned(node, layout),
                     self.predict_fill(node, index),
                 )
@@ -306,9 +353,9 @@ impl<'a> Placement<'a> {
         compute_fill(size, self.members[&node].capacity)
     }
 
-    fn iterate_available(&self) -> impl Iterator<Item = NodeKey> {
-        let available = self.members.iter().filter(|(_, it)| it.is_available);
-        available.map(|(&key, _)| key)
+    fn iterate_eligible(&self) -> impl Iterator<Item = NodeKey> {
+        let eligible = self.members.iter().filter(|(_, it)| it.is_eligible());
+        eligible.map(|(&key, _)| key)
     }
 
     fn iterate_owned(
@@ -325,12 +372,12 @@ impl<'a> Placement<'a> {
     }
 
     fn count_owners(&self, index: usize) -> usize {
-        self.shards[index].assigned.owners.len()
+        self.iterate_replicas(index).count()
     }
 
-    fn count_available_owners(&self, index: usize) -> usize {
+    fn count_eligible_owners(&self, index: usize) -> usize {
         let owners = self.shards[index].assigned.owners.iter();
-        owners.filter(|key| self.members[key].is_available).count()
+        owners.filter(|key| self.members[key].is_eligible()).count()
     }
 
     fn add_owner(&mut self, index: usize, node: NodeKey) {

@@ -11,6 +11,7 @@ use stagedex_table::{ManifestDelta, ObjectId, TransactionId, VersionId, VersionR
 use twox_hash::XxHash3_64;
 
 use crate::admission::Cost;
+use crate::health::Diagnosis;
 
 /// Identifies a node across its restarts, so that it keeps its shards: a hash of its URL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub(crate) struct NodeAddress {
     /// Random. A process that gets the URL later, perhaps of another cluster, has another.
     pub instance_id: u64,
     pub release: String,
+    pub zone: Option<Arc<str>>,
 }
 
 impl NodeAddress {
@@ -33,7 +35,7 @@ impl NodeAddress {
 
 /// Identifies a shard in all versions of its table that have the same shard count.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ShardKey {
+pub struct ShardKey {
     pub table: Arc<str>,
     pub shard_count: u32,
     pub index: u32,
@@ -48,7 +50,7 @@ pub struct Capacity {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum ShardState {
+pub enum ShardState {
     /// Searches need no store.
     Loaded,
     /// Loading has ended, but some resources failed or had no room.
@@ -64,13 +66,21 @@ pub(crate) struct NodeStatus {
     pub capacity: Capacity,
     pub is_ready: bool,
     pub is_leaving: bool,
+    pub diagnosis: Diagnosis,
     pub assignment_epoch: u64,
     pub peers: Vec<NodeAddress>,
     pub queried_tables: BTreeSet<Arc<str>>,
     pub served_shards: BTreeMap<ShardKey, ShardState>,
+    /// The other shards of committed versions that the node owns.
+    pub loading_shards: BTreeSet<ShardKey>,
 }
 
 impl NodeStatus {
+    /// Whether `/readyz` passes.
+    pub fn accepts_queries(&self) -> bool {
+        self.is_ready && !self.is_leaving && !self.diagnosis.is_ejected
+    }
+
     /// Whether the node has finished loading `shard`.
     pub fn has_loaded(&self, shard: &ShardKey) -> bool {
         let state = self.served_shards.get(shard);
@@ -82,8 +92,9 @@ impl NodeStatus {
 /// `Option<Result<T>>`, which is `None` if the recipient is another process.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
+    /// Returns the `queue_delay` of [`TaskResponse::Done`].
     Ping,
-    /// Waits briefly for a status with another revision. Returns `Option<NodeStatus>`.
+    /// Waits briefly for a status with another revision. Returns [`PollResponse`].
     PollStatus {
         sender: Option<NodeAddress>,
         known_revision: Option<u64>,
@@ -110,6 +121,14 @@ pub(crate) enum Request {
         table: Arc<str>,
         incarnation: u64,
     },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollResponse {
+    /// `None` if the sender has this revision.
+    pub status: Option<Arc<NodeStatus>>,
+    /// See [`crate::usage::Usage::compute_time_ratio`]. It changes too often to be in the status.
+    pub time_ratio: Option<f64>,
 }
 
 /// Announces a change, or renews its announcement, and waits briefly for progress.
@@ -161,12 +180,6 @@ pub(crate) struct Progress {
     pub loaded_bytes: u64,
     /// The recent share of the node's threads that cheap queries used.
     pub utilization: f64,
-    /// Whether the node's view of the head is old, because the store is slow or unreachable.
-    pub is_stale: bool,
-    /// For how long loads have been running without any increase of `loaded_bytes`.
-    pub stall_duration: Duration,
-    /// For how long the local disk has left a write unfinished.
-    pub disk_stall_duration: Duration,
     /// Whether `auto_index` has announced a change of the table, which is queried.
     pub is_merging: bool,
 }
@@ -188,7 +201,11 @@ pub(crate) struct TaskRequest {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum TaskResponse<T> {
-    Done(T),
+    Done {
+        result: T,
+        /// How long a further cheap task would wait for a thread.
+        queue_delay: Duration,
+    },
     /// Names a manifest that the node has.
     MissingManifest(Option<ObjectId>),
 }

@@ -20,15 +20,15 @@ use stagedex_table::{
 use tokio::sync::Notify;
 
 use crate::assignment::ShardSize;
+use crate::health::Impairment;
 use crate::metrics::create_labels;
-use crate::peer::{Health, Peer};
+use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
 use crate::placement::choose_shard_count;
 use crate::protocol::{PreparationState, PrepareRequest, Progress, Request, ShardKey};
 use crate::readiness::{Report, WaitReason, find_wait_reason, needs_backpressure};
+use crate::usage::StallDetector;
 
-/// A node that loads more slowly than this for a lease timeout is not waited for.
-const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
 /// The assignment's writer is replaced within two lease timeouts, unless the store is unreachable.
 const MAX_ASSIGNMENT_LEASE_COUNT: u32 = 3;
 /// Limits how often a large build sends its growing list of files to one node.
@@ -275,11 +275,10 @@ impl Announcement {
         Ok(is_restore || files.iter().any(|file| *file.path == **path))
     }
 
-    /// `marks` has the start of each node's current interval of progress, and its bytes then.
-    fn collect_reports(&self, marks: &mut BTreeMap<u64, (Duration, u64)>) -> Result<Vec<Report>> {
+    /// `detectors` are by `instance_id`. They also end the wait for a node that reports nothing.
+    fn collect_reports(&self, detectors: &mut BTreeMap<u64, StallDetector>) -> Result<Vec<Report>> {
         let (state, now) = (self.state.lock(), self.peers.environment().now());
         let interval = self.peers.get_settings().lease_timeout;
-        let min_bytes = (interval.as_secs_f64() * MIN_LOAD_BYTES_PER_SECOND) as u64;
         let dead_keys = self.peers.list_dead_keys();
         let create_report = |peer: Arc<Peer>| {
             let id = peer.address.instance_id;
@@ -297,18 +296,14 @@ impl Announcement {
                     shard.owners.retain(|key| !dead_keys.contains(key));
                 }
             }
-            let mark = marks.entry(id).or_insert((now, 0));
-            if progress.loaded_bytes >= mark.1 + min_bytes {
-                *mark = (now, progress.loaded_bytes);
-            }
-            // Unlike `marks`, this includes the time before the wait began.
-            let is_store_unreachable = progress.is_stale && progress.stall_duration >= interval;
+            let detector = detectors.entry(id).or_insert(StallDetector::new(now));
+            let diagnosis = &peer.get_status().unwrap_or_default().diagnosis;
             Ok(Report {
                 key: peer.key,
-                is_down: peer.get_health() == Health::Down,
-                is_stalled: now >= mark.0 + interval
-                    || is_store_unreachable
-                    || progress.disk_stall_duration >= interval
+                health: peer.get_health(),
+                is_only_slow: diagnosis.impairments.iter().eq(&[Impairment::Slow]),
+                is_stalled: detector.detect_stall(progress.loaded_bytes, interval, now)
+                    || diagnosis.is_loading_blocked()
                     || has_base_damage,
                 progress,
             })
@@ -338,15 +333,20 @@ impl Announcement {
             tracing::warn!("committing without a list of the query nodes; queries may be slow");
             return Ok("no_listing");
         }
-        let (mut marks, mut assignment_time) = (BTreeMap::new(), None);
+        let (mut detectors, mut assignment_time, mut slow_owner_time) =
+            (BTreeMap::new(), None, None);
         loop {
             let progressed = self.progressed.notified();
-            let reports = self.collect_reports(&mut marks)?;
+            let reports = self.collect_reports(&mut detectors)?;
             let now = environment.now();
             let is_delayed = now < backpressure_deadline && needs_backpressure(&reports);
-            let Some(reason) =
-                find_wait_reason(&reports).or(is_delayed.then_some(WaitReason::Merge))
-            else {
+            let mut reason = find_wait_reason(&reports);
+            if reason == Some(WaitReason::SlowOwner) {
+                slow_owner_time.get_or_insert(now);
+            }
+            // The substitutes that a slow owner gets meanwhile do not extend this wait.
+            reason.take_if(|_| slow_owner_time.is_some_and(|time| now >= time + lease_timeout / 2));
+            let Some(reason) = reason.or(is_delayed.then_some(WaitReason::Merge)) else {
                 return Ok(if reports.is_empty() {
                     "no_node"
                 } else {
@@ -359,7 +359,7 @@ impl Announcement {
                 < MAX_ASSIGNMENT_LEASE_COUNT * lease_timeout
             {
                 // Nodes have nothing to load yet, so they are not stalled.
-                marks.clear();
+                detectors.clear();
             } else {
                 return Ok("no_assignment");
             }

@@ -1,5 +1,6 @@
 //! Decides from the nodes' reports whether a commit may proceed.
 
+use crate::health::Health;
 use crate::protocol::{NodeKey, PreparationState, Progress, ShardProgress};
 
 /// The ready replicas of a shard must carry its traffic at this utilization, after losing one. The
@@ -14,6 +15,8 @@ pub(crate) enum WaitReason {
     NoLiveNode,
     Assignment,
     Loading,
+    /// Each shard has a ready healthy owner, so this wait is short.
+    SlowOwner,
     Merge,
 }
 
@@ -23,6 +26,7 @@ impl WaitReason {
             Self::NoLiveNode => "no_live_node",
             Self::Assignment => "assignment",
             Self::Loading => "loading",
+            Self::SlowOwner => "slow_owner",
             Self::Merge => "merge",
         }
     }
@@ -31,8 +35,10 @@ impl WaitReason {
 /// What is known of one node that is not dead.
 pub(crate) struct Report {
     pub key: NodeKey,
-    pub is_down: bool,
-    /// Whether it has loaded at less than the minimum rate for a lease timeout.
+    pub health: Health,
+    /// Whether it is degraded, but can load.
+    pub is_only_slow: bool,
+    /// Whether it has loaded almost nothing for a lease timeout.
     pub is_stalled: bool,
     pub progress: Progress,
 }
@@ -53,7 +59,7 @@ impl Report {
 pub(crate) fn needs_backpressure(reports: &[Report]) -> bool {
     reports.iter().any(|report| {
         let mut shards = report.find_shards().into_iter().flat_map(|(_, it)| it);
-        !report.is_down
+        report.health != Health::Down
             && report.progress.is_merging
             && report.progress.utilization > SATURATED_UTILIZATION
             && shards.any(|shard| shard.owners.contains(&report.key))
@@ -62,7 +68,11 @@ pub(crate) fn needs_backpressure(reports: &[Report]) -> bool {
 
 /// Returns `None` if the commit may proceed.
 pub(crate) fn find_wait_reason(reports: &[Report]) -> Option<WaitReason> {
-    let live = Vec::from_iter(reports.iter().filter(|report| !report.is_down));
+    let live = Vec::from_iter(
+        reports
+            .iter()
+            .filter(|report| report.health != Health::Down),
+    );
     if live.is_empty() {
         return (!reports.is_empty()).then_some(WaitReason::NoLiveNode);
     }
@@ -79,8 +89,8 @@ pub(crate) fn find_wait_reason(reports: &[Report]) -> Option<WaitReason> {
     let mut reason = None;
     for (index, ShardProgress { owners, .. }) in layout.iter().enumerate() {
         let (mut ready_count, mut live_count, mut load) = (0, 0, 0.0);
-        let (mut is_loading, mut is_stale_owner_loading) = (false, false);
-        let mut is_fresh_owner_ready = false;
+        let (mut is_loading, mut is_degraded_owner_loading) = (false, false);
+        let (mut is_healthy_owner_ready, mut is_slow_owner_loading) = (false, false);
         for report in live.iter().filter(|report| owners.contains(&report.key)) {
             let shards = report.find_shards().map(|(_, shards)| shards);
             let shard = shards
@@ -90,22 +100,25 @@ pub(crate) fn find_wait_reason(reports: &[Report]) -> Option<WaitReason> {
             let is_ready = shard.is_some_and(|shard| shard.is_ready);
             let lacks_change = !report.is_stalled && !shard.is_some_and(|shard| shard.has_change);
             ready_count += usize::from(is_ready && shard.is_some_and(|it| !it.loses_replica));
-            if report.progress.is_stale {
-                is_stale_owner_loading |= lacks_change;
+            if report.health == Health::Degraded {
+                is_slow_owner_loading |= lacks_change && report.is_only_slow;
+                is_degraded_owner_loading |= lacks_change;
             } else {
                 is_loading |= lacks_change;
-                is_fresh_owner_ready |= is_ready;
+                is_healthy_owner_ready |= is_ready;
             }
             load += report.progress.utilization;
         }
-        // A slow store makes every owner stale. If one is fresh, the others cannot reach the store.
-        is_loading |= is_stale_owner_loading && !is_fresh_owner_ready;
+        // A slow store degrades every owner, and the commit must still wait for them.
+        is_loading |= is_degraded_owner_loading && !is_healthy_owner_ready;
         let needed_count = 2 + (load / MAX_UTILIZATION) as usize;
         if is_loading && ready_count < needed_count {
             return Some(WaitReason::Loading);
         }
         if live_count == 0 && !owners.is_empty() {
             reason = Some(WaitReason::Assignment);
+        } else if is_slow_owner_loading && ready_count < needed_count {
+            reason.get_or_insert(WaitReason::SlowOwner);
         }
     }
     reason
@@ -119,7 +132,8 @@ mod tests {
     fn create_reports(ready_count: u64, utilization: f64) -> Vec<Report> {
         let create_report = |key| Report {
             key: NodeKey(key),
-            is_down: false,
+            health: Health::Healthy,
+            is_only_slow: false,
             is_stalled: false,
             progress: Progress {
                 state: PreparationState::Assigned {
@@ -151,11 +165,11 @@ mod tests {
     }
 
     #[test]
-    fn stale_owners_are_waited_for_until_a_fresh_owner_is_ready() {
-        let find_reason = |ready_count, fresh_count| {
+    fn degraded_owners_are_waited_for_until_a_healthy_owner_is_ready() {
+        let find_reason = |ready_count, healthy_count| {
             let mut reports = create_reports(ready_count, 0.0);
-            for report in reports.iter_mut().skip(fresh_count) {
-                report.progress.is_stale = true;
+            for report in reports.iter_mut().skip(healthy_count) {
+                report.health = Health::Degraded;
             }
             find_wait_reason(&reports)
         };
@@ -167,7 +181,7 @@ mod tests {
     #[test]
     fn nodes_that_are_down_or_stalled_are_not_waited_for() {
         let mut reports = create_reports(1, 0.0);
-        (reports[1].is_down, reports[2].is_stalled) = (true, true);
+        (reports[1].health, reports[2].is_stalled) = (Health::Down, true);
         assert_eq!(find_wait_reason(&reports), Some(WaitReason::Loading));
         assert_eq!(find_wait_reason(&reports[..3]), None);
         let expected = Some(WaitReason::NoLiveNode);

@@ -4,20 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::backend::Backend;
+use crate::health::Health;
+use crate::hedging::MIN_DELAY;
 use crate::node::Node;
-use crate::peer::{Health, Peer};
+use crate::peer::Peer;
 use crate::protocol::{NodeStatus, ShardKey, ShardState};
 
 /// After this many replicas have declined or failed, one reads from the store.
 const MAX_WARM_ATTEMPT_COUNT: usize = 4;
-/// Smaller differences between latencies are noise.
-const MIN_LATENCY: Duration = Duration::from_micros(500);
 
 /// The kinds of attempt, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Route {
     /// A node that has loaded the shard. It declines if it is loading a newer version.
-    Replica(Health, ShardState),
+    Replica(ShardState),
     /// An owner that may have to read from the store. What it reads serves later queries too.
     Owner,
     /// This node, from the store.
@@ -38,7 +38,7 @@ impl Attempt {
 
     /// Such a replica reads the rest of the shard from the store.
     pub fn is_partly_loaded(&self) -> bool {
-        matches!(self.route, Route::Replica(_, ShardState::PartlyLoaded))
+        matches!(self.route, Route::Replica(ShardState::PartlyLoaded))
     }
 
     fn is_same_request(&self, other: &Self) -> bool {
@@ -48,37 +48,54 @@ impl Attempt {
 
 struct Candidate {
     peer: Arc<Peer>,
-    health: Health,
     status: Arc<NodeStatus>,
+    is_suspected: bool,
+    is_healthy: bool,
+    is_in_own_zone: bool,
+}
+
+/// What the choice among the replicas of a shard depends on.
+pub(crate) struct RoutingRequest<'a> {
+    /// The estimate of one shard, unless the task is too large to follow the queues of cheap jobs.
+    pub cheap_cpu_time: Option<Duration>,
+    pub earlier_attempts: &'a [Attempt],
+    /// The nodes that answered an earlier step of the query.
+    pub preferred_peers: &'a [Arc<Peer>],
 }
 
 impl<B: Backend> Node<B> {
     /// Groups `shards` into as few further attempts as are convenient. Returns `None` if a shard has
-    /// no node left to try. The `preferred` nodes answered an earlier step of the query.
+    /// no node left to try.
     pub fn route_shards(
         &self,
         shards: &[ShardKey],
-        earlier_attempts: &[Attempt],
-        preferred: &[Arc<Peer>],
+        request: &RoutingRequest<'_>,
     ) -> Option<Vec<(Attempt, Vec<ShardKey>)>> {
         let own_status = self.get_status();
+        // No other replica can then have a lower `predict_delay`.
+        let is_best_replica = request.earlier_attempts.is_empty()
+            && own_status.diagnosis.impairments.is_empty()
+            && self.admission.predict_queue_delay() < MIN_DELAY;
         let mut groups = Vec::<(Attempt, Vec<ShardKey>)>::new();
         let mut candidates = None;
         for shard in shards {
-            let attempt = if earlier_attempts.is_empty()
+            let attempt = if is_best_replica
                 && own_status.served_shards.get(shard) == Some(&ShardState::Loaded)
             {
                 Attempt {
                     peer: self.own_peer.clone(),
-                    route: Route::Replica(Health::Responsive, ShardState::Loaded),
+                    route: Route::Replica(ShardState::Loaded),
                 }
             } else {
                 let candidates = candidates.get_or_insert_with(|| self.list_candidates());
                 let is_preferred = |peer: &Arc<Peer>| {
-                    let mut peers = groups.iter().map(|(it, _)| &it.peer).chain(preferred);
+                    let mut peers = groups
+                        .iter()
+                        .map(|(it, _)| &it.peer)
+                        .chain(request.preferred_peers);
                     peers.any(|other| Arc::ptr_eq(other, peer))
                 };
-                self.choose_attempt(shard, candidates, earlier_attempts, is_preferred)?
+                self.choose_attempt(shard, candidates, request, is_preferred)?
             };
             let group = groups.iter_mut().find(|it| it.0.is_same_request(&attempt));
             match group {
@@ -89,11 +106,50 @@ impl<B: Backend> Node<B> {
         Some(groups)
     }
 
+    /// Returns how long a cheap task would wait for a thread of `peer`, which may be this node.
+    pub fn predict_queue_delay(&self, peer: &Arc<Peer>) -> Duration {
+        if Arc::ptr_eq(peer, &self.own_peer) {
+            self.admission.predict_queue_delay()
+        } else {
+            peer.predict_queue_delay()
+        }
+    }
+
+    /// Returns the time that a task would lose on `candidate`, compared with an idle local thread.
+    fn predict_delay(
+        &self,
+        candidate: &Candidate,
+        cheap_cpu_time: Option<Duration>,
+        is_preferred: bool,
+    ) -> Duration {
+        let peer = &candidate.peer;
+        let mut delay = Duration::ZERO;
+        if let Some(cpu_time) = cheap_cpu_time {
+            delay = self.predict_queue_delay(peer);
+            if !candidate.is_healthy {
+                delay += MIN_DELAY + cpu_time;
+            }
+        }
+        if Arc::ptr_eq(peer, &self.own_peer) {
+            return delay;
+        }
+        // A message costs both nodes CPU time, so similar queues must not exchange their tasks.
+        delay += delay / 2 + MIN_DELAY;
+        if !is_preferred {
+            // Among idle nodes, each one's share of the tasks is inverse to its round-trip time.
+            let random = (self.environment().generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
+            delay += peer.get_round_trip_time().mul_f64(-(-random).ln_1p());
+        }
+        delay
+    }
+
     fn list_candidates(&self) -> Vec<Candidate> {
         let create_candidate = |peer: Arc<Peer>| {
             Some(Candidate {
-                health: Some(peer.get_health()).filter(|&health| health < Health::Down)?,
-                status: peer.get_status()?,
+                status: peer.get_status().filter(|_| !peer.is_out_of_service())?,
+                is_suspected: peer.is_suspected(),
+                is_healthy: peer.get_health() == Health::Healthy,
+                is_in_own_zone: peer.address.zone == self.own_peer.address.zone,
                 peer,
             })
         };
@@ -105,31 +161,38 @@ impl<B: Backend> Node<B> {
         &self,
         shard: &ShardKey,
         candidates: &[Candidate],
-        earlier_attempts: &[Attempt],
+        request: &RoutingRequest<'_>,
         is_preferred: impl Fn(&Arc<Peer>) -> bool,
     ) -> Option<Attempt> {
+        let earlier_attempts = request.earlier_attempts;
         let is_new = |new: &Attempt| !earlier_attempts.iter().any(|it| it.is_same_request(new));
-        // Among equals, a node's share of the requests is inverse to its latency.
-        let get_order = |attempt: &Attempt| {
-            let random = (self.environment().generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
-            let latency = attempt.peer.get_task_latency() + MIN_LATENCY;
-            let order = latency.mul_f64(-(-random).ln_1p());
-            // A whole replica comes first even while it is suspect, which lasts only briefly.
-            let kind = (attempt.is_partly_loaded(), attempt.route);
-            (kind, !is_preferred(&attempt.peer), order)
-        };
         let choose = |find_route: &dyn Fn(&Candidate) -> Option<Route>| {
             let attempts = candidates.iter().filter_map(|candidate| {
                 let (route, peer) = (find_route(candidate)?, candidate.peer.clone());
-                Some(Attempt { peer, route })
+                Some((candidate, Some(Attempt { peer, route }).filter(is_new)?))
             });
-            attempts.filter(is_new).min_by_key(get_order)
+            let has_zone_replica = attempts
+                .clone()
+                .any(|(it, _)| it.is_in_own_zone && it.is_healthy);
+            let get_order = |(candidate, attempt): &(&Candidate, Attempt)| {
+                // A whole replica comes first even while it is suspected, which lasts only briefly.
+                let kind = (
+                    attempt.is_partly_loaded(),
+                    candidate.is_suspected,
+                    attempt.route,
+                );
+                let leaves_zone = has_zone_replica && !candidate.is_in_own_zone;
+                let is_preferred = is_preferred(&attempt.peer);
+                let delay = self.predict_delay(candidate, request.cheap_cpu_time, is_preferred);
+                (kind, leaves_zone, delay, !is_preferred)
+            };
+            attempts.min_by_key(get_order).map(|(_, attempt)| attempt)
         };
         let was_forced = earlier_attempts.iter().any(Attempt::is_forced);
         let may_try_replica = !was_forced && earlier_attempts.len() < MAX_WARM_ATTEMPT_COUNT;
         let choose_replica = |candidate: &Candidate| {
             let state = candidate.status.served_shards.get(shard)?;
-            may_try_replica.then_some(Route::Replica(candidate.health, *state))
+            may_try_replica.then_some(Route::Replica(*state))
         };
         let choose_owner = || {
             let assignment = self.get_assignment();

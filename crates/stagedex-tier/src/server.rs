@@ -15,7 +15,7 @@ use crate::node::Node;
 use crate::ownership::iterate_shards;
 use crate::peers::POLL_DURATION;
 use crate::protocol::{
-    NodeStatus, PreparationState, PrepareRequest, Progress, Request, ShardProgress, TaskRequest,
+    PollResponse, PreparationState, PrepareRequest, Progress, Request, ShardProgress, TaskRequest,
     TaskResponse,
 };
 use crate::session::Session;
@@ -31,7 +31,7 @@ impl<B: Backend> Node<B> {
             _ => return codec::encode(&None::<()>),
         };
         match request {
-            Request::Ping => encode_response(Ok(())),
+            Request::Ping => encode_response(Ok(self.admission.predict_queue_delay())),
             Request::PollStatus {
                 sender,
                 known_revision,
@@ -75,13 +75,16 @@ impl<B: Backend> Node<B> {
         }
     }
 
-    async fn poll_status(&self, known_revision: Option<u64>) -> Option<Arc<NodeStatus>> {
+    async fn poll_status(&self, known_revision: Option<u64>) -> PollResponse {
         let changed = self.status_changed.notified();
         let find_new = || Some(self.get_status()).filter(|it| Some(it.revision) != known_revision);
         if find_new().is_none() {
             self.environment().timeout(POLL_DURATION, changed).await;
         }
-        find_new()
+        PollResponse {
+            status: find_new(),
+            time_ratio: self.own_peer.get_time_ratio(),
+        }
     }
 
     fn receive_manifest(&self, name: &str, version: &VersionRecord, delta: &ManifestDelta) {
@@ -124,9 +127,6 @@ impl<B: Backend> Node<B> {
             state: self.get_preparation_state(&table, revision),
             loaded_bytes: self.loader.count_loaded_bytes(),
             utilization: self.admission.measure_utilization(),
-            is_stale: table.is_stale(),
-            disk_stall_duration: self.backend.measure_disk_stall(),
-            stall_duration: self.loader.measure_stall_duration(),
             is_merging: table.is_merging_under_queries(),
         }))
     }
@@ -205,6 +205,9 @@ impl<B: Backend> Node<B> {
         let run = session.run_locally(&task, &request.shard_indexes, request.cost, is_forced);
         let result = self.environment().timeout(request.timeout, run).await;
         let result = result.ok_or_else(|| Error::unavailable("the query exceeded timeout_ms"))?;
-        result.map(TaskResponse::Done)
+        Ok(TaskResponse::Done {
+            result: result?,
+            queue_delay: self.admission.predict_queue_delay(),
+        })
     }
 }

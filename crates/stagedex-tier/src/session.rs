@@ -13,11 +13,12 @@ use crate::admission::{Cost, MAX_CHEAP_CPU_TIME, Permit};
 use crate::backend::Backend;
 use crate::catalog::{Table, View};
 use crate::failover::run_with_fallback;
+use crate::hedging::HedgePolicy;
 use crate::node::Node;
 use crate::ownership::iterate_shards;
-use crate::peer::{Health, Peer};
+use crate::peer::Peer;
 use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
-use crate::routing::{Attempt, Route};
+use crate::routing::{Attempt, Route, RoutingRequest};
 
 /// A node that answers pings but not its task gets this fraction of the query's remaining time.
 const FAILOVER_TIMEOUT_DIVISOR: u32 = 4;
@@ -41,6 +42,15 @@ struct Call<B: Backend> {
     task: Arc<B::Task>,
     encoded_task: OnceLock<Bytes>,
     cost: Cost,
+}
+
+impl<B: Backend> Call<B> {
+    /// Returns the estimate of `shard_count` shards, if the task is small enough to move or repeat.
+    fn find_cheap_cpu_time(&self, shard_count: usize) -> Option<Duration> {
+        let cpu_time = self.cost.cpu_time * shard_count as u32;
+        (cpu_time <= MAX_CHEAP_CPU_TIME && self.cost.memory_bytes <= MAX_SMALL_TASK_BYTES)
+            .then_some(cpu_time)
+    }
 }
 
 type Groups = Vec<(Attempt, Vec<ShardKey>)>;
@@ -112,7 +122,7 @@ impl<B: Backend> Session<B> {
             encoded_task: OnceLock::new(),
             cost,
         };
-        let groups = self.route_shards(&self.create_keys(shard_indexes), &[]);
+        let groups = self.route_shards(&call, &self.create_keys(shard_indexes), &[]);
         let groups = groups.ok_or_else(|| Error::internal("a shard has no first attempt"))?;
         self.run_groups(&call, groups, &[]).await
     }
@@ -164,9 +174,40 @@ impl<B: Backend> Session<B> {
         shard_indexes.iter().map(create_key).collect()
     }
 
-    fn route_shards(&self, shards: &[ShardKey], earlier_attempts: &[Attempt]) -> Option<Groups> {
-        let preferred = self.answering_peers.lock();
-        self.node.route_shards(shards, earlier_attempts, &preferred)
+    fn route_shards(
+        &self,
+        call: &Call<B>,
+        shards: &[ShardKey],
+        earlier_attempts: &[Attempt],
+    ) -> Option<Groups> {
+        let request = RoutingRequest {
+            cheap_cpu_time: call.find_cheap_cpu_time(1),
+            earlier_attempts,
+            preferred_peers: &self.answering_peers.lock(),
+        };
+        self.node.route_shards(shards, &request)
+    }
+
+    fn is_local(&self, attempt: &Attempt) -> bool {
+        Arc::ptr_eq(&attempt.peer, &self.node.own_peer)
+    }
+
+    fn get_hedge_policy(&self, attempt: &Attempt) -> &HedgePolicy {
+        if self.is_local(attempt) {
+            &self.node.local_hedge_policy
+        } else {
+            &self.node.remote_hedge_policy
+        }
+    }
+
+    async fn wait_until_out_of_service(&self) {
+        loop {
+            let changed = self.node.status_changed.notified();
+            if self.node.own_peer.is_out_of_service() {
+                return;
+            }
+            changed.await;
+        }
     }
 
     fn run_groups<'a>(
@@ -188,31 +229,30 @@ impl<B: Backend> Session<B> {
         earlier_attempts: &[Attempt],
     ) -> Result<Vec<B::TaskResult>> {
         let attempts = [earlier_attempts, std::slice::from_ref(&attempt)].concat();
-        let is_local = Arc::ptr_eq(&attempt.peer, &self.node.own_peer);
         let run = async {
             tokio::select! {
                 biased;
                 result = self.run_attempt(call, &attempt, &shards) => Ok(vec![result?]),
-                Some(results) = self.run_hedge(call, &shards, &attempts), if !is_local => Ok(results),
+                Some(results) = self.run_hedge(call, &shards, &attempts) => Ok(results),
             }
         };
         let timeout = async {
-            if is_local {
-                return std::future::pending().await;
+            if self.is_local(&attempt) {
+                return self.wait_until_out_of_service().await;
             }
             let failure = async {
-                attempt.peer.wait_for_health(Health::Suspect).await;
+                attempt.peer.ping_until(Peer::is_suspected).await;
                 // A short stall must not send a shard's whole traffic to the store.
-                let next_groups = self.route_shards(&shards, &attempts);
+                let next_groups = self.route_shards(call, &shards, &attempts);
                 if !next_groups.is_some_and(|groups| is_warm(&groups, &attempt)) {
-                    attempt.peer.wait_for_health(Health::Down).await;
+                    attempt.peer.ping_until(Peer::is_out_of_service).await;
                 }
             };
             let delay = self.get_remaining_time() / FAILOVER_TIMEOUT_DIVISOR;
             self.node.environment().timeout(delay, failure).await;
         };
         run_with_fallback(run, timeout, |error| {
-            let groups = self.route_shards(&shards, &attempts)?;
+            let groups = self.route_shards(call, &shards, &attempts)?;
             // One more replica may have room. Reading from the store would deepen an overload.
             let is_refused = error.is_some_and(|error| error.kind == ErrorKind::Overloaded);
             (!is_refused || (earlier_attempts.is_empty() && is_warm(&groups, &attempt))).then(
@@ -232,20 +272,20 @@ impl<B: Backend> Session<B> {
         shards: &[ShardKey],
         attempts: &[Attempt],
     ) -> Option<Vec<B::TaskResult>> {
-        let (node, cpu_time) = (&self.node, call.cost.cpu_time * shards.len() as u32);
-        if cpu_time > MAX_CHEAP_CPU_TIME || call.cost.memory_bytes > MAX_SMALL_TASK_BYTES {
-            return None;
-        }
-        let delay = node.hedge_policy.get_delay(cpu_time)?;
+        let (node, late_attempt) = (&self.node, attempts.last()?);
+        let policy = self.get_hedge_policy(late_attempt);
+        let delay = policy.get_delay(call.find_cheap_cpu_time(shards.len())?)?;
         node.environment().sleep(delay).await;
-        // If the hedge wins, the peer's real latency stays unknown.
-        attempts.last()?.peer.record_task_latency(2 * delay);
-        let groups = self.route_shards(shards, attempts)?;
-        // A partly loaded replica would read the store.
-        let is_loaded = groups
-            .iter()
-            .all(|(attempt, _)| matches!(attempt.route, Route::Replica(_, ShardState::Loaded)));
-        if !is_loaded || !node.hedge_policy.try_start_hedges(groups.len()) {
+        // If the hedge wins, the peer reports nothing.
+        let peer = &late_attempt.peer;
+        peer.record_queue_delay(peer.predict_queue_delay().max(2 * delay));
+        let groups = self.route_shards(call, shards, attempts)?;
+        // A partly loaded replica would read the store, and a busy one would only lose capacity.
+        let can_help = groups.iter().all(|(attempt, _)| {
+            attempt.route == Route::Replica(ShardState::Loaded)
+                && node.predict_queue_delay(&attempt.peer) <= delay / 4
+        });
+        if !can_help || !policy.try_start_hedges(groups.len()) {
             return None;
         }
         node.peers.metrics.hedges.inc();
@@ -261,13 +301,16 @@ impl<B: Backend> Session<B> {
         shards: &[ShardKey],
     ) -> Result<B::TaskResult> {
         let indexes = Vec::from_iter(shards.iter().map(|shard| shard.index));
-        if Arc::ptr_eq(&attempt.peer, &self.node.own_peer) {
-            let is_forced = attempt.is_forced();
-            self.run_locally(&call.task, &indexes, call.cost, is_forced)
-                .await
+        let start_time = self.node.environment().now();
+        let result = if self.is_local(attempt) {
+            self.run_locally(&call.task, &indexes, call.cost, attempt.is_forced())
+                .await?
         } else {
-            self.run_remotely(call, attempt, &indexes).await
-        }
+            self.run_remotely(call, attempt, &indexes).await?
+        };
+        let latency = self.node.environment().now() - start_time;
+        self.get_hedge_policy(attempt).record_latency(latency);
+        Ok(result)
     }
 
     async fn run_remotely(
@@ -276,9 +319,9 @@ impl<B: Backend> Session<B> {
         attempt: &Attempt,
         shard_indexes: &[u32],
     ) -> Result<B::TaskResult> {
-        let (environment, peer) = (self.node.environment(), &attempt.peer);
+        let peer = &attempt.peer;
         let task = call.encoded_task.get_or_init(|| codec::encode(&*call.task));
-        let (start_time, mut manifest) = (environment.now(), None);
+        let mut manifest = None;
         // The peer may lose the base of a delta, so the last request has the whole manifest.
         for uses_base in [true, false, false] {
             let request = Request::RunTask(TaskRequest {
@@ -293,10 +336,11 @@ impl<B: Backend> Session<B> {
             });
             let is_large = call.cost.memory_bytes > MAX_SMALL_TASK_BYTES;
             match peer.send_request(&request, is_large).await? {
-                TaskResponse::Done(result) => {
-                    let latency = environment.now() - start_time;
-                    peer.record_task_latency(latency);
-                    self.node.hedge_policy.record_latency(latency);
+                TaskResponse::Done {
+                    result,
+                    queue_delay,
+                } => {
+                    peer.record_queue_delay(queue_delay);
                     self.answering_peers.lock().push(peer.clone());
                     return Ok(result);
                 }

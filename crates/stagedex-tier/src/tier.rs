@@ -18,6 +18,7 @@ use crate::admission::Admission;
 use crate::assigner::{check_first_assignment, run_assigner, run_assignment_fetches};
 use crate::backend::Backend;
 use crate::catalog::Catalog;
+use crate::health::Impairment;
 use crate::hedging::HedgePolicy;
 use crate::loader::Loader;
 use crate::node::{Node, run_reconciliations};
@@ -43,6 +44,8 @@ pub struct TierOptions {
     pub url: String,
     /// Whether `url` is the node's own socket on the loopback interface.
     pub has_loopback_url: bool,
+    /// Nodes of one zone may fail together. Those without a zone count as one.
+    pub zone: Option<Arc<str>>,
     pub transport: Arc<dyn Transport>,
     pub capacity: Capacity,
     /// The memory that running queries may hold together.
@@ -96,10 +99,13 @@ impl<B: Backend> Tier<B> {
     }
 
     /// Whether the node's share at its start, and one replica of every assigned shard, has finished
-    /// loading. Later loading does not change it.
+    /// loading, and the node is neither ejected nor leaving. Later loading does not change it.
     pub fn is_ready(&self) -> bool {
-        let status = self.node.get_status();
-        status.is_ready && !status.is_leaving
+        self.node.get_status().accepts_queries()
+    }
+
+    pub fn list_impairments(&self) -> Vec<Impairment> {
+        Vec::from_iter(self.node.get_status().diagnosis.impairments.clone())
     }
 
     /// `deadline` is on the environment's clock.
@@ -172,6 +178,7 @@ fn create_node<B: Backend>(
     let address = NodeAddress {
         url: options.url.clone(),
         instance_id: environment.generate_random(),
+        zone: options.zone,
         release: stagedex_core::RELEASE.into(),
     };
     let transport = Arc::new(LoopbackTransport {
@@ -193,7 +200,8 @@ fn create_node<B: Backend>(
         admission: Admission::new(environment, peers.metrics(), thread_count, memory_bytes),
         backend,
         peers,
-        hedge_policy: HedgePolicy::default(),
+        local_hedge_policy: HedgePolicy::default(),
+        remote_hedge_policy: HedgePolicy::default(),
         status_lock: Mutex::default(),
         status_changed: Notify::new(),
         assignment: RwLock::default(),

@@ -68,6 +68,7 @@ class Connection:
         key: str = "id",
         schema: Mapping[str, str] | Sequence[ColumnDescription] | None = None,
         auto_index: bool = True,
+        replica_count: int | None = None,
         exist_ok: bool = False,
     ) -> Table:
         """Create an empty table.
@@ -75,9 +76,12 @@ class Connection:
         Args:
             schema: Each column's type by name, such as `{"id": "Int64", "image": "vector[512]"}`,
                 or the `schema` of `Table.describe`. By default the first `add` implies it.
+            replica_count: The least number of query nodes that hold each shard; by default 2.
             exist_ok: Open an existing table instead, if it has the same `key`.
         """
         fields: dict[str, Any] = {"name": name, "key": key, "auto_index": auto_index}
+        if replica_count is not None:
+            fields["replica_count"] = replica_count
         if isinstance(schema, Mapping):
             fields["schema"] = [{"name": column, "type": schema[column]} for column in schema]
         elif isinstance(schema, Sequence):

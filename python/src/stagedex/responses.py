@@ -41,6 +41,7 @@ class TableDescription(TypedDict):
     version: int
     key: str
     auto_index: bool
+    replica_count: int
     row_count: int
     schema: list[ColumnDescription]
     indexes: list[IndexDescription]

@@ -121,6 +121,7 @@ class Table:
         *indexes: Index,
         task_row_count: int | None = None,
         shard_count: int | None = None,
+        replica_count: int | None = None,
         idempotency_key: str | None = None,
     ) -> BuildJob:
         """Start a build that creates or replaces all `indexes` in one commit."""
@@ -128,6 +129,7 @@ class Table:
             "indexes": [index.to_dict() for index in indexes],
             "task_row_count": task_row_count,
             "shard_count": shard_count,
+            "replica_count": replica_count,
         }
         status = self._transport.post_json(self._format_path("builds"), fields, idempotency_key)
         return self.get_build(status["build_id"])
@@ -137,6 +139,7 @@ class Table:
         *,
         task_row_count: int | None = None,
         shard_count: int | None = None,
+        replica_count: int | None = None,
         purge: bool = False,
         idempotency_key: str | None = None,
     ) -> BuildJob:
@@ -144,7 +147,12 @@ class Table:
 
         It also compacts the table. `purge` makes it rewrite every data file that has a deleted row.
         """
-        fields = {"task_row_count": task_row_count, "shard_count": shard_count, "purge": purge}
+        fields = {
+            "task_row_count": task_row_count,
+            "shard_count": shard_count,
+            "replica_count": replica_count,
+            "purge": purge,
+        }
         status = self._transport.post_json(self._format_path("builds"), fields, idempotency_key)
         return self.get_build(status["build_id"])
 

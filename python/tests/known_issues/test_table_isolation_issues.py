@@ -6,9 +6,7 @@ import time
 
 import pytest
 from harness import TABLE, poll_until, wait_for
-from harness.proxies import create_store_error
 from query_tier import test_table_isolation
-from stagedex import TextIndex
 
 from . import mark_known_issue
 
@@ -59,20 +57,3 @@ def test_stalled_load_of_many_files_of_long_keys_blocks_no_other_table(testbed):
         assert poll_until(testbed.start_thread(append_rows, "second").done, 7)
     finally:
         is_released.set()
-
-
-@mark_known_issue("H56: one unreadable head fails the listing of all tables")
-def test_restarted_node_loads_a_new_index_although_another_head_is_denied(testbed):
-    node = testbed.start_cluster(store_proxy=True)
-    node.stop()
-    testbed.coordinator.create_table(name="other")
-    testbed.coordinator.create_table([{"id": 1, "title": "word"}], TextIndex("title"))
-    failure = create_store_error(403, "AccessDenied")
-    node.store_proxy.intercept_requests("GET", "/heads/other", lambda _: failure)
-    node.start().wait_until_ready()
-
-    def has_share():
-        metrics = node.send_request("GET", "/metrics").require_success()
-        return f'stagedex_share_bytes{{table="{TABLE}"'.encode() in metrics
-
-    assert poll_until(has_share, 5)

@@ -277,3 +277,23 @@ def test_like_on_a_long_value_stops_at_the_timeout(node):
     node.send_query(filter="body ILIKE '" + "%a__" * 250 + "_#_'", timeout_ms=2000)
     process = psutil.Process(node.child.pid)
     assert poll_until(lambda: process.cpu_percent(1) < 5, 5)
+
+
+def test_shards_of_a_node_that_cannot_load_them_get_two_other_owners(testbed):
+    nodes = [testbed.start_cluster("--lease-timeout=3s"), testbed.start_query_node()]
+    table = testbed.coordinator.create_table()
+    for first_key in range(0, 24_000, 2000):
+        table.add(create_products(first_key, 2000))
+    slow_node = testbed.start_query_node(store_proxy=True)
+    slow_node.store_proxy.delay_requests(60, "GET", "/files/")
+    table.create_index(INDEXES[1], shard_count=12).wait()
+    nodes[0].send_query(text="word1").require_success()
+
+    def sum_loaded_bytes():
+        return sum(node.sum_metric("share_bytes", '"loaded"') for node in nodes)
+
+    time.sleep(15)
+    loaded_bytes = sum_loaded_bytes()
+    # If the other nodes already hold every shard, the slow node's loss leaves nothing to load.
+    slow_node.stop()
+    assert not poll_until(lambda: sum_loaded_bytes() > 1.1 * loaded_bytes, 15)

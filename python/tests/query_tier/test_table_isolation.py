@@ -7,6 +7,7 @@ import time
 import pytest
 from harness import TABLE, poll_until, wait_for
 from harness.proxies import create_store_error
+from stagedex import TextIndex
 
 TIMERS = ("--pin-ttl=1s", "--cleanup-interval=500ms", "--version-retention=0s")
 
@@ -84,3 +85,19 @@ def test_starting_node_polls_no_unindexed_table_on_a_slow_store(testbed):
     node.start().wait_until_ready()
     # The start takes 4 reads, each of which may be repeated. Polls would add 4 per second.
     assert not poll_until(lambda: len(head_reads) > 20, 6)
+
+
+def test_restarted_node_loads_a_new_index_although_another_head_is_denied(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    node.stop()
+    testbed.coordinator.create_table(name="other")
+    testbed.coordinator.create_table([{"id": 1, "title": "word"}], TextIndex("title"))
+    failure = create_store_error(403, "AccessDenied")
+    node.store_proxy.intercept_requests("GET", "/heads/other", lambda _: failure)
+    node.start().wait_until_ready()
+
+    def has_share():
+        metrics = node.send_request("GET", "/metrics").require_success()
+        return f'stagedex_share_bytes{{table="{TABLE}"'.encode() in metrics
+
+    assert poll_until(has_share, 5)

@@ -186,6 +186,7 @@ pub fn create_options(cache_bytes: u64) -> QueryEngineOptions {
         load_memory_bytes: 1 << 30,
         max_result_memory_bytes: u64::MAX,
         tier_directory: format!("tier-{}", rand::random::<u64>()),
+        zone: None,
         has_loopback_url: true,
         advertised_url: "node".into(),
         transport: Arc::new(Network::default()),

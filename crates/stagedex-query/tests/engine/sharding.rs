@@ -12,7 +12,7 @@ use stagedex_storage::object_store::ObjectStore;
 use stagedex_storage::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{Change, Publisher, TransactionId};
-use stagedex_tier::{DEFAULT_TIER_DIRECTORY, Peers, TierPublisher};
+use stagedex_tier::{DEFAULT_TIER_DIRECTORY, Health, Peers, TierPublisher};
 
 use crate::fixture::*;
 use crate::network::{Fault, Network};
@@ -71,7 +71,11 @@ impl TestTier {
     }
 
     async fn list_urls(&self) -> String {
-        self.publisher.0.list_urls().await.unwrap().concat()
+        let nodes = self.publisher.0.describe_nodes().await.unwrap().into_iter();
+        nodes
+            .filter(|node| node.health != Health::Down)
+            .map(|node| node.url)
+            .collect()
     }
 
     async fn publish_change(&self, fixture: &Fixture, transaction: TransactionId, change: Change) {

@@ -73,6 +73,7 @@ impl TestTable {
                 },
                 schema: Arc::new(schema),
                 auto_index: false,
+                replica_count: 2,
                 fragments: Vec::new(),
                 indexes: Vec::new(),
                 next_fragment_id: 0,

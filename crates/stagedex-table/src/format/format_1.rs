@@ -257,6 +257,7 @@ impl From<ManifestRecord> for manifest::ManifestRecord {
             version: stored.version,
             schema: Arc::new(stored.schema.into()),
             auto_index: stored.auto_index,
+            replica_count: crate::Manifest::get_default_replica_count(),
             next_fragment_id: stored.next_fragment_id,
             row_version: stored.row_version,
             restore_version: stored.restore_version,

@@ -1,6 +1,7 @@
 //! Reads and writes of a table's head and of its immutable metadata objects.
 
 use std::sync::Arc;
+use std::time::Duration;
 use std::vec::IntoIter;
 
 use futures::stream::{Buffered, Iter, TryCollect};
@@ -61,6 +62,26 @@ pub(crate) async fn list_table_names(store: &Store) -> Result<Vec<(String, Optio
     let mut tables = Vec::from_iter(map_concurrently(reads).await?.into_iter().flatten());
     tables.sort_by(|left, right| left.0.cmp(&right.0));
     Ok(tables)
+}
+
+/// See [`crate::TableReader::list_head_names`].
+pub(crate) async fn list_head_names(store: &Store, timeout: Duration) -> Result<Vec<String>> {
+    let paths = list_head_paths(store).await?;
+    let reads = paths.iter().map(|path| async move {
+        let name = get_head_name(path);
+        if TableLayout::new(name).get_head_path() == *path {
+            return Ok(Some(name.into()));
+        }
+        let read = store
+            .environment()
+            .timeout(timeout, read_listed_head(store, path));
+        Ok(read.await.and_then(|head| Some(head.ok()??.name)))
+    });
+    Ok(map_concurrently(reads)
+        .await?
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
 /// The content of an immutable metadata object.

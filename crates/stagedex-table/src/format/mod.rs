@@ -13,6 +13,6 @@ pub use loader::ManifestLoader;
 pub use manifest::ManifestDelta;
 pub(crate) use manifest::StoredManifest;
 pub(crate) use metadata::{
-    MetadataObject, MetadataStore, NewObjects, StoredHead, list_head_paths, list_table_names,
-    map_concurrently, read_listed_head,
+    MetadataObject, MetadataStore, NewObjects, StoredHead, list_head_names, list_head_paths,
+    list_table_names, map_concurrently, read_listed_head,
 };

@@ -238,6 +238,8 @@ pub struct CommitRequest {
     /// The indexes that a purge added to its build after its base version. Each may replace an
     /// index of any age that has the same definition.
     pub adopted_index_names: Vec<String>,
+    /// Sets [`crate::Manifest::replica_count`].
+    pub replica_count: Option<u32>,
 }
 
 impl CommitRequest {
@@ -249,6 +251,7 @@ impl CommitRequest {
             summary: Bytes::new(),
             requires_segments: false,
             adopted_index_names: Vec::new(),
+            replica_count: None,
         }
     }
 }

@@ -249,7 +249,7 @@ impl Head {
             }
             change => (None, change),
         };
-        let manifest = match (transaction.operation, change) {
+        let mut manifest = match (transaction.operation, change) {
             (Operation::Create, Change::Create { schema, auto_index }) => {
                 self.create_first_manifest(schema, *auto_index)?
             }
@@ -323,6 +323,7 @@ impl Head {
                 )));
             }
         };
+        manifest.replica_count = request.replica_count.unwrap_or(manifest.replica_count);
         context.check_indexes(change, &manifest)?;
         let version = manifest.version;
         let record = VersionRecord {
@@ -365,6 +366,7 @@ impl Head {
             },
             schema: Arc::new(schema.clone()),
             auto_index,
+            replica_count: Manifest::get_default_replica_count(),
             fragments: Vec::new(),
             indexes: Vec::new(),
             next_fragment_id: self.next_fragment_id,

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{
-    ColumnType, DerivedFile, FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Schema, Segment,
+    ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Result,
+    Schema, Segment,
 };
 
 use crate::{TransactionId, VersionId};
+
+const MAX_REPLICA_COUNT: u32 = 64;
 
 /// Identifies a segment in every version that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +61,8 @@ pub struct Manifest {
     pub version: VersionId,
     pub schema: Arc<Schema>,
     pub auto_index: bool,
+    /// The number of query nodes that should hold each shard.
+    pub replica_count: u32,
     /// In ascending order of id. A fragment is removed when its last row is deleted.
     pub fragments: Vec<Arc<Fragment>>,
     /// In ascending order of name.
@@ -71,6 +76,19 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub const fn get_default_replica_count() -> u32 {
+        2
+    }
+
+    pub fn validate_replica_count(replica_count: Option<u32>) -> Result<()> {
+        match replica_count {
+            Some(count) if !(1..=MAX_REPLICA_COUNT).contains(&count) => Err(Error::invalid_input(
+                format!("replica_count must be from 1 to {MAX_REPLICA_COUNT}, but is {count}"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Iterates over the files of all fragments and indexes. A shared file may occur more than once.
     pub fn iterate_files(&self) -> impl Iterator<Item = &FileRef> {
         let fragment_files = self

@@ -161,6 +161,7 @@ impl<'a> Rebase<'a> {
             next_fragment_id: self.next.next_fragment_id,
             row_version: version.number,
             restore_version: version.number,
+            replica_count: self.next.replica_count,
             ..source.clone()
         }
     }

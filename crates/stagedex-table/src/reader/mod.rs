@@ -19,7 +19,9 @@ use self::freshness::{Freshness, View};
 pub use self::lease::{FileKind, VersionFile, VersionLease};
 use self::pins::SharedLeader;
 use self::watcher::{HeadWatcher, PollBudget, Watchers};
-use crate::format::{MetadataStore, StoredHead, find_version, list_table_names, list_versions};
+use crate::format::{
+    MetadataStore, StoredHead, find_version, list_head_names, list_table_names, list_versions,
+};
 use crate::{Head, ManifestLoader, TransactionClient, VersionRecord};
 
 /// Polls overlap and pins repeat, so longer retries inside one request would only add load.
@@ -185,6 +187,12 @@ impl TableReader {
             .filter(|(_, error)| error.is_none())
             .map(|(name, _)| name)
             .collect())
+    }
+
+    /// Like [`Self::list_tables`], but may have dropped tables, and no unreadable head fails it. It reads
+    /// only the heads whose path lacks the name, and omits one whose read fails or exceeds `timeout`.
+    pub async fn list_head_names(&self, timeout: Duration) -> Result<Vec<String>> {
+        list_head_names(&self.store, timeout).await
     }
 
     /// Like [`Self::list_tables`], but also has each damaged head, with its error.

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -13,8 +15,12 @@ fn create_members(count: u64) -> BTreeMap<NodeKey, Member> {
     let member = Member {
         capacity: CAPACITY,
         is_available: true,
+        needs_substitute: false,
+        zone: None,
     };
-    (0..count).map(|key| (NodeKey(key), member)).collect()
+    (0..count)
+        .map(|key| (NodeKey(key), member.clone()))
+        .collect()
 }
 
 fn create_size(memory_bytes: u64) -> ShardSize {
@@ -32,6 +38,7 @@ fn create_table(shard_count: usize, shard_bytes: u64, is_queried: bool) -> Assig
     AssignedTable {
         name: "table".into(),
         is_queried,
+        replica_count: 2,
         layouts: vec![vec![shard; shard_count]],
     }
 }
@@ -109,7 +116,8 @@ fn unavailable_node_keeps_only_shards_that_have_an_available_owner() {
 
 #[test]
 fn random_changes_leave_every_queried_shard_an_owner_and_reach_a_fixed_point() {
-    for seed in 0..300 {
+    // The later seeds add zones, degraded nodes and other replica counts.
+    for seed in 0..2000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let table_count = random.random_range(1..6);
         let tables = (0..table_count).map(|_| create_table(random.random_range(1..7), 0, false));
@@ -124,6 +132,15 @@ fn random_changes_leave_every_queried_shard_an_owner_and_reach_a_fixed_point() {
                 let size = create_size(1500 >> random.random_range(0..6));
                 table.layouts[0].iter_mut().for_each(|it| it.size = size);
             }
+            if seed >= 300 {
+                for member in members.values_mut() {
+                    member.zone = Some(random.random_range(0..3).to_string().into());
+                    member.needs_substitute = random.random_bool(0.1);
+                }
+                for table in &mut tables {
+                    table.replica_count = random.random_range(1..5);
+                }
+            }
             for _ in 0..3 {
                 place_shards(&mut tables, &members);
                 let queried = tables.iter().filter(|table| table.is_queried);
@@ -136,6 +153,69 @@ fn random_changes_leave_every_queried_shard_an_owner_and_reach_a_fixed_point() {
             place_shards(&mut tables, &members);
             assert_eq!(tables, expected, "seed {seed}");
         }
+    }
+}
+
+fn count_zones(shard: &AssignedShard, members: &BTreeMap<NodeKey, Member>) -> usize {
+    BTreeSet::from_iter(shard.owners.iter().map(|key| &members[key].zone)).len()
+}
+
+#[test]
+fn replicas_are_in_different_zones_after_any_change_of_membership() {
+    for seed in 0..300 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut tables = [create_table(random.random_range(1..13), 10, true)];
+        for _ in 0..6 {
+            let mut members = create_members(random.random_range(1..13));
+            for member in members.values_mut() {
+                member.zone = Some(random.random_range(0..3).to_string().into());
+            }
+            let replica_count = random.random_range(1..5);
+            tables[0].replica_count = replica_count;
+            place_shards(&mut tables, &members);
+            let zone_count = BTreeSet::from_iter(members.values().map(|it| &it.zone)).len();
+            for shard in &tables[0].layouts[0] {
+                assert!(
+                    shard.owners.len() >= replica_count.min(members.len()),
+                    "seed {seed}"
+                );
+                assert!(
+                    count_zones(shard, &members) >= replica_count.min(zone_count),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn full_nodes_exchange_shards_whose_replicas_share_a_zone() {
+    let (mut tables, mut members) = ([create_table(3, 800, true)], create_members(6));
+    place_shards(&mut tables, &members);
+    for (index, shard) in tables[0].layouts[0].iter().enumerate() {
+        for key in &shard.owners {
+            members.get_mut(key).unwrap().zone = Some(index.to_string().into());
+        }
+    }
+    place_shards(&mut tables, &members);
+    assert_eq!(count_owners(&tables[0]), [2; 3]);
+    assert!(
+        tables[0].layouts[0]
+            .iter()
+            .all(|shard| count_zones(shard, &members) == 2)
+    );
+}
+
+#[test]
+fn degraded_node_keeps_its_shards_and_has_substitutes_until_it_recovers() {
+    let (mut tables, mut members) = ([create_table(3, 200, true)], create_members(3));
+    for (needs_substitute, expected_count) in [(false, 6), (true, 8), (false, 6)] {
+        members.get_mut(&NodeKey(0)).unwrap().needs_substitute = needs_substitute;
+        place_shards(&mut tables, &members);
+        assert_eq!(
+            count_owners(&tables[0]).iter().sum::<usize>(),
+            expected_count
+        );
     }
 }
 

@@ -12,11 +12,22 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, FileRef, FragmentId, Result};
 use stagedex_storage::Store;
 use stagedex_table::{Manifest, Shard};
-use stagedex_tier::{Backend, JobClass, Permit, Placement, Resource, ResourceKind};
+use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement, Resource, ResourceKind};
 use twox_hash::XxHash3_64;
+
+use crate::cluster::{SECOND, THREAD_COUNT};
 
 pub const LOAD_BYTES_PER_SECOND: f64 = 100e6;
 const CHUNK_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub struct Hardware {
+    /// If set, tasks take this many times their CPU time, and only `THREAD_COUNT` compute at once.
+    pub slowdown: Option<u32>,
+    /// Since when the disk has answered no read.
+    pub disk_hang_time: Option<Duration>,
+    pub fails_tasks: bool,
+}
 
 #[derive(Clone)]
 pub struct FakeBackend {
@@ -30,6 +41,8 @@ pub struct FakeBackend {
     pub shard_task_count: Arc<AtomicU64>,
     /// Added to the duration of every task.
     pub task_delay: Arc<Mutex<Duration>>,
+    pub hardware: Arc<Mutex<Hardware>>,
+    threads: Arc<tokio::sync::Semaphore>,
 }
 
 impl FakeBackend {
@@ -42,6 +55,8 @@ impl FakeBackend {
             cold_task_count,
             shard_task_count: Arc::default(),
             task_delay: Arc::default(),
+            hardware: Arc::default(),
+            threads: Arc::new(tokio::sync::Semaphore::new(THREAD_COUNT)),
         }
     }
 
@@ -140,6 +155,14 @@ impl Backend for FakeBackend {
         self.read_bytes.load(Relaxed)
     }
 
+    fn measure_disk_delays(&self) -> DiskDelays {
+        let now = self.store.environment().now();
+        DiskDelays {
+            read: now - self.hardware.lock().disk_hang_time.unwrap_or(now),
+            write: Duration::ZERO,
+        }
+    }
+
     fn run_task(
         &self,
         shards: &Vec<Shard>,
@@ -176,7 +199,19 @@ impl Backend for FakeBackend {
                 backend.store.get_object_info("range").await?;
             }
             let delay = *backend.task_delay.lock();
-            environment.sleep(cpu_time + delay).await;
+            while backend.hardware.lock().disk_hang_time.is_some() {
+                environment.sleep(SECOND).await;
+            }
+            let hardware = *backend.hardware.lock();
+            if hardware.fails_tasks {
+                return Err(Error::internal("injected failure"));
+            }
+            if let Some(slowdown) = hardware.slowdown {
+                let _thread = backend.threads.acquire().await;
+                environment.sleep(cpu_time * slowdown).await;
+            } else {
+                environment.sleep(cpu_time + delay).await;
+            }
             Ok(ids)
         })
     }

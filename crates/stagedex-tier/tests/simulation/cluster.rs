@@ -83,6 +83,8 @@ pub struct Cluster {
     pub simulation: SimulationHandle,
     pub network: Network<Bytes, Bytes>,
     pub cold_task_count: Arc<AtomicU64>,
+    /// Nodes are put in the zones in turn. With 0 they have none.
+    pub zone_count: usize,
     nodes: Arc<Mutex<BTreeMap<usize, QueryNode>>>,
 }
 
@@ -96,6 +98,7 @@ impl Cluster {
             simulation,
             network: Network::default(),
             cold_task_count: Arc::default(),
+            zone_count: 0,
             nodes: Arc::default(),
         }
     }
@@ -114,6 +117,9 @@ impl Cluster {
             directory: DEFAULT_TIER_DIRECTORY.into(),
             url: url.clone(),
             has_loopback_url: false,
+            zone: index
+                .checked_rem(self.zone_count)
+                .map(|it| format!("zone-{it}").into()),
             transport: Arc::new(SimulatedTransport(self.network.clone(), node.clone())),
             capacity: Capacity {
                 memory_bytes,

@@ -235,6 +235,28 @@ fn restarted_nodes_are_ready_only_with_a_table_that_was_indexed_while_they_were_
 }
 
 #[test]
+fn store_outage_during_a_start_does_not_make_a_node_ready_without_a_new_table() {
+    run_on_new_node(async |cluster, writer| {
+        cluster.kill_node(0);
+        writer.create_table(TABLE, 1).await;
+        let store = cluster.simulation.object_store();
+        // The node gets the outdated assignment, and then loses the store.
+        let head_reads =
+            store.add_persistent_rule(Fault::HoldRequest, |it| it.path().starts_with("heads"));
+        cluster.start_node(0).await;
+        cluster.simulation.sleep(SECOND).await;
+        let node = cluster.get_node(0);
+        node.node.set_store_reachable(false);
+        head_reads.release();
+        cluster.simulation.sleep(90 * SECOND).await;
+        assert!(!node.tier.is_ready());
+        cluster.simulation.heal();
+        cluster.wait_until_ready().await;
+        assert_eq!(node.backend.count_loaded_files(), SHARD_FILE_COUNT);
+    });
+}
+
+#[test]
 fn restarted_node_becomes_ready_although_it_cannot_write_the_assignment() {
     run_on_new_node(async |cluster, writer| {
         cluster.kill_node(0);

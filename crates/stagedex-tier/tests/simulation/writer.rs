@@ -167,6 +167,20 @@ impl Writer {
         Ok(())
     }
 
+    pub async fn set_replica_count(&self, replica_count: u32) {
+        let (transaction, change) = self.create_build(TABLE, 3, 1000, "part").await;
+        let request = CommitRequest {
+            replica_count: Some(replica_count),
+            ..CommitRequest::new(transaction, change)
+        };
+        self.client
+            .commit_and_close(TABLE, request)
+            .await
+            .unwrap()
+            .to_result()
+            .unwrap();
+    }
+
     pub async fn append_fragments(&self, table: &str, count: usize) {
         let transaction = self.open_transaction(table, Operation::Append).await;
         let create_fragment = |index: usize| NewFragment {

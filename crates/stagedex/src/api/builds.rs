@@ -24,6 +24,9 @@ pub struct BuildRequest {
     /// tier chooses it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shard_count: Option<u32>,
+    /// The table's new `replica_count`, from the commit on: 1 to 64. By default it is unchanged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica_count: Option<u32>,
     /// Rewrites every data file that has a deleted row. The build must include all indexes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub purge: bool,

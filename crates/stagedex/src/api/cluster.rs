@@ -13,6 +13,43 @@ pub struct QueryNodeDescription {
     pub url: String,
     #[serde(default)]
     pub release: String,
+    /// The node's `--zone`.
+    pub zone: Option<String>,
+    #[serde(default)]
+    pub health: NodeHealth,
+    /// Why it is degraded: `slow`, `errors`, `store`, `loading`, `disk_write` or `disk_read`.
+    #[serde(default)]
+    pub impairments: Vec<String>,
+    /// For a node that is down, those that it last reported.
+    #[serde(default)]
+    pub shards: Vec<ShardDescription>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeHealth {
+    #[default]
+    Healthy,
+    Degraded,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardDescription {
+    pub table: String,
+    /// From 0 to `shard_count` - 1.
+    pub index: u32,
+    pub shard_count: u32,
+    pub state: ShardLoadState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardLoadState {
+    Loading,
+    Loaded,
+    /// Some files have failed to load or have no room, so searches read the store.
+    PartlyLoaded,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +60,15 @@ pub struct ClusterStatus {
     pub leader_release: Option<String>,
     pub workers: Vec<WorkerStatus>,
     pub query_nodes: Vec<QueryNodeDescription>,
+}
+
+impl ClusterStatus {
+    /// Iterates over the query nodes that are not down.
+    pub fn iterate_live_query_nodes(&self) -> impl Iterator<Item = &QueryNodeDescription> {
+        self.query_nodes
+            .iter()
+            .filter(|node| node.health != NodeHealth::Down)
+    }
 }
 
 /// The totals of one process since it started.

@@ -24,8 +24,8 @@ pub use self::build_plan::{
 };
 pub use self::builds::{BuildList, BuildRequest, DropIndexResponse};
 pub use self::cluster::{
-    CleanupRequest, CleanupResponse, ClusterStatus, GarbageObject, ProcessUsage,
-    QueryNodeDescription, TableCleanup,
+    CleanupRequest, CleanupResponse, ClusterStatus, GarbageObject, NodeHealth, ProcessUsage,
+    QueryNodeDescription, ShardDescription, ShardLoadState, TableCleanup,
 };
 pub use self::error::{ErrorCode, ErrorDetail, ErrorResponse};
 pub use self::query_history::{QueryHistory, QueryInterval};

@@ -15,6 +15,9 @@ pub struct CreateTableRequest {
     /// Whether appended rows are indexed in the background. The default is true.
     #[serde(default = "super::get_true")]
     pub auto_index: bool,
+    /// The least number of query nodes that hold each shard: 1 to 64. The default is 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica_count: Option<u32>,
     /// Every column, the key included. By default the first append implies them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schema: Vec<ColumnDescription>,
@@ -27,6 +30,7 @@ impl CreateTableRequest {
             name: name.into(),
             key: get_default_key(),
             auto_index: true,
+            replica_count: None,
             schema: Vec::new(),
         }
     }

@@ -63,6 +63,9 @@ pub(crate) struct BuildArgs {
     /// The number of row shards [default: chosen by the query tier]
     #[arg(long, value_name = "N")]
     shard_count: Option<u32>,
+    /// The least number of query nodes that hold each shard from the commit on [default: unchanged]
+    #[arg(long, value_name = "N")]
+    replica_count: Option<u32>,
     /// Rewrite every data file that has a deleted row; the build must include all indexes
     #[arg(long)]
     purge: bool,
@@ -225,6 +228,7 @@ fn create_request(args: &BuildArgs) -> BuildRequest {
         indexes: vector.chain(text).chain(scalars).collect(),
         task_row_count: args.task_row_count,
         shard_count: args.shard_count,
+        replica_count: args.replica_count,
         purge: args.purge,
         dry_run: args.plan.dry_run,
         fleet: args.plan.dry_run.then(|| args.plan.describe_fleet()),

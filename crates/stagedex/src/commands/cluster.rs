@@ -4,7 +4,9 @@ use anyhow::{Result, bail};
 
 use super::ClientArgs;
 use super::output::{format_size, format_table};
-use crate::api::{CleanupResponse, ClusterStatus};
+use crate::api::{
+    CleanupResponse, ClusterStatus, NodeHealth, QueryNodeDescription, ShardLoadState,
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct CleanupArgs {
@@ -34,11 +36,26 @@ pub(crate) async fn run_cleanup(args: CleanupArgs) -> Result<()> {
     Ok(())
 }
 
-fn format_cluster(status: &ClusterStatus) -> String {
-    let query_nodes = status
-        .query_nodes
+fn format_query_node(node: &QueryNodeDescription) -> [String; 5] {
+    let health = match node.health {
+        NodeHealth::Healthy => "healthy".into(),
+        NodeHealth::Degraded => format!("degraded ({})", node.impairments.join(", ")),
+        NodeHealth::Down => "down".into(),
+    };
+    let loaded = node
+        .shards
         .iter()
-        .map(|node| format!("{} ({})", node.url, node.release));
+        .filter(|shard| shard.state == ShardLoadState::Loaded);
+    [
+        node.url.clone(),
+        node.release.clone(),
+        node.zone.clone().unwrap_or_else(|| "-".into()),
+        health,
+        format!("{} of {}", loaded.count(), node.shards.len()),
+    ]
+}
+
+fn format_cluster(status: &ClusterStatus) -> String {
     let leader_release = status
         .leader_release
         .as_deref()
@@ -51,12 +68,17 @@ fn format_cluster(status: &ClusterStatus) -> String {
         Some(_) => status.workers.len().to_string(),
         None => "unknown without a leader".into(),
     };
-    let summary = format!(
+    let mut summary = format!(
         "Leader: {}\nQuery nodes: {}\nWorkers: {}",
         leader.as_deref().unwrap_or("none answers"),
-        query_nodes.collect::<Vec<_>>().join(", "),
+        status.iterate_live_query_nodes().count(),
         worker_count
     );
+    if !status.query_nodes.is_empty() {
+        let header = ["QUERY NODE", "RELEASE", "ZONE", "HEALTH", "LOADED SHARDS"];
+        let rows = status.query_nodes.iter().map(format_query_node);
+        summary = format!("{summary}\n\n{}", format_table(&header, rows));
+    }
     if status.workers.is_empty() {
         return summary;
     }

@@ -41,6 +41,9 @@ enum TableCommand {
         /// Whether new rows are indexed as they are written
         #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
         auto_index: bool,
+        /// The least number of query nodes that hold each shard [default: 2]
+        #[arg(long, value_name = "N")]
+        replica_count: Option<u32>,
     },
     /// List the tables
     List,
@@ -95,11 +98,13 @@ pub(crate) async fn run(args: TableArgs) -> Result<()> {
             key,
             columns,
             auto_index,
+            replica_count,
         } => {
             let request = CreateTableRequest {
                 name: table,
                 key,
                 auto_index,
+                replica_count,
                 schema: columns,
             };
             let table = client.create_table(&request).await?;

@@ -172,7 +172,8 @@ impl LocalCluster {
                 let is_query_node = |p: &&ProcessInfo| p.role == Role::QueryNode && p.pid.is_some();
                 if view.leader.is_some()
                     && processes.iter().all(is_listed)
-                    && view.query_nodes.len() >= processes.iter().filter(is_query_node).count()
+                    && view.iterate_live_query_nodes().count()
+                        >= processes.iter().filter(is_query_node).count()
                 {
                     return Ok(());
                 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use stagedex_core::Error;
 use stagedex_query::{QueryEngine, QueryEngineOptions};
 use stagedex_storage::{Store, StoreCounters};
-use stagedex_tier::DEFAULT_TIER_DIRECTORY;
+use stagedex_tier::{DEFAULT_TIER_DIRECTORY, Impairment};
 use stagedex_writer::WriterOptions;
 use tokio_util::sync::CancellationToken;
 
@@ -29,6 +29,9 @@ pub(crate) struct QueryNodeArgs {
     /// The number of queries that compute at once [default: the number of cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// The node's failure domain. A shard's replicas go to different zones, and a query stays in its own
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     #[command(flatten)]
     memory: QueryMemoryArgs,
     #[command(flatten)]
@@ -62,6 +65,11 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         let options = QueryEngineOptions {
             has_loopback_url: address.ip().is_loopback()
                 && advertised_url.ends_with(&format!("//{address}")),
+            zone: args
+                .zone
+                .as_deref()
+                .filter(|zone| !zone.is_empty())
+                .map(Arc::from),
             thread_count: args.get_thread_count(),
             cache: memory.cache.clone(),
             file_store: Some(file_store.clone()),
@@ -142,14 +150,21 @@ struct QueryNodeMonitor {
 }
 
 impl Monitor for QueryNodeMonitor {
-    /// A node stays ready while the store is unreachable, since it keeps serving from its cache.
     fn check_readiness(&self) -> stagedex_core::Result<()> {
         if self.engine.is_ready() {
             return Ok(());
         }
-        Err(Error::unavailable(
-            "the node is loading its shards, or leaving",
-        ))
+        let impairments = self.engine.list_impairments();
+        if impairments.is_empty() {
+            return Err(Error::unavailable(
+                "the node is loading its shards, or leaving",
+            ));
+        }
+        let names = Vec::from_iter(impairments.into_iter().map(Impairment::as_str));
+        Err(Error::unavailable(format!(
+            "the node is degraded: {}",
+            names.join(", ")
+        )))
     }
 
     fn get_store_counters(&self) -> StoreCounters {
@@ -168,6 +183,11 @@ impl Monitor for QueryNodeMonitor {
                 "query_node_ready",
                 "1 if /readyz succeeds",
                 self.check_readiness().is_ok().into(),
+            ),
+            (
+                "query_node_degraded",
+                "1 while this query node is degraded",
+                u64::from(!self.engine.list_impairments().is_empty()),
             ),
             ("cache_disk_bytes", "Data cached on disk", cache.disk_bytes),
             (

@@ -65,6 +65,7 @@ async fn create_build(
         indexes: body.indexes,
         task_row_count: body.task_row_count,
         shard_count: body.shard_count,
+        replica_count: body.replica_count,
         purge: body.purge,
     };
     if body.dry_run {

@@ -2,11 +2,13 @@
 
 use axum::Json;
 use futures::future::join_all;
+use stagedex_tier::{Health, NodeDescription, ShardState};
 use utoipa_axum::routes;
 
 use super::{NodeRouter, NodeState};
 use crate::api::{
-    CleanupRequest, CleanupResponse, ClusterStatus, QueryHistory, QueryNodeDescription,
+    CleanupRequest, CleanupResponse, ClusterStatus, NodeHealth, QueryHistory, QueryNodeDescription,
+    ShardDescription, ShardLoadState,
 };
 use crate::http::{ApiResult, JsonBody};
 use crate::query_log::merge_histories;
@@ -23,35 +25,38 @@ pub(super) fn create_routes() -> NodeRouter {
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster", responses((status = 200, body = ClusterStatus)))]
 async fn get_cluster(node: NodeState) -> ApiResult<Json<ClusterStatus>> {
     let peers = node.queries.peers();
-    let (leader, urls) = tokio::join!(node.leader.list_workers(), peers.list_urls());
+    let (leader, query_nodes) = tokio::join!(node.leader.list_workers(), peers.describe_nodes());
     let (leader, workers) = match leader {
         Ok((leader, workers)) => (Some(leader), workers),
         Err(error) if error.is_retryable() => (None, Vec::new()),
         Err(error) => return Err(error.into()),
     };
-    let describe_node = |url: String| QueryNodeDescription {
-        release: peers.find_release(&url).unwrap_or_default(),
-        url,
-    };
     Ok(Json(ClusterStatus {
         leader: leader.as_ref().map(|leader| leader.url.clone()),
         leader_release: leader.and_then(|leader| leader.release),
         workers,
-        query_nodes: Vec::from_iter(urls?.into_iter().map(describe_node)),
+        query_nodes: Vec::from_iter(query_nodes?.into_iter().map(describe_node)),
     }))
 }
 
 /// Returns the count, errors and latency of recent queries, summed over the query nodes.
 #[utoipa::path(get, path = "/v1/cluster/queries", tag = "cluster", responses((status = 200, body = QueryHistory)))]
 async fn get_query_history(node: NodeState) -> ApiResult<Json<QueryHistory>> {
-    let urls = node.queries.peers().list_urls().await?;
+    let nodes = node.queries.peers().describe_nodes().await?;
+    let list_urls = |is_down: bool| {
+        let nodes = nodes
+            .iter()
+            .filter(|it| (it.health == Health::Down) == is_down);
+        Vec::from_iter(nodes.map(|it| it.url.clone()))
+    };
+    let urls = list_urls(false);
     let unix_time = node.store.environment().get_unix_time();
     let results = join_all(
         urls.iter()
             .map(|url| fetch_query_history(&node.client, url)),
     )
     .await;
-    let (mut histories, mut unreachable_nodes) = (Vec::new(), Vec::new());
+    let (mut histories, mut unreachable_nodes) = (Vec::new(), list_urls(true));
     for (url, result) in urls.into_iter().zip(results) {
         match result {
             Ok(history) => histories.push(history),
@@ -63,6 +68,38 @@ async fn get_query_history(node: NodeState) -> ApiResult<Json<QueryHistory>> {
         unreachable_nodes,
         unix_time,
     )))
+}
+
+fn describe_node(node: NodeDescription) -> QueryNodeDescription {
+    let shards = node
+        .shards
+        .into_iter()
+        .map(|(shard, state)| ShardDescription {
+            table: shard.table.to_string(),
+            index: shard.index,
+            shard_count: shard.shard_count,
+            state: match state {
+                Some(ShardState::Loaded) => ShardLoadState::Loaded,
+                Some(ShardState::PartlyLoaded) => ShardLoadState::PartlyLoaded,
+                Some(ShardState::LoadingColumns) | None => ShardLoadState::Loading,
+            },
+        });
+    QueryNodeDescription {
+        url: node.url,
+        release: node.release,
+        zone: node.zone.as_deref().map(String::from),
+        health: match node.health {
+            Health::Healthy => NodeHealth::Healthy,
+            Health::Degraded => NodeHealth::Degraded,
+            Health::Down => NodeHealth::Down,
+        },
+        impairments: node
+            .impairments
+            .iter()
+            .map(|it| it.as_str().into())
+            .collect(),
+        shards: shards.collect(),
+    }
 }
 
 /// Runs a cleanup pass over every table now. It obeys the same pins and timers as a periodic one.

@@ -56,6 +56,7 @@ async fn create_table(
         name,
         key,
         auto_index,
+        replica_count,
         schema: columns,
     } = request;
     validate_table_name(&name)?;
@@ -85,6 +86,7 @@ async fn create_table(
         &name,
         schema,
         auto_index,
+        replica_count,
         idempotency_key.as_deref(),
         async {
             if let Some(idempotency_key) = unclaimed_key {
@@ -103,6 +105,8 @@ async fn create_table(
         version: version.number,
         key,
         auto_index,
+        replica_count: replica_count
+            .unwrap_or(stagedex_table::Manifest::get_default_replica_count()),
         row_count: 0,
         schema: columns,
         indexes: Vec::new(),

@@ -99,7 +99,9 @@ async fn check_cluster(cluster: &LocalCluster, expected_keys: &[i64]) {
         }
         let has_only_own_nodes = async || {
             let status = client.get_cluster().await.unwrap();
-            let node_urls = status.query_nodes.into_iter().map(|node| node.url);
+            let node_urls = status
+                .iterate_live_query_nodes()
+                .map(|node| node.url.clone());
             status.leader == cluster.list_role(Role::Coordinator)[0].url
                 && node_urls.eq([cluster.get_url()])
                 && status.workers.iter().map(|worker| worker.pid).eq([pid])

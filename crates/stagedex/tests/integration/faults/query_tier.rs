@@ -134,7 +134,13 @@ async fn other_nodes_fail_no_query_while_one_is_cut_off_paused_or_killed() {
         cluster.kill_process(&target_node).await.unwrap();
         let is_removed = async || {
             let client = cluster.create_client_for(&nodes[0].url);
-            client.get_cluster().await.unwrap().query_nodes.len() == nodes.len()
+            client
+                .get_cluster()
+                .await
+                .unwrap()
+                .iterate_live_query_nodes()
+                .count()
+                == nodes.len()
         };
         wait_until("the removal of the dead node", is_removed).await;
         wait_for_answers().await;

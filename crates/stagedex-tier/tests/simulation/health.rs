@@ -1,0 +1,153 @@
+//! A node that answers, but is slow or has a faulty disk or store connection.
+
+use std::time::Duration;
+
+use stagedex_table::Settings;
+use stagedex_tier::{Health, Impairment};
+
+use crate::cluster::{Cluster, MILLISECOND, QueryNode, SECOND};
+use crate::load::{run_load, run_load_scenario, set_slowdown};
+use crate::traffic::run_traffic;
+use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE};
+
+fn list_readiness(cluster: &Cluster) -> Vec<bool> {
+    cluster
+        .list_nodes()
+        .iter()
+        .map(|node| node.tier.is_ready())
+        .collect()
+}
+
+fn set_fault(node: &QueryNode, impairment: Impairment, is_faulty: bool) {
+    let (mut hardware, now) = (node.backend.hardware.lock(), node.node.environment().now());
+    match impairment {
+        Impairment::Slow => hardware.slowdown = Some(if is_faulty { 3 } else { 1 }),
+        Impairment::Errors => hardware.fails_tasks = is_faulty,
+        Impairment::DiskRead => hardware.disk_hang_time = is_faulty.then_some(now),
+        _ => node.node.set_store_reachable(!is_faulty),
+    }
+}
+
+/// The node is ejected within 5 s, delays neither queries nor a commit much, and returns.
+fn check_fault(impairment: Impairment, load_percent: u32) {
+    run_load_scenario(async |cluster, writer| {
+        let rebuild = || cluster.measure_duration(writer.rebuild_index(TABLE, 3, SHARD_BYTES / 3));
+        let usual_duration = rebuild().await;
+        let usual_p99 = run_load(cluster, load_percent, 3 * SECOND).await.get_p99();
+        let node = cluster.get_node(0);
+        set_fault(&node, impairment, true);
+        assert_eq!(run_load(cluster, load_percent, 5 * SECOND).await.errors, []);
+        assert_eq!(list_readiness(cluster), [false, true, true]);
+        let description = &writer.publisher.0.describe_nodes().await.unwrap()[0];
+        assert_eq!(description.health, Health::Degraded);
+        assert_eq!(description.impairments, [impairment]);
+
+        let stalled_link = node.backend.link.lock().await;
+        let (report, duration) =
+            futures::join!(run_load(cluster, load_percent, 15 * SECOND), rebuild());
+        report.assert_p99_below(3 * usual_p99);
+        assert!(duration < usual_duration + 6 * SECOND, "{duration:?}");
+        assert_eq!(list_readiness(cluster), [false, true, true]);
+
+        drop(stalled_link);
+        set_fault(&node, impairment, false);
+        run_load(cluster, 10, 40 * SECOND)
+            .await
+            .assert_p99_below(3 * usual_p99);
+        assert_eq!(list_readiness(cluster), [true; 3]);
+    });
+}
+
+#[test]
+fn slow_node_is_ejected() {
+    check_fault(Impairment::Slow, 60);
+}
+
+#[test]
+fn node_whose_disk_hangs_is_ejected() {
+    check_fault(Impairment::DiskRead, 60);
+}
+
+#[test]
+fn node_whose_tasks_fail_is_ejected() {
+    check_fault(Impairment::Errors, 60);
+}
+
+#[test]
+fn node_without_the_store_is_ejected() {
+    check_fault(Impairment::Store, 60);
+}
+
+#[test]
+fn ejected_node_runs_the_tasks_for_which_the_others_lack_capacity() {
+    run_load_scenario(async |cluster, _| {
+        set_slowdown(&cluster.get_node(0), 3);
+        run_load(cluster, 30, 6 * SECOND).await;
+        // The two healthy nodes can serve 67%.
+        run_load(cluster, 71, 20 * SECOND)
+            .await
+            .assert_p99_below(150 * MILLISECOND);
+        assert_eq!(list_readiness(cluster), [false, true, true]);
+    });
+}
+
+#[test]
+fn no_node_is_ejected_if_most_are_degraded() {
+    for impairment in [Impairment::Slow, Impairment::Store] {
+        run_load_scenario(async |cluster, _| {
+            for faulty_count in [2, 3] {
+                for node in &cluster.list_nodes()[..faulty_count] {
+                    set_fault(node, impairment, true);
+                }
+                run_load(cluster, 20, 10 * SECOND)
+                    .await
+                    .assert_p99_below(100 * MILLISECOND);
+                assert_eq!(list_readiness(cluster), [true; 3]);
+            }
+        });
+    }
+}
+
+#[test]
+fn nodes_that_may_no_longer_serve_stale_versions_are_not_ready() {
+    run_load_scenario(async |cluster, _| {
+        let nodes = cluster.list_nodes();
+        nodes
+            .iter()
+            .for_each(|it| it.node.set_store_reachable(false));
+        cluster
+            .simulation
+            .sleep(Settings::default().pin_ttl / 2 + 91 * SECOND)
+            .await;
+        assert_eq!(list_readiness(cluster), [false; 3]);
+        cluster.simulation.heal();
+        cluster.wait_until_ready().await;
+    });
+}
+
+#[test]
+fn shards_of_a_node_that_cannot_load_have_substitutes_until_it_recovers() {
+    run_load_scenario(async |cluster, writer| {
+        let count_shards = || {
+            let nodes = cluster.list_nodes().into_iter();
+            Vec::from_iter(nodes.map(|it| it.backend.count_loaded_files() / SHARD_FILE_COUNT))
+        };
+        let wait = async |duration: Duration| {
+            let report = run_traffic(
+                cluster,
+                &[TABLE],
+                |_| true,
+                cluster.simulation.sleep(duration),
+            );
+            report.await.assert_undisturbed(100 * MILLISECOND);
+        };
+        let node = cluster.get_node(0);
+        let stalled_link = node.backend.link.lock().await;
+        writer.rebuild_index(TABLE, 3, SHARD_BYTES / 3).await;
+        wait(15 * SECOND).await;
+        assert_eq!(count_shards(), [0, 3, 3]);
+        drop(stalled_link);
+        wait(15 * SECOND).await;
+        assert_eq!(count_shards(), [2; 3]);
+    });
+}
