@@ -108,3 +108,15 @@ pub fn replace_view_types(data_type: &DataType) -> DataType {
         other => other.clone(),
     })
 }
+
+/// Returns the type of the entry `name` of an object, if `data_type` is a map or has that field.
+pub(crate) fn get_entry_type<'a>(data_type: &'a DataType, name: &str) -> Option<&'a DataType> {
+    match data_type {
+        DataType::Struct(fields) => Some(fields.find(name)?.1.data_type()),
+        DataType::Map(pair, _) => match pair.data_type() {
+            DataType::Struct(fields) => Some(fields.last()?.data_type()),
+            _ => None,
+        },
+        _ => None,
+    }
+}

@@ -15,11 +15,12 @@ use arrow_schema::{ArrowError, DataType, TimeUnit};
 use bigdecimal::BigDecimal;
 use serde_json::Value;
 
-use super::ValueError;
 use super::extra_casts::{apply_extra_casts, check_unique_keys};
-use super::json_values::{count_nanosecond_digits, is_valid_text};
+use super::json_values::is_valid_text;
 use super::local_times::cast_strictly;
-use super::vectors::convert_vectors;
+use super::precision::{count_nanosecond_digits, is_64_bit_integer, keeps_digits};
+use super::value_errors::ValueError;
+use super::vectors::{ConversionRules, convert_vectors};
 use crate::column_type::is_instant_type;
 use crate::convert_to_json;
 use crate::leaves::{count_leaves, map_leaf_types, visit_leaves};
@@ -55,14 +56,6 @@ pub(super) fn is_convertible(source: &DataType, target: &DataType) -> bool {
         (Utf8View, _) if target.is_decimal() => true,
         _ => source == target || (source.is_numeric() && target.is_numeric()),
     }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct ConversionRules {
-    /// Whether an error may quote the invalid value.
-    pub quotes_values: bool,
-    /// Whether a vector refuses an element whose digits `f32` would lose.
-    pub requires_exact_vectors: bool,
 }
 
 /// `canonical_type` is that of `array`, and is convertible to `target`.
@@ -226,10 +219,6 @@ fn has_same_digits(floats: &dyn Array, decimals: &dyn Array) -> Result<bool, Arr
     }))
 }
 
-pub(crate) fn is_64_bit_integer(float: f64) -> bool {
-    float.fract() == 0.0 && float.abs() <= u64::MAX as f64
-}
-
 /// `converted` is the result of casting `original`, and neither is nested.
 fn has_same_values(original: &dyn Array, converted: &dyn Array) -> Result<bool, ArrowError> {
     let (source, target) = (original.data_type(), converted.data_type());
@@ -255,25 +244,6 @@ fn has_same_values(original: &dyn Array, converted: &dyn Array) -> Result<bool, 
     Ok(original
         .zip(converted)
         .all(|(original, rounded)| keeps_digits(original, rounded)))
-}
-
-/// Whether `rounded`, a narrower float, has every decimal digit of `original`, as the `f32` nearest
-/// to 0.1 does. An integer of up to 64 bits must be equal.
-pub(super) fn keeps_digits(original: f64, rounded: f64) -> bool {
-    if original == rounded || original.is_nan() {
-        return true;
-    }
-    if is_64_bit_integer(original) {
-        return false;
-    }
-    let shortest = format!("{original:e}");
-    let mantissa = shortest.bytes().take_while(|&byte| byte != b'e');
-    let precision = mantissa
-        .filter(u8::is_ascii_digit)
-        .count()
-        .saturating_sub(1);
-    // The shortest text of a power of two is not always the nearest one of its length.
-    format!("{rounded:.precision$e}") == shortest || format!("{:e}", rounded as f32) == shortest
 }
 
 /// Casting a slice of a list would cast all elements of the list that it was cut from.

@@ -9,16 +9,18 @@ use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::batches::RawBatches;
+use super::descriptor::Input;
 use super::extra_casts::apply_extra_casts;
 use super::json_numbers::keeps_integer;
-use super::json_values::{check_value, report_unexpected};
+use super::json_values::check_value;
 use super::local_times::cast_strictly;
 use super::normalizer::MissingColumns;
 use super::partition_paths::{NULL_PARTITION, Partition, parse_partitions};
 use super::partition_types::{PartitionTypes, check_inferred_integer};
 use super::schema_inference::check_schema;
 use super::survey::{find_columns, has_values};
-use super::{Input, RawBatches};
+use super::value_errors::report_unexpected;
 
 /// Extends `hash` by each partition of `input`. Without any it stays the same, as it was stored before.
 pub(super) fn hash_partitions(input: &Input, hash: u128) -> u128 {

@@ -6,7 +6,7 @@
 
 use stagedex_core::{ColumnType, Error, Result, VectorElementType};
 
-use super::conversion::keeps_digits;
+use super::precision::keeps_digits;
 use crate::column_type::MAX_DIMENSION;
 
 const SAMPLE_LIST_COUNT: usize = 128;

@@ -10,20 +10,15 @@ use arrow_schema::{DataType, Field, Fields};
 use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::batches::{RawBatch, RawBatches};
 use super::extra_casts::{list_children, replace_children};
-use super::schema_inference::check_unique_names;
-use super::{FieldPath, Omissions, RawBatch, RawBatches};
+use super::omissions::{FieldPath, Omissions};
+use super::schema_inference::{check_unique_names, is_inferred};
 use crate::column_type::{canonicalize_type, is_instant_type};
 use crate::leaves::list_child_types;
 
-/// The metadata key of such a column's field. The Python client sets it for dicts.
-const INFERRED_TYPE_KEY: &str = "stagedex:inferred";
 /// The metadata key of a column whose structs were untyped objects, such as the dicts in a data frame.
 const OBJECTS_KEY: &str = "stagedex:objects";
-
-pub(super) fn is_inferred(field: &Field) -> bool {
-    field.metadata().contains_key(INFERRED_TYPE_KEY)
-}
 
 /// In each inferred column, matches the fields of structs to those of `schema` by name, and replaces
 /// empty strings with null where `schema` has times. The rows omit each column that a batch lacks.

@@ -7,11 +7,11 @@ use arrow_buffer::Buffer;
 use arrow_ipc::reader::StreamDecoder;
 use stagedex_core::{Error, Result};
 
+use super::batches::{RawBatch, RawBatches};
 use super::expansion::{BATCH_LIMIT, TOTAL_LIMIT};
 use super::ipc_views::count_viewed_bytes;
 use super::pandas_metadata::check_range_index;
 use super::source::Source;
-use super::{RawBatch, RawBatches};
 
 const CONTINUATION_MARKER: u32 = u32::MAX;
 const FILE_FORMAT_MAGIC: &[u8] = b"ARROW1";

@@ -11,12 +11,12 @@ use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
 use super::embeddings::{ListSample, create_vector_type};
 use super::json_lines::{BATCH_VALUE_COUNT, parse_rows};
 use super::json_times::TimeParts;
-use super::json_values::report_unexpected;
 use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
 use super::schema_inference::{
     check_column_count, create_column_type, create_schema, has_wider_type,
 };
 use super::source::Source;
+use super::value_errors::report_unexpected;
 
 /// What the values seen so far have in common.
 #[derive(Clone, Default, PartialEq)]

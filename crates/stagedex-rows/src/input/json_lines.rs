@@ -9,16 +9,17 @@ use arrow_schema::{DataType, SchemaRef};
 use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
+use super::batches::{MAX_BATCH_BYTES, RawBatch, RawBatches, check_row_size};
 use super::json_numbers::{RawEntries, needs_text, parse_again, restore_numbers};
 use super::json_parser::parse_object;
 use super::json_times::clear_empty_times;
-use super::json_values::{check_value, create_array, get_entry_type};
+use super::json_values::{check_value, create_array};
 use super::line_chunks::{LineChunk, LineChunkReader, MAX_LINE_BYTES, map_chunks};
-use super::normalizer::{MAX_BATCH_BYTES, check_row_size};
 use super::omissions::{Omissions, add_omitted_fields};
 use super::source::Source;
-use super::{RawBatch, RawBatches, ValueError, format_location};
+use super::value_errors::{ValueError, format_location};
 use crate::array_size::measure_null;
+use crate::column_type::get_entry_type;
 use crate::create_arrow_schema;
 
 pub(super) const BATCH_VALUE_COUNT: usize = 1 << 16;

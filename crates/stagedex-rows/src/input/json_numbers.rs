@@ -11,10 +11,9 @@ use serde_json::value::RawValue;
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
 
-use super::json_values::{
-    count_nanosecond_digits, get_decimal_scale, get_entry_type, parse_decimal, report_unexpected,
-};
-use crate::column_type::is_instant_type;
+use super::precision::{count_nanosecond_digits, get_decimal_scale, parse_decimal};
+use super::value_errors::report_unexpected;
+use crate::column_type::{get_entry_type, is_instant_type};
 
 /// Every integer below it is an `f64`.
 pub(super) const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;

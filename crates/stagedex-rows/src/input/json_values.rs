@@ -7,45 +7,22 @@ use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
 use arrow_array::{ArrayRef, StringViewArray};
 use arrow_cast::parse::string_to_time_nanoseconds;
 use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
-use bigdecimal::{BigDecimal, Zero};
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
 use stagedex_index::time_text::{
     has_invalid_offset, is_repeated_time, normalize_spelling, parse_instant,
 };
 
-use super::ValueError;
-use super::conversion::keeps_digits;
 use super::extra_casts::check_decoded_keys;
 use super::json_times::{
     exceeds_nanosecond_range, exceeds_nanoseconds, has_offset, is_nonexistent_time,
 };
 use super::local_times::{cast_strictly, has_timestamp};
+use super::precision::{count_nanosecond_digits, get_decimal_scale, keeps_digits, parse_decimal};
+use super::value_errors::{ValueError, report_unexpected};
 use super::vectors::is_exact_element;
-use crate::column_type::is_instant_type;
+use crate::column_type::{get_entry_type, is_instant_type};
 use crate::leaves::{list_child_types, map_leaf_types};
-
-/// Bounds the work of decimal arithmetic. No decimal type has more than 76 digits.
-const MAX_DECIMAL_BYTES: usize = 400;
-
-pub(super) fn report_unexpected(value: &impl ToString, expected: &str) -> Error {
-    Error::invalid_input(format!(
-        "found {:.60}, expected {expected}",
-        value.to_string()
-    ))
-}
-
-/// Returns the type of the entry `name` of an object, if `data_type` is a map or has that field.
-pub(super) fn get_entry_type<'a>(data_type: &'a DataType, name: &str) -> Option<&'a DataType> {
-    match data_type {
-        DataType::Struct(fields) => Some(fields.find(name)?.1.data_type()),
-        DataType::Map(pair, _) => match pair.data_type() {
-            DataType::Struct(fields) => Some(fields.last()?.data_type()),
-            _ => None,
-        },
-        _ => None,
-    }
-}
 
 /// Refuses what `arrow_json` would convert silently, such as "1" in an integer column. `value` has
 /// passed [`super::json_numbers::restore_numbers`].
@@ -215,35 +192,6 @@ fn lacks_zone(data_type: &DataType) -> bool {
 
 fn is_whole_units(nanoseconds: i128, unit: TimeUnit) -> bool {
     nanoseconds % 10i128.pow(count_nanosecond_digits(unit)) == 0
-}
-
-/// Returns the decimal logarithm of the nanoseconds in `unit`.
-pub(super) fn count_nanosecond_digits(unit: TimeUnit) -> u32 {
-    match unit {
-        TimeUnit::Second => 9,
-        TimeUnit::Millisecond => 6,
-        TimeUnit::Microsecond => 3,
-        TimeUnit::Nanosecond => 0,
-    }
-}
-
-pub(super) fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
-    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
-    match data_type {
-        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
-            Some(*scale)
-        }
-        _ => None,
-    }
-}
-
-/// Returns `None` unless `text` is a number without more than `scale` fractional digits.
-pub(super) fn parse_decimal(text: &str, scale: i8) -> Option<BigDecimal> {
-    if text.len() > MAX_DECIMAL_BYTES {
-        return None;
-    }
-    let number = text.trim().parse::<BigDecimal>().ok()?.normalized();
-    (number.is_zero() || number.fractional_digit_count() <= scale.into()).then_some(number)
 }
 
 /// `values` have passed [`check_value`]. Vectors become lists, which are validated later.

@@ -3,23 +3,23 @@
 use arrow_array::{Array, ArrayRef, RecordBatch, new_null_array};
 use arrow_buffer::BooleanBuffer;
 use arrow_schema::{DataType, Field, Fields, SchemaRef};
-use stagedex_core::{Error, ErrorKind, Result, Schema};
+use stagedex_core::{Error, Result, Schema};
 
-use super::conversion::{ConversionRules, convert_column, is_convertible};
+use super::batches::{InputPart, MAX_BATCH_BYTES, RawBatch, RawBatches, check_row_size};
+use super::conversion::{convert_column, is_convertible};
+use super::descriptor::Input;
 use super::expansion::TOTAL_LIMIT;
+use super::format::InputFormat;
+use super::omissions::{Omissions, PartialRows, find_field_values};
 use super::schema_inference::{check_unique_field_names, check_unique_names, is_pandas_index};
 use super::source::Source;
-use super::{
-    Input, InputFormat, InputPart, Omissions, PartialRows, RawBatch, RawBatches, ValueError,
-    find_field_values, format_location,
-};
+use super::value_errors::{ValueError, format_location};
+use super::vectors::ConversionRules;
 use crate::array_size::{measure_array, measure_null};
 use crate::column_type::canonicalize_type;
 use crate::{create_arrow_schema, format_column_type};
 
-pub(super) const MAX_BATCH_BYTES: u64 = 8 << 20;
 const MAX_BATCH_ROW_COUNT: u64 = 8192;
-const MAX_ROW_BYTES: u64 = 32 << 20;
 /// The slots of null vectors, and of the flat columns that an update or an upsert omits, cost little
 /// more than zeroing them. So only this fraction of them counts against [`TOTAL_LIMIT`].
 const NULL_COLUMN_DIVISOR: u64 = 64;
@@ -215,14 +215,6 @@ impl Normalizer {
             row_count /= 2;
         }
     }
-}
-
-pub(super) fn check_row_size(bytes: u64) -> Result<()> {
-    if bytes > MAX_ROW_BYTES {
-        let message = format!("the row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
-        return Err(Error::new(ErrorKind::TooLarge, message));
-    }
-    Ok(())
 }
 
 fn check_keys(keys: ArrayRef) -> Result<ArrayRef, ValueError> {

@@ -14,6 +14,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use stagedex_core::{Error, Result};
 
+use super::batches::{InputPart, RawBatch, RawBatches};
 use super::pandas_metadata::check_range_index;
 use super::parquet_calendars::LegacyColumns;
 use super::parquet_int96::Int96Survey;
@@ -23,7 +24,6 @@ use super::parquet_pages::{
 use super::parquet_schema::read_schema;
 use super::parquet_zones::restore_time_zones;
 use super::source::Source;
-use super::{InputPart, RawBatch, RawBatches};
 use crate::column_type::{canonicalize_type, get_item_type};
 use crate::leaves::map_leaf_types;
 

@@ -13,9 +13,8 @@ use stagedex_core::{
 use stagedex_index::get_arrow_type;
 use stagedex_index::time_text::has_invalid_offset;
 
-use super::RawBatches;
+use super::batches::RawBatches;
 use super::embeddings::{ListSample, create_vector_type, is_embedding_name};
-use super::inferred_columns::is_inferred;
 use super::json_times::TimeParts;
 use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
@@ -29,6 +28,13 @@ const RESERVED_NAMES: [&str; 2] = ["_distance", "_score"];
 const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 /// Every manifest holds the names, and a leader caches many manifests.
 const MAX_NAME_BYTES: usize = 4096;
+
+/// The metadata key of a field whose type a client inferred. The Python client sets it for dicts.
+const INFERRED_TYPE_KEY: &str = "stagedex:inferred";
+
+pub(super) fn is_inferred(field: &Field) -> bool {
+    field.metadata().contains_key(INFERRED_TYPE_KEY)
+}
 
 /// Whether `field` is pandas' unnamed integer index, which only filtered or shuffled frames have
 /// unless it holds data. The first append stores it. In later ones it is optional, and it is ignored

@@ -12,11 +12,14 @@ use serde_json::Value;
 use stagedex_core::{Column, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::batches::RawBatches;
+use super::descriptor::Input;
+use super::format::InputFormat;
 use super::json_lines::BATCH_VALUE_COUNT;
 use super::json_numbers::RawEntries;
 use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
 use super::source::Source;
-use super::{Input, InputFormat, RawBatches, ipc, parquet_file};
+use super::{ipc, parquet_file};
 
 /// What the values of one input require of one column. Invalid values are ignored, because decoding
 /// reports them with their rows.

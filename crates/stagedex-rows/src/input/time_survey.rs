@@ -10,7 +10,7 @@ use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result};
 
 use super::json_times::{TimeParts, exceeds_nanosecond_range};
-use super::json_values::count_nanosecond_digits;
+use super::precision::count_nanosecond_digits;
 use super::survey::ColumnSurvey;
 use crate::column_type::canonicalize_type;
 use crate::stored_dates::exceeds_microsecond_range;

@@ -7,11 +7,10 @@ use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, WideningLimits};
 
 use super::embeddings::ListSample;
-use super::inferred_columns::is_inferred;
 use super::json_inference::JsonType;
 use super::json_times::exceeds_nanosecond_range;
 use super::schema_inference::{
-    InputColumn, check_column_count, create_column_type, has_wider_type, is_untyped,
+    InputColumn, check_column_count, create_column_type, has_wider_type, is_inferred, is_untyped,
 };
 use super::survey::ColumnSurvey;
 use crate::column_type::{canonicalize_type, format_column_type};

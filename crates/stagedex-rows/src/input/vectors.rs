@@ -8,9 +8,16 @@ use arrow_array::types::{Float32Type, Float64Type};
 use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array};
 use arrow_schema::{DataType, FieldRef};
 
-use super::ValueError;
-use super::conversion::ConversionRules;
 use super::embeddings::fits_float32;
+use super::value_errors::ValueError;
+
+#[derive(Clone, Copy)]
+pub(super) struct ConversionRules {
+    /// Whether an error may quote the invalid value.
+    pub quotes_values: bool,
+    /// Whether a vector refuses an element whose digits `f32` would lose.
+    pub requires_exact_vectors: bool,
+}
 
 /// Any kind of Arrow list.
 pub(super) struct ListRows<'a>(pub &'a dyn Array);

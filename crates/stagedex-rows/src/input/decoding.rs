@@ -1,0 +1,185 @@
+//! Chooses the schema of an input, and reads its validated rows.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+
+use arrow_array::RecordBatch;
+use stagedex_core::{Error, Result, Schema};
+
+use super::batches::InputPart;
+use super::descriptor::Input;
+use super::format::InputFormat;
+use super::inferred_columns::{align_inferred_columns, align_typed_columns};
+use super::normalizer::{MissingColumns, Normalizer};
+use super::omissions::PartialRows;
+use super::survey::{self, widen_columns};
+use super::time_survey::TimeSurvey;
+use super::untyped_survey::UntypedSurvey;
+use super::widening::NumberSurvey;
+use super::{
+    directories, ipc, json_inference, json_lines, pandas_metadata, parquet_file, schema_inference,
+};
+
+impl Input {
+    /// A hash of everything that supplies values: the input's bytes, and the partitions in its name.
+    pub fn fingerprint(&self) -> u128 {
+        directories::hash_partitions(self, self.fingerprint)
+    }
+
+    /// Returns the schema in which a table with `table_schema` stores this input: the inferred one
+    /// if the table has no columns, and otherwise the table's, widened as the input requires.
+    /// [`Schema::merge_types`] applies it to the table.
+    pub fn choose_schema(&self, table_schema: &Schema) -> Result<Schema> {
+        if table_schema.columns.is_empty() {
+            let inferred = self.infer_schema(&table_schema.key)?;
+            return Ok(inferred.unwrap_or_else(|| table_schema.clone()));
+        }
+        self.guard_decoder(|| self.widen_schema(table_schema.clone()))
+    }
+
+    /// Returns those of `names` that this input has as a column, even of nulls, or as a partition.
+    pub fn find_column_names(&self, names: &[String]) -> Result<Vec<String>> {
+        let are_present = self.guard_decoder(|| survey::find_columns(self, names))?;
+        let names = names.iter().zip(are_present);
+        let found = names
+            .filter(|(name, is_present)| *is_present || directories::has_partition(self, name));
+        Ok(found.map(|(name, _)| name.clone()).collect())
+    }
+
+    /// Returns the schema that this input gives to a table whose key column is `key`, or `None`
+    /// if the input has no rows.
+    pub fn infer_schema(&self, key: &str) -> Result<Option<Schema>> {
+        self.guard_decoder(|| {
+            self.check_compressed_size()?;
+            let infer = |batches| schema_inference::infer_schema(batches, key);
+            let schema = match self.format {
+                InputFormat::JsonLines => json_inference::infer_schema(&self.source, key)?,
+                InputFormat::ArrowStream => infer(ipc::read_batches(&self.source))?,
+                InputFormat::Parquet => {
+                    infer(parquet_file::read_batches(&self.source, None, None)?)?
+                }
+            };
+            let complete =
+                |schema| self.widen_schema(directories::add_partition_columns(schema, self)?);
+            schema.map(complete).transpose()
+        })
+    }
+
+    fn widen_schema(&self, mut schema: Schema) -> Result<Schema> {
+        let earlier = schema.clone();
+        widen_columns::<UntypedSurvey>(self, &mut schema)?;
+        schema_inference::check_widened_schema(&earlier, &schema)?;
+        widen_columns::<NumberSurvey>(self, &mut schema)?;
+        widen_columns::<TimeSurvey>(self, &mut schema)?;
+        directories::fix_partition_types(&mut schema, self);
+        Ok(schema)
+    }
+
+    /// Splits the input into parts of about `part_bytes` of decoded data, where its format allows.
+    pub fn split_parts(&self, part_bytes: u64) -> Result<Vec<InputPart>> {
+        match self.format {
+            InputFormat::Parquet => {
+                self.guard_decoder(|| parquet_file::split_parts(&self.source, part_bytes))
+            }
+            _ => Ok(vec![InputPart {
+                first_row: 0,
+                stored_bytes: self.source.len(),
+                row_groups: 0..0,
+            }]),
+        }
+    }
+
+    /// Returns the validated rows of `part`, in batches of at most about 8 MiB whose schema is
+    /// [`crate::create_arrow_schema`] of `schema`. The iterator ends after an error.
+    pub fn read_part(
+        &self,
+        part: &InputPart,
+        schema: &Schema,
+    ) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
+        let batches = self.normalize_part(part, schema, MissingColumns::Refuse)?;
+        Ok(batches.map(|batch| Ok(batch?.rows)))
+    }
+
+    /// Like [`Self::read_part`], but the rows may omit any column except the key.
+    pub fn read_partial_rows(
+        &self,
+        part: &InputPart,
+        schema: &Schema,
+    ) -> Result<impl Iterator<Item = Result<PartialRows>>> {
+        self.normalize_part(part, schema, MissingColumns::Allow)
+    }
+
+    fn normalize_part(
+        &self,
+        part: &InputPart,
+        schema: &Schema,
+        missing_columns: MissingColumns,
+    ) -> Result<impl Iterator<Item = Result<PartialRows>>> {
+        let mut normalizer = Some(self.guard_decoder(|| {
+            self.check_compressed_size()?;
+            let mut batches = match self.format {
+                InputFormat::JsonLines => json_lines::read_batches(&self.source, schema)?,
+                InputFormat::ArrowStream => {
+                    align_inferred_columns(ipc::read_batches(&self.source), schema)
+                }
+                InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
+            };
+            batches = align_typed_columns(batches, schema);
+            if missing_columns == MissingColumns::Allow {
+                self.check_pandas_index(schema)?;
+            }
+            Normalizer::new(
+                directories::fill_partition_columns(batches, self, schema, missing_columns)?,
+                schema,
+                missing_columns,
+                self,
+                part,
+            )
+        })?);
+        Ok(std::iter::from_fn(move || {
+            let active = normalizer.as_mut()?;
+            let batch = self.guard_decoder(|| active.read_batch());
+            normalizer.take_if(|_| batch.is_err());
+            batch.transpose()
+        }))
+    }
+
+    /// Fails if the unnamed index of this input's frame would replace the one that the table stores.
+    fn check_pandas_index(&self, table_schema: &Schema) -> Result<()> {
+        if !table_schema
+            .columns
+            .iter()
+            .any(|column| pandas_metadata::is_level_name(&column.name))
+        {
+            return Ok(());
+        }
+        let schema = match self.format {
+            InputFormat::JsonLines => None,
+            InputFormat::Parquet => Some(parquet_file::read_arrow_schema(&self.source)?),
+            InputFormat::ArrowStream => {
+                let batch = ipc::read_batches(&self.source).next().transpose()?;
+                batch.map(|batch| batch.rows.schema())
+            }
+        };
+        schema.map_or(Ok(()), |schema| {
+            pandas_metadata::check_unnamed_levels(&schema)
+        })
+    }
+
+    /// Compression is recognized by the first bytes, so only the name shows that all are missing.
+    fn check_compressed_size(&self) -> Result<()> {
+        if self.source.len() == 0 && InputFormat::is_compressed_path(Path::new(&self.name)) {
+            return Err(Error::invalid_input(
+                "the compressed data is truncated: it has 0 bytes",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Names the input in errors. The Arrow and Parquet decoders panic on some corrupt files.
+    fn guard_decoder<T>(&self, decode: impl FnOnce() -> Result<T>) -> Result<T> {
+        let result = catch_unwind(AssertUnwindSafe(decode));
+        let result = result.unwrap_or_else(|_| Err(Error::invalid_input("the content is corrupt")));
+        result.map_err(|error| error.with_context(&self.name))
+    }
+}

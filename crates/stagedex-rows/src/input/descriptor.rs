@@ -1,0 +1,96 @@
+//! The bytes of an input, with its name and the options of its decoding.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stagedex_core::{ColumnType, Schema};
+
+use super::embeddings;
+use super::format::InputFormat;
+use super::partition_types::PartitionTypes;
+use super::source::{InputReader, Source};
+
+/// One file or request body. It can be decoded any number of times, and clones share its bytes.
+#[derive(Clone)]
+pub struct Input {
+    /// A path, whose directories of the form `NAME=VALUE` supply columns; see [`crate::join_input_path`].
+    pub(super) name: String,
+    pub(super) has_partitions: bool,
+    pub(super) partition_types: PartitionTypes,
+    pub(super) format: InputFormat,
+    pub(super) source: Source,
+    pub(super) fingerprint: u128,
+    /// The vector columns that refuse a value whose digits `f32` would lose.
+    pub(super) exact_vector_names: Vec<String>,
+}
+
+impl Input {
+    pub(super) fn new(name: &str, format: InputFormat, source: Source, fingerprint: u128) -> Self {
+        Self {
+            name: name.into(),
+            has_partitions: true,
+            partition_types: PartitionTypes::default(),
+            format,
+            source,
+            fingerprint,
+            exact_vector_names: Vec::new(),
+        }
+    }
+
+    /// `name` identifies the input in error messages.
+    pub fn from_bytes(name: &str, format: InputFormat, content: Bytes) -> Self {
+        let fingerprint = twox_hash::XxHash3_128::oneshot(&content);
+        Self::new(name, format, Source::Memory(content), fingerprint)
+    }
+
+    /// Returns a Parquet input of `size_bytes` that is read on demand. Its fingerprint is 0. Its
+    /// errors quote no value of a row, because an import stores them.
+    pub fn from_reader(name: &str, reader: Arc<dyn InputReader>, size_bytes: u64) -> Self {
+        Self::new(
+            name,
+            InputFormat::Parquet,
+            Source::Remote(reader, size_bytes),
+            0,
+        )
+    }
+
+    /// Returns this input as one of several, whose partitions give a new table `partition_types`.
+    #[must_use]
+    pub fn with_partition_types(self, partition_types: PartitionTypes) -> Self {
+        Self {
+            partition_types,
+            ..self
+        }
+    }
+
+    /// Returns this input with no values from the directories in its name.
+    #[must_use]
+    pub fn without_partitions(&self) -> Self {
+        Self {
+            has_partitions: false,
+            ..self.clone()
+        }
+    }
+
+    /// Returns this input as a later one of a write whose earlier inputs changed `table_schema` to
+    /// `schema`. Where they made a vector without an embedding's name, this input may not lose digits:
+    /// in a single input, its values would have made a list.
+    #[must_use]
+    pub fn with_exact_vectors(&self, table_schema: &Schema, schema: &Schema) -> Self {
+        let list_vector_names = |schema: &Schema| -> Vec<String> {
+            let columns = schema.columns.iter();
+            let vectors = columns.filter(|it| matches!(it.column_type, ColumnType::Vector { .. }));
+            vectors.map(|column| column.name.clone()).collect()
+        };
+        let (table_names, mut names) = (list_vector_names(table_schema), list_vector_names(schema));
+        names.retain(|name| !table_names.contains(name) && !embeddings::is_embedding_name(name));
+        Self {
+            exact_vector_names: names,
+            ..self.clone()
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.source.len()
+    }
+}
