@@ -89,6 +89,9 @@ pub fn is_repeated_time(text: &str) -> bool {
 }
 
 fn parse_local_time(text: &str, default_zone: &str) -> Option<AmbiguousTimestamp> {
+    if default_zone == "UTC" && spelling::has_plain_suffix(text) {
+        return None;
+    }
     let text = text.trim();
     let text_zone = get_zone(text);
     let zone = if text_zone.is_empty() {

@@ -41,7 +41,20 @@ pub fn normalize_spelling(text: &str) -> Cow<'_, str> {
     rewrite_spelling(text).map_or(text.into(), Cow::Owned)
 }
 
+/// Whether the last bytes of `text` show that it has no zone, a directly appended `Z`, or an offset of
+/// hours and minutes. It spares these most frequent spellings a search for the zone.
+pub(super) fn has_plain_suffix(text: &str) -> bool {
+    match text.as_bytes() {
+        [.., b'+' | b'-', _, _, b':', _, _, b':', _, _] => false,
+        [.., b'0'..=b'9', b'Z'] | [.., b':' | b'0'..=b'9', b'0'..=b'9', b'0'..=b'9'] => true,
+        _ => false,
+    }
+}
+
 fn rewrite_spelling(text: &str) -> Option<String> {
+    if has_plain_suffix(text) {
+        return None;
+    }
     let original_zone = get_zone(text);
     let local_text = text[..text.len() - original_zone.len()].trim_end();
     let (date, time) = (local_text.get(..10)?, local_text.get(11..)?);
