@@ -24,7 +24,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L16 | `to_pandas` rounds integers beside a null | Fixed | [1](l16-to-pandas-integers.md) |
 | L17 | Invalid values are stored as other values | Fixed | [1](l17-decimal-precision.md), [2](l23-float-to-decimal.md), [3](l17-lenient-parsers.md), [4](l17-pandas-period.md) |
 | L18 | Inference rounds doubles, or makes `""` null | Fixed | [1](l18-doubles-rounded-by-inference.md), [2](l18-empty-string-inferred-as-null.md), [3](l18-last-part-decides-schema.md), [4](l18-later-parts-rounded.md) |
-| L19 | A partition value or a pandas index is dropped | Partly fixed | [1](l19-dropped-partition.md), [2](l19-named-range-index.md), [3](l19-partition-in-another-case.md), [4](l19-unnamed-index-of-ids.md) |
+| L19 | A partition value or a pandas index is dropped | Fixed; an ignored index is [intended](../pandas-index.md) | [1](l19-dropped-partition.md), [2](l19-named-range-index.md), [3](l19-partition-in-another-case.md), [4](l19-unnamed-index-of-ids.md) |
 | L20 | A directory's name overwrites values | Fixed | [1](l20-directory-overwrites-update.md), [2](l20-partition-replaces-nulls.md) |
 | L21 | The wrong input is loaded | Fixed | [1](l21-empty-compressed-file.md), [2](l21-object-and-prefix.md), [3](l21-part-of-delta-table.md) |
 | L22 | A reader's batch of another schema is reinterpreted | Fixed | [1](l22-reader-batches-reinterpreted.md) |
@@ -46,7 +46,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L38 | Python results truncate or fail on nanosecond times | Fixed | [1](l38-nanoseconds-in-python-results.md) |
 | L39 | A partition of an argument is dropped after `.`, or if a pattern matches one | Fixed | [1](l39-dot-segments-in-arguments.md), [2](l39-partition-above-an-ordinary-directory.md) |
 | L40 | A pattern loads Spark's uncommitted files | Fixed | [1](l40-uncommitted-spark-files.md) |
-| L41 | An update overwrites the stored pandas index | Partly fixed | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md), [6](l41-update-with-a-categorical-index.md), [7](l41-row-numbers-in-a-second-level.md), [8](l41-float-row-numbers.md) |
+| L41 | An update overwrites the stored pandas index | Fixed by [an argument](../pandas-index.md) | [1](l41-update-of-a-sorted-result.md), [2](l41-update-overwrites-the-pandas-index.md), [3](l41-update-overwrites-a-second-level.md), [4](l41-update-refuses-an-index-of-ids.md), [5](l41-upsert-overwrites-the-pandas-index.md), [6](l41-update-with-a-categorical-index.md), [7](l41-row-numbers-in-a-second-level.md), [8](l41-float-row-numbers.md) |
 | L42 | A named range level of a `MultiIndex` is dropped | Fixed | [1](l42-range-level-of-a-multi-index.md) |
 | L43 | A pandas time beyond the year 9999 is changed | Fixed | [1](l43-pandas-time-beyond-datetime.md) |
 | L44 | A time outside a day is read as midnight | Fixed | [1](l44-time-outside-a-day.md) |
