@@ -47,6 +47,10 @@ pub struct StepProfile {
     pub row_count: u64,
     /// The rows that a vector search or a scan compared.
     pub scanned_row_count: u64,
+    /// The rows whose 8-bit codes or original vectors a search of a vector index read.
+    pub refined_row_count: u64,
+    /// The rows that a search of an index tested against the filter and the deletions.
+    pub tested_row_count: u64,
     /// The bytes of vector codes that the step scanned, and of file ranges that it read.
     pub read_bytes: u64,
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
@@ -146,6 +147,7 @@ impl RowFilter for SegmentFilter<'_> {
     }
 
     fn contains(&self, address: RowAddress) -> bool {
+        self.context.tested_row_count.fetch_add(1, Relaxed);
         let address = self.get_table_address(address);
         self.shards.iter().any(|shard| {
             shard
@@ -155,6 +157,8 @@ impl RowFilter for SegmentFilter<'_> {
     }
 
     fn test_rows(&self, addresses: &[RowAddress], matches: &mut [bool]) {
+        let row_count = addresses.len() as u64;
+        self.context.tested_row_count.fetch_add(row_count, Relaxed);
         matches.fill(false);
         for shard in &self.shards {
             let rows = addresses

@@ -1,5 +1,7 @@
 //! What the steps of one task share: the shards, the readers and the profile.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -22,16 +24,19 @@ pub(super) struct TaskContext<'a> {
     pub scanned_rows: CachedRows<'a>,
     /// Never reads the store.
     pub local_rows: CachedRows<'a>,
+    /// See [`StepProfile::tested_row_count`].
+    pub tested_row_count: AtomicU64,
     steps: Mutex<Vec<StepProfile>>,
 }
 
-/// The time and the job's read bytes at the start of a step.
-pub(super) struct StepStart(Instant, u64);
+/// The time, the read bytes and the tested rows at the start of a step.
+pub(super) struct StepStart(Instant, u64, u64);
 
 #[derive(Default)]
 pub(super) struct StepCounts {
     pub row_count: usize,
     pub scanned_row_count: u64,
+    pub refined_row_count: u64,
     /// Bytes of open files. Ranges are counted as they are read.
     pub scanned_bytes: u64,
 }
@@ -75,6 +80,7 @@ impl<'a> TaskContext<'a> {
             point_rows,
             scanned_rows: create_rows(StoreAccess::Uncached),
             local_rows: create_rows(StoreAccess::Forbidden),
+            tested_row_count: AtomicU64::new(0),
             steps: Mutex::default(),
         })
     }
@@ -84,7 +90,12 @@ impl<'a> TaskContext<'a> {
     }
 
     pub fn start_step(&self) -> StepStart {
-        StepStart(Instant::now(), self.cache.count_read_bytes())
+        let tested_row_count = self.tested_row_count.load(Relaxed);
+        StepStart(
+            Instant::now(),
+            self.cache.count_read_bytes(),
+            tested_row_count,
+        )
     }
 
     pub fn finish_step(
@@ -93,10 +104,12 @@ impl<'a> TaskContext<'a> {
         name: &str,
         get_counts: impl FnOnce() -> StepCounts,
     ) {
-        let (StepStart(start_time, read_bytes), counts) = (start, get_counts());
+        let (StepStart(start_time, read_bytes, tested_row_count), counts) = (start, get_counts());
         self.steps.lock().push(StepProfile {
             shards: self.shard_indexes.to_vec(),
             scanned_row_count: counts.scanned_row_count,
+            refined_row_count: counts.refined_row_count,
+            tested_row_count: self.tested_row_count.load(Relaxed) - tested_row_count,
             read_bytes: counts.scanned_bytes + self.cache.count_read_bytes() - read_bytes,
             ..StepProfile::new(name, start_time, counts.row_count)
         });

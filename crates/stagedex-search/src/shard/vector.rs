@@ -73,6 +73,7 @@ fn search_index<'a>(
     context.finish_step(step, "vector_index", || StepCounts {
         row_count: result.hits.len(),
         scanned_row_count: result.statistics.scanned_row_count,
+        refined_row_count: result.statistics.refined_row_count + result.statistics.exact_row_count,
         scanned_bytes: result.statistics.scanned_bytes,
     });
     let hits = result.hits.into_iter().map(|(index, hit)| Hit {

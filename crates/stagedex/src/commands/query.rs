@@ -224,11 +224,19 @@ fn format_profile(QueryProfile { plan, steps }: &QueryProfile) -> String {
         "time_ms",
         "row_count",
         "scanned_row_count",
+        "refined_row_count",
+        "tested_row_count",
         "read_bytes",
     ];
     let cells = steps.iter().map(|step| {
         let shards: Vec<_> = step.shards.iter().map(u32::to_string).collect();
-        let counts = [step.row_count, step.scanned_row_count, step.read_bytes];
+        let counts = [
+            step.row_count,
+            step.scanned_row_count,
+            step.refined_row_count,
+            step.tested_row_count,
+            step.read_bytes,
+        ];
         let cells = [
             step.name.clone(),
             shards.join(","),
