@@ -160,6 +160,7 @@ impl Link {
         let client_upgrade = hyper::upgrade::on(&mut request);
         let (head, body) = request.into_parts();
         let body = to_bytes(Body::new(body), usize::MAX).await?;
+        let range = head.headers.get(hyper::header::RANGE);
         let (id, fault) = self.rules.admit_request(ProxiedRequest {
             id: 0,
             role: self.process.role,
@@ -167,6 +168,8 @@ impl Link {
             method: head.method.clone(),
             target: head.uri.to_string(),
             body: body.clone(),
+            body_length: body.len(),
+            range: range.map(|it| String::from_utf8_lossy(it.as_bytes()).into()),
             fault: None,
             arrival_time: Instant::now(),
             status: None,

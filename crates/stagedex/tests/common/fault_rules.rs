@@ -35,6 +35,9 @@ pub struct ProxiedRequest {
     pub target: String,
     /// Empty in the log.
     pub body: Bytes,
+    pub body_length: usize,
+    /// The value of the `Range` header.
+    pub range: Option<String>,
     pub fault: Option<Fault>,
     pub arrival_time: Instant,
     /// The server's own status, once it has answered.

@@ -4,6 +4,7 @@
 mod common;
 
 mod api;
+mod count_gate;
 mod end_to_end;
 mod faults;
 mod query_forwarding;
