@@ -36,6 +36,17 @@ test-operations: executable python-client
 test-known-issues: executable python-client
 	$(PYTEST) python/tests/known_issues -rsXfE --numprocesses 12 --dist worksteal
 
+# The recall gate on MiniLM embeddings of product titles, which take two core-minutes to compute.
+.PHONY: test-embeddings
+test-embeddings: executable target/embeddings/minilm_catalog/ordinary.npy
+	target/debug/stagedex-recall-gate --embeddings target/embeddings minilm
+
+target/embeddings/minilm_catalog/ordinary.npy: $(wildcard benchmarks/embeddings/*.*)
+	python3 -m venv target/embeddings-venv
+	target/embeddings-venv/bin/pip install --quiet --requirement benchmarks/embeddings/requirements.txt
+	target/embeddings-venv/bin/python -m benchmarks.embeddings target/embeddings minilm_catalog \
+		--row-count 60000 --thread-count 4
+
 # The tests against a real MinIO.
 MINIO ?= minio
 test-minio:
@@ -72,6 +83,10 @@ lint-python: $(VENV)/installed
 
 update-openapi: executable python-client
 	STAGEDEX_TEST_UPDATE_OPENAPI=1 $(PYTEST) python/tests/client/test_openapi.py
+
+.PHONY: update-count-limits
+update-count-limits:
+	STAGEDEX_TEST_UPDATE_LIMITS=1 cargo test --workspace --locked --test integration count_gate
 
 # Without `--tests`, Cargo would select other features, and compile the dependencies a second time.
 executable:

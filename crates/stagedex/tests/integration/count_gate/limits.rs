@@ -29,7 +29,7 @@ impl Counter {
     pub const REFINED_ROWS: Self = Self::new("refined", 2.0);
     pub const TESTED_ROWS: Self = Self::new("tested", 5.0);
     pub const WARM_STORE_READS: Self = Self::new("store_reads", 0.5);
-    pub const STORE_READS: Self = Self::new("store_reads", 2.0);
+    pub const STORE_READS: Self = Self::new("store_reads", 3.0);
     pub const STORE_WRITES: Self = Self::new("store_writes", 1.0);
     pub const WRITTEN_KB: Self = Self::new("written_kb", 5.0);
 
