@@ -37,7 +37,7 @@ async fn queries_and_writes_stay_within_their_limits() {
         add_counts("changed", measure_queries(&table).await);
         add_counts("changed", measure_writes(&table).await);
         table.stop_cluster().await;
-        let table = Table::start_cluster(directory.path(), "1", dimension, row_count).await;
+        let table = Table::start_cluster(directory.path(), "1KiB", dimension, row_count).await;
         add_counts("cold", measure_cold_queries(&table).await);
     }
     check_limits(&counts);

@@ -168,7 +168,7 @@ pub async fn measure_queries(table: &Table) -> Counts {
     counts
 }
 
-/// Returns the means for one query on a node whose cache holds nothing.
+/// Returns the means for one query on a node whose cache is too small for any index.
 pub async fn measure_cold_queries(table: &Table) -> Counts {
     let mut counts = Counts::new();
     for (kind, requests) in create_requests(table, COLD_QUERY_COUNT) {
