@@ -1,27 +1,40 @@
 .PHONY: test test-rust test-python test-install test-operations test-known-issues test-large \
-	test-soak test-minio fuzz bench-interfaces lint lint-rust lint-python lint-guards executable \
-	python-client update-openapi
+	test-soak test-minio fuzz bench-interfaces lint lint-rust lint-python lint-guards lint-project \
+	test-doc executable python-client update-openapi
 
 VENV := target/python-venv
-PYTEST := $(VENV)/bin/pytest
+PYTEST := $(VENV)/bin/pytest -rfEX --durations 10
+# A Python test waits for two thirds of its time, and its cluster takes about 1 GiB, at most 3.5 GiB.
+PYTHON_JOBS ?= $(shell .ci/count-jobs 'cores / 2 + 7' 3)
+KNOWN_ISSUE_JOBS ?= $(shell .ci/count-jobs 'cores / 8 + 6' 4)
+# `loadgroup` assigns the tests one by one, in the order that conftest.py gives them.
+PARALLEL_PYTEST := $(PYTEST) --dist loadgroup --numprocesses
+# Without nextest, Cargo runs the same tests, one binary at a time.
+CARGO_TEST := cargo $(if $(shell command -v cargo-nextest),nextest run,test) \
+	--workspace --locked --tests --no-fail-fast
+# Under `make --jobs`, Cargo would try to share Make's few job slots.
+unexport MAKEFLAGS MFLAGS
 
 # Every test that needs only Cargo and Python 3.11 or later.
-test: test-rust test-python
+test: test-rust test-doc test-python
 
-test-rust:
-	cargo test --workspace --locked --no-fail-fast
+test-rust: executable
+	$(CARGO_TEST)
+
+test-doc: executable
+	cargo test --workspace --locked --doc --no-fail-fast
 
 # The tests that write several gigabytes to the temporary directory, or run many mutations.
 test-large:
-	cargo test --workspace --locked --test integration --test damage -- --ignored large_
+	$(CARGO_TEST) -- --ignored large_
 
 # Takes 70 minutes, so CI does not run it.
 test-soak:
 	cargo test --workspace --locked --release --test integration -- --ignored --nocapture soak_
 
 test-python: executable python-client
-	$(PYTEST) python/tests --ignore python/tests/operations --ignore python/tests/install \
-		--ignore python/tests/known_issues
+	$(PARALLEL_PYTEST) $(PYTHON_JOBS) python/tests --ignore python/tests/operations \
+		--ignore python/tests/install --ignore python/tests/known_issues
 
 # Runs the documents' commands, which build in release mode and listen on port 7700.
 test-install: python-client
@@ -34,7 +47,7 @@ test-operations: executable python-client
 
 # The tests of open bugs, which are expected to fail. They need Linux, and chromium on PATH.
 test-known-issues: executable python-client
-	$(PYTEST) python/tests/known_issues -rsXfE --numprocesses 12 --dist worksteal
+	$(PARALLEL_PYTEST) $(KNOWN_ISSUE_JOBS) python/tests/known_issues
 
 # The recall gate on MiniLM embeddings of product titles, which take two core-minutes to compute.
 .PHONY: test-embeddings
@@ -50,7 +63,7 @@ target/embeddings/minilm_catalog/ordinary.npy: $(wildcard benchmarks/embeddings/
 # The tests against a real MinIO.
 MINIO ?= minio
 test-minio:
-	.ci/with-minio $(MINIO) cargo test --workspace --locked --no-fail-fast -- --ignored minio
+	.ci/with-minio $(MINIO) $(CARGO_TEST) -- --ignored minio
 
 # Runs each target in fuzz/ for FUZZ_SECONDS. It needs `cargo install --locked cargo-fuzz`.
 FUZZ_SECONDS ?= 300
@@ -68,6 +81,11 @@ bench-interfaces: python-client
 		$(VENV)/bin/python python/benchmarks/compare_interfaces.py
 
 lint: lint-guards lint-rust lint-python
+
+# The workflow, and the dependencies' licences and sources. It needs actionlint and cargo-deny.
+lint-project:
+	actionlint
+	cargo deny --locked check licenses sources
 
 lint-guards:
 	for patch in tests/guards/*.patch; do git apply --check $$patch || exit; done
@@ -93,8 +111,11 @@ executable:
 	cargo build --workspace --locked --bins --tests
 
 # The tests import the installed wheel, not the source directory.
-python-client: $(VENV)/installed
+python-client: $(VENV)/client-installed
+
+$(VENV)/client-installed: $(VENV)/installed python/pyproject.toml $(shell find python/src)
 	$(VENV)/bin/pip install --quiet --force-reinstall --no-deps ./python
+	touch $@
 
 $(VENV)/installed: python/requirements-dev.txt
 	python3 -m venv $(VENV)

@@ -16,6 +16,15 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_N
 TEST_TIMEOUT = 420
 
 
+def pytest_collection_modifyitems(config, items):
+    """Start the longest tests first, so that all processes of a parallel run end together."""
+    if not hasattr(config, "workerinput"):
+        return
+    items.sort(
+        key=lambda item: (not item.get_closest_marker("slow"), "testbed" not in item.fixturenames)
+    )
+
+
 @pytest.fixture
 def limit_duration():
     def raise_timeout(*_):

@@ -1,5 +1,6 @@
 """The executables, and clusters that `stagedex up` runs."""
 
+import atexit
 import contextlib
 import json
 import os
@@ -35,8 +36,12 @@ def fetch_text(url: str) -> str:
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """Return a port that Linux assigns to nobody else, even while no server listens on it."""
+    reservation = socket.socket()
+    atexit.register(reservation.close)
+    reservation.bind(("127.0.0.1", 0))
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return int(reservation.getsockname()[1])
 
 
 def is_listening(port: int) -> bool:

@@ -1,7 +1,6 @@
 """Clusters of separate processes, each with its own flags, proxies and memory watchdog."""
 
 import contextlib
-import socket
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow.fs
 import pyarrow.parquet
 
-from .cluster import EXECUTABLE, is_listening, open_store
+from .cluster import EXECUTABLE, find_free_port, is_listening, open_store
 from .process import Process
 from .proxies import HttpProxy, TcpProxy
 from .waiting import SetupError
@@ -44,11 +43,7 @@ class Testbed:
         self.store.wait_for_start("the listener", lambda: is_listening(port))
 
     def reserve_port(self):
-        """Return a port that the system assigns to nobody else, even while its process is down."""
-        reservation = self.stack.enter_context(socket.socket())
-        reservation.bind(("127.0.0.1", 0))
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        return reservation.getsockname()[1]
+        return find_free_port()
 
     def create_proxy(self, target):
         return self.stack.enter_context(HttpProxy(target.port))

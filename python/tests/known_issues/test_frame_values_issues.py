@@ -80,7 +80,7 @@ def test_repeated_map_write_returns_its_result_after_a_restore(table):
     assert table.add(rows, idempotency_key="load") == expected
 
 
-@mark_known_issue("P51: an empty slice keeps its offset, but not its buffer")
+@mark_known_issue("P51: an empty slice keeps its offset, but not its buffer", strict=True)
 def test_keyed_write_converts_empty_lists_of_a_sliced_array():
     lists = pa.ListArray.from_arrays([0, 0, 0], pa.array(range(9)).slice(3, 0))
     rows, batches = pa.table({"id": [0, 1], "tags": lists}), []
@@ -89,7 +89,7 @@ def test_keyed_write_converts_empty_lists_of_a_sliced_array():
     assert [row for batch in batches for row in batch.to_pylist()] == rows.to_pylist()
 
 
-@mark_known_issue("P52: each slice of a nested view column has all of its buffers")
+@mark_known_issue("P52: each slice of a nested view column has all of its buffers", strict=True)
 def test_nested_views_are_sent_once():
     values = pa.array([f"{index:0100}" for index in range(100_000)], pa.string_view())
     rows = pa.table({"tags": pa.ListArray.from_arrays(range(len(values) + 1), values)})

@@ -2,10 +2,12 @@
 
 import time
 
+import pytest
+
 from . import mark_known_issue
 
 
-@mark_known_issue("A11: without pushes, a query waits for the reads of a new manifest")
+@mark_known_issue("A11: without pushes, a query waits for the reads of a new manifest", strict=True)
 def test_node_without_pushes_does_not_wait_for_a_slow_store(testbed):
     coordinator = testbed.start_coordinator("--lease-timeout=2s")
     table = coordinator.create_table([{"id": 1}])
@@ -40,7 +42,8 @@ def test_first_query_after_a_pause_does_not_wait_for_a_slow_store(testbed):
     assert response.status == 200, response
 
 
-@mark_known_issue("A11: the first query of an idle table waits for a read of the head")
+@mark_known_issue("A11: the first query of an idle table waits for a read of the head", strict=True)
+@pytest.mark.slow
 def test_first_query_of_an_idle_table_does_not_wait_for_a_slow_store(testbed):
     testbed.start_coordinator().create_table([{"id": 1}])
     node = testbed.start_query_node(store_proxy=True)

@@ -107,7 +107,7 @@ def create_han_row(text_mib, alphabet_size):
     return pa.table({"id": [1], "body": [code_points.tobytes().decode("utf-32-le")]})
 
 
-@mark_known_issue("H54: the memory estimate of a long row is too high")
+@mark_known_issue("H54: the memory estimate of a long row is too high", strict=True)
 def test_chinese_row_that_fits_its_worker_is_indexed(testbed, small_worker):
     table = testbed.coordinator.create_table(create_han_row(14, 30))
     job = table.create_index(TextIndex("body", tokenizer="chinese"))

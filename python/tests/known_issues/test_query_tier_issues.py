@@ -118,7 +118,7 @@ def test_cached_query_with_columns_does_not_wait_for_an_uncached_one(testbed):
     assert response.status == 200, response
 
 
-@mark_known_issue("H17: the blocks of a query's ranges cover most of a small part")
+@mark_known_issue("H17: the blocks of a query's ranges cover most of a small part", strict=True)
 def test_text_queries_read_only_ranges_of_an_uncached_index_of_format_1(testbed):
     testbed.store.stop()
     shutil.rmtree(testbed.directory / "store")

@@ -5,7 +5,9 @@ from search.test_text_search import install_fixture
 from . import mark_known_issue
 
 
-@mark_known_issue("H17: an unloaded part of format 1 is read separately for counts and for hits")
+@mark_known_issue(
+    "H17: an unloaded part of format 1 is read separately for counts and for hits", strict=True
+)
 def test_text_query_reads_an_unloaded_part_of_format_1_in_one_pass(testbed):
     install_fixture(testbed, "format-1")
     node = testbed.start_cluster(cache_size="4KiB", store_proxy=True)
@@ -21,7 +23,7 @@ def test_text_query_reads_an_unloaded_part_of_format_1_in_one_pass(testbed):
     assert max(map(ranges.count, ranges)) == 1
 
 
-@mark_known_issue("H47: a query caches no converted text part of format 1")
+@mark_known_issue("H47: a query caches no converted text part of format 1", strict=True)
 def test_old_version_of_format_1_keeps_its_text_part_in_free_memory(testbed):
     install_fixture(testbed, "format-1")
     node = testbed.start_cluster()

@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from harness import (
     create_products,
     run_concurrently,
@@ -12,6 +13,7 @@ from . import mark_known_issue
 
 
 @mark_known_issue("H9: small updates starve a large one on a slow store")
+@pytest.mark.slow
 def test_large_update_commits_under_small_updates_on_a_slow_store(testbed):
     node = testbed.start_cluster(store_proxy=True)
     coordinator, generator = testbed.coordinator, random.Random(1)

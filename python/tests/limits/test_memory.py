@@ -60,6 +60,7 @@ def test_node_without_the_store_stays_within_its_limit_under_appends(testbed):
     assert_within_memory_limit(node, 40)
 
 
+@pytest.mark.slow
 def test_queries_of_many_small_data_files_stay_within_the_limit(testbed):
     coordinator, part_count = testbed.start_coordinator(), 8000
     coordinator.create_table()
@@ -558,6 +559,7 @@ def test_scalar_merge_that_was_planned_for_a_larger_worker_stays_within_the_limi
     assert_job_ends_within_memory_limit(job, worker)
 
 
+@pytest.mark.slow
 def test_vector_index_of_256_shards_stays_within_the_limit(testbed):
     table = testbed.start_coordinator().create_table()
     worker = testbed.start_worker(thread_count=6, memory_limit_mib=WORKER_MEMORY_MIB)

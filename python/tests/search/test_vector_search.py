@@ -41,10 +41,12 @@ def assert_same_hits_on_a_cold_node(testbed, node, **options):
         assert cold_hits == hits
 
 
+@pytest.mark.slow
 def test_loaded_and_cold_nodes_return_the_same_hits(testbed, node):
     assert_same_hits_on_a_cold_node(testbed, node)
 
 
+@pytest.mark.slow
 def test_loaded_and_cold_nodes_return_the_same_filtered_hits(testbed, node):
     assert_same_hits_on_a_cold_node(testbed, node, filter="category < 3")
 

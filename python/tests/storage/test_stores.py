@@ -25,6 +25,7 @@ from stagedex import TextIndex
 PARQUET_CONTENT = encode_parquet(pa.table({"id": [1, 2, 3]}))
 
 
+@pytest.mark.slow
 def test_up_starts_after_a_crash_with_a_lease_timeout_of_over_60_seconds(testbed):
     directory = testbed.directory / "up"
     flags = [f"--data-dir={directory}", "--port=0", "--lease-timeout=65s"]

@@ -13,7 +13,6 @@ use stagedex::client::{Client, ClientError, Rows};
 use stagedex::local_cluster::{ClusterOptions, LocalCluster, ProcessInfo, Role};
 use stagedex_check::rows::Row;
 use tempfile::TempDir;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::common::bucket::Bucket;
 use crate::common::fault_rules::FaultRules;
@@ -26,9 +25,6 @@ pub const SHORT_LEASE: &str = "--lease-timeout=2s";
 /// A superseded version that is not in use can expire after 1.5 s.
 pub const SHORT_RETENTION: [&str; 2] = ["--pin-ttl=1s", "--version-retention=0s"];
 
-/// Bounds the number of processes, however many test threads there are.
-static CLUSTER_PERMITS: Semaphore = Semaphore::const_new(6);
-
 /// The fields are dropped in order, so the processes stop before their proxies do.
 pub struct FaultCluster {
     pub client: Client,
@@ -36,7 +32,6 @@ pub struct FaultCluster {
     pub processes: LocalCluster,
     pub network: Arc<FaultNetwork>,
     pub directory: TempDir,
-    _permit: SemaphorePermit<'static>,
 }
 
 pub fn add_flags(options: &mut ClusterOptions, role: Role, flags: &[&str]) {
@@ -48,7 +43,6 @@ impl FaultCluster {
     /// Starts two workers and one of each other role. Unless a test shortens the timers, cleanup
     /// runs only on request and at the start of a leader's term.
     pub async fn start(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
-        let permit = CLUSTER_PERMITS.acquire().await.unwrap();
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path())
             .with_flags(Role::Worker, ["--threads=2"])
@@ -62,7 +56,6 @@ impl FaultCluster {
             processes,
             network,
             directory,
-            _permit: permit,
         }
     }
 
