@@ -101,7 +101,7 @@ def test_page_says_that_it_is_stale_until_the_node_answers_again(cluster, produc
     page.route("**/v1/**", lambda route: route.abort())
     expect(page.locator("#error")).to_contain_text("the node is unreachable", timeout=5000)
     page.unroute_all()
-    no_leader = {"leader": None, "workers": [], "query_nodes": [{}]}
+    no_leader = cluster.describe() | {"leader": None, "workers": []}
     page.route("**/v1/cluster", lambda route: route.fulfill(json=no_leader))
     expect(page.locator("#cluster mark")).to_have_text(["No leader answers", "workers unknown"])
     page.unroute_all()

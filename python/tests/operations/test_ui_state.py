@@ -83,6 +83,24 @@ def test_timeline_does_not_deny_leases_that_were_lost_before_a_failover(testbed,
         assert legend.endswith(("among the attempts shown", "under this leader"))
 
 
+def test_each_query_node_is_listed_with_its_zone_health_and_shards(testbed, browser):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    nodes = [testbed.start_query_node(f"--zone={zone}") for zone in ("a", "<b>")]
+    coordinator.create_table(create_products(0, 10), TextIndex("title"))
+    with browser.new_page() as page:
+        page.goto(f"{coordinator.url}/ui")
+        cells = page.locator("#query-nodes tr", has_text=nodes[1].url).locator("td:nth-child(n+3)")
+        expect(cells).to_have_text(["<b>", "healthy", "1 of 1", f"#0 of 1 in {TABLE}"])
+        nodes[1].pause()
+        expect(cells).to_have_text(["<b>", "down", "unknown", f"last reported: #0 of 1 in {TABLE}"])
+        expect(page.locator("#query-nodes td").first).to_have_text(nodes[1].url)
+        expect(page.locator("#cluster mark")).to_have_text("2 query nodes, 1 down")
+        expect(page.locator("#plots-error")).to_contain_text(nodes[1].url)
+        nodes[1].resume()
+        expect(page.locator(".error:visible, mark")).to_have_count(0)
+
+
 def test_stale_notice_is_in_view_at_the_end_of_the_page(table_page):
     run_query(table_page, limit="100")
     table_page.evaluate("scrollTo(0, document.body.scrollHeight)")
