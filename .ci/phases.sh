@@ -36,7 +36,7 @@ summarize_phases() {
   while read -r name result _; do
     [[ $result == FAILED ]] || continue
     echo "==== Failures in $log_directory/$name.log"
-    grep -aE '^ *(FAIL|ERROR|TIMEOUT|SIG[A-Z]+ |error[:[]|make.*\*\*\*)|: error:' "$log_directory/$name.log" |
+    grep -aE '^ *(FAIL|ERROR|TIMEOUT|SIG[A-Z]+ |error[:[]|--> |make.*\*\*\*)|: error:' "$log_directory/$name.log" |
       cut -c -240 | awk '!seen[$0]++' || tail -n 5 "$log_directory/$name.log"
   done <$log_directory/results
   local logs=("$log_directory"/*.log)

@@ -1,6 +1,7 @@
 """The `Idempotency-Key` of a creation of a table that ends without a commit."""
 
 import contextlib
+import itertools
 import threading
 
 from harness import wait_for
@@ -15,9 +16,13 @@ def pause_creation(testbed, name):
     """Yield the future of a creation that is paused after its first read of the table's head."""
     node = testbed.start_query_node(store_proxy=True)
     has_read, is_released = threading.Event(), threading.Event()
+    read_indexes = itertools.count()
 
     def hold_reply(request):
         reply = request.forward()
+        # A second request confirms that the head is absent.
+        if reply.status == 404 and next(read_indexes) == 0:
+            return reply
         has_read.set()
         is_released.wait()
         return reply

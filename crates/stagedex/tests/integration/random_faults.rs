@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use stagedex::client::Client;
 use stagedex::local_cluster::{ClusterOptions, LocalCluster, ProcessInfo, Role};
-use stagedex_check::history::Event;
+use stagedex_check::history::{Event, Reply, Request, Write};
 use stagedex_check::{
     BucketOptions, Fault, Recorder, Timers, Workload, WorkloadOptions, check_history,
 };
@@ -30,6 +31,7 @@ const TIMERS: Timers = Timers {
     orphan_timeout_ms: 3000,
     version_retention_ms: 2000,
 };
+const MAX_ROUND_COUNT: u64 = 5;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const TIME_BETWEEN_FAULTS: Duration = Duration::from_millis(700);
 
@@ -276,6 +278,24 @@ fn get_bucket_options(cluster: &LocalCluster) -> BucketOptions {
     }
 }
 
+/// Whether an append, an upsert and a delete have changed rows. The last line may be incomplete.
+fn has_committed_each_write(history_path: &Path) -> bool {
+    let (mut has_append, mut has_upsert, mut has_delete) = (false, false, false);
+    let history = std::fs::read(history_path).unwrap();
+    for line in history.split(|&byte| byte == b'\n') {
+        if let Ok(Event::Exchange(exchange)) = serde_json::from_slice(line)
+            && let (Request::Write(write), Reply::Written(written)) =
+                (exchange.request, exchange.reply)
+            && written.row_count != Some(0)
+        {
+            has_append |= matches!(write, Write::Append(_) | Write::Commit { .. });
+            has_upsert |= matches!(write, Write::Upsert(_));
+            has_delete |= matches!(write, Write::Delete(_));
+        }
+    }
+    has_append && has_upsert && has_delete
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_through_random_faults() {
     check_random_faults(false).await;
@@ -287,7 +307,7 @@ async fn promises_hold_for_nulls_and_every_format() {
 }
 
 async fn check_random_faults(is_extended: bool) {
-    let seed = std::env::var("STAGEDEX_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let seed: u64 = std::env::var("STAGEDEX_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
     let directory = tempfile::tempdir().unwrap().keep();
     println!("seed {seed}, history and logs in {}", directory.display());
     let timer_flags = [
@@ -336,7 +356,14 @@ async fn check_random_faults(is_extended: bool) {
     let faults = async {
         let is_done = Cell::new(false);
         let disrupt_nodes = async {
-            injector.disrupt_nodes(SmallRng::seed_from_u64(seed)).await;
+            // A loaded machine commits too few writes in one round to include each kind.
+            for round in 0..MAX_ROUND_COUNT {
+                let random = SmallRng::seed_from_u64(seed.wrapping_add(round));
+                injector.disrupt_nodes(random).await;
+                if has_committed_each_write(&directory.join("history.jsonl")) {
+                    break;
+                }
+            }
             is_done.set(true);
         };
         let disrupt_workers = injector.disrupt_workers(SmallRng::seed_from_u64(!seed), &is_done);
