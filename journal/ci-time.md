@@ -1,0 +1,93 @@
+# The duration of CI
+
+## Problem
+
+`.ci/run` took 34 minutes on 32 cores. It ended with five Make targets in sequence, `cargo test` ran
+one binary at a time, and `make test-python` had one process. The target is 15 minutes.
+
+All figures below are single runs at `nice -n 19` on a 32-core EPYC with 125 GiB that other builds
+were using (load average 50 to 425). They are upper bounds. The old script was not timed by phase, so
+a change's gain is derived from the tests' summed durations, not measured by alternating runs.
+
+## Where the time goes
+
+The Python tests, in 24 processes:
+
+| Directory | Tests | Sum of durations, s | CPU time, s |
+| --- | --- | --- | --- |
+| known_issues | 71 | 1,172 | 474 |
+| limits | 61 | 1,170 | 582 |
+| storage | 110 | 696 | 217 |
+| writes | 86 | 654 | 173 |
+| query_tier | 46 | 570 | 136 |
+| search | 96 | 535 | 293 |
+| differential | 64 | 446 | 128 |
+| inputs | 409 | 359 | 28 |
+| client | 240 | 330 | 59 |
+| tools | 10 | 99 | 24 |
+
+The table omits the last four tests, which took 351 s. A test waits for about two thirds of its time.
+The largest, with its processes, took 3.3 GiB.
+
+| Slowest tests | Alone with the other suite, s | In the whole run, s |
+| --- | --- | --- |
+| `test_vector_index_of_256_shards_stays_within_the_limit` (185 s of CPU) | 233 | 406 |
+| `large_text_build_of_unique_words_stays_within_256_mib` | not run | 299 |
+| `test_loaded_and_cold_nodes_return_the_same_filtered_hits` | 87 | 252 |
+| `test_loaded_and_cold_nodes_return_the_same_hits` | 105 | 223 |
+| `test_queries_of_many_small_data_files_stay_within_the_limit` | 135 | 217 |
+| `ordinary_and_skewed_rows_stay_within_the_limit` | 51 | 160 |
+
+The whole run, in a fresh clone with downloaded packages, took 911 s:
+
+| Phase | Start, s | Duration, s |
+| --- | --- | --- |
+| Tools and Python environment | 0 | 49 |
+| `executable` | 49 | 314 |
+| `lint`, which waits for Cargo's lock until `executable` ends | 49 | 411 |
+| `test-install` | 49 | 467 |
+| `test`: 1,446 Rust tests in 370 s, 1,151 Python tests in 444 s | 460 | 451 |
+| `test-large` | 460 | 305 |
+| `test-known-issues` | 460 | 271 |
+| `test-operations` | 460 | 249 |
+| `test-minio` | 709 | 48 |
+
+The critical path is the compilation, Clippy, and then the one slowest Python test.
+
+## Changes
+
+| Change | Gain |
+| --- | --- |
+| xdist for all Python tests | 6,400 s of tests end in 460 s |
+| The longest tests first (`--dist loadgroup`, the marker `slow`) | With `worksteal`, the slowest test started last, and the suite took 227 s longer than that test. Now it takes 38 s longer. |
+| Concurrent phases | The five test targets sum to 1,324 s, and end in 451 s. `test-install` no longer delays them, which saves 56 s. |
+| nextest | All binaries share one queue. Not measured by itself. |
+| 8 integration binaries instead of 25, in eight crates | Not measured by itself |
+| `CARGO_INCREMENTAL=0` | The workspace's crates compile in 30 minutes of CPU instead of 33, at different commits. `target` takes 6.3 GB with the release build, instead of 9.0 GB without it. |
+
+A wrong guess was that the install tests compile in release mode several times. `cargo run` and both
+forms of `cargo install` select the same features and share one build: the second test takes 51 s.
+
+`.ci/count-jobs` derives each number of jobs from the cores and the memory. With 2 cores and 24 GiB,
+the test phases run one at a time, with 7 or 8 Python processes. That size was not run. The whole run
+used 194 minutes of CPU, so an extrapolation gives about 100 minutes there. Only less compilation or
+cheaper tests can lower that; `lto = "off"` in the dev profile has not been tried.
+
+## What failed under load
+
+- `promises_hold_through_random_faults` requires a committed delete, and its 19 faults ended after 39
+  versions without one. It now repeats its round of faults until each kind of write has committed.
+- `build_status_is_a_retryable_error_while_the_store_is_unresponsive` got 47 responses of 429. At the
+  end of its 15 s outage, the waiting queries enter admission at once, and a node without enough CPU
+  takes that backlog for an overload. The test is unchanged, and runs apart from the other Rust
+  tests. It depends on load until admission tells such a backlog from an overload.
+- The test of P50 passed as soon as it was strict. Load was not the cause: a missing head is now read
+  twice, so a pause after the first read no longer forced the race. It now pauses the second.
+
+## The move of the Python tests
+
+`pytest --collect-only` listed the same 1,225 tests before and after the move, except for the renamed
+test that a failed set-up is a failure. The names of the Rust test functions are equal too.
+
+Expected failures that depend on peak memory, on a race or on recall are not strict. That of M21 for
+a response that barely fits failed in one run, and passed in the other.
