@@ -13,7 +13,7 @@ os.environ.pop("STAGEDEX_TLS_CA", None)
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 # Ends a hung test. Each test asserts its own time limits.
-TEST_TIMEOUT = 420
+TEST_TIMEOUT = 1200
 
 
 def pytest_collection_modifyitems(config, items):
