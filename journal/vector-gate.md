@@ -14,7 +14,7 @@ in a mean with ordinary ones, so the kinds are measured separately. A wrong numb
 hit or an excluded row is an error.
 
 ```sh
-cargo test --workspace --test recall_gate                  # about 8 core-minutes
+cargo test --workspace --test recall_gate                  # 8 to 14 core-minutes
 target/debug/stagedex-recall-gate families --size-factor 5 --seed 2
 python -m benchmarks.embeddings embeddings minilm_catalog minilm_wordnet mpnet_wordnet
 target/debug/stagedex-recall-gate --embeddings embeddings minilm mpnet
