@@ -166,7 +166,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H9 | Writes starve | Partly fixed | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md) |
 | H10 | Writes find no working leader | Fixed | [1](h10-former-leader-answers-401.md), [2](h10-leader-with-one-worker.md), [3](h10-stalled-connection-to-the-leader.md) |
 | H11 | Gaps in the failover of queries | Fixed | [1](h11-loss-of-most-nodes.md), [2](h11-node-that-the-store-denies.md), [3](h11-record-deleted-by-partitioned-process.md), [4](h11-unwritable-cache-directory.md) |
-| H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md), [3](h12-manifest-cached-by-the-leader.md), [4](h12-part-reports-missing-table.md) |
+| H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md), [3](h12-manifest-cached-by-the-leader.md), [4](h12-part-reports-missing-table.md), [5](../table-repair.md) |
 | H13 | A truncated file is never reported | Fixed | [1](h13-truncated-file-store-object.md) |
 | H14 | Disconnects leak transactions; a full file store cannot be emptied | Fixed | [1](h14-disconnect-during-open.md) |
 | H15 | Clients hang, overrun their timeouts, or give up early | Fixed | [1](h15-requests-without-timeout.md), [2](h15-response-cut-in-headers.md), [3](h15-waiting-for-a-build.md) |
@@ -206,7 +206,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H56 | A restarted query node is ready before it has loaded a new table | Partly fixed | [1](h56-ready-under-an-outdated-assignment.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |
 | H58 | The repair of an older head fails if the table has an archive | Fixed | [1](h58-older-head-with-a-swept-archive.md) |
-| H59 | A damaged object of the archive stops all writes, and has no repair | Partly fixed | [1](h59-damaged-archive-has-no-repair.md), [2](h59-earlier-record-or-earlier-chunk.md), [3](h59-restore-lists-all-versions.md) |
+| H59 | A damaged object of the archive stops all writes, and has no repair | Fixed | [1](h59-damaged-archive-has-no-repair.md), [2](h59-earlier-record-or-earlier-chunk.md), [3](h59-restore-lists-all-versions.md), [4](../table-repair.md) |
 | H65 | One damaged status ends a starting worker | Fixed | [1](h65-damaged-status-ends-a-worker.md) |
 | H66 | One damaged ETag ends a starting coordinator | Fixed | [1](h66-damaged-etag-ends-a-coordinator.md) |
 | H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
@@ -261,10 +261,10 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
 | P51 | Empty lists over a sliced array are refused | Open | [1](p51-empty-slice-of-list-values.md) |
 | P52 | Nested views are sent once for each slice | Open | [1](p52-nested-views-are-sent-repeatedly.md) |
-| K6 | The loss of a log's last record is not detected | Open | [1](k6-lost-last-log-record.md) |
+| K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
-| K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md) |
+| K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md), [2](../table-repair.md) |
 | K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open | [1](k21-scale-not-reached.md) |
 | K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md) |
 | K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |

@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Cost.** Each query of such a table reads the head. Cleanup fails until the damaged version has expired.
 
-**Left.** A table whose head is damaged cannot be dropped. The head has the only copy of the counters and the epoch, so a replacement would fence no old leader, and could repeat the version ids that query nodes have cached. The manual has the steps with all nodes stopped. Expected to fail: `test_damaged_table_can_be_dropped[head]` and `test_intact_version_is_readable_despite_a_damaged_head`.
+**The head** had the only copy of the counters and the epoch, and needed a [repair](../table-repair.md) of its own.

@@ -17,4 +17,4 @@ Letting a restore or a drop discard outcomes at once was rejected: a repeat of a
 
 **Cost.** The builds of a discarded chunk are no longer listed. While a chunk of versions is damaged, the leader tries it again with each read of the head.
 
-**Left.** Damaged outcomes stop writes and the drop for up to two hours. A damaged record stops them for good: it has the only list of the chunks, so replacing it would discard the history. The manual has the steps to move the rows. Expected to fail: `test_table_with_a_damaged_archive_can_be_dropped`.
+**The record** has the only list of the chunks. A [repair](../table-repair.md) rebuilds it, and ends the wait for damaged outcomes.

@@ -16,4 +16,5 @@ A known issue of 0.3.0, reproduced by an independent test by a model.
 
 - The orphan age restarts with each leader. To last, it needs a write in each pass of every table, idle ones included. `test_orphan_age_survives_a_leader_change_while_cleanup_fails`.
 - After a backward step of the store's clock, only a leader's own clock ages an object, and that restarts. `test_orphan_is_aborted_in_time_after_a_clock_step_and_a_leader_change`.
-- Retention counts from the write of the next manifest, since the time of a swap is not known before it. `test_version_is_retained_from_the_commit_that_superseded_it`.
+
+Retention also counted from the write of the next manifest, before its swap. [Checkpoints](../table-repair.md#retention) fixed that.

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stagedex_core::{Error, Result};
 use stagedex_storage::{CloudProvider, Store};
-use stagedex_table::{TableClient, TableRequest, TableResponse};
+use stagedex_table::{RepairOptions, RepairReport, TableClient, TableRequest, TableResponse};
 use tokio_util::sync::CancellationToken;
 
 use crate::election::{ElectionState, Role, run_terms};
@@ -203,6 +204,21 @@ impl Coordinator {
     pub async fn run_cleanup(&self, dry_run: bool) -> Result<Vec<TableCleanup>> {
         let term = self.get_term()?;
         run_in_term(&term, cleanup::run_cleanup(&term, dry_run)).await
+    }
+
+    /// See [`stagedex_table::Leader::repair_table`].
+    pub async fn repair_table(&self, table: &str, options: &RepairOptions) -> Result<RepairReport> {
+        let term = &self.get_term()?;
+        let check_lease = || {
+            async move {
+                match crate::read_leader(&term.store).await? {
+                    Some(lease) if lease.epoch == term.epoch => Ok(()),
+                    _ => Err(Error::unavailable("this coordinator has lost the lease")),
+                }
+            }
+            .boxed()
+        };
+        run_in_term(term, term.leader.repair_table(table, options, &check_lease)).await
     }
 
     fn get_term(&self) -> Result<Arc<Term>> {

@@ -142,9 +142,17 @@ impl Store {
     }
 
     async fn get_object_info_at(&self, location: &Location<'_>) -> Result<Option<ObjectInfo>> {
+        let metadata = self.read_object_metadata(location).await?;
+        Ok(metadata.map(|metadata| self.describe_object(&metadata)))
+    }
+
+    pub(crate) async fn read_object_metadata(
+        &self,
+        location: &Location<'_>,
+    ) -> Result<Option<ObjectMeta>> {
         let attempt = |timeout| self.send_get(location, GetOptions::new().with_head(true), timeout);
         match self.retry(SMALL_REQUEST_TIMEOUT, attempt).await {
-            Ok(response) => Ok(Some(self.describe_object(&response.meta))),
+            Ok(response) => Ok(Some(response.meta)),
             Err(Failure::NotFound) => Ok(None),
             Err(failure) => Err(failure.into_error("read", location.path)),
         }

@@ -11,7 +11,7 @@ use twox_hash::XxHash3_64;
 
 use crate::Store;
 use crate::checksum::check_format_version;
-use crate::confirmation::confirm_damage;
+use crate::confirmation::{confirm_absence, confirm_damage};
 use crate::listing::get_modified_time;
 use crate::retry::{Failure, Retry, SMALL_REQUEST_TIMEOUT};
 use crate::store::Location;
@@ -218,6 +218,17 @@ impl Store {
             RecordChange::Unchanged => RecordChange::Unchanged,
             RecordChange::Missing => RecordChange::Missing,
         })
+    }
+
+    /// Returns the condition for replacing the object at `path`, which may be damaged, or `None` if
+    /// there is none.
+    pub async fn read_object_version(&self, path: &str) -> Result<Option<ObjectVersion>> {
+        let location = self.locate(path)?;
+        let metadata = confirm_absence(|| self.read_object_metadata(&location)).await?;
+        Ok(metadata.map(|metadata| ObjectVersion {
+            etag: metadata.e_tag,
+            generation: metadata.version,
+        }))
     }
 
     /// Writes `value` if `path` does not exist. An error means that nothing was written.

@@ -8,8 +8,9 @@ use crate::identifiers::parse_number_pair;
 use crate::{Fingerprint, ObjectId, TransactionId};
 
 pub(crate) const HEAD_PREFIX: &str = "heads";
-/// The directory of all objects of all tables, except their heads.
+/// The directory of all objects of all tables, except their heads and checkpoints.
 pub const TABLE_PREFIX: &str = "tables";
+const CHECKPOINT_PREFIX: &str = "checkpoints";
 const KEEP_ALIVE_NAME: &str = "keep-alive";
 const MAX_TABLE_NAME_BYTES: usize = 255;
 const MAX_VERBATIM_NAME_BYTES: usize = 64;
@@ -74,7 +75,12 @@ impl TableLayout {
         format!("{HEAD_PREFIX}/{}", self.directory)
     }
 
-    /// Returns the prefix, without a trailing slash, of all objects except the head.
+    /// Returns the prefix, without a trailing slash, of the copies of the head.
+    pub fn get_checkpoint_prefix(&self) -> String {
+        format!("{CHECKPOINT_PREFIX}/{}", self.directory)
+    }
+
+    /// Returns the prefix, without a trailing slash, of all objects except the head and its copies.
     pub fn get_prefix(&self) -> String {
         format!("{TABLE_PREFIX}/{}", self.directory)
     }

@@ -42,7 +42,9 @@ pub use format::{ManifestDelta, ManifestLoader};
 pub use identifiers::{Fingerprint, FingerprintHasher, ObjectId, TransactionId, VersionId};
 pub use layout::{TABLE_PREFIX, TableLayout, TableObject, get_head_name, validate_table_name};
 pub use leader::{
-    BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, MAX_RESERVATION_DURATION, TableState,
+    BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, LeaseCheck,
+    MAX_RESERVATION_DURATION, RepairCandidate, RepairOptions, RepairReport, RepairState,
+    TableState,
 };
 pub use message::{
     OpenTransaction, TableClient, TableCommand, TableRequest, TableResponse, TransactionStatus,

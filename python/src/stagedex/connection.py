@@ -5,10 +5,10 @@ import os
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
 
-from ._transport import Transport, create_write_headers, format_path
+from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
 from ._versions import VersionTracker
 from .errors import ConflictError, InvalidInputError
-from .responses import ColumnDescription
+from .responses import ColumnDescription, RepairResult
 from .table import Table
 
 _DEFAULT_URL = "http://127.0.0.1:7700"
@@ -108,6 +108,21 @@ class Connection:
         path = format_path("tables", name)
         self._transport.send_request("DELETE", path, headers=create_write_headers(None))
         self._get_tracker(name).reset_version()
+
+    def repair_table(
+        self, name: str, *, dry_run: bool = False, manifest: str | None = None
+    ) -> RepairResult:
+        """Replace a table's damaged or missing head, or its damaged archive.
+
+        Args:
+            dry_run: Report what a repair would do, and change nothing.
+            manifest: The one of a dry run's `candidates` whose content the table gets.
+        """
+        fields = {"dry_run": dry_run, "manifest": manifest}
+        result: RepairResult = self._transport.post_json(
+            format_path("tables", name, "repair"), fields, timeout=SCAN_TIMEOUT
+        )
+        return result
 
     def list_tables(self) -> list[str]:
         response = self._transport.get_json(format_path("tables"))

@@ -83,6 +83,24 @@ class BuildStatus(TypedDict):
     row_count: int | None
 
 
+class ManifestCandidate(TypedDict):
+    manifest: str
+    version: int
+    operation: str | None
+    timestamp: str
+    row_count: int
+    is_committed: bool
+    missing_file_count: int
+
+
+class RepairResult(TypedDict):
+    state: str
+    errors: list[str]
+    candidates: list[ManifestCandidate]
+    version: int | None
+    losses: list[str]
+
+
 class VerifyResult(TypedDict):
     ok: bool
     version: int

@@ -10,7 +10,6 @@ from harness import (
     wait_for,
 )
 from harness.proxies import create_store_error
-from storage.test_cleanup import list_versions
 
 from . import mark_known_issue
 
@@ -26,21 +25,6 @@ def test_orphan_age_survives_a_leader_change_while_cleanup_fails(testbed):
     coordinator.restart(signal.SIGTERM)
     age_seconds = wait_for("the metric", lambda: coordinator.sum_metric("orphan_age_seconds"))
     assert age_seconds >= time.monotonic() - restart_time + 5
-
-
-@mark_known_issue("K20: retention counts from the next manifest, not from its commit")
-def test_version_is_retained_from_the_commit_that_superseded_it(testbed):
-    timers = ("--version-retention=10s", "--pin-ttl=1s", "--cleanup-interval=500ms")
-    coordinator = testbed.start_coordinator(*timers, store_proxy=True)
-    table = coordinator.create_table([{"id": 1}])
-    path = coordinator.open_append([{"id": 2}])
-    coordinator.store_proxy.intercept_requests("PUT", "/heads/", lambda _: None)
-    commit = testbed.start_thread(coordinator.send_post, f"{path}/commit", {"part_count": 1})
-    time.sleep(8)
-    coordinator.store_proxy.clear_fault()
-    commit.result().require_success()
-    time.sleep(6)
-    assert list_versions(table)[-2:] == [2, 3]
 
 
 @mark_known_issue("K20: after a backward step of the store's clock, each leader restarts the ages")

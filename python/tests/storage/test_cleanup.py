@@ -134,3 +134,17 @@ def test_idle_time_of_a_stalled_build_survives_a_leader_change(testbed):
     coordinator.restart(signal.SIGTERM)
     idle_seconds = wait_for("the metric", lambda: coordinator.sum_metric("build_idle_seconds"))
     assert idle_seconds >= time.monotonic() - restart_time + 5
+
+
+def test_version_is_retained_from_the_commit_that_superseded_it(testbed):
+    timers = ("--version-retention=10s", "--pin-ttl=1s", "--cleanup-interval=500ms")
+    coordinator = testbed.start_coordinator(*timers, store_proxy=True)
+    table = coordinator.create_table([{"id": 1}])
+    path = coordinator.open_append([{"id": 2}])
+    coordinator.store_proxy.intercept_requests("PUT", "/heads/", lambda _: None)
+    commit = testbed.start_thread(coordinator.send_post, f"{path}/commit", {"part_count": 1})
+    time.sleep(8)
+    coordinator.store_proxy.clear_fault()
+    commit.result().require_success()
+    time.sleep(6)
+    assert list_versions(table)[-2:] == [2, 3]

@@ -320,3 +320,21 @@ def test_rebuild_repairs_a_damaged_key_lookup(testbed, node):
     require_condition(not table.verify()["ok"], "verify to report the key lookup")
     table.rebuild_indexes().wait()
     assert table.verify()["errors"] == []
+
+
+def test_loss_of_the_last_log_record_loses_no_row(testbed):
+    coordinator = testbed.start_coordinator()
+    worker = testbed.start_worker(thread_count=1, store_proxy=True)
+    worker.store_proxy.delay_requests(0.2, "PUT")
+    table = coordinator.create_table(create_products(0, 1000))
+    job = table.create_index(TextIndex("title"), task_row_count=10)
+    log_prefix = f"{TABLE_PREFIX}/logs/{job.build_id}"
+    wait_for("4 log records", lambda: len(testbed.list_objects(log_prefix)) >= 4)
+    coordinator.stop()
+    paths = sorted(testbed.list_objects(log_prefix), key=lambda path: (len(path), path))
+    testbed.open_bucket().delete_file(paths[-1])
+    worker.store_proxy.clear_fault()
+    coordinator.start().wait_until_ready()
+    assert coordinator.wait_for_build(job)["state"] == "committed"
+    assert table.describe()["indexes"][0]["indexed_row_count"] == 1000
+    assert testbed.start_query_node().send_post("verify", {}).require_success()["errors"] == []

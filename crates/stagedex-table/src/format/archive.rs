@@ -19,7 +19,7 @@ const CHUNK_ENTRY_COUNT: usize = 1024;
 /// Outcomes of builds carry their requests, and so are much larger than the others.
 const BUILD_CHUNK_ENTRY_COUNT: usize = 64;
 
-fn is_damage(error: &Error) -> bool {
+pub(crate) fn is_damage(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::DamagedFile { .. })
 }
 
@@ -136,6 +136,11 @@ impl<T: Clone + Serialize> ChunkList<T>
 where
     Vec<T>: MetadataObject,
 {
+    fn from_entries(entries: &[T], entry_count: usize, objects: &mut NewObjects) -> Self {
+        let create_chunk = |chunk: &[T]| (objects.add(chunk), Arc::new(chunk.to_vec()));
+        Self(entries.chunks(entry_count).map(create_chunk).collect())
+    }
+
     pub fn list_ids(&self) -> Vec<ObjectId> {
         self.0.iter().map(|(id, _)| *id).collect()
     }
@@ -272,6 +277,26 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    /// Adds the chunks of `versions` and `outcomes`, which are oldest first, to `objects`.
+    pub fn from_entries(
+        versions: &[VersionRecord],
+        outcomes: Vec<Outcome>,
+        objects: &mut NewObjects,
+    ) -> Self {
+        let (builds, others): (Vec<_>, Vec<_>) = (outcomes.into_iter())
+            .partition(|outcome| outcome.transaction.operation.is_listed_build());
+        Self {
+            versions: ChunkList::from_entries(versions, CHUNK_ENTRY_COUNT, objects),
+            build_outcomes: ChunkList::from_entries(&builds, BUILD_CHUNK_ENTRY_COUNT, objects),
+            other_outcomes: ChunkList::from_entries(&others, CHUNK_ENTRY_COUNT, objects),
+            ..Self::default()
+        }
+    }
+
+    pub fn iterate_outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        (self.build_outcomes.iterate_entries()).chain(self.other_outcomes.iterate_entries())
+    }
+
     /// Returns the archive of `head`, reading only the chunks that this one lacks.
     pub async fn reload(&self, metadata: &MetadataStore, head: &Head) -> Result<Self> {
         let record = ArchiveRecord::read(metadata, head).await?;

@@ -265,6 +265,7 @@ impl From<ManifestRecord> for manifest::ManifestRecord {
             inline_fragments: stored.inline_fragments.into(),
             indexes: stored.indexes.into(),
             chunk_hashes: Vec::new(),
+            commit: None,
         }
     }
 }

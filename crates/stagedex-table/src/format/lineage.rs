@@ -22,9 +22,7 @@ impl MetadataStore {
         archive: &Archive,
         objects: &'a [ObjectInfo],
     ) -> Vec<&'a str> {
-        let outcomes = (archive.build_outcomes.iterate_entries())
-            .chain(archive.other_outcomes.iterate_entries())
-            .chain(&head.recent_outcomes);
+        let outcomes = archive.iterate_outcomes().chain(&head.recent_outcomes);
         let request_ids: BTreeMap<u64, u64> = (outcomes.map(|outcome| &outcome.transaction.id))
             .chain(head.transactions.keys())
             .map(|id| (id.number, id.request_id))

@@ -100,7 +100,8 @@ impl ManifestLoader {
             return Ok(stored.clone());
         }
         let metadata = MetadataStore::new(self.store.clone(), table);
-        let stored = Arc::new(StoredManifest::load(&metadata, version, cached.as_deref()).await?);
+        let stored =
+            Arc::new(StoredManifest::load(&metadata, id, version.id, cached.as_deref()).await?);
         self.insert(table, stored.clone());
         Ok(stored)
     }

@@ -10,7 +10,8 @@ use stagedex_core::{Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
 
 use super::{MetadataStore, NewObjects, map_concurrently};
 use crate::{
-    Index, IndexSegment, Manifest, ObjectId, SegmentId, TransactionId, VersionId, VersionRecord,
+    Index, IndexSegment, Manifest, ObjectId, Outcome, SegmentId, TransactionId, VersionId,
+    VersionRecord,
 };
 
 /// A chunk holds the fragments of an aligned range of ids, as large as the ids in use fill.
@@ -36,6 +37,21 @@ pub(crate) struct ManifestRecord {
     /// 0.4.0 has one, and the list is empty without such a chunk.
     #[serde(default)]
     pub chunk_hashes: Vec<Option<u64>>,
+    /// Absent before format 3, and in a [`ManifestDelta`].
+    #[serde(default)]
+    pub commit: Option<Box<CommitRecord>>,
+}
+
+/// What the swap that publishes a manifest adds to the head. Only a repair reads it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CommitRecord {
+    pub version: VersionRecord,
+    /// The manifest that was the latest. A creation and a repair have none.
+    pub parent: Option<ObjectId>,
+    /// A repair has none.
+    pub transaction: Option<TransactionId>,
+    /// Set for a build, and for a transaction with an idempotency key.
+    pub outcome: Option<Outcome>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,11 +142,12 @@ impl StoredManifest {
     /// Adds the record of `manifest` to `objects`, and each chunk that no `predecessors` has.
     /// The predecessors must be retained by the head that the swap replaces.
     pub fn encode(
-        id: ObjectId,
+        commit: CommitRecord,
         manifest: Manifest,
         predecessors: &[&Self],
         objects: &mut NewObjects,
     ) -> Self {
+        let id = commit.version.manifest;
         let mut fragment_chunks = Vec::new();
         for range in split_fragments(&manifest) {
             let fragments = &manifest.fragments[range.clone()];
@@ -159,7 +176,11 @@ impl StoredManifest {
             Some((chunk, predecessors.iter().find_map(find_hash)?))
         });
         stored.chunk_hashes = hashes.collect();
-        objects.insert(id, &stored.create_record());
+        let record = ManifestRecord {
+            commit: Some(Box::new(commit)),
+            ..stored.create_record()
+        };
+        objects.insert(id, &record);
         stored
     }
 
@@ -193,17 +214,18 @@ impl StoredManifest {
                 .filter(|_| !self.chunk_hashes.is_empty())
                 .map(|id| self.chunk_hashes.get(id).copied())
                 .collect(),
+            commit: None,
         }
     }
 
     /// Reads the manifest of `version`, except for the chunks that `cached` has.
     pub async fn load(
         metadata: &MetadataStore,
-        version: &VersionRecord,
+        id: ObjectId,
+        version: VersionId,
         cached: Option<&Self>,
     ) -> Result<Self> {
-        let id = version.manifest;
-        let record = metadata.read_manifest_record(id, version.id).await?;
+        let record = metadata.read_manifest_record(id, version).await?;
         let fragment_reads = record
             .fragment_chunks
             .iter()

@@ -90,6 +90,10 @@ pub(crate) trait MetadataObject: DeserializeOwned {
     type Format1: DeserializeOwned + Into<Self>;
 }
 
+pub(crate) fn decode_object<T: MetadataObject>(payload: Payload) -> Result<T> {
+    format_1::unwrap_object(payload)?.decode_versioned::<T::Format1, T>()
+}
+
 /// A head, with the condition for replacing it.
 #[derive(Clone, Debug)]
 pub(crate) struct StoredHead {
@@ -238,9 +242,7 @@ impl MetadataStore {
         let path = self.layout.get_metadata_path(id);
         let record = self.store.read_confirmed_payload(&path).await?;
         let record = record.ok_or_else(|| create_missing_error(&path))?;
-        let payload = format_1::unwrap_object(record.value);
-        let value = payload.and_then(|payload| payload.decode_versioned::<T::Format1, T>());
-        value.map_err(|error| Error::damaged_file(&path, error))
+        decode_object(record.value).map_err(|error| Error::damaged_file(&path, error))
     }
 
     pub fn create_damage_error(&self, id: ObjectId, cause: String) -> Error {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stagedex_core::{Error, ErrorKind, Result};
 
 use super::LeaderContext;
-use crate::format::{Archive, NewObjects, StoredHead, StoredManifest};
+use crate::format::{Archive, CommitRecord, NewObjects, StoredHead, StoredManifest};
 use crate::{
     ArchivedOutcomes, Change, CommitContext, CommitRequest, CommitResponse, Head, Manifest,
     ObjectId, Observation, OpenTransaction, Operation, Rejection, TableCommand, TableResponse,
@@ -250,14 +250,23 @@ impl<'a> Batch<'a> {
             timestamp_ms: environment.get_unix_time().as_millis() as u64,
             check_index: &*self.context.check_index,
         };
+        let parent = self.head.latest.map(|latest| latest.manifest);
         let (response, manifest) = self.head.commit(request, &context)?;
         if let Some(manifest) = manifest {
             // A cached chunk may be damaged in the store, so a restore writes its chunks again.
             let is_restore = matches!(request.change, Change::Restore { .. });
             let predecessors = self.latest.iter().filter(|_| !is_restore);
             let predecessors: Vec<_> = predecessors.map(Arc::as_ref).collect();
-            let id = context.manifest_id;
-            let stored = StoredManifest::encode(id, manifest, &predecessors, &mut self.objects);
+            let outcome = self.head.recent_outcomes.last().filter(|outcome| {
+                outcome.get_bound_key().is_some() || outcome.transaction.operation.is_listed_build()
+            });
+            let commit = CommitRecord {
+                version: *self.head.get_latest()?,
+                parent,
+                transaction: Some(request.transaction),
+                outcome: outcome.cloned(),
+            };
+            let stored = StoredManifest::encode(commit, manifest, &predecessors, &mut self.objects);
             self.latest = Some(Arc::new(stored));
             self.latest_error = None;
             self.new_manifests.extend(self.latest.clone());

@@ -1,8 +1,9 @@
-//! One cleanup pass over one table: list, read the head, expire by a swap, sweep.
+//! One cleanup pass over one table: list, read the head, expire by a swap, checkpoint, sweep.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result};
 use stagedex_storage::ObjectInfo;
@@ -12,7 +13,7 @@ use super::ages::ObjectAges;
 use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::committer::Command;
 use super::references::ReferenceCache;
-use crate::format::map_concurrently;
+use crate::format::{Checkpoint, list_obsolete_checkpoints, map_concurrently};
 use crate::protocol::MAX_BUILD_OUTCOME_BYTES;
 use crate::{ArchivedOutcomes, Head, ObjectId, Observation, TableObject, TransactionId, VersionId};
 
@@ -92,10 +93,15 @@ pub(super) async fn run_pass(
     let (store, layout) = (&table.metadata.store, &table.metadata.layout);
     let mut state = table.cleanup.lock().await;
     let listing_start_time = store.environment().now();
-    let objects = store.list(&layout.get_prefix()).await?;
+    let (objects, checkpoints) = try_join(
+        store.list(&layout.get_prefix()),
+        table.metadata.list_checkpoints(),
+    )
+    .await?;
     let expiring_objects = objects
         .iter()
-        .filter(|object| layout.has_age_limit(&object.path));
+        .filter(|object| layout.has_age_limit(&object.path))
+        .chain(checkpoints.iter().map(|checkpoint| &checkpoint.object));
     let listing_interval = listing_start_time..store.environment().now();
     state
         .ages
@@ -108,6 +114,7 @@ pub(super) async fn run_pass(
         table,
         snapshot: &before,
         objects: &objects,
+        checkpoints: &checkpoints,
         ages: &state.ages,
     };
     if !dry_run {
@@ -132,6 +139,10 @@ pub(super) async fn run_pass(
     let versions = before.archive.iterate_versions(&before.stored.head);
     let expired = versions.filter(|version| !head.is_retained(version.id.serial()));
     report.expired_versions = expired.map(|version| version.id).collect();
+
+    if !dry_run {
+        update_checkpoints(table, &checkpoints, head).await?;
+    }
 
     let mut dry_run_references = dry_run.then(|| state.references.clone());
     let references = dry_run_references.as_mut().unwrap_or(&mut state.references);
@@ -165,6 +176,35 @@ pub(super) async fn run_pass(
             reason,
         }));
     Ok(report)
+}
+
+/// Ensures that `head` has a checkpoint, and deletes the obsolete ones of the listed `checkpoints`.
+async fn update_checkpoints(
+    table: &TableHandle,
+    checkpoints: &[Checkpoint],
+    head: &Head,
+) -> Result<()> {
+    let metadata = &table.metadata;
+    match checkpoints.iter().find(|it| it.sequence == head.sequence) {
+        Some(listed) if metadata.has_object(&listed.object.path).await? => {}
+        _ => metadata.write_checkpoint(head).await?,
+    }
+    // A repair that began before the checkpoint was written may keep objects that `head` does not.
+    // This read is unconditional, since damage need not change the ETag.
+    let stored = metadata.read_head(None).await?;
+    if stored.version.is_none() || stored.head.repair_id != head.repair_id {
+        let message = format!(
+            "the head of table {:?} was lost or repaired during the pass",
+            head.name
+        );
+        return Err(Error::unavailable(message));
+    }
+    // The next pass repeats a deletion that the store refuses.
+    let obsolete_paths = list_obsolete_checkpoints(checkpoints, head);
+    if let Err(error) = metadata.store.delete(&obsolete_paths).await {
+        tracing::warn!(table = %metadata.table, %error, "cannot delete obsolete checkpoints");
+    }
+    Ok(())
 }
 
 /// Fails, and makes new transactions fail, if `objects` show that the head is an older copy. The files
@@ -203,6 +243,7 @@ struct Planner<'a> {
     table: &'a TableHandle,
     snapshot: &'a Snapshot,
     objects: &'a [ObjectInfo],
+    checkpoints: &'a [Checkpoint],
     ages: &'a ObjectAges,
 }
 
@@ -286,26 +327,42 @@ impl Planner<'_> {
         writers.map(|writer| add_path(writer.id)).collect()
     }
 
-    /// Returns the serial of the newest version whose manifest is older than the retention time.
-    /// All versions before it have been superseded for that long.
+    /// Returns the serial of the newest version that is known to have been committed for the retention
+    /// time. A swap may land long after its manifest was written, so only a later object shows that.
     async fn find_retention_serial(&self) -> Result<u64> {
         let head = &self.snapshot.stored.head;
         let versions: Vec<_> = self.snapshot.archive.iterate_versions(head).collect();
         let manifests: Vec<_> = versions.iter().map(|version| version.manifest).collect();
         let retention = self.table.context.settings.version_retention;
-        let old_count = self.count_older(&manifests, retention).await?;
-        Ok(versions[..old_count]
-            .last()
-            .map_or(0, |version| version.id.serial()))
+        let old_versions = &versions[..self.count_older(&manifests, retention).await?];
+        let Some(newest) = old_versions.last() else {
+            return Ok(0);
+        };
+        if retention.is_zero() {
+            return Ok(newest.id.serial());
+        }
+        let earlier_swap =
+            (old_versions.iter()).rfind(|it| it.manifest.sequence < newest.manifest.sequence);
+        let paths = self.checkpoints.iter().map(|it| it.object.path.clone());
+        let old_count = self.count_older_paths(paths.collect(), retention).await?;
+        let checkpoint = self.checkpoints[..old_count].last();
+        let serial = checkpoint.map(|it| it.current_serial.min(newest.id.serial()));
+        Ok(serial
+            .max(earlier_swap.map(|it| it.id.serial()))
+            .unwrap_or(0))
     }
 
-    /// Counts the objects that are older than `age`, given `ids` in the order of their writing.
-    /// It bisects, because each comparison must ask the endpoint that holds the object.
-    /// An object that the listing lacks is new or lost, so it is old only if a later one is.
     async fn count_older(&self, ids: &[ObjectId], age: Duration) -> Result<usize> {
         let layout = &self.table.metadata.layout;
         let paths = ids.iter().map(|&id| layout.get_metadata_path(id));
-        let listed: Vec<_> = (paths.enumerate())
+        self.count_older_paths(paths.collect(), age).await
+    }
+
+    /// Counts the objects that are older than `age`, given `paths` in the order of their writing.
+    /// It bisects, because each comparison must ask the endpoint that holds the object.
+    /// An object that the listing lacks is new or lost, so it is old only if a later one is.
+    async fn count_older_paths(&self, paths: Vec<String>, age: Duration) -> Result<usize> {
+        let listed: Vec<_> = (paths.into_iter().enumerate())
             .filter(|(_, path)| age.is_zero() || self.ages.is_listed(path))
             .collect();
         let (mut low, mut high) = (0, listed.len());

@@ -96,6 +96,8 @@ pub(super) struct Committer {
     archived: ArchivedOutcomes,
     queue: VecDeque<Pending>,
     reservation: Reservation,
+    /// Held during each batch, and by a repair that has lost a race against one.
+    pub swap_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Committer {
@@ -114,6 +116,7 @@ impl Committer {
             archived: ArchivedOutcomes::default(),
             queue: VecDeque::new(),
             reservation: Reservation::default(),
+            swap_lock: Arc::default(),
         }
     }
 
@@ -132,6 +135,7 @@ impl Committer {
             let reservation = self.reservation.get_holder(environment.now());
             let holder = reservation.map(|(holder, _)| holder);
             if !self.queue.iter().all(|pending| pending.is_blocked(holder)) {
+                let _guard = self.swap_lock.clone().lock_owned().await;
                 let result = self.decide_batch(holder).await;
                 self.send_replies(result);
                 continue;
@@ -358,13 +362,17 @@ impl Committer {
             layout,
             table,
         } = &self.metadata;
+        let checkpoints = self.metadata.list_checkpoints().await?;
         if !store.has_objects(&layout.get_prefix()).await? {
-            return Ok(());
+            // They are of a table whose objects an operator has deleted.
+            let paths = Vec::from_iter(checkpoints.into_iter().map(|it| it.object.path));
+            return store.delete(&paths).await;
         }
         let cause = format!(
             "it does not exist, but table {table:?} has objects below {}/; do not put back \
-             an older head, which lacks the later commits; restore a whole backup to \
-             an empty prefix, or stop all nodes and delete those objects to discard the table",
+             an older head, which lacks the later commits; run `stagedex table repair`, restore a \
+             whole backup to an empty prefix, or stop all nodes and delete those objects to \
+             discard the table",
             store.get_bucket_key(&layout.get_prefix())
         );
         Err(Error::damaged_file(&layout.get_head_path(), cause))

@@ -6,6 +6,7 @@ mod cleanup;
 mod committer;
 mod keep_alives;
 mod references;
+mod repair;
 mod reservation;
 
 use std::collections::BTreeMap;
@@ -24,8 +25,9 @@ use self::cleanup::CleanupState;
 pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
 use self::keep_alives::KeepAlives;
+pub use self::repair::{LeaseCheck, RepairCandidate, RepairOptions, RepairReport, RepairState};
 pub use self::reservation::MAX_RESERVATION_DURATION;
-use crate::format::{MetadataStore, list_head_paths, read_listed_head};
+use crate::format::{MetadataStore, is_damage, list_head_paths, read_listed_head};
 use crate::{
     Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher, Operation, Publisher,
     Settings, TableClient, TableCommand, TableRequest, TableResponse, TransactionId,
@@ -107,6 +109,8 @@ struct TableHandle {
     last_snapshot: watch::Receiver<Option<Snapshot>>,
     /// Held for a whole cleanup pass.
     cleanup: tokio::sync::Mutex<CleanupState>,
+    /// See [`Committer::swap_lock`].
+    swap_lock: Arc<tokio::sync::Mutex<()>>,
     keep_alives: KeepAlives,
     /// Set while the last cleanup pass has found objects that are newer than the head.
     lineage_error: Mutex<Option<Error>>,
@@ -321,6 +325,28 @@ impl Leader {
         cleanup::run_pass(&handle, dry_run, build_garbage).await
     }
 
+    /// Replaces a damaged or missing head, or a damaged archive. A repeat finds the table intact.
+    pub async fn repair_table(
+        &self,
+        table: &str,
+        options: &RepairOptions,
+        check_lease: &LeaseCheck<'_>,
+    ) -> Result<RepairReport> {
+        let metadata = MetadataStore::new(self.context.store.clone(), table);
+        if !metadata
+            .store
+            .has_objects(&metadata.layout.get_prefix())
+            .await?
+        {
+            match self.find_table(table).await {
+                Err(error) if is_damage(&error) => {}
+                result => drop(result?),
+            }
+        }
+        let handle = self.start_committer(table)?;
+        repair::run_repair(&handle, options, check_lease).await
+    }
+
     /// Starts no committer for a name without a head, so that such requests leave no state.
     async fn find_table(&self, table: &str) -> Result<Arc<TableHandle>> {
         if !self.tables.lock().contains_key(table) {
@@ -345,13 +371,14 @@ impl Leader {
         let metadata = MetadataStore::new(store.clone(), table);
         let (sender, receiver) = mpsc::unbounded_channel();
         let committer = Committer::new(self.context.clone(), metadata.clone());
-        let last_snapshot = committer.watch_snapshot();
+        let (last_snapshot, swap_lock) = (committer.watch_snapshot(), committer.swap_lock.clone());
         store.environment().spawn(Box::pin(committer.run(receiver)));
         let handle = Arc::new(TableHandle {
             context: self.context.clone(),
             metadata,
             sender,
             last_snapshot,
+            swap_lock,
             cleanup: tokio::sync::Mutex::default(),
             keep_alives: KeepAlives::new(self.context.settings.orphan_timeout),
             lineage_error: Mutex::default(),

@@ -53,6 +53,8 @@ type ReferencesById = BTreeMap<ObjectId, Arc<References>>;
 #[derive(Clone, Default)]
 pub(super) struct ReferenceCache {
     last_version: Option<VersionRecord>,
+    /// A repair may retain a version whose references this cache has dropped.
+    repair_id: Option<ObjectId>,
     /// The manifest and the chunks of `last_version`.
     metadata_objects: ReferencesById,
     /// For each object of `last_version`, its number of references there, and the serial since which
@@ -93,6 +95,12 @@ impl ReferenceCache {
             && !iterate_versions().any(|version| *version == last)
         {
             *self = Self::default();
+        }
+        if self.repair_id != head.repair_id {
+            *self = Self {
+                repair_id: head.repair_id,
+                ..Self::default()
+            };
         }
         let first_serial = self.get_next_serial();
         let versions = iterate_versions().filter(|version| version.id.serial() >= first_serial);

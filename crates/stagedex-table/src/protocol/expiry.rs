@@ -115,10 +115,10 @@ impl Head {
     /// Expires every version that was superseded at `observation`, has not been pinned since, is
     /// held by no transaction, and is below `retention_serial` or belongs to a dropped table.
     ///
-    /// `observation` must be older than [`Head::get_expiry_delay`]. It is ignored if it is from
-    /// another epoch, whose `pin_ttl` may have been shorter.
+    /// `observation` must be older than [`Head::get_expiry_delay`]. It is ignored unless
+    /// it is of this epoch, and of no earlier head than the last repair's.
     pub fn expire(&mut self, observation: Observation, retention_serial: u64) {
-        if observation.epoch != self.epoch {
+        if !self.accepts_observation(observation) {
             return;
         }
         (self.max_pin_ttl, self.short_lease_serial) = (self.pin_ttl, None);
@@ -129,7 +129,7 @@ impl Head {
     /// `observation` must be older than [`Self::get_short_expiry_delay`].
     pub(crate) fn expire_short_leases(&mut self, observation: Observation, retention_serial: u64) {
         if let Some(first_serial) = self.short_lease_serial
-            && observation.epoch == self.epoch
+            && self.accepts_observation(observation)
             && observation.current_serial > first_serial
         {
             self.expire_from(first_serial, observation, retention_serial);
@@ -162,6 +162,14 @@ impl Head {
             find_timer(Self::expire),
             find_timer(Self::expire_short_leases),
         );
+    }
+
+    /// Another epoch may have had a shorter `pin_ttl`, and a repair may have lost pins.
+    fn accepts_observation(&self, observation: Observation) -> bool {
+        observation.epoch == self.epoch
+            && self
+                .repair_id
+                .is_none_or(|id| observation.sequence >= id.sequence)
     }
 
     /// Keeps the versions and the pins below `first_serial`.

@@ -13,6 +13,7 @@ mod manifest;
 mod optional_columns;
 mod preview;
 mod rebase;
+mod repair;
 mod row_segments;
 mod shard;
 mod transaction;

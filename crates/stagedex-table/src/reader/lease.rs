@@ -173,7 +173,13 @@ impl VersionLease {
 
     /// Reads the manifest and all its chunks from the store, bypassing the cache.
     pub async fn verify_manifest(&self) -> Result<()> {
-        StoredManifest::load(&self.pins.metadata, &self.record, None).await?;
+        StoredManifest::load(
+            &self.pins.metadata,
+            self.record.manifest,
+            self.record.id,
+            None,
+        )
+        .await?;
         Ok(())
     }
 

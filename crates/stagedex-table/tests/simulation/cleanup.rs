@@ -753,3 +753,38 @@ fn restore_replaces_lost_chunks_and_the_sweep_keeps_their_files() {
         }
     });
 }
+
+#[test]
+fn delayed_swap_does_not_shorten_the_retention_of_the_previous_version() {
+    run_scenario(async |cluster| {
+        let settings = Settings {
+            version_retention: HOUR,
+            ..Settings::default()
+        };
+        let node = cluster.start_leader(settings).node;
+        let previous = cluster.append_rows(1).await;
+        let request = cluster.prepare_append(1).await;
+        let is_manifest =
+            |request: &stagedex_simulation::Request| request.path().contains("/metadata/");
+        let rule = cluster
+            .simulation
+            .object_store()
+            .add_rule(Fault::HoldResponse, is_manifest);
+        cluster.spawn_commit(request);
+        rule.wait_until_matched().await;
+        node.pause_for(MINUTE * 40);
+        rule.release();
+        while cluster.get_head().latest.unwrap().id == previous {
+            cluster.simulation.sleep(SECOND).await;
+        }
+        for _ in 0..11 {
+            cluster.start_leader(settings);
+            cluster.run_cleanup_for(MINUTE * 5).await;
+            assert!(cluster.is_retained(previous));
+        }
+        cluster.run_cleanup_for(MINUTE * 15).await;
+        assert!(!cluster.is_retained(previous));
+        let checkpoints = cluster.simulation.object_store().list_paths("checkpoints/");
+        assert_eq!(checkpoints.len(), 2, "{checkpoints:?}");
+    });
+}

@@ -317,6 +317,22 @@ impl Cluster {
         self.commit_transaction(request).await.unwrap().version
     }
 
+    /// Appends one row, with the idempotency key `key`.
+    pub async fn try_append(&self, key: &str) -> Result<Committed> {
+        let fingerprint = Fingerprint::compute(key.as_bytes());
+        let request = OpenRequest::new(Operation::Append, Some(key));
+        let id = match self.client.open(TABLE, request).await? {
+            TransactionStatus::Closed(first) => return first.replay_result(fingerprint),
+            TransactionStatus::Open(open) => open.transaction.id,
+        };
+        let change = Change::Append(create_rows(self.write_file(id).await, 1));
+        let request = CommitRequest {
+            fingerprint: Some(fingerprint),
+            ..CommitRequest::new(id, change)
+        };
+        self.commit_transaction(request).await
+    }
+
     /// Returns an upsert of one row whose key is that of every row in `version`.
     pub async fn evaluate_upsert(
         &self,

@@ -8,10 +8,10 @@ use stagedex_table::*;
 use crate::cluster::*;
 
 #[derive(Serialize, Deserialize)]
-struct ArchiveRecord {
-    versions: Vec<(u64, ObjectId)>,
-    build_outcomes: Vec<ObjectId>,
-    other_outcomes: Vec<ObjectId>,
+pub struct ArchiveRecord {
+    pub versions: Vec<(u64, ObjectId)>,
+    pub build_outcomes: Vec<ObjectId>,
+    pub other_outcomes: Vec<ObjectId>,
 }
 
 #[derive(Deserialize)]
@@ -31,7 +31,7 @@ impl Cluster {
         self.simulation.object_store().get_record(&path).unwrap()
     }
 
-    fn get_archive(&self) -> ArchiveRecord {
+    pub fn get_archive(&self) -> ArchiveRecord {
         self.get_metadata(self.get_head().archive.unwrap())
     }
 
@@ -90,7 +90,7 @@ impl Cluster {
         assert!(self.list_paths().is_superset(&paths));
     }
 
-    async fn verify_archive(&self) -> Vec<Error> {
+    pub async fn verify_archive(&self) -> Vec<Error> {
         let (_, reader) = self.start_reader();
         let lease = reader.resolve_version(TABLE, ReadTarget::Strong, MINUTE);
         lease.await.unwrap().verify_archive().await.unwrap()

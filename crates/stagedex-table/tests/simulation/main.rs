@@ -11,6 +11,8 @@ mod memory;
 mod publication;
 mod random_faults;
 mod reads;
+mod repair;
+mod repair_faults;
 mod scale;
 mod slow_store;
 mod transactions;

@@ -55,21 +55,6 @@ impl Workload {
         simulation.now() < FAULT_DURATION
     }
 
-    async fn try_append(&self, key: &str) -> Result<Committed> {
-        let (cluster, fingerprint) = (&self.cluster, Fingerprint::compute(key.as_bytes()));
-        let request = OpenRequest::new(Operation::Append, Some(key));
-        let id = match cluster.client.open(TABLE, request).await? {
-            TransactionStatus::Closed(first) => return first.replay_result(fingerprint),
-            TransactionStatus::Open(open) => open.transaction.id,
-        };
-        let change = Change::Append(create_rows(cluster.write_file(id).await, 1));
-        let request = CommitRequest {
-            fingerprint: Some(fingerprint),
-            ..CommitRequest::new(id, change)
-        };
-        cluster.commit_transaction(request).await
-    }
-
     /// Two writers share each `name`, and so repeat each other's requests.
     async fn run_appends(&self, name: usize) {
         for number in 0.. {
@@ -78,7 +63,7 @@ impl Workload {
             }
             let key = format!("{name}-{number}");
             let committed = loop {
-                match self.try_append(&key).await {
+                match self.cluster.try_append(&key).await {
                     Err(error) => assert!(error.is_retryable(), "{error}"),
                     Ok(committed) => break committed,
                 }

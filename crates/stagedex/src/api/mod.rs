@@ -5,6 +5,7 @@ mod builds;
 mod cluster;
 mod error;
 mod query_history;
+mod repair;
 mod rows;
 mod tables;
 
@@ -29,6 +30,7 @@ pub use self::cluster::{
 };
 pub use self::error::{ErrorCode, ErrorDetail, ErrorResponse};
 pub use self::query_history::{QueryHistory, QueryInterval};
+pub use self::repair::{ManifestCandidate, RepairRequest, RepairResponse};
 pub use self::rows::{CommitTransactionRequest, DeleteRequest, TransactionResponse};
 pub use self::tables::{
     AddColumnResponse, CreateTableRequest, DamagedTable, FileDescription, FileList, RestoreRequest,

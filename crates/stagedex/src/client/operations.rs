@@ -12,8 +12,9 @@ use crate::api::{
     AddColumnResponse, BuildList, BuildPlan, BuildRequest, BuildState, BuildStatus, BuildTimeline,
     CleanupRequest, CleanupResponse, ClusterStatus, ColumnDescription, CommitTransactionRequest,
     CreateTableRequest, DeleteRequest, DropIndexResponse, FileList, ImportRequest, PartResult,
-    ProcessUsage, QueryRequest, QueryResponse, RestoreRequest, RestoreResponse, TableDescription,
-    TableList, TransactionResponse, VerifyRequest, VerifyResponse, VersionList, WriteResult,
+    ProcessUsage, QueryRequest, QueryResponse, RepairRequest, RepairResponse, RestoreRequest,
+    RestoreResponse, TableDescription, TableList, TransactionResponse, VerifyRequest,
+    VerifyResponse, VersionList, WriteResult,
 };
 
 /// The time between reports of a build's progress. Its end is reported at once.
@@ -72,6 +73,15 @@ impl Client {
     pub async fn list_files(&self, table: &str, version: Option<u64>) -> Result<FileList> {
         let request = Request::get(&["v1", "tables", table, "files"]);
         self.send(request.with_parameter("version", version)).await
+    }
+
+    pub async fn repair_table(
+        &self,
+        table: &str,
+        request: &RepairRequest,
+    ) -> Result<RepairResponse> {
+        let request = Request::post(&["v1", "tables", table, "repair"]).with_json(request);
+        self.send(request.without_timeout()).await
     }
 
     pub async fn restore(

@@ -5,8 +5,8 @@ use anyhow::{Context, Result};
 use super::ClientArgs;
 use super::output::{format_count, format_size, format_table};
 use crate::api::{
-    ColumnDescription, CreateTableRequest, IndexDescription, TableDescription, TableList,
-    VersionList,
+    ColumnDescription, CreateTableRequest, IndexDescription, RepairRequest, RepairResponse,
+    TableDescription, TableList, VersionList,
 };
 
 const INDEX_OPTION_NAMES: [&str; 6] = [
@@ -84,6 +84,16 @@ enum TableCommand {
         #[arg(long)]
         indexes_only: bool,
     },
+    /// Replace a table's damaged or missing head, or its damaged archive
+    Repair {
+        table: String,
+        /// Show what a repair would do, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+        /// The manifest whose content the table gets, among those that --dry-run lists
+        #[arg(long, value_name = "ID")]
+        manifest: Option<String>,
+    },
 }
 
 pub(crate) async fn run(args: TableArgs) -> Result<()> {
@@ -139,6 +149,14 @@ pub(crate) async fn run(args: TableArgs) -> Result<()> {
         ),
         TableCommand::Versions { table } => {
             args.print_response(&client.list_versions(&table).await?, format_versions)
+        }
+        TableCommand::Repair {
+            table,
+            dry_run,
+            manifest,
+        } => {
+            let request = RepairRequest { dry_run, manifest };
+            args.print_response(&client.repair_table(&table, &request).await?, format_repair)
         }
         TableCommand::Restore {
             table,
@@ -259,4 +277,59 @@ fn format_versions(list: &VersionList) -> String {
         ]
     });
     format_table(&["VERSION", "OPERATION", "TIME", "BUILD"], rows)
+}
+
+fn format_repair(response: &RepairResponse) -> String {
+    let mut lines = Vec::from_iter(
+        response
+            .errors
+            .iter()
+            .map(|error| format!("Found: {error}")),
+    );
+    if !response.candidates.is_empty() {
+        let rows = response.candidates.iter().map(|candidate| {
+            [
+                candidate.manifest.clone(),
+                candidate.version.to_string(),
+                candidate.operation.clone().unwrap_or_default(),
+                candidate.timestamp.clone(),
+                format_count(candidate.row_count),
+                if candidate.is_committed {
+                    "yes"
+                } else {
+                    "unknown"
+                }
+                .into(),
+                format_count(candidate.missing_file_count),
+            ]
+        });
+        let header = [
+            "MANIFEST",
+            "VERSION",
+            "OPERATION",
+            "TIME",
+            "ROWS",
+            "COMMITTED",
+            "MISSING FILES",
+        ];
+        lines.push(format_table(&header, rows));
+    }
+    lines.extend(
+        response
+            .losses
+            .iter()
+            .map(|loss| format!("Not recoverable: {loss}")),
+    );
+    let result = response
+        .version
+        .map_or("as a dropped table".into(), |version| {
+            format!("at version {version}")
+        });
+    lines.push(match response.state.as_str() {
+        "intact" => "The head and the archive are intact; `stagedex verify` checks the rest".into(),
+        "needs_manifest" => "The last commit is not certain; choose one with --manifest".into(),
+        "repairable" => format!("Would repair the table {result}"),
+        _ => format!("Repaired the table {result}"),
+    });
+    lines.join("\n")
 }

@@ -6,6 +6,7 @@ mod creation_keys;
 mod openapi;
 mod parameters;
 mod queries;
+mod repair;
 mod rows;
 mod tables;
 mod ui;
@@ -108,6 +109,7 @@ impl ApiNode {
         self.queries.peers().metrics().register_metrics(registry);
         let (router, document) = OpenApiRouter::new()
             .merge(tables::create_routes())
+            .merge(repair::create_routes())
             .merge(rows::create_routes())
             .merge(builds::create_routes())
             .merge(queries::create_routes())

@@ -289,11 +289,15 @@ async fn limit_duration<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 fn describe_version(record: &VersionRecord) -> VersionDescription {
-    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(record.timestamp_ms);
     VersionDescription {
         version: record.id.number,
         operation: record.operation.as_str().into(),
         build_id: record.build_id.map(|id| id.to_string()),
-        timestamp: humantime::format_rfc3339_millis(time).to_string(),
+        timestamp: format_timestamp(record.timestamp_ms),
     }
+}
+
+pub(super) fn format_timestamp(timestamp_ms: u64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms);
+    humantime::format_rfc3339_millis(time).to_string()
 }

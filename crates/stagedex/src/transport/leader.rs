@@ -17,7 +17,7 @@ use stagedex_build::{
 };
 use stagedex_core::{Error, Result, codec};
 use stagedex_storage::Store;
-use stagedex_table::{TableClient, TableRequest, TableResponse};
+use stagedex_table::{RepairOptions, TableClient, TableRequest, TableResponse};
 
 use super::NodeClient;
 use super::heartbeat::send_heartbeats;
@@ -74,6 +74,10 @@ pub(crate) enum LeaderRequest {
     RunVerifyJob(VerifyJob),
     RunCleanup {
         dry_run: bool,
+    },
+    RepairTable {
+        table: String,
+        options: RepairOptions,
     },
     SubmitImport {
         table: String,
@@ -165,6 +169,9 @@ async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Byt
         LeaderRequest::ListBuilds { table } => encode(&leader.list_builds(&table).await?),
         LeaderRequest::ListWorkers => encode(&leader.list_workers()?),
         LeaderRequest::RunVerifyJob(job) => encode(&leader.run_verify_job(job).await?),
+        LeaderRequest::RepairTable { table, options } => {
+            encode(&leader.repair_table(&table, &options).await?)
+        }
         LeaderRequest::RunCleanup { dry_run } => {
             let tables = leader.run_cleanup(dry_run).await?.into_iter();
             encode(&tables.map(TableCleanup::from).collect::<Vec<_>>())

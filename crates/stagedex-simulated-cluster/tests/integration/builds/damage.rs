@@ -225,3 +225,23 @@ fn sealed_build_is_never_invalidated() {
         assert!(cluster.verify_latest().await.indexes.is_empty());
     });
 }
+
+#[test]
+fn repair_of_a_lost_head_aborts_the_running_build_and_admits_the_next() {
+    run_scenario(SMALL, async |cluster| {
+        let build_id = cluster.submit_default_build().await;
+        let head_path = stagedex_table::TableLayout::new(TABLE).get_head_path();
+        assert!(cluster.simulation.object_store().remove_object(&head_path));
+        let repair = cluster.call_leader(|leader| async move {
+            leader.repair_table(TABLE, &Default::default()).await
+        });
+        assert_eq!(
+            repair.await.unwrap().state,
+            stagedex_table::RepairState::Repaired
+        );
+        cluster.expect_state(&build_id, BuildState::Aborted).await;
+        cluster
+            .expect_commit(&cluster.submit_default_build().await)
+            .await;
+    });
+}

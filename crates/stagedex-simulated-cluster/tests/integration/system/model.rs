@@ -12,9 +12,8 @@ use stagedex_simulated_cluster::{FakeTier, Row, StartedAttempt, check_indexes, r
 use stagedex_simulation::{SimulationHandle, StoreEvent};
 use stagedex_storage::decode_record;
 use stagedex_table::{
-    Committed, Fingerprint, Head, Manifest, ManifestLoader, ObjectId, Operation, Outcome,
-    Rejection, Settings, TableLayout, TableObject, TableReader, Transaction, TransactionId,
-    VersionId,
+    Committed, Fingerprint, Head, Manifest, ManifestLoader, Operation, Outcome, Rejection,
+    Settings, TableLayout, TableObject, TableReader, Transaction, TransactionId, VersionId,
 };
 
 use crate::system::build_logs::BuildLogs;
@@ -35,8 +34,6 @@ pub struct Version {
     operation: Operation,
     /// The rows in its data files, deleted ones included.
     stored_rows: Vec<Row>,
-    /// When its manifest was first written, which starts the retention time of earlier versions.
-    written_at: Duration,
     /// When the swap that published it was applied.
     committed_at: Duration,
     /// Every object that a read of the whole version needs.
@@ -60,7 +57,6 @@ pub struct Model {
     /// The result of the one commit of each idempotency key.
     results: BTreeMap<Fingerprint, Committed>,
     pub outcomes: BTreeMap<TransactionId, Outcome>,
-    write_times: BTreeMap<ObjectId, Duration>,
     open_times: BTreeMap<TransactionId, Duration>,
     pub logs: BuildLogs,
     pub damaged_paths: BTreeSet<String>,
@@ -80,7 +76,6 @@ impl Model {
             intents: BTreeMap::new(),
             results: BTreeMap::new(),
             outcomes: BTreeMap::new(),
-            write_times: BTreeMap::new(),
             open_times: BTreeMap::new(),
             damaged_paths: BTreeSet::new(),
         }
@@ -137,9 +132,6 @@ impl Model {
                     is_unchanged || self.damaged_paths.contains(path),
                     "{path} was overwritten"
                 );
-                if let TableObject::Metadata(id) = object {
-                    self.write_times.entry(id).or_insert(self.simulation.now());
-                }
                 if matches!(object, TableObject::File(id, _) if self.head.is_closed(id)) {
                     self.simulation
                         .add_mark("file written after its transaction closed");
@@ -256,12 +248,11 @@ impl Model {
                 );
                 self.simulation.add_mark("version expired");
                 if latest.is_some_and(|latest| latest.incarnation == id.incarnation) {
-                    let age = now - successors.iter().map(|next| next.written_at).min().unwrap();
-                    let retention = self.settings.version_retention;
-                    assert!(age >= retention, "{id:?} expired after {age:?}");
-                    // A delayed swap shortens the retention time, but never below this.
                     let age = now - successors[0].committed_at;
-                    let min_age = self.settings.pin_ttl * 3 / 2;
+                    let min_age = self
+                        .settings
+                        .version_retention
+                        .max(self.settings.pin_ttl * 3 / 2);
                     assert!(age >= min_age, "{id:?} expired {age:?} after the swap");
                 }
             }
@@ -487,7 +478,6 @@ impl Model {
             content,
             operation,
             stored_rows,
-            written_at: record.map_or(Duration::MAX, |record| self.write_times[&record.manifest]),
             committed_at: self.simulation.now(),
             paths,
             protected_until: Duration::ZERO,

@@ -1,0 +1,106 @@
+//! Rebuilds the archive from the versions and outcomes that other objects still hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{BaseKind, Planner};
+use crate::Outcome;
+use crate::format::Archive;
+use crate::leader::cleanup::OUTCOME_RETENTION;
+
+impl Planner<'_> {
+    /// Writes the proven versions and outcomes that the head lacks to new chunks. The head then
+    /// retains only the versions that have a record.
+    pub(super) fn rebuild_archive(&mut self) {
+        let recent = self
+            .head
+            .recent_versions
+            .iter()
+            .filter(|it| self.head.is_retained(it.id.serial()));
+        let recent_serials = Vec::from_iter(recent.map(|record| record.id.serial()));
+        let first_recent = self.head.recent_versions.first();
+        let records = self
+            .records
+            .range(..first_recent.map_or(u64::MAX, |it| it.id.serial()));
+        let records =
+            records.filter(|(serial, record)| self.is_retainable(**serial, record.manifest));
+        let versions = Vec::from_iter(records.map(|(_, record)| *record));
+        let serials = BTreeSet::from_iter(
+            versions
+                .iter()
+                .map(|it| it.id.serial())
+                .chain(recent_serials),
+        );
+
+        let expected = (self.base.expiry_serial..self.base.next_serial)
+            .chain(self.base.held_serials.iter().copied())
+            .chain(self.base.long_lease_serials.iter().cloned().flatten())
+            .chain(self.list_later_serials());
+        let lost_count = expected.filter(|serial| !serials.contains(serial)).count();
+        if lost_count > 0 {
+            self.report.losses.push(format!(
+                "up to {lost_count} earlier versions, which count as expired"
+            ));
+        }
+        if self.diagnosis.archive.is_none() || self.diagnosis.base_kind == BaseKind::Empty {
+            let loss = "possibly the records of failed builds, and the idempotency keys and build records of \
+                versions that have expired or that release 0.4.0 or earlier committed";
+            self.report.losses.push(loss.into());
+        }
+        let archive = Archive::from_entries(&versions, self.collect_outcomes(), &mut self.objects);
+        self.head.archive = archive.encode(&mut self.objects);
+        self.head.set_retained_serials(serials.into_iter());
+    }
+
+    /// Returns the serials after the base of the versions that were certainly superseded.
+    fn list_later_serials(&self) -> std::ops::Range<u64> {
+        let serials = self
+            .inventory
+            .manifests
+            .values()
+            .map(|it| it.version.serial());
+        let end = serials.clone().max().unwrap_or(0);
+        match self.diagnosis.base_kind {
+            BaseKind::Current => 0..0,
+            BaseKind::Empty => serials.min().unwrap_or(0)..end,
+            _ => self.base.next_serial..end,
+        }
+    }
+
+    /// Returns the published outcomes that the head lacks, oldest first, with one for each key.
+    fn collect_outcomes(&self) -> Vec<Outcome> {
+        let inventory = self.inventory;
+        let newest_time = inventory
+            .modified_times
+            .values()
+            .max()
+            .copied()
+            .unwrap_or_default();
+        let recovered = self.committed.keys().filter_map(|id| {
+            let outcome = inventory.find_commit(*id)?.outcome.as_ref()?;
+            let is_recent = *inventory.modified_times.get(id)? + OUTCOME_RETENTION >= newest_time;
+            (is_recent || outcome.transaction.operation.is_listed_build()).then_some(outcome)
+        });
+        let outcomes = recovered.chain(inventory.archived_outcomes.values()).chain(
+            self.diagnosis
+                .archive
+                .iter()
+                .flat_map(|it| it.iterate_outcomes()),
+        );
+        let mut outcomes = BTreeMap::from_iter(outcomes.map(|it| (it.transaction.id, it)));
+        let mut keys = BTreeSet::from_iter(
+            self.head
+                .transactions
+                .values()
+                .flat_map(|it| it.get_bound_key()),
+        );
+        for recent in &self.head.recent_outcomes {
+            outcomes.remove(&recent.transaction.id);
+            keys.extend(recent.get_bound_key());
+        }
+        let is_last_use = |it: &&Outcome| it.get_bound_key().is_none_or(|key| keys.insert(key));
+        let mut outcomes =
+            Vec::from_iter(outcomes.into_values().rev().filter(is_last_use).cloned());
+        outcomes.reverse();
+        outcomes
+    }
+}

@@ -1,0 +1,109 @@
+"""`stagedex table repair`, through the command line, Python and HTTP."""
+
+import shutil
+import subprocess
+
+import pytest
+import stagedex
+from harness import EXECUTABLE, REPOSITORY, TABLE, list_paths, require_condition
+
+from .test_damage import TABLE_PREFIX, restart_after_change
+
+HEAD_KEY = f"data/heads/{TABLE}"
+
+
+def run_repair(node, *flags):
+    command = [EXECUTABLE, "table", "repair", TABLE, *flags]
+    return subprocess.run(
+        command, check=False, env={"STAGEDEX_URL": node.url}, capture_output=True, text=True
+    )
+
+
+def list_ids(node, **fields):
+    return sorted(row["id"] for row in node.send_query(**fields).require_success()["rows"])
+
+
+def test_table_with_a_damaged_head_is_repaired_read_and_dropped(testbed, node):
+    table = node.create_table([{"id": 1}])
+    table.add([{"id": 2}], idempotency_key="second")
+    restart_after_change(testbed, node, lambda: testbed.damage_object(HEAD_KEY))
+
+    report = stagedex.connect(node.url).repair_table(TABLE, dry_run=True)
+    assert report["state"] == "needs_manifest"
+    candidates = report["candidates"]
+    assert [(it["row_count"], it["is_committed"]) for it in candidates] == [(2, False), (1, True)]
+    manifest = candidates[0]["manifest"]
+    assert manifest in run_repair(node, "--dry-run").stdout
+    refusal = run_repair(node)
+    assert refusal.returncode != 0
+    assert manifest in refusal.stderr
+    assert "Repaired the table at version 4" in run_repair(node, "--manifest", manifest).stdout
+
+    assert table.add([{"id": 2}], idempotency_key="second")["version"] == 3
+    assert list_ids(node, version=2) == [1]
+    assert list_ids(node) == [1, 2]
+    assert table.verify()["errors"] == []
+    assert testbed.coordinator.send_request("DELETE", "").status == 204
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_running_cluster_repairs_an_indexed_table_without_a_choice(testbed, node, is_missing):
+    table = node.create_table([{"id": 1, "title": "red"}], stagedex.TextIndex("title"))
+    assert list_ids(node, text="red") == [1]
+    if is_missing:
+        testbed.open_bucket().delete_file(HEAD_KEY)
+    else:
+        testbed.damage_object(HEAD_KEY)
+    for expected_state in ["repaired", "intact"]:
+        assert (
+            testbed.coordinator.send_post("repair", {}).require_success()["state"] == expected_state
+        )
+    table.add([{"id": 2, "title": "red"}])
+    table.rebuild_indexes().wait()
+    assert list_ids(node, text="red", consistency="strong") == [1, 2]
+    assert table.verify()["errors"] == []
+    assert node.send_post("/v1/tables/unknown/repair", {}).status == 404
+
+
+@pytest.mark.parametrize("select_by_size", [min, max], ids=["record", "outcomes"])
+def test_table_with_a_damaged_archive_is_repaired_and_dropped(testbed, node, select_by_size):
+    table = node.create_table()
+    for key in range(40):
+        table.add([{"id": key}])
+    sizes = testbed.list_objects(f"{TABLE_PREFIX}/metadata")
+    for version in range(1, 42):
+        for path in list_paths(table, "manifest", version):
+            sizes.pop(path, None)
+    # A swap that is repeated leaves further objects, which are garbage.
+    node.send_post("/v1/cleanup", {}).require_success()
+    paths = sizes.keys() & testbed.list_objects(f"{TABLE_PREFIX}/metadata").keys()
+    require_condition(len(paths) == 3, "the archive's record and two chunks")
+    damaged_path = select_by_size(paths, key=sizes.get)
+    restart_after_change(testbed, node, lambda: testbed.damage_object(damaged_path))
+    report = node.send_post("repair", {}).require_success()
+    assert (report["state"], report["version"]) == ("repaired", 41)
+    assert len(table.list_versions()) == 41
+    assert table.add([{"id": 40}])["version"] == 42
+    assert table.verify()["errors"] == []
+    assert testbed.coordinator.send_request("DELETE", "").status == 204
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_head_of_an_earlier_format_is_repaired(testbed, format_version):
+    testbed.store.stop()
+    shutil.rmtree(testbed.directory / "store")
+    fixture = REPOSITORY / f"crates/stagedex/tests/fixtures/format-{format_version}-catalog/store"
+    shutil.copytree(fixture, testbed.directory / "store")
+    testbed.store.start()
+    testbed.damage_object("data/heads/catalog")
+    node = testbed.start_cluster()
+    connection = node.connect()
+    newest = connection.repair_table("catalog", dry_run=True)["candidates"][0]
+    assert not newest["is_committed"]
+    report = connection.repair_table("catalog", manifest=newest["manifest"])
+    assert report["version"] == newest["version"] + 1
+    assert any("earlier versions" in loss for loss in report["losses"])
+    node.send_post("/v1/cleanup", {}).require_success()
+    table = connection.open_table("catalog")
+    assert table.count_rows() == newest["row_count"] == 452
+    assert table.verify()["errors"] == []
