@@ -69,7 +69,8 @@ A wrong guess was that the install tests compile in release mode several times. 
 forms of `cargo install` select the same features and share one build: the second test takes 51 s.
 
 `.ci/count-jobs` derives each number of jobs from the cores and the memory. With 2 cores and 24 GiB,
-the test phases run one at a time, with 6 or 8 Python processes. That size was not run. The whole run
+the test phases run one at a time, with 6 or 8 Python processes. Only a part was run on 2 cores:
+the 64 known issues in 170 s, and 393 other Python tests in 235 s. The whole run
 used 194 minutes of CPU, so an extrapolation gives about 100 minutes there. Only less compilation or
 cheaper tests can lower that; `lto = "off"` in the dev profile has not been tried.
 
@@ -81,6 +82,8 @@ cheaper tests can lower that; `lto = "off"` in the dev profile has not been trie
   end of its 15 s outage, the waiting queries enter admission at once, and a node without enough CPU
   takes that backlog for an overload. The test is unchanged, and runs apart from the other Rust
   tests. It depends on load until admission tells such a backlog from an overload.
+- On 2 cores, `test_healthy_node_answers_while_the_cache_disk_of_the_only_whole_replica_hangs` got one
+  503 among 24 queries, two lease timeouts after its fault. It is unchanged, and the cause is open.
 - The slowest Python test took 406 s of the 420 s after which a test counts as hung. That limit is
   now 20 minutes, as in nextest. The time limits that tests assert are unchanged.
 - The test of P50 passed as soon as it was strict. Load was not the cause: a missing head is now read
