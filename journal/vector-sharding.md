@@ -2,7 +2,7 @@
 
 **Problem.** With 250M x 768 in 24 row shards, [a vector query took 88 ms of CPU](fleet-format-2.md), or 3.7 ms on each shard. 5,000 queries a second on 24 nodes of 8 cores need about 20 ms in all, and 0.6 ms of search on a shard.
 
-Times are thread CPU time of `experiments/vector-sharding`, with 500 queries on eight busy threads of a quiet 8-core machine. They exclude the network and the query node's cache, and a filter is an exact bit set. Each is of one or two runs; one binary varied by up to 30%, so rows and bytes say more.
+Times are thread CPU time of `experiments/vector-sharding` at `f681eeb`, with 500 queries on eight busy threads of a quiet 8-core machine. They exclude the network and the query node's cache, and a filter is an exact bit set. Each is of one or two runs; one binary varied by up to 30%, so rows and bytes say more.
 
 ## One shard of the real size
 

@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [known issues](../../docs/known-issues.md), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of H51, M10 and H70 are Rust tests. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [known issues](../../docs/known-issues.md), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of H51 is a Rust test. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -120,7 +120,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | A40 | `to_pandas` drops the zone of timestamps in a list | Fixed | [1](a40-zone-of-list-items.md) |
 | A41 | One damaged listing omits a table from `GET /tables` | Fixed | [1](a41-damaged-listing-omits-a-table.md) |
 | A42 | Low recall near small topics that are spread over clusters | Fixed | [1](a42-spread-topics.md) |
-| A43 | Low recall near families that are appended, or a minority | Partly fixed | [1](a43-minority-families.md) |
+| A43 | Low recall near families that are appended, or a minority | Fixed | [1](a43-minority-families.md) |
 | A44 | One attached symbol changes an n-gram ranking | Fixed | [1](a44-symbol-changes-ngram-ranking.md) |
 | A46 | A 200 that is damaged into 304 makes a `strong` query stale | Fixed | [1](a46-damaged-304.md) |
 | A47 | A `DATE` literal keeps its time of day | Fixed | [1](a47-date-literal-with-a-time.md) |
@@ -139,7 +139,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | M7 | Loading exceeds `--memory-limit` | Fixed | [1](m7-cancelled-loads-kept-their-threads.md), [2](m7-huge-pages-of-thread-heaps.md), [3](m7-thread-for-each-short-load.md) |
 | M8 | Small inputs decode to gigabytes | Fixed | [1](m8-shared-string-views.md), [2](m8-sparse-json-objects.md), [3](m8-wide-structs.md) |
 | M9 | Deletes have no admission | Fixed | [1](m9-deletes-without-admission.md) |
-| M10 | Results, keys, pages and models are outside the budgets | Partly fixed | [1](m10-keys-of-a-dense-append.md), [2](m10-huge-parquet-pages.md), [3](m10-keys-of-an-upsert.md), [4](m10-models-of-many-tables.md), [5](m10-results-of-peers.md), [6](m10-size-of-a-response.md) |
+| M10 | Results, keys, pages and models are outside the budgets | Fixed | [1](m10-keys-of-a-dense-append.md), [2](m10-huge-parquet-pages.md), [3](m10-keys-of-an-upsert.md), [4](m10-models-of-many-tables.md), [5](m10-results-of-peers.md), [6](m10-size-of-a-response.md) |
 | M11 | Workers exceed `--memory-limit` | Partly fixed | [1](m11-calibration-of-many-shards.md), [2](m11-rows-too-large-for-a-worker.md), [3](m11-tasks-planned-for-a-larger-worker.md) |
 | M12 | A zoned timestamp panics JSON output | Fixed | [1](m12-local-time-beyond-calendar.md) |
 | M13 | Errors print control characters | Fixed | [1](m13-control-characters.md) |
@@ -212,7 +212,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
 | H68 | A repaired table stays damaged | Fixed | [1](h68-hash-of-an-unconfirmed-chunk.md) |
 | H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
-| H70 | Vector queries with a rare filter time out on a cold node | Partly fixed | [1](h70-rare-filters-on-a-cold-node.md) |
+| H70 | Vector queries with a rare filter time out on a cold node | Fixed | [1](h70-rare-filters-on-a-cold-node.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

@@ -52,3 +52,5 @@ Half of the slack misses the target. The other two reach it, but refine 9 to 60%
 **Tests.** `test_minority_families_reach_the_target_recall`, `test_families_of_small_appends_reach_the_target_recall`; `test_rare_families_reach_the_target_recall` is expected to fail.
 
 **Cost.** In the table, from `measure_index`, with [the fix of A42](a42-spread-topics.md). A query cannot tell whether it has a family, so the other queries of such a table take about 20 times as long. An append of at least 1,024 projected rows also samples and rescores, whose time was not measured.
+
+**Fixed** by [format 3](../vector-format-3.md), whose codes hold the direction of the tail. Both tests that were expected to fail pass.

@@ -11,3 +11,5 @@ Found by an independent test by a model. It is a regression of the fix of [A8](a
 **Left.** Larger shards. One scan for concurrent queries was not tried. The fix of A8 stays, since different answers for one version are worse.
 
 **Tests.** `cold_node_caches_the_row_positions_for_a_rare_filter`. `cold_node_caches_the_row_positions_of_a_large_shard` is expected to fail; it shows the cause, not the timeout.
+
+**Fixed** by [format 3](../vector-format-3.md), whose records are in table order. `cold_node_reads_only_the_matches_of_a_rare_filter` replaces both tests.

@@ -13,3 +13,5 @@ Found by a further independent test by a model. [The larger pool](a2-dense-and-d
 **Test.** `check_dense_append_memory` in `limits.rs`: one query peaks at 5 MB instead of 64 MB. `query_near_a_large_dense_append_stays_within_its_memory` is expected to fail: near 70,000 dense rows, a task allocates 19 MB and admission charges 3.3 MB. Near 230,000, the figures are 32 and 5.9 MB. A query far from the append takes under 0.5 MB.
 
 **Cost.** A scan with that many undecided rows reads their original vectors even if another segment has nearer rows. Not measured.
+
+**The rest is fixed** by [format 3](../vector-format-3.md), each of whose stages passes its rows on when it holds a few thousand. `query_near_a_large_dense_append_stays_within_its_memory` passes.

@@ -132,7 +132,8 @@ impl Job {
     }
 
     /// Returns the segment of each shard. An unfinished one has no metadata, and of its files the
-    /// model and those of the accepted tasks that indexed rows.
+    /// model and those of the accepted tasks that indexed rows, or that marked their other files
+    /// as intermediate.
     pub fn list_segments(&self) -> Vec<Segment> {
         let graph = &self.plan.graph;
         let mut partial_outputs = vec![TaskOutput::default(); self.plan.shards.len()];
@@ -140,11 +141,12 @@ impl Job {
             let task = accepted.attempt.task.task;
             let files = accepted.output.files.iter();
             let files = files.filter(|file: &&FileRef| !is_intermediate_file(&file.path));
+            let has_intermediate_files = files.clone().count() < accepted.output.files.len();
             if graph.model_task == Some(task) {
                 for output in &mut partial_outputs {
                     output.files.extend(files.clone().cloned());
                 }
-            } else if accepted.output.rows.row_count > 0 {
+            } else if accepted.output.rows.row_count > 0 || has_intermediate_files {
                 let range_index = graph.tasks[task as usize].range_index;
                 partial_outputs[range_index as usize]
                     .files

@@ -8,7 +8,7 @@ use stagedex_core::{
     Schema, Segment, TaskAssignment, TaskGraph, TaskOutput,
 };
 
-use crate::{FileAccess, RowSource, SharedObject};
+use crate::{FileAccess, RowSource, SearchContext, SharedObject};
 
 /// What query nodes hold of an index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,10 +97,18 @@ pub trait IndexType: Send + Sync {
         Err(Error::internal(format!("file {path} is not resident")))
     }
 
-    /// Passes the address of the row at each position of `open_file`, a result of
-    /// [`Self::open_file`], to `visit`, in order. These are the positions of a
-    /// [`crate::Prefilter`]. A position without a row has the address `RowAddress(u64::MAX)`.
-    fn visit_addresses(&self, _open_file: &SharedObject, _visit: &mut dyn FnMut(&[RowAddress])) {}
+    /// Passes the address of the row at each position of `segment.files[file_index]` to `visit`, in
+    /// order, and loads the file for that. These are the positions of a [`crate::Prefilter`]. A row may
+    /// have several, and a position without a row has the address `RowAddress(u64::MAX)`.
+    fn visit_addresses(
+        &self,
+        _segment: &Segment,
+        _file_index: usize,
+        _context: &dyn SearchContext,
+        _visit: &mut dyn FnMut(&[RowAddress]),
+    ) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// The I/O of one task attempt.

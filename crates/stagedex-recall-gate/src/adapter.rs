@@ -11,11 +11,11 @@ use stagedex_core::{
 };
 use stagedex_index::{
     IndexType, LayeredFiles, MemoryContext, MemoryTable, Prefilter, RowBatch, RowFilter,
-    SearchContext, build_segments_locally, get_file_key,
+    build_segments_locally,
 };
 use stagedex_vector::{
-    RepeatOptions, Route, RowPositions, SearchScope, SearchedSegment, SegmentMetadata, SegmentRows,
-    VectorIndex, VectorQuery, search_segments,
+    RepeatOptions, SearchScope, SearchedSegment, SegmentMetadata, SegmentRows, VectorIndex,
+    VectorQuery, compute_route, search_segments,
 };
 
 use crate::case::Case;
@@ -168,12 +168,6 @@ impl<'a> Index<'a> {
 
     fn load_segment(&self, segment: &Segment) -> Result<()> {
         self.context.load_segment(&VectorIndex, segment)?;
-        if RowPositions::estimate_bytes(segment) > 0 {
-            self.context
-                .get_object(RowPositions::get_key(segment), &mut |_| {
-                    Ok((Arc::new(RowPositions::create(segment, &self.context)?), 0))
-                })?;
-        }
         Ok(())
     }
 
@@ -200,16 +194,12 @@ impl<'a> Searcher<'a> {
     pub fn new(index: &'a Index<'a>, selection: &'a Selection) -> Result<Self> {
         let is_selected =
             |address: &RowAddress| selection.is_selected[index.get_row_index(*address)];
-        let create_prefilter = |file| {
-            let open_file = index
-                .context
-                .find_object(get_file_key(file))
-                .filter(|_| selection.is_filter)?;
+        let create_prefilter = |segment, file_index| {
             let mut bits = Vec::new();
-            VectorIndex.visit_addresses(&open_file, &mut |it| {
+            VectorIndex.visit_addresses(segment, file_index, &index.context, &mut |it| {
                 bits.extend(it.iter().map(is_selected))
-            });
-            Some(PositionBits::new(&bits))
+            })?;
+            Ok(selection.is_filter.then(|| PositionBits::new(&bits)))
         };
         let live_row_count = selection
             .is_selected
@@ -232,7 +222,9 @@ impl<'a> Searcher<'a> {
                     selectivity,
                     candidate_count: (selectivity * addresses.len() as f64).ceil() as u64,
                     addresses: addresses.into_iter().filter(is_selected).collect(),
-                    prefilters: segment.files.iter().map(create_prefilter).collect(),
+                    prefilters: (0..segment.files.len())
+                        .map(|it| create_prefilter(segment, it))
+                        .collect::<Result<_>>()?,
                 })
             };
             let live_count = if selection.is_filter {
@@ -256,14 +248,13 @@ impl<'a> Searcher<'a> {
             vector: vector.to_vec(),
             limit,
             nprobes: None,
-            is_repeatable: true,
         };
         let (context, first) = (&self.index.context, &self.shards[0].1[0]);
         let compute_route = || {
-            Route::compute(
+            compute_route(
                 &query,
                 first.segment,
-                &first.metadata.calibration,
+                &first.metadata,
                 self.is_filtered,
                 context,
             )

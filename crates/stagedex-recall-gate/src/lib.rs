@@ -8,16 +8,16 @@ mod adapter;
 mod case;
 mod dataset;
 mod embeddings;
-mod expected_failures;
 mod geometries;
 mod ground_truth;
 mod measurement;
+mod recall_check;
 mod sampler;
 mod selection;
 
 pub use case::Case;
 pub use embeddings::list_embedding_cases;
-pub use expected_failures::check_recall;
 pub use geometries::list_generated_cases;
 pub use measurement::{Measurement, measure_case};
+pub use recall_check::check_recall;
 pub use sampler::SampleOptions;

@@ -15,7 +15,7 @@ use stagedex_recall_gate::{
 
 /// Prints the vector index's recall and its mean cost for a query, for each case and filter.
 ///
-/// A line starts with FAIL if a recall is under 0.95, or with xfail if that is expected.
+/// A line starts with FAIL if a recall is under 0.95.
 #[derive(Parser)]
 struct Arguments {
     /// Regular expressions, of which a case's name must match one [default: all cases]
@@ -33,7 +33,7 @@ struct Arguments {
     options: SampleOptions,
 }
 
-/// Prints the lines of `case`, and returns whether it passed or failed as expected.
+/// Prints the lines of `case`, and returns whether it passed.
 fn run_case(case: &Case, options: SampleOptions, name_width: usize) -> bool {
     let (start_time, name) = (Instant::now(), &case.name);
     let measurements = match measure_case(case, options) {
@@ -47,7 +47,7 @@ fn run_case(case: &Case, options: SampleOptions, name_width: usize) -> bool {
     let format_line = |group: &[Measurement]| {
         let status = match check_recall(group) {
             Ok(()) => "ok",
-            Err(_) if case.is_expected_failure() => "xfail",
+
             Err(_) => "FAIL",
         };
         let columns = Vec::from_iter(group.iter().map(Measurement::to_string)).join(" | ");
@@ -58,7 +58,7 @@ fn run_case(case: &Case, options: SampleOptions, name_width: usize) -> bool {
     };
     let groups = measurements.chunk_by(|a, b| a.selection_name == b.selection_name);
     println!("{}", Vec::from_iter(groups.map(format_line)).join("\n"));
-    case.is_expected_failure() || check_recall(&measurements).is_ok()
+    check_recall(&measurements).is_ok()
 }
 
 fn main() -> Result<()> {

@@ -6,11 +6,7 @@ use stagedex_recall_gate::{Case, SampleOptions, check_recall, list_generated_cas
 fn check_case(case: &Case) -> Result<(), Failed> {
     let measurements =
         measure_case(case, SampleOptions::DEFAULT).map_err(|it| format!("{it:#}"))?;
-    match (check_recall(&measurements), case.is_expected_failure()) {
-        (result, false) => Ok(result?),
-        (Ok(()), true) => Err("the case passes; remove it from EXPECTED_FAILURES".into()),
-        (Err(_), true) => Ok(()),
-    }
+    Ok(check_recall(&measurements)?)
 }
 
 fn main() {

@@ -113,9 +113,9 @@ impl Cost {
         if let Some(position) = plan.index_position {
             let index = &view.indexes[position];
             let segments = index.segments.iter();
-            let segments = segments.map(|view| Ok((&*view.segment, view.get_vector_metadata()?)));
+            let segments = segments.map(|view| view.get_vector_metadata());
             let cost =
-                estimate_search_cost(&plan.query, &segments.collect::<Result<Vec<_>>>()?, 1.0)?;
+                estimate_search_cost(&plan.query, &segments.collect::<Result<Vec<_>>>()?, 1.0);
             self.cpu_time += cost.cpu_time;
             self.memory_bytes += cost.memory_bytes;
             scanned_row_count = index.coverage.uncovered_row_count();

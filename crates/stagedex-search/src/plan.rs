@@ -127,7 +127,6 @@ impl Planner<'_> {
                 vector: vector.to_vec(),
                 limit: self.candidate_count,
                 nprobes: request.nprobes,
-                is_repeatable: true,
             };
             let column = column.clone();
             Ok(VectorPlan {

@@ -9,8 +9,7 @@ use stagedex_core::{
     Result, RowAddress, Schema, Segment,
 };
 use stagedex_index::{
-    CreateObject, FileAccess, IndexType, RowBatch, RowSource, SearchContext, compute_object_key,
-    get_file_key,
+    CreateObject, IndexType, RowBatch, RowSource, SearchContext, compute_object_key, get_file_key,
 };
 use stagedex_rows::FragmentMetadata;
 use stagedex_scalar::{KeyOrder, RowBuckets, SegmentColumn};
@@ -244,13 +243,8 @@ impl BucketSource {
     fn compute_buckets(&self, rows: &WindowedRows<'_>) -> Result<RowBuckets> {
         let context = rows.rows.context;
         let visit_file = |index: usize, visit: &mut dyn FnMut(&[RowAddress])| {
-            let file = &self.segment.files[index];
-            if let FileAccess::Resident { .. } = self.index_type.get_file_access(file) {
-                let open_file: &mut CreateObject<'_> =
-                    &mut |files| self.index_type.open_file(file, files);
-                let object = context.get_object(get_file_key(file), open_file)?;
-                self.index_type.visit_addresses(&object, visit);
-            }
+            self.index_type
+                .visit_addresses(&self.segment, index, &context, visit)?;
             context.check_cancellation()
         };
         RowBuckets::compute(&SegmentColumn {

@@ -160,9 +160,16 @@ impl ResourceList<'_> {
         if row_count < MIN_BUCKETED_ROW_COUNT {
             return;
         }
+        // A vector index has a position for each copy of a row.
+        let metadata =
+            matches!(kind, IndexKind::Vector { .. }).then(|| view.get_vector_metadata().ok());
+        let position_count = metadata
+            .flatten()
+            .map_or(0, |it| it.copy_count)
+            .max(row_count);
         let mut short_column_count = 0;
         for (index, column) in manifest.schema.columns.iter().enumerate() {
-            let Some(memory_bytes) = RowBuckets::estimate_bytes(column, row_count) else {
+            let Some(memory_bytes) = RowBuckets::estimate_bytes(column, position_count) else {
                 continue;
             };
             let column_bytes = fragments.iter().filter_map(|it| it.column_bytes.get(index));

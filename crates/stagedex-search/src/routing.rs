@@ -2,7 +2,7 @@
 
 use stagedex_cache::{Cache, StoreAccess};
 use stagedex_core::{Cancellation, IndexKind};
-use stagedex_vector::Route;
+use stagedex_vector::compute_route;
 
 use crate::api::QueryRequest;
 use crate::context::JobState;
@@ -56,10 +56,10 @@ pub(crate) fn add_route(plan: &mut Plan, snapshot: &Snapshot, cache: &Cache) {
     let cancellation = Cancellation::default();
     let state = JobState::new(cache, &cancellation);
     let context = state.create_context(StoreAccess::Forbidden);
-    vector.route = Route::compute(
+    vector.route = compute_route(
         &vector.query,
         &largest.segment,
-        &metadata.calibration,
+        &metadata,
         plan.filter.is_some(),
         &context,
     );

@@ -6,7 +6,7 @@ use stagedex_core::{
     Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, Result, RowAddress, Schema,
     Segment, TaskAssignment, TaskGraph, TaskOutput,
 };
-use stagedex_index::{FileAccess, IndexType, QueryBytes, SharedObject, TaskContext};
+use stagedex_index::{FileAccess, IndexType, QueryBytes, SearchContext, SharedObject, TaskContext};
 
 use crate::build;
 use crate::format::loading::{load_frequency_table, load_part};
@@ -85,13 +85,22 @@ impl IndexType for TextIndex {
         Ok((Arc::new(part), size_bytes))
     }
 
-    fn visit_addresses(&self, open_file: &SharedObject, visit: &mut dyn FnMut(&[RowAddress])) {
-        if let Some(part) = open_file.downcast_ref::<crate::format::part::TextPart>() {
+    fn visit_addresses(
+        &self,
+        segment: &Segment,
+        file_index: usize,
+        context: &dyn SearchContext,
+        visit: &mut dyn FnMut(&[RowAddress]),
+    ) -> Result<()> {
+        let file = &segment.files[file_index];
+        if let FileAccess::Resident { .. } = self.get_file_access(file) {
+            let part: Arc<crate::format::part::TextPart> = context.get_open_file(self, file)?;
             let documents = 0..part.header.document_count;
             visit(&Vec::from_iter(
                 documents.map(|document| part.get_address(document)),
             ));
         }
+        Ok(())
     }
 
     fn visit_file_rows(

@@ -175,10 +175,7 @@ impl<'a> Workload<'a> {
         };
         let seconds = (0..pass_count).map(time_pass).fold(f64::NAN, f64::min);
         let count = queries.len() as f64;
-        let segments = [(
-            &index.segment,
-            SegmentMetadata::decode(&index.segment).unwrap(),
-        )];
+        let segments = [SegmentMetadata::decode(&index.segment).unwrap()];
         let cost = estimate_search_cost(&queries[0], &segments, self.filter.selectivity());
         json!({
             "filter": self.label,
@@ -189,7 +186,7 @@ impl<'a> Workload<'a> {
             "refined_row_count": refined_row_count / queries.len() as u64,
             "reranked_fraction": reranked_count as f64 / count,
             "microseconds": (1e6 * seconds / count).round(),
-            "estimated_microseconds": cost.unwrap().cpu_time.as_micros(),
+            "estimated_microseconds": cost.cpu_time.as_micros(),
         })
     }
 }

@@ -1,37 +1,50 @@
 //! The vector index: an inverted file of quantized residuals.
 //!
-//! Rows are assigned to the nearest of a model's centroids. Each is stored as a short code (PQ or
-//! RaBitQ) for scanning, an 8-bit code for reranking, its address and its key. [`VectorIndex`] plans and
-//! runs the build of a segment, [`search_segments`] searches some, and [`ExactSearch`] scans a table's
-//! own vectors. `docs/format/vector.md` describes the files.
+//! Each row has a short scan code in the lists of its nearest centroids, and one longer record in
+//! table order. [`VectorIndex`] plans and runs the build of a segment, [`search_segments`] searches
+//! some, and [`ExactSearch`] scans a table's own vectors. `docs/vector-index.md` explains the search,
+//! and `docs/format/vector.md` the files.
 
 mod build;
 mod calibration;
 mod compact_centroid;
 mod directory;
+mod file_check;
+mod index_type;
+mod item;
 mod kernels;
 mod kmeans;
-mod layout;
+mod legacy;
+mod list;
 mod matrix;
+mod metadata;
 mod model;
-mod partition_file;
+mod outlier_test;
 mod projection;
-mod quantizer;
 mod refine_file;
 mod rotation;
+mod route;
+mod row_map;
+mod row_record;
 mod search;
+mod segment_files;
+mod shape;
 mod simd;
 mod transform;
 mod vectors;
 
-pub use build::{PlanSizes, VectorIndex};
+pub use build::PlanSizes;
 pub use calibration::Calibration;
-pub use directory::{Directory, SegmentMetadata, read_calibration};
-pub use model::VectorModel;
-pub use partition_file::PartitionFile;
-pub use search::{
-    ExactSearch, RepeatOptions, Route, RowPositions, SearchCost, SearchResult, SearchScope,
-    SearchStatistics, SearchedSegment, SegmentRows, ShardEstimates, VectorQuery, check_query,
-    estimate_exact_nanoseconds, estimate_search_cost, search_segments,
+pub use index_type::VectorIndex;
+pub use legacy::RowPositions;
+pub use metadata::SegmentMetadata;
+pub use route::Route;
+pub use search::cost::{SearchCost, estimate_exact_nanoseconds, estimate_search_cost};
+pub use search::exact::ExactSearch;
+pub use search::request::{
+    SearchResult, SearchScope, SearchStatistics, SearchedSegment, SegmentRows, VectorQuery,
+    check_query,
 };
+pub use search::uncertainty::{RepeatOptions, ShardEstimates};
+pub use search::{compute_route, search_segments};
 pub use vectors::find_omitted_rows;

@@ -61,3 +61,13 @@ impl<'a> Matrix<'a> {
         (0..self.dimension).map(find_median).collect()
     }
 }
+
+/// Reorders `values`, and returns the one that about `fraction` of them are below, or zero if there
+/// are none.
+pub fn find_quantile(values: &mut [f32], fraction: f32) -> f32 {
+    let Some(last_index) = values.len().checked_sub(1) else {
+        return 0.0;
+    };
+    let index = last_index.min((fraction * values.len() as f32) as usize);
+    *values.select_nth_unstable_by(index, f32::total_cmp).1
+}

@@ -1,63 +1,62 @@
-//! The principal subspace in which long vectors are assigned and scanned.
+//! The linear map from a model's space to the code space of long vectors.
+
+use std::sync::OnceLock;
 
 use bytemuck::pod_collect_to_vec;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::kernels::{CentroidMatrix, DistanceScratch};
 use crate::matrix::Matrix;
-use crate::quantizer::CodeShape;
+use crate::shape::CodeShape;
 use crate::simd::Kernels;
 use crate::transform::ZEROS;
 
-/// Returns the codes of vectors of `padded_dimension`. Short vectors are never projected.
-pub fn get_code_shape(padded_dimension: usize, may_project: bool) -> CodeShape {
-    let scan_dimension = match padded_dimension {
-        257..=1024 if may_project => 256,
-        1025.. if may_project => 512,
-        _ => padded_dimension,
-    };
-    CodeShape {
-        scan_dimension,
-        is_projected: scan_dimension < padded_dimension,
-    }
-}
-
-/// A projection as a model file stores it. A vector's tail is what the projection drops.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ProjectionParameters {
-    /// Orthonormal rows of `f32`, along each of which the sample had the same variance.
-    pub axes: Bytes,
-    /// The root mean square of the cosine between the tails of two unrelated residuals.
-    pub tail_deviation: f32,
-    /// The typical norm of a residual's tail, divided by the scale of its code.
-    pub tail_ratio: f32,
-}
-
 pub struct Projection {
-    pub parameters: ProjectionParameters,
+    /// One row of `f32` for each value of the code space.
+    axes: Bytes,
+    shape: CodeShape,
     matrix: CentroidMatrix,
+    /// Has only the axes of the routing space.
+    routing_matrix: OnceLock<CentroidMatrix>,
+}
+
+/// Returns the matrix whose products with a vector of `dimension` are those of the `f32` `rows`.
+pub fn create_product_matrix(rows: &[u8], dimension: usize) -> CentroidMatrix {
+    let rows: Vec<f32> = pod_collect_to_vec(rows);
+    CentroidMatrix::with_origin(
+        Kernels::detect(),
+        Matrix::new(&rows, dimension),
+        &ZEROS[..dimension],
+    )
 }
 
 impl Projection {
-    /// Returns `None` if `parameters` do not fit `padded_dimension`.
-    pub fn new(parameters: ProjectionParameters, padded_dimension: usize) -> Option<Self> {
-        let axes: Vec<f32> = pod_collect_to_vec(&parameters.axes);
-        let shape = get_code_shape(padded_dimension, true);
-        if !shape.is_projected || axes.len() != shape.scan_dimension * padded_dimension {
-            return None;
-        }
-        let (axes, origin) = (
-            Matrix::new(&axes, padded_dimension),
-            &ZEROS[..padded_dimension],
-        );
-        let matrix = CentroidMatrix::with_origin(Kernels::detect(), axes, origin);
-        Some(Self { parameters, matrix })
+    /// Returns `None` if `axes` do not fit `padded_dimension`.
+    pub fn new(axes: Bytes, padded_dimension: usize) -> Option<Self> {
+        let shape = CodeShape::new(padded_dimension, true);
+        let axis_bytes = shape.get_code_dimension() * padded_dimension * size_of::<f32>();
+        (shape.is_projected && axes.len() == axis_bytes).then(|| Self {
+            matrix: create_product_matrix(&axes, padded_dimension),
+            axes,
+            shape,
+            routing_matrix: OnceLock::new(),
+        })
     }
 
-    /// Appends the projection of each of `vectors` to `projected`.
+    /// Appends each of `vectors`, in the code space, to `projected`.
     pub fn append_rows(&self, vectors: Matrix<'_>, projected: &mut Vec<f32>) {
         self.matrix.append_products(vectors, projected);
+    }
+
+    /// Returns `vectors` in the routing space.
+    pub fn project_for_routing(&self, vectors: Matrix<'_>) -> Vec<f32> {
+        let (dimension, mut projected) = (self.shape.dimension, Vec::new());
+        let axis_bytes = self.shape.get_routing_dimension() * dimension * size_of::<f32>();
+        let create_matrix = || create_product_matrix(&self.axes[..axis_bytes], dimension);
+        self.routing_matrix
+            .get_or_init(create_matrix)
+            .append_products(vectors, &mut projected);
+        projected
     }
 
     /// For one vector, this is faster and more precise than [`Self::append_rows`].

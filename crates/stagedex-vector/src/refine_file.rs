@@ -109,6 +109,14 @@ pub struct RefineCode<'a> {
 }
 
 impl<'a> RefineCode<'a> {
+    /// Appends the row to `vectors`, in the space of a model with `origin`.
+    #[inline]
+    pub fn append_vector(self, origin: &[f32], vectors: &mut Vec<f32>) {
+        let start = vectors.len();
+        vectors.resize(start + origin.len(), 0.0);
+        Kernels::detect().decode_difference(origin, self.code, self.step, &mut vectors[start..]);
+    }
+
     /// Returns `None` for a null and, under cosine, for a zero vector.
     #[inline]
     pub fn decode(record: &'a [u8], transform: &Transform) -> Option<Self> {

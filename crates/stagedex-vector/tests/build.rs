@@ -15,7 +15,7 @@ use stagedex_core::{
     RowSpace, TaskGraph,
 };
 use stagedex_index::{AllRows, IndexType, MemoryTable, RowSource, TaskContext};
-use stagedex_vector::{PartitionFile, VectorIndex, VectorModel};
+use stagedex_vector::VectorIndex;
 
 fn plan_graph(table: &MemoryTable, options: BuildOptions<'_>) -> TaskGraph {
     options
@@ -252,29 +252,33 @@ fn truncated_files_are_reported_as_damaged() {
         create_table(&generate_vectors(100, 8, 7), 8),
         BuildOptions::new(Metric::L2),
     );
-    let truncate_file = |file_index: usize, length: usize| {
-        let content = index
-            .files
-            .get(&index.segment.files[file_index].path)
-            .unwrap();
-        index.files.insert(
-            "truncated",
-            &[content.slice(..length.min(content.len() - 1))],
-        )
-    };
-    for length in [0, 7, 64, 500, usize::MAX] {
-        let errors = [
-            VectorModel::open(&truncate_file(0, length), &*index.files).err(),
-            PartitionFile::open(&truncate_file(2, length), &*index.files).err(),
-        ];
-        let expected = ErrorKind::DamagedFile {
-            path: "truncated".into(),
-        };
-        assert!(
-            errors
-                .iter()
-                .all(|error| error.as_ref().is_some_and(|error| error.kind == expected))
-        );
+    for (file_index, file) in index.segment.files.iter().enumerate() {
+        for length in [0, 7, 64, 500, usize::MAX] {
+            let (content, mut segment) =
+                (index.files.get(&file.path).unwrap(), index.segment.clone());
+            let path = format!("truncated-{length}-{}", file.path);
+            segment.files[file_index] = index
+                .files
+                .insert(&path, &[content.slice(..length.min(content.len() - 1))]);
+            let errors = [
+                VectorIndex
+                    .visit_rows(&segment, &*index.files, &mut |_| {})
+                    .err(),
+                index
+                    .try_search(
+                        &segment,
+                        &index.context,
+                        &create_query(&[1.0; 8], 100),
+                        &AllRows,
+                    )
+                    .err(),
+            ];
+            let expected = Some(ErrorKind::DamagedFile { path });
+            assert_eq!(
+                errors.map(|error| error.map(|it| it.kind)),
+                [expected.clone(), expected]
+            );
+        }
     }
 }
 

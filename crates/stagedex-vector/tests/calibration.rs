@@ -130,8 +130,8 @@ fn appended_segments_are_searched_with_their_base() {
         let appended: Vec<_> = starts[1..].windows(2).map(append_rows).collect();
         if metric != Metric::Dot {
             assert_eq!(
-                appended[0].calibration().parameters,
-                base.calibration().parameters
+                appended[0].calibration().scanned_fraction,
+                base.calibration().scanned_fraction
             );
         }
         let indexes = [base].into_iter().chain(&appended);

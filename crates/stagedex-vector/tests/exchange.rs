@@ -102,7 +102,7 @@ fn corruption_in_transit_does_not_change_the_index() {
 
 #[test]
 fn files_with_too_many_sections_for_an_index_keep_every_row() {
-    let row_count = 500_000;
+    let row_count = 1_000_000;
     let vectors = generate_vectors(row_count, 4, 2);
     let options = BuildOptions {
         // The largest model that leaves the tasks this small.
@@ -111,7 +111,7 @@ fn files_with_too_many_sections_for_an_index_keep_every_row() {
         ..BuildOptions::new(Metric::L2)
     };
     let index = TestIndex::build(create_table(&vectors, 4), options);
-    assert!(index.partition_files().len() > 512);
+    assert!(index.partition_files().len() > 1024);
     let mut addresses = Vec::new();
     let mut visit = |visited: &[RowAddress]| addresses.extend_from_slice(visited);
     (VectorIndex.visit_rows(&index.segment, &*index.files, &mut visit)).unwrap();

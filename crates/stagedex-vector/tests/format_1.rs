@@ -14,7 +14,7 @@ fn released_segments_keep_their_rows_and_recall() {
 }
 
 #[test]
-fn released_models_encode_appended_rows() {
+fn rows_appended_to_a_released_segment_get_their_own_model() {
     for (base, dimension) in open_indexes() {
         let options = BuildOptions {
             base: Some(&base),
@@ -22,7 +22,7 @@ fn released_models_encode_appended_rows() {
         };
         let table = create_table(&create_vectors(5000..5500, dimension), dimension);
         let index = TestIndex::build(table, options);
-        assert_eq!(index.segment.files[0], base.segment.files[0]);
+        assert_ne!(index.segment.files[0], base.segment.files[0]);
         assert_eq!(index.row_count(), 500);
         index.assert_recall(&create_vectors(10_000..10_200, dimension));
     }

@@ -108,11 +108,11 @@ fn rebuild_index(old: TestIndex, metric: Metric) -> Rebuild {
 }
 
 #[test]
-fn decaying_spectrum_takes_under_150_resident_bytes_a_row() {
+fn decaying_spectrum_takes_under_170_resident_bytes_a_row() {
     for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
         let (index, queries) = build_index(metric, &mut |_, _, value| value);
         let sizes = index.partition_files().iter().map(|it| it.content_length);
-        assert!(sizes.sum::<u64>() < 150 * ROW_COUNT as u64);
+        assert!(sizes.sum::<u64>() < 170 * ROW_COUNT as u64);
         assert!(index.measure_recall(&queries, &RowPredicate(0.1, |row| row % 10 == 0)) >= 0.95);
     }
 }

@@ -7,9 +7,9 @@ use common::search::{TestContext, TestResult};
 use common::{BuildOptions, RowPredicate, TestIndex, create_query, create_table, generate_vectors};
 use stagedex_core::{Metric, codec};
 use stagedex_index::{AllRows, RowFilter};
-use stagedex_vector::{Route, VectorQuery};
+use stagedex_vector::{Route, SegmentMetadata, VectorQuery};
 
-const ROW_COUNT: usize = 14_000;
+const ROW_COUNT: usize = 100_000;
 const QUERY_COUNT: usize = 20;
 
 /// Returns an index and its queries. Vectors of more than 256 values have a projection.
@@ -28,10 +28,10 @@ fn build_index(metric: Metric, dimension: usize) -> (TestIndex, Vec<Vec<f32>>) {
 
 /// Returns the route as a shard receives it.
 fn compute_route(index: &TestIndex, query: &VectorQuery) -> Route {
-    let route = Route::compute(
+    let route = stagedex_vector::compute_route(
         query,
         &index.segment,
-        &index.calibration(),
+        &SegmentMetadata::decode(&index.segment).unwrap(),
         false,
         &index.context,
     )
@@ -118,10 +118,10 @@ fn there_is_no_route_without_a_loaded_model_or_for_an_invalid_query() {
     let cold_context = TestContext::new(index.files.clone());
     let query = create_query(&queries[0], 10);
     assert!(
-        Route::compute(
+        stagedex_vector::compute_route(
             &query,
             &index.segment,
-            &index.calibration(),
+            &SegmentMetadata::decode(&index.segment).unwrap(),
             false,
             &cold_context
         )
@@ -130,10 +130,10 @@ fn there_is_no_route_without_a_loaded_model_or_for_an_invalid_query() {
     for vector in [&[1.0; 31][..], &[f32::NAN; 32]] {
         let query = create_query(vector, 10);
         assert!(
-            Route::compute(
+            stagedex_vector::compute_route(
                 &query,
                 &index.segment,
-                &index.calibration(),
+                &SegmentMetadata::decode(&index.segment).unwrap(),
                 false,
                 &index.context
             )

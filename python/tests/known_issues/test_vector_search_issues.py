@@ -2,12 +2,10 @@
 
 import numpy as np
 import pytest
-from search import test_vector_search
 from search.test_vector_search import (
     create_correlated_vectors,
     create_rows,
     list_hits,
-    measure_family_recall,
 )
 from stagedex import VectorIndex
 
@@ -27,21 +25,6 @@ def test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key(no
     for vector in create_correlated_vectors(1000, 3):
         keys = set(list_hits(table, vector, 300))
         assert {key - row_count for key in keys if 0 <= key - row_count < 5000} <= keys
-
-
-@mark_known_issue("A43: too few held-out rows show that the tails of a family are aligned")
-def test_rare_families_reach_the_target_recall(node):
-    assert measure_family_recall(node, "dot", 300, 40_000) >= 0.95
-
-
-@pytest.mark.parametrize(
-    ("metric", "family_count"),
-    [pytest.param("l2", 4200, marks=mark_known_issue("A43: a segment measures only its rows"))],
-)
-def test_families_that_span_appends_reach_the_target_recall(node, metric, family_count):
-    test_vector_search.test_families_that_span_appends_reach_the_target_recall(
-        node, metric, family_count
-    )
 
 
 @mark_known_issue("A4: up to five rows with equal codes tie if the query is far from them")

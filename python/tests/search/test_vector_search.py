@@ -184,9 +184,13 @@ def test_families_of_small_appends_reach_the_target_recall(node, metric, append_
     assert measure_family_recall(node, metric, 600, 39_400, append_count) >= 0.95
 
 
+def test_rare_families_reach_the_target_recall(node):
+    assert measure_family_recall(node, "dot", 300, 40_000) >= 0.95
+
+
 @pytest.mark.parametrize(
     ("metric", "family_count"),
-    [("l2", 1100), ("dot", 1100)],
+    [("l2", 1100), ("dot", 1100), ("l2", 4200)],
 )
 def test_families_that_span_appends_reach_the_target_recall(node, metric, family_count):
     random, built_count, dimension = np.random.default_rng(0), 20_000, 768

@@ -25,7 +25,10 @@ async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
         (json!({"vector": vector}), "vectors"),
         (json!({"text": "w120 w250"}), "words"),
         (json!({"phrase": "w30 w200"}), "words"),
-        (json!({"vector": vector, "text": "w250"}), "vectors"),
+        (
+            json!({"vector": vector, "text": "w250", "candidate_count": 10}),
+            "vectors",
+        ),
         (json!({"text": "w250", "filter": "category = 7"}), "words"),
     ] {
         request["version"] = manifest.version.number.into();
@@ -39,7 +42,9 @@ async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
             assert_eq!(actual.rows.get(), expected.rows.get(), "{request}");
             read_bytes.push(engine.get_cache_statistics().store_read_bytes);
         }
-        let max_bytes = count_index_bytes(index_name) / 3;
+        // Each rescored vector is in another block of 64 KiB, and this index has only about 300.
+        let divisor = if index_name == "vectors" { 2 } else { 3 };
+        let max_bytes = count_index_bytes(index_name) / divisor;
         assert!(read_bytes[0] < max_bytes, "{request}: {read_bytes:?}");
         assert_eq!(read_bytes[0], read_bytes[1], "{request}");
     }

@@ -46,9 +46,7 @@ fn search_index<'a>(
     options: &RepeatOptions,
 ) -> Result<(Vec<Hit>, ShardEstimates)> {
     let step = context.start_step();
-    if plan.query.is_repeatable {
-        shard.use_repeatable_estimate()?;
-    }
+    shard.use_repeatable_estimate()?;
     let filters = SegmentFilter::create_all(context, std::slice::from_ref(shard), index_position)?;
     let segments = filters.iter().map(|filter| {
         Ok(SearchedSegment {

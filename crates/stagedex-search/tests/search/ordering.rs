@@ -6,10 +6,8 @@ use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, Record
 use arrow_schema::{DataType, Field};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_cache::StoreAccess;
 use stagedex_core::{ColumnType, Metric, Schema};
 use stagedex_rows::create_arrow_schema;
-use stagedex_vector::RowPositions;
 
 use crate::brute_force::decode_ids;
 use crate::common::*;
@@ -320,30 +318,25 @@ fn estimate_of_a_filter_does_not_depend_on_the_cache() {
     assert!(different.is_empty(), "{different:?}");
 }
 
+/// H70.
 #[test]
-fn cold_node_caches_the_row_positions_for_a_rare_filter() {
-    assert!(caches_row_positions(1));
-}
-
-#[test]
-#[should_panic(expected = "H70")]
-fn cold_node_caches_the_row_positions_of_a_large_shard() {
-    assert!(
-        caches_row_positions(81),
-        "H70: each query scans all addresses"
-    );
-}
-
-fn caches_row_positions(fragment_count: i64) -> bool {
-    let table = create_large_table(fragment_count);
-    let node = TestNode::create_cold(&table, 1 << 30);
-    node.run_query(&json!({"vector": vec![0.5; SHORT_DIMENSION], "filter": "id = 7"}));
-    let reader = node
-        .cache
-        .create_reader(StoreAccess::Forbidden, &node.cancellation);
-    let entries = table.manifest.indexes.iter().flat_map(|it| &it.segments);
-    let mut keys = entries.map(|entry| RowPositions::get_key(&entry.segment));
-    keys.any(|key| reader.find_object(key).is_some())
+fn cold_node_reads_only_the_matches_of_a_rare_filter() {
+    for fragment_count in [1, 81] {
+        let node = TestNode::create_cold(&create_large_table(fragment_count), 1 << 30);
+        let request =
+            json!({"vector": vec![0.5; SHORT_DIMENSION], "filter": "id = 0", "profile": true});
+        let steps = node.run_query(&request).profile.unwrap().steps;
+        let step = steps
+            .iter()
+            .find(|step| step.name == "vector_index")
+            .unwrap();
+        assert_eq!(step.row_count, 1);
+        assert!(
+            step.read_bytes < 2_000_000,
+            "{} bytes were read",
+            step.read_bytes
+        );
+    }
 }
 
 #[test]

@@ -362,10 +362,12 @@ fn pruning_keeps_the_best_rows_with_many_columns_and_prefilters() {
     let mut build = Build::new(&table);
     build.spec = create_spec(&names, None, true);
     let (parts, mut addresses) = (build.build_parts(), Vec::new());
-    let (part, _) = TextIndex
-        .open_file(&parts.segments[0].files[0], &*parts.files)
+    let context = stagedex_index::MemoryContext::new(&*parts.files);
+    TextIndex
+        .visit_addresses(&parts.segments[0], 0, &context, &mut |rows| {
+            addresses.extend_from_slice(rows)
+        })
         .unwrap();
-    TextIndex.visit_addresses(&part, &mut |rows| addresses.extend_from_slice(rows));
     for interval in [1, 5, 50, 2000] {
         let filter = PrefilteredRows {
             rows: EveryNthRow(interval),

@@ -4,11 +4,11 @@
 //! It is quantized once, relative to the model's center, for all of its groups. If it proves to be
 //! so near a centroid that this was too coarse, it is compared again, relative to each group.
 
-use std::borrow::Cow;
-
+use crate::item::Item;
 use crate::kernels::{CentroidMatrix, DistanceScratch, QuantizedRows};
 use crate::matrix::Matrix;
-use crate::model::{VectorModel, convert_to_scan_space};
+use crate::model::VectorModel;
+use crate::simd::prefetch;
 use crate::transform::ZEROS;
 
 const MAX_PROBED_GROUP_COUNT: usize = 8;
@@ -18,12 +18,22 @@ const MAX_BORDER_RATIO: f32 = 0.17;
 /// Above this squared distance, relative to the row's squared norm over the root of the dimension,
 /// the error of a distance is at most a few percent.
 const MIN_PRECISE_DISTANCE: f32 = 0.5;
+/// The second partition of a row is one of this many of its nearest, of which each group supplies at
+/// most half.
+const CANDIDATE_COUNT: usize = 8;
 const UNASSIGNED: (f32, u32) = (f32::INFINITY, 0);
+
+#[derive(Clone, Copy)]
+pub struct RowPartitions {
+    pub nearest: u32,
+    /// `None` if the model stores one copy of each row, or has one partition.
+    pub second: Option<u32>,
+}
 
 pub struct Assigner<'a> {
     model: &'a VectorModel,
     center: &'static [f32],
-    group_centroids: Cow<'a, [f32]>,
+    group_centroids: &'a [f32],
     top_level: CentroidMatrix,
     /// The centroids of each group relative to `center`, built on first use.
     group_matrices: Vec<Option<CentroidMatrix>>,
@@ -37,6 +47,8 @@ pub struct Assigner<'a> {
     group_rows: Vec<Vec<u32>>,
     /// The squared distance and the partition of each row.
     nearest: Vec<(f32, u32)>,
+    /// For two copies, the nearest partitions of each row, in order.
+    candidates: Vec<[Item; CANDIDATE_COUNT]>,
 }
 
 #[inline(always)]
@@ -47,13 +59,13 @@ fn keep_nearer(nearest: &mut (f32, u32), distance: f32, partition: usize) {
 
 impl<'a> Assigner<'a> {
     pub fn new(model: &'a VectorModel) -> Self {
-        let center = &ZEROS[..model.shape.scan_dimension];
-        let group_centroids = convert_to_scan_space(model.projection(), model.group_centroids());
+        let center = &ZEROS[..model.shape.get_routing_dimension()];
+        let group_centroids = model.get_routing_groups().values;
         Self {
             model,
             top_level: CentroidMatrix::with_origin(
                 model.kernels,
-                Matrix::new(&group_centroids, center.len()),
+                Matrix::new(group_centroids, center.len()),
                 center,
             ),
             group_centroids,
@@ -65,25 +77,82 @@ impl<'a> Assigner<'a> {
             nearest_groups: Vec::new(),
             group_rows: vec![Vec::new(); model.group_count()],
             nearest: Vec::new(),
+            candidates: Vec::new(),
         }
     }
 
-    /// Returns the partition of each of `vectors`, which are in the scan space.
-    pub fn assign_rows(&mut self, vectors: Matrix<'_>) -> Vec<u32> {
+    /// Returns the partitions of each of `vectors`, whose first values are those of the routing space.
+    pub fn assign_rows(&mut self, vectors: Matrix<'_>) -> Vec<RowPartitions> {
+        let (shape, row_count) = (self.model.shape, vectors.row_count());
+        let rows = vectors
+            .rows()
+            .map(|row| &row[..shape.get_routing_dimension()]);
         self.quantized
-            .assign(self.model.kernels, vectors.rows(), self.center);
+            .assign(self.model.kernels, rows.clone(), self.center);
         self.nearest.clear();
-        self.nearest.resize(vectors.row_count(), UNASSIGNED);
+        self.nearest.resize(row_count, UNASSIGNED);
+        self.candidates.clear();
+        self.candidates.resize(
+            (shape.get_copy_count() - 1) * row_count,
+            [Item::new(f32::INFINITY, 0); CANDIDATE_COUNT],
+        );
         self.route_rows(vectors);
         self.search_groups();
         // Training gives rows that are so near their centroids no projection.
-        if !self.model.shape.is_projected {
+        if !shape.is_projected {
             self.repeat_imprecise_rows(vectors);
         }
-        self.nearest
+        let mut residual = Vec::new();
+        let assign_row = |(row, vector)| {
+            let (_, nearest) = self.nearest[row];
+            let candidates: Option<&[Item; CANDIDATE_COUNT]> = self.candidates.get(row);
+            RowPartitions {
+                nearest,
+                second: candidates.and_then(|it| {
+                    self.choose_second_partition(vector, nearest, it, &mut residual)
+                }),
+            }
+        };
+        rows.enumerate().map(assign_row).collect()
+    }
+
+    /// A query misses a row's nearest partition if it is parallel to the row's residual. So the second
+    /// one should have a residual that is short and orthogonal to the first. This is the loss of SOAR.
+    fn choose_second_partition(
+        &self,
+        vector: &[f32],
+        nearest: u32,
+        candidates: &[Item],
+        residual: &mut Vec<f32>,
+    ) -> Option<u32> {
+        let (model, kernels) = (self.model, self.model.kernels);
+        let get_centroid =
+            |partition: u32| Some(model.get_compact_centroid(partition as usize)?.projected);
+        let others = candidates
             .iter()
-            .map(|&(_, partition)| partition)
-            .collect()
+            .filter(|it| it.id() != nearest && it.priority() < f32::INFINITY);
+        for candidate in candidates {
+            prefetch(&get_centroid(candidate.id())?.code[..vector.len()]);
+        }
+        let first = get_centroid(nearest)?;
+        residual.resize(vector.len(), 0.0);
+        kernels.decode_difference(vector, first.code, -first.step, residual);
+        let inverse_norm = kernels
+            .compute_dot(residual, residual)
+            .max(1e-30)
+            .sqrt()
+            .recip();
+        let row_product = kernels.compute_dot(residual, vector);
+        let compute_loss = |candidate: &Item| {
+            let centroid = get_centroid(candidate.id())?;
+            let parallel = inverse_norm
+                * (row_product - centroid.step * kernels.compute_code_dot(residual, centroid.code));
+            Some(Item::new(
+                candidate.priority() + parallel.powi(2),
+                candidate.id(),
+            ))
+        };
+        others.filter_map(compute_loss).min().map(Item::id)
     }
 
     fn route_rows(&mut self, vectors: Matrix<'_>) {
@@ -91,7 +160,7 @@ impl<'a> Assigner<'a> {
         let count = MAX_PROBED_GROUP_COUNT.min(self.model.group_count());
         let (kernels, centroids) = (
             self.model.kernels,
-            Matrix::new(&self.group_centroids, vectors.dimension),
+            Matrix::new(self.group_centroids, self.center.len()),
         );
         self.nearest_groups
             .resize(vectors.row_count() * count, UNASSIGNED);
@@ -145,24 +214,30 @@ impl<'a> Assigner<'a> {
         for (group, (rows, matrix)) in groups.filter(|(_, (rows, _))| !rows.is_empty()) {
             let partitions = model.get_group_partitions(group);
             let matrix = matrix.get_or_insert_with(|| {
-                let centroids = model.decode_scan_centroids(partitions.clone());
+                let centroids = model.decode_routing_centroids(partitions.clone());
                 CentroidMatrix::with_origin(
                     model.kernels,
                     Matrix::new(&centroids, self.center.len()),
                     self.center,
                 )
             });
+            let count = if self.candidates.is_empty() {
+                1
+            } else {
+                partitions.len().min(CANDIDATE_COUNT / 2)
+            };
             matrix.visit_nearest_quantized(
                 &self.quantized,
                 rows,
-                1,
+                count,
                 &mut self.scratch,
                 |row, index, distance| {
-                    keep_nearer(
-                        &mut self.nearest[row as usize],
-                        distance,
-                        partitions.start + index,
-                    )
+                    let partition = partitions.start + index;
+                    keep_nearer(&mut self.nearest[row as usize], distance, partition);
+                    let mut item = Item::new(distance, partition as u32);
+                    for candidate in self.candidates.get_mut(row as usize).into_iter().flatten() {
+                        (*candidate, item) = (item.min(*candidate), item.max(*candidate));
+                    }
                 },
             );
         }

@@ -35,6 +35,9 @@ pub fn find_balanced_clusters(
     report_progress: &dyn Fn() -> Result<()>,
 ) -> Result<Vec<BalancedCluster>> {
     let mut clustering = Clustering::new(rows, dimension, sizes);
+    if sizes.len() == 1 {
+        return clustering.enforce_sizes(Vec::new(), report_progress);
+    }
     let (mut tiles, mut moved_rows) = (RowTiles::default(), Vec::new());
     let stay_weight = clustering.compute_stay_weight();
     for (row, &cluster) in clustering.row_clusters.iter().enumerate() {

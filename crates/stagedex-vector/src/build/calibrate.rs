@@ -1,165 +1,274 @@
-//! Chooses the cheapest search parameters that reach the target recall for the held-out rows.
+//! Chooses the fraction of the leaves that every search scans at least.
 //!
-//! Partition tasks surveyed their files for each of those rows, so no partition file is read.
+//! It simulates searches that scan a fixed fraction. A real search goes on for as long as it finds near
+//! rows, so its recall is at least the simulated one.
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-use stagedex_core::{Metric, Result};
+use foldhash::HashMap;
+use stagedex_core::Result;
 
-use super::plan::TAIL_QUERY_COUNT;
-use super::query_report::QueryReport;
+use super::neighbors::{Neighbor, Neighbors, PLANTING_TRIAL_COUNT, QueryNeighbors};
 use super::report::Report;
-use super::simulated_search::{PartitionSizes, SimulatedSearch};
 use super::step::Step;
-use super::threshold_search::ThresholdSearch;
+use super::survey::{LeafSample, RouteSample, SurveyedCopy, prepare_queries};
 use crate::calibration::{CALIBRATED_LIMIT, Calibration, DEFAULT_MAX_CROWDING};
 use crate::model::VectorModel;
-use crate::search::SurveyedRow;
+use crate::search::MIN_SCANNED_ROW_COUNT;
+use crate::search::prepared_query::PreparedQuery;
+use crate::search::query_vector::REFINE_ERROR;
+use crate::search::ranking::is_small_product_imprecise;
+use crate::search::uncertainty::{ValueEstimate, estimate_misranked_count, is_order_uncertain};
 
-/// With fewer queries, the measurement says too little, and the search is exhaustive.
-const MIN_QUERY_COUNT: usize = 64;
-// A segment that holds out rows only for its tail error must keep its inherited calibration.
-const _: () = assert!(TAIL_QUERY_COUNT < MIN_QUERY_COUNT as u64);
-/// Which is better depends on the data; see `journal/vector-cascade.md`.
-const RADIUS_WEIGHTS: [f32; 2] = [0.0, 0.5];
-/// Rows whose typical centroid distance is within this fraction of their model's have not drifted.
-const MAX_UNDRIFTED_CHANGE: f32 = 0.08;
+/// With fewer queries, the measurement says too little.
+const MIN_QUERY_COUNT: usize = 32;
+/// The share of the allowed loss that the choice of leaves may cause, for real neighbors and for
+/// planted ones.
+const ROUTING_LOSS_SHARE: f32 = 0.5;
+const PLANTED_LOSS_SHARE: f32 = 0.3;
+/// About the share that lower bounds cause.
+const BOUND_LOSS_SHARE: f32 = 0.1;
+/// The table may have no families, so planted neighbors widen the searches only in proportion to what
+/// a family would lose, and by at most this factor.
+const MAX_PLANTED_WIDENING: f32 = 16.0;
+const FRACTION_GROWTH: f32 = 1.15;
 /// If the 8-bit codes lose this share of what the target allows, the original vectors rank the hits.
-const MAX_CODE_LOSS_SHARE: f32 = 0.5;
+const MAX_CODE_LOSS_SHARE: f32 = 0.4;
 /// A query that resembles the rows almost never has a crowding of this many times the codes' loss.
 const CROWDING_PER_LOSS: f32 = 200.0;
-/// The loss from one draw varies by a tenth, and the scanned rows with it.
-const CODE_ERROR_DRAW_COUNT: usize = 8;
 
-/// Returns `None` if too few held-out rows have known neighbors, or if the base segment's parameters
-/// fit. A search routes once for all segments with the same parameters.
+/// The copies of each row, by query, shard and row number.
+type CopyMap<'a> = HashMap<(u32, u32, u32), Vec<&'a SurveyedCopy>>;
+/// The scores of the partition and the leaf of each copy of a row.
+type RowScores = Vec<(f32, f32)>;
+
+struct SimulatedSearch<'a> {
+    route: &'a [RouteSample],
+    /// The score, the index of the [`RouteSample`] and the weight of sampled leaves, in order of score.
+    leaves: Vec<(f32, u32, f32)>,
+    hits: Vec<RowScores>,
+    planted: Vec<RowScores>,
+}
+
+impl SimulatedSearch<'_> {
+    /// Returns how many hits and planted neighbors are not in the best `leaf_count` leaves of the first
+    /// `probe_count` partitions.
+    fn count_missed_rows(&self, probe_count: f32, leaf_count: f32) -> [usize; 2] {
+        let sample_count = self
+            .route
+            .partition_point(|it| it.end_rank as f32 <= probe_count)
+            .max(1);
+        let max_partition_score = self.route[..sample_count]
+            .iter()
+            .map(|it| it.max_score)
+            .fold(f32::MIN, f32::max);
+        let mut total_weight = 0.0;
+        let last_leaf = self
+            .leaves
+            .iter()
+            .filter(|it| (it.1 as usize) < sample_count)
+            .find(|it| {
+                total_weight += it.2;
+                total_weight > leaf_count
+            });
+        let max_leaf_score = last_leaf.map_or(f32::INFINITY, |it| it.0);
+        let is_missed = |row: &&RowScores| {
+            !row.iter()
+                .any(|it| it.0 <= max_partition_score && it.1 < max_leaf_score)
+        };
+        [&self.hits, &self.planted].map(|rows| rows.iter().filter(is_missed).count())
+    }
+}
+
+/// Returns `None` if too few held-out rows have neighbors.
 pub fn calibrate_segment(
     step: Step<'_>,
     model: &VectorModel,
     report: &Report,
+    routes: &[Vec<RouteSample>],
+    neighbors: &Neighbors,
 ) -> Result<Option<Calibration>> {
-    let exhaustive = Calibration::create_exhaustive(step.plan.target_recall);
-    let (partition_count, is_dot) = (model.partition_count(), model.metric() == Metric::Dot);
-    let table_sizes = PartitionSizes::new(report.lists.iter(), partition_count, is_dot);
-    let mut shard_lists = vec![Vec::new(); step.plan.shard_bytes.len()];
-    for list in &report.lists {
-        shard_lists[report.files[list.file as usize].range_index as usize].push(list);
+    let (mut copies, mut leaf_samples) = (CopyMap::default(), vec![Vec::new(); routes.len()]);
+    for copy in &report.survey.copies {
+        copies
+            .entry((copy.query, copy.shard, copy.row))
+            .or_default()
+            .push(copy);
     }
-    let measure_shard =
-        |lists: Vec<_>| PartitionSizes::new(lists.into_iter(), partition_count, is_dot);
-    let shard_sizes: Vec<_> = shard_lists.into_iter().map(measure_shard).collect();
-    let shard_count = shard_sizes
-        .iter()
-        .filter(|it| it.total_row_count > 0.0)
-        .count();
-
-    let surveys: Vec<_> = report
-        .queries
-        .iter()
-        .map(QueryReport::merge_shards)
-        .collect();
-    // The neighbors of rows that have drifted out of the projection are unknown.
-    let truncated_count = surveys.iter().filter(|it| it.is_truncated()).count();
-    if step.plan.base.is_some() && 2 * truncated_count > surveys.len() {
-        return Ok(None);
+    for LeafSample {
+        query,
+        route_index,
+        weight,
+        scores,
+    } in &report.survey.leaves
+    {
+        leaf_samples[*query as usize]
+            .extend(scores.iter().map(|&score| (score, *route_index, *weight)));
     }
-    let (mut table_searches, mut shard_searches) = (Vec::new(), Vec::new());
-    // Every shard's task must arrive at the same parameters.
-    let (mut random, mut lost_count) = (SmallRng::seed_from_u64(0), 0);
-    for (index, (query, survey)) in report.queries.iter().zip(surveys).enumerate() {
-        let mut rows: Vec<_> = survey
-            .rows
-            .iter()
-            .filter(|it| !it.is_copy_of_query())
-            .collect();
-        rows.sort_by(|a, b| a.distance.value.total_cmp(&b.distance.value));
-        let Some(hits) = rows.get(..CALIBRATED_LIMIT) else {
+    let (mut searches, mut codes) = (Vec::new(), CodePrecision::default());
+    let queries = prepare_queries(step, model)?;
+    for (index, ((route, neighbors), mut leaves)) in routes
+        .iter()
+        .zip(&neighbors.0)
+        .zip(leaf_samples)
+        .enumerate()
+    {
+        let Some(hits) = neighbors.nearest.get(..CALIBRATED_LIMIT) else {
             continue;
         };
-        for _ in 0..CODE_ERROR_DRAW_COUNT {
-            lost_count += count_misranked_rows(&rows, &mut random);
-        }
-        let expected: Vec<_> = hits.iter().map(|row| row.address).collect();
-        let simulate =
-            |survey, sizes| SimulatedSearch::new(survey, sizes, is_dot, &expected, index);
-        table_searches.push(simulate(survey, &table_sizes));
-        for (shard, survey) in query.list_shards().filter(|_| shard_count > 1) {
-            shard_searches.push(simulate(survey.clone(), &shard_sizes[shard]));
-        }
+        let find_copies = |it: &Neighbor| {
+            copies
+                .get(&(index as u32, it.shard, it.row))
+                .map_or(&[][..], Vec::as_slice)
+        };
+        codes.add_query(&queries[index], neighbors, |it| {
+            find_copies(it)
+                .iter()
+                .map(|copy| copy.radius)
+                .fold(f32::MAX, f32::min)
+        });
+        // Outliers have a search of their own, and so widen nobody else's.
+        let get_scores = |it: &Neighbor| {
+            find_copies(it)
+                .iter()
+                .map(|copy| copy.scores)
+                .collect::<Option<RowScores>>()
+        };
+        leaves.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let [hits, planted] =
+            [hits, &neighbors.planted].map(|rows| rows.iter().filter_map(get_scores).collect());
+        searches.push(SimulatedSearch {
+            route,
+            leaves,
+            hits,
+            planted,
+        });
     }
-    if table_searches.len() < MIN_QUERY_COUNT {
+    if searches.len() < MIN_QUERY_COUNT {
         return Ok(None);
     }
-    let centroid_distance = find_median(&table_searches, SimulatedSearch::find_centroid_distance);
-    let base = step.plan.base.as_ref().filter(|_| !is_dot);
-    let base_distance = base.map(|base| base.metadata.calibration.centroid_distance);
-    if base_distance.is_some_and(|it| (centroid_distance / it - 1.0).abs() < MAX_UNDRIFTED_CHANGE) {
-        return Ok(None);
-    }
 
-    let mut parameters = exhaustive.parameters;
-    parameters.shard_count = shard_count as u32;
-    parameters.min_excess = find_median(&table_searches, SimulatedSearch::compute_excess);
-    for search in table_searches.iter_mut().chain(&mut shard_searches) {
-        search.min_excess = parameters.min_excess;
+    let mut calibration = Calibration::create_unmeasured(step.plan.target_recall);
+    let (allowed_loss, query_count) = (calibration.get_allowed_loss(), searches.len() as f32);
+    let mut code_loss = codes.misranked_count / (CALIBRATED_LIMIT as f32 * query_count);
+
+    calibration.max_crowding = DEFAULT_MAX_CROWDING.max(CROWDING_PER_LOSS * code_loss);
+    if code_loss >= MAX_CODE_LOSS_SHARE * allowed_loss {
+        (calibration.max_crowding, code_loss) = (0.0, 0.0);
     }
-    let mut code_loss = lost_count as f32
-        / (CODE_ERROR_DRAW_COUNT * CALIBRATED_LIMIT * table_searches.len()) as f32;
-    parameters.max_crowding = DEFAULT_MAX_CROWDING.max(CROWDING_PER_LOSS * code_loss);
-    if code_loss >= MAX_CODE_LOSS_SHARE * (1.0 - parameters.target_recall) {
-        (parameters.max_crowding, code_loss) = (0.0, 0.0);
-    }
-    let radius_weights = &RADIUS_WEIGHTS[..if is_dot { 1 } else { RADIUS_WEIGHTS.len() }];
-    let search = ThresholdSearch::new(step, model.shape, &table_searches, code_loss);
-    let Some(table) = search.find_cheapest(radius_weights)? else {
-        return Ok(Some(Calibration {
-            parameters,
-            ..exhaustive
-        }));
-    };
-    let search = ThresholdSearch::new(step, model.shape, &shard_searches, code_loss);
-    let shard = search.find_cheapest(&[table.radius_weight])?;
-    parameters.table = table.thresholds;
-    parameters.shard = shard.map_or(table.thresholds, |shard| shard.thresholds);
-    if is_dot {
-        // Queries unlike the rows lose recall at a shard's own thresholds (`journal/vector-probing.md`).
-        parameters.shard = parameters
-            .shard
-            .combine_with(parameters.table, f32::midpoint);
-    }
-    parameters.radius_weight = table.radius_weight;
-    Ok(Some(Calibration {
-        parameters,
-        scanned_fraction: table.scanned_fraction,
-        probed_partition_count: table.probed_partition_count,
-        centroid_distance,
-        recall: Some(table.recall),
-    }))
+    // With fewer than 1%, the original vectors are not worth their memory on a query node.
+    calibration.has_undecided_queries = codes.undecided_count > 0.01 * query_count;
+    calibration.shard_count = step.plan.shard_bytes.iter().filter(|&&it| it > 0).count() as u32;
+    let (fraction, routing_loss) = choose_fraction(step, model, report, &searches, allowed_loss)?;
+    calibration.scanned_fraction = fraction;
+    calibration.recall = Some(1.0 - routing_loss - code_loss - BOUND_LOSS_SHARE * allowed_loss);
+    Ok(Some(calibration))
 }
 
-fn find_median<T>(items: &[T], get_value: fn(&T) -> f32) -> f32 {
-    let mut values: Vec<_> = items.iter().map(get_value).collect();
-    *values
-        .select_nth_unstable_by(items.len() / 2, f32::total_cmp)
-        .1
-}
-
-/// Returns how many of the first ten of `rows` the 8-bit codes rank too far. Their distances come
-/// from these codes, so it ranks them with one more such error, which loses as many rows as the real
-/// one does.
-fn count_misranked_rows(rows: &[&SurveyedRow], random: &mut impl Rng) -> usize {
-    let mut values = Vec::new();
-    for copies in rows.chunk_by(|a, b| a.distance.value == b.distance.value) {
-        // The sum of three uniform values has variance 1.
-        let noise: f32 = (0..3).map(|_| random.random_range(-1.0..1.0)).sum();
-        values.extend(copies.iter().map(|row| row.distance.add_deviations(noise)));
-    }
-    let last_value = *values
-        .clone()
-        .select_nth_unstable_by(CALIBRATED_LIMIT - 1, f32::total_cmp)
-        .1;
-    values[..CALIBRATED_LIMIT]
+/// Returns the smallest sufficient fraction, and the share of the hits that it misses.
+fn choose_fraction(
+    step: Step<'_>,
+    model: &VectorModel,
+    report: &Report,
+    searches: &[SimulatedSearch<'_>],
+    allowed_loss: f32,
+) -> Result<(f32, f32)> {
+    let leaf_count = report
+        .lists
         .iter()
-        .filter(|&&value| value > last_value)
-        .count()
+        .map(|it| u64::from(it.count_leaves()))
+        .sum::<u64>() as f32;
+    let copy_count = report
+        .lists
+        .iter()
+        .map(|it| u64::from(it.row_count))
+        .sum::<u64>() as f32;
+    let hit_count = searches
+        .iter()
+        .map(|it| it.hits.len())
+        .sum::<usize>()
+        .max(1) as f32;
+    let trial_count = PLANTING_TRIAL_COUNT as f32 * searches.len() as f32;
+    let (mut fraction, mut max_fraction) = (
+        MIN_SCANNED_ROW_COUNT * model.shape.get_copy_count() as f32 / copy_count,
+        None,
+    );
+    while fraction < 1.0 {
+        step.context.report_progress()?;
+        let probe_count =
+            (fraction / model.shape.get_leaf_share() * model.partition_count() as f32).ceil();
+        // Even no miss leaves the uncertainty of one.
+        let [mut hit_loss, mut planted_loss] = [hit_count.recip(), 0.0];
+        for search in searches {
+            let [hits, planted] = search.count_missed_rows(probe_count, fraction * leaf_count);
+            hit_loss += hits as f32 / hit_count;
+            planted_loss += planted as f32 / trial_count;
+        }
+        if hit_loss <= ROUTING_LOSS_SHARE * allowed_loss {
+            let excess = planted_loss / (PLANTED_LOSS_SHARE * allowed_loss);
+            let max_fraction =
+                *max_fraction.get_or_insert(excess.min(MAX_PLANTED_WIDENING) * fraction);
+            if excess <= 1.0 || fraction >= max_fraction {
+                return Ok((fraction, hit_loss));
+            }
+        }
+        fraction *= FRACTION_GROWTH;
+    }
+    Ok((1.0, 0.0))
+}
+
+/// How well 8-bit codes rank the neighbors of the held-out rows.
+#[derive(Default)]
+struct CodePrecision {
+    misranked_count: f32,
+    undecided_count: f32,
+}
+
+impl CodePrecision {
+    fn add_query(
+        &mut self,
+        query: &PreparedQuery<'_>,
+        neighbors: &QueryNeighbors,
+        get_radius: impl Fn(&Neighbor) -> f32,
+    ) {
+        let shape = query.model.shape;
+        // A code's step follows its largest value, which grows slowly with the dimension.
+        let relative_error = REFINE_ERROR * (shape.dimension as f32).log(768.0).min(1.0).sqrt();
+        let get_estimate = |neighbor: &Neighbor| {
+            let (mut code_norm, mut distance) = (get_radius(neighbor), neighbor.distance);
+            if query.model.shape.is_projected && query.is_dot {
+                code_norm = code_norm.hypot(distance + query.origin_product);
+            } else if query.model.shape.is_projected {
+                // The distance is from the refine code, whose error a search subtracts.
+                code_norm = query.refine_norm;
+                distance = (distance - (relative_error * code_norm).powi(2)).max(0.0);
+            }
+            let deviation = query.compute_deviation(
+                distance,
+                (relative_error * code_norm).powi(2),
+                distance.abs(),
+            );
+            ValueEstimate {
+                value: distance.into(),
+                deviation: deviation.into(),
+            }
+        };
+        let rows = Vec::from_iter(neighbors.nearest.iter().map(get_estimate));
+        // Under dot and a selective filter, rows that are nearly orthogonal to the query are hits.
+        let is_imprecise = |row: &ValueEstimate| {
+            if query.is_dot {
+                is_small_product_imprecise(query.value_factor * row.deviation)
+            } else {
+                row.is_imprecise(row.value)
+            }
+        };
+        let is_uncertain = is_order_uncertain(&rows, CALIBRATED_LIMIT);
+        self.undecided_count +=
+            f32::from(is_uncertain || rows[..CALIBRATED_LIMIT].iter().any(is_imprecise));
+        // The original vectors rank an uncertain order, and keys rank copies.
+        let has_tie = rows
+            .get(CALIBRATED_LIMIT)
+            .is_some_and(|it| it.value == rows[CALIBRATED_LIMIT - 1].value);
+        if !is_uncertain && !has_tie {
+            self.misranked_count += estimate_misranked_count(&rows, CALIBRATED_LIMIT).0 as f32;
+        }
+    }
 }

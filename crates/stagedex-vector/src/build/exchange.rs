@@ -12,7 +12,9 @@ use stagedex_core::{Error, FileRef, Result, RowChecksum, TaskOutput, codec, spli
 
 use super::section_index::{MAX_INDEXED_SECTION_COUNT, SectionIndex};
 use super::step::{Step, convert_to_bytes};
+use crate::segment_files::has_file_prefix;
 
+const ROW_FILE_PREFIX: &str = "shuffle-";
 const OFFSET_BYTES: u64 = size_of::<u64>() as u64;
 /// Bounds the memory of the blocks that are read for offsets.
 const MAX_OFFSET_READ_COUNT: usize = 256;
@@ -52,7 +54,7 @@ pub struct RowFileWriter {
 
 impl RowFileWriter {
     /// All files of a task have the same number of `sections`.
-    pub fn write_file(&mut self, step: Step<'_>, stage: &str, sections: Sections) -> Result<()> {
+    pub fn write_file(&mut self, step: Step<'_>, sections: Sections) -> Result<()> {
         let chunks = if sections.len() <= MAX_INDEXED_SECTION_COUNT {
             let (index, chunks) = SectionIndex::encode(sections);
             self.indexes.push(index);
@@ -60,7 +62,7 @@ impl RowFileWriter {
         } else {
             encode_sections(sections)
         };
-        let name = format!("{stage}-{}", self.files.len());
+        let name = format!("{ROW_FILE_PREFIX}{}", self.files.len());
         let file = step.context.write_intermediate_file(&name, chunks)?;
         self.files.push(file);
         Ok(())
@@ -151,14 +153,15 @@ pub fn read_row_sections(
         .inputs
         .iter()
         .partition(|input| input.metadata.is_empty());
-    let files: Vec<_> = unindexed.iter().flat_map(|input| &input.files).collect();
+    let files: Vec<_> = unindexed
+        .iter()
+        .flat_map(|input| select_row_files(input))
+        .collect();
     let mut parts = read_offsets(step, &files, &sections)?;
     for input in indexed {
         let indexes: Vec<SectionIndex> = codec::decode(&input.metadata)?;
         parts.extend(
-            input
-                .files
-                .iter()
+            select_row_files(input)
                 .zip(indexes)
                 .map(|(file, index)| FilePart {
                     file,
@@ -168,6 +171,14 @@ pub fn read_row_sections(
         );
     }
     visit_parts(step, parts, sections, step.plan.batch_bytes, visit)
+}
+
+/// A shuffle task also outputs a report and record files.
+fn select_row_files(output: &TaskOutput) -> impl Iterator<Item = &FileRef> {
+    output
+        .files
+        .iter()
+        .filter(|file| has_file_prefix(file, ROW_FILE_PREFIX))
 }
 
 fn visit_parts(
@@ -215,8 +226,6 @@ fn visit_parts(
 /// Concatenates each of `sections` over the inputs.
 pub fn merge_sections(step: Step<'_>, sections: Range<u32>) -> Result<TaskOutput> {
     let mut writer = RowFileWriter::default();
-    read_row_sections(step, sections, |batch| {
-        writer.write_file(step, "merge", batch)
-    })?;
+    read_row_sections(step, sections, |batch| writer.write_file(step, batch))?;
     Ok(writer.into_output(RowChecksum::default()))
 }

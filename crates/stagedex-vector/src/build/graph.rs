@@ -5,13 +5,13 @@ use std::ops::Range;
 use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
 
 use super::packed_row::get_packed_bytes;
-use super::plan::{MIN_TASK_BYTES, Plan, fit_task_memory, get_encoded_bytes, select_shard_rows};
+use super::plan::{MIN_TASK_BYTES, Plan, fit_task_memory, get_input_bytes, select_shard_rows};
 use super::principal_axes::get_axis_training_bytes;
 use super::refine_scan::PREFETCHED_WINDOW_COUNT;
 use super::section_index::MAX_INDEXED_SECTION_COUNT;
 use super::shuffled_rows::RowPosition;
 use super::step::{TaskKind, TaskParameters};
-use crate::projection::get_code_shape;
+
 use crate::refine_file::has_refine_files;
 
 /// The name and the priority of each stage. A shard's partition tasks precede the shuffle tasks of
@@ -39,8 +39,6 @@ const INDEXED_READ_DIVISOR: u64 = 128;
 /// A report has up to a few megabytes. More than this many are merged in two levels of equal fan-in,
 /// because all other tasks have ended by then.
 const MAX_DIRECT_REPORT_COUNT: u64 = 48;
-/// Each of this many tasks reads a few hundred refine codes.
-const MAX_RESCORE_TASK_COUNT: u32 = 64;
 /// Writing a fragment's refine file takes as long as encoding rows of this size.
 const REFINE_FILE_COST_BYTES: u64 = 256 << 10;
 /// Row batches, read buffers and other memory that does not depend on the plan.
@@ -54,7 +52,6 @@ pub fn create_graph(plan: &Plan, request: &PlanRequest<'_>) -> TaskGraph {
         request,
         tasks: Vec::new(),
         range_index: 0,
-        shuffle_tasks: Vec::new(),
     };
     let mut model_task = None;
     if plan.is_single_task {
@@ -82,7 +79,7 @@ pub fn create_graph(plan: &Plan, request: &PlanRequest<'_>) -> TaskGraph {
         Stage { name, priority }
     };
     TaskGraph {
-        parameters: codec::encode(plan),
+        parameters: plan.encode(),
         stages: stages.iter().map(create_stage).collect(),
         tasks,
         segment_count: request.shard_row_ranges.len() as u32,
@@ -112,7 +109,8 @@ pub fn limit_batch_bytes(plan: &Plan, kind: &TaskKind, memory_bytes: u64) -> u64
     let available_bytes = memory_bytes.saturating_sub(get_fixed_bytes(plan, kind));
     let row_memory_bytes =
         available_bytes.saturating_sub(plan.get_model_bytes() + plan.get_query_bytes());
-    let record_bytes = plan.shard_bytes.iter().sum::<u64>() / plan.row_count.max(1);
+    let copy_count = plan.row_count * plan.get_code_shape().get_copy_count() as u64;
+    let record_bytes = plan.shard_bytes.iter().sum::<u64>() / copy_count.max(1);
     let max_bytes = match kind {
         TaskKind::Shuffle => row_memory_bytes * 2 / 5,
         // It holds the records, the file, and two positions for each row while it sorts them.
@@ -174,8 +172,6 @@ struct GraphBuilder<'a> {
     tasks: Vec<TaskSpec>,
     /// The shard of the tasks that are being added.
     range_index: u32,
-    /// Those of each shard that has rows.
-    shuffle_tasks: Vec<Range<u32>>,
 }
 
 impl GraphBuilder<'_> {
@@ -195,10 +191,7 @@ impl GraphBuilder<'_> {
             TaskKind::Shuffle => 2,
             TaskKind::Merge { .. } => 3,
             TaskKind::Partition { .. } | TaskKind::Single => 4,
-            TaskKind::MergeReports
-            | TaskKind::ListCandidates
-            | TaskKind::Rescore
-            | TaskKind::Calibrate => 5,
+            TaskKind::MergeReports | TaskKind::CollectRows | TaskKind::Calibrate => 5,
         };
         let has_inputs = !inputs.is_empty();
         // Training may exceed the memory that the request gives a task.
@@ -213,7 +206,11 @@ impl GraphBuilder<'_> {
             dependencies: dependencies.into_iter().flatten().collect(),
             rows,
             memory_bytes,
-            parameters: codec::encode(&TaskParameters { kind, has_inputs }),
+            parameters: codec::encode(&TaskParameters {
+                kind,
+                has_inputs,
+                has_trained: trained.is_some(),
+            }),
             range_index: self.range_index,
         });
         self.tasks.len() as u32 - 1
@@ -254,10 +251,10 @@ impl GraphBuilder<'_> {
                 model_bytes + query_bytes + plan.batch_bytes * 5 / 2
             }
             TaskKind::Merge { .. } => 2 * plan.batch_bytes,
-            TaskKind::MergeReports | TaskKind::Rescore => {
+            TaskKind::MergeReports | TaskKind::CollectRows => {
                 model_bytes + query_bytes + FIXED_MEMORY_BYTES
             }
-            TaskKind::ListCandidates | TaskKind::Calibrate => {
+            TaskKind::Calibrate => {
                 let list_count = plan.shard_bytes.len() as u64 * plan.partition_count as u64;
                 model_bytes + query_bytes + FIXED_MEMORY_BYTES + list_count * REPORTED_LIST_BYTES
             }
@@ -325,46 +322,64 @@ impl GraphBuilder<'_> {
         start..self.tasks.len() as u32
     }
 
-    /// Adds the shuffle and merge tasks of the shard with `rows`.
-    fn add_shuffle(&mut self, rows: &Range<u64>, model: Option<u32>) -> Vec<Exchange> {
+    /// Adds the shuffle and merge tasks of the shard with `rows`. Returns the former, and the
+    /// exchanges that the partition tasks read.
+    fn add_shuffle(
+        &mut self,
+        rows: &Range<u64>,
+        model: Option<u32>,
+    ) -> (Range<u32>, Vec<Exchange>) {
         if rows.is_empty() {
-            return Vec::new();
+            return (0..0, Vec::new());
         }
         let (plan, request) = (self.plan, self.request);
         // Several tasks for each core shorten the stage's tail. A task's time follows the size of
         // its rows without a projection, and its output their expected size.
-        let reduction = plan.total_bytes / plan.shard_bytes.iter().sum::<u64>();
+        let reduction = (plan.total_bytes / plan.shard_bytes.iter().sum::<u64>()).max(1);
         let shuffle_bytes = (plan.total_bytes / (3 * u64::from(request.parallelism)) + 1024)
             .max(MIN_TASK_BYTES)
             .min(reduction * plan.task_bytes);
         let max_row_count = request.task_row_count.unwrap_or(u64::MAX);
-        let shape = get_code_shape(plan.padded_dimension(), false);
+
         let row_ranges =
             select_shard_rows(request, rows).split_rows(shuffle_bytes, max_row_count, |fragment| {
                 let needs_file =
                     plan.expects_projection && !has_refine_files(fragment, plan.column_id);
-                get_encoded_bytes(request.schema, shape, fragment)
+                get_input_bytes(request.schema, plan.padded_dimension(), fragment)
                     .max(u64::from(needs_file) * REFINE_FILE_COST_BYTES)
             });
         let producers = self.add_tasks(row_ranges, |graph, part| {
             let rows = rows.start + part.start..rows.start + part.end;
             graph.add_task(TaskKind::Shuffle, 0..0, model, rows)
         });
-        self.shuffle_tasks.push(producers.clone());
-        self.add_merges(Exchange {
-            producers,
-            section_count: plan.count_buckets(self.range_index),
-        })
+        let section_count = plan.count_buckets(self.range_index);
+        (
+            producers.clone(),
+            self.add_merges(Exchange {
+                producers,
+                section_count,
+            }),
+        )
     }
 
     fn add_indexing(&mut self, model: Option<u32>) {
-        let mut exchanges = Vec::new();
-        self.visit_shards(|graph, rows| exchanges.push(graph.add_shuffle(rows, model)));
+        let mut shuffles = Vec::new();
+        self.visit_shards(|graph, rows| shuffles.push(graph.add_shuffle(rows, model)));
+        let collections = self.visit_shards(|graph, _| {
+            let shuffle_tasks = shuffles[graph.range_index as usize].0.clone();
+            graph.add_task(TaskKind::CollectRows, shuffle_tasks, model, 0..0);
+        });
+        let get_collection = |shard: u32| collections.start + shard..collections.start + shard + 1;
+        let is_calibrated = self.plan.held_out_row_count > 0;
         let mut reports = self.visit_shards(|graph, _| {
-            for exchange in &exchanges[graph.range_index as usize] {
+            for exchange in &shuffles[graph.range_index as usize].1 {
                 for section in 0..exchange.section_count {
                     let producers = exchange.producers.clone();
-                    graph.add_task(TaskKind::Partition { section }, producers, model, 0..0);
+                    let task =
+                        graph.add_task(TaskKind::Partition { section }, producers, model, 0..0);
+                    if is_calibrated {
+                        graph.add_side_inputs(task, get_collection(graph.range_index));
+                    }
                 }
             }
         });
@@ -375,40 +390,24 @@ impl GraphBuilder<'_> {
                 graph.add_task(TaskKind::MergeReports, reports, None, 0..0)
             });
         }
-        let mut rescore_tasks = 0..0;
-        if self.plan.needs_rescoring() {
-            let merged = self.add_task(TaskKind::ListCandidates, reports, None, 0..0);
-            reports = merged..merged + 1;
-            rescore_tasks = self.add_rescoring(&reports, model);
-        }
         self.visit_shards(|graph, _| {
             let task = graph.add_task(TaskKind::Calibrate, reports.clone(), model, 0..0);
-            graph.add_side_inputs(task, rescore_tasks.clone());
+            let own = get_collection(graph.range_index);
+            graph.add_side_inputs(
+                task,
+                if is_calibrated {
+                    collections.clone()
+                } else {
+                    own
+                },
+            );
         });
     }
 
-    /// Adds tasks that each read refine codes of the rows of a few shuffle tasks.
-    fn add_rescoring(&mut self, candidates: &Range<u32>, model: Option<u32>) -> Range<u32> {
-        let task_count = self.request.parallelism.min(MAX_RESCORE_TASK_COUNT);
-        let shards = std::mem::take(&mut self.shuffle_tasks);
-        let part_count = u64::from(task_count).div_ceil(shards.len() as u64);
-        let parts = shards
-            .into_iter()
-            .flat_map(|tasks| split_range(tasks, part_count));
-        self.add_tasks(parts, |graph, shuffle_tasks| {
-            let tasks = &graph.tasks[shuffle_tasks.start as usize..shuffle_tasks.end as usize];
-            let rows = tasks[0].rows.start..tasks[tasks.len() - 1].rows.end;
-            let task = graph.add_task(TaskKind::Rescore, candidates.clone(), model, rows);
-            graph.add_side_inputs(task, shuffle_tasks)
-        })
-    }
-
-    /// `task` must depend on a trained task. Returns `task`.
-    fn add_side_inputs(&mut self, task: u32, inputs: Range<u32>) -> u32 {
+    fn add_side_inputs(&mut self, task: u32, inputs: Range<u32>) {
         self.tasks[task as usize]
             .dependencies
             .extend((!inputs.is_empty()).then_some(inputs));
-        task
     }
 
     /// Adds merge rounds until each bucket is read in few or large ranges. Returns the resulting

@@ -2,7 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use stagedex_core::{ColumnType, IndexKind, MemoryFiles, Metric, RowSpace};
+use crate::VectorIndex;
+use stagedex_core::{
+    ColumnType, Fragment, IndexKind, IndexSpec, MemoryFiles, Metric, RowSpace, Schema, Segment,
+};
+use stagedex_index::IndexType;
+use std::sync::Arc;
 
 use super::segment::create_metadata;
 use super::*;
@@ -91,21 +96,27 @@ fn two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports() {
         assert!(counts["shuffle"].min(counts["partition"]) >= 4 * WORKER_COUNT);
         for task in &graph.tasks {
             assert!(task.memory_bytes <= TASK_MEMORY_BYTES);
-            if graph.stages[usize::from(task.stage)].name == "calibrate" {
-                assert!(task.dependencies.iter().all(|inputs| inputs.len() <= 64));
+            let get_stage_name = |stage| graph.stages[usize::from(stage)].name.as_str();
+            if get_stage_name(task.stage) == "calibrate" {
+                for inputs in task.dependencies.iter().filter(|inputs| inputs.len() > 64) {
+                    // Like a partition task, the collection of a shard's rows reads its shuffle.
+                    assert_eq!(
+                        get_stage_name(graph.tasks[inputs.start as usize].stage),
+                        "shuffle"
+                    );
+                }
             }
         }
     }
 }
 
 #[test]
-fn catch_up_of_short_lists_is_not_calibrated_or_else_uses_the_whole_fleet() {
+fn catch_up_of_short_lists_is_not_calibrated_and_uses_the_whole_fleet() {
     for metric in [Metric::Cosine, Metric::Dot] {
         let graph = plan_graph(TABLE_ROW_COUNT, 16, metric, None);
-        let plan: Plan = codec::decode(&graph.parameters).unwrap();
+        let plan = Plan::decode(&graph.parameters).unwrap();
         let mut metadata = create_metadata(&plan, None);
-        (metadata.partition_count, metadata.refine_column_id) =
-            (plan.partition_count, Some(plan.column_id));
+        (metadata.partition_count, metadata.is_projected) = (plan.partition_count, true);
         let base_segment = Segment {
             files: vec![MemoryFiles::default().insert("model", &[])],
             metadata: metadata.encode(),
@@ -113,13 +124,11 @@ fn catch_up_of_short_lists_is_not_calibrated_or_else_uses_the_whole_fleet() {
         };
         let graph = plan_graph(4_000_000, 16, metric, Some(&base_segment));
         let counts = count_tasks_by_stage(&graph);
-        // Without a calibration, only the few rows that measure the tail error are held out.
-        let plan: Plan = codec::decode(&graph.parameters).unwrap();
-        let expected_row_count = if metric == Metric::Dot { 1024 } else { 48 };
-        assert_eq!(plan.held_out_row_count, expected_row_count);
-        assert!(counts.contains_key("sample"));
+        assert_eq!(
+            Plan::decode(&graph.parameters).unwrap().held_out_row_count,
+            0
+        );
         assert!(counts["shuffle"] >= WORKER_COUNT);
-        assert_eq!(counts["partition"] >= WORKER_COUNT, metric == Metric::Dot);
     }
 }
 
@@ -135,7 +144,7 @@ fn projection_and_partition_count_do_not_depend_on_the_fleet() {
                         ..*request
                     })
                 });
-                let plan: Plan = codec::decode(&graph.parameters).unwrap();
+                let plan = Plan::decode(&graph.parameters).unwrap();
                 (plan.expects_projection, plan.partition_count)
             });
             assert_eq!(small, large, "{row_count} rows of dimension {dimension}");
@@ -144,9 +153,9 @@ fn projection_and_partition_count_do_not_depend_on_the_fleet() {
 }
 
 #[test]
-fn plan_of_an_earlier_release_is_decoded() {
-    let parameters = plan_graph(FRAGMENT_ROW_COUNT, 1, Metric::L2, None).parameters;
-    let statistics_bytes = codec::encode(&crate::directory::QueryStatistics::default()).len();
-    let plan: Plan = codec::decode(&parameters[..parameters.len() - statistics_bytes]).unwrap();
-    assert_eq!(codec::encode(&plan), parameters);
+fn plan_of_an_earlier_release_is_refused() {
+    let error = Plan::decode(&codec::encode(&("embedding", 1, "id", 768)))
+        .err()
+        .unwrap();
+    assert!(error.message.contains("earlier release"), "{error}");
 }

@@ -1,69 +1,64 @@
 //! Sorts one bucket by partition and writes its partition files.
 
-use std::ops::Range;
-
-use bytemuck::bytes_of;
 use bytes::Bytes;
-use stagedex_core::{AlignedBuffer, Error, Metric, Result, TaskOutput};
-use stagedex_index::KeyColumnBuilder;
+use stagedex_core::{Metric, Result, TaskOutput};
 
-use super::block_packing::pack_partitions;
 use super::exchange::read_row_sections;
-use super::query_report::find_neighbors;
-use super::record::{ScanEncoder, get_residual, read_header};
+use super::leaves::LeafWriter;
 use super::report::{Report, ReportedFile};
-use super::shuffled_rows::{RowPosition, ShuffledRows, separate_outliers};
-use super::step::{PARTITION_FILE_PREFIX, Step};
-use super::sublists::SublistWriter;
-use crate::directory::List;
-use crate::kernels::write_block_row;
-use crate::layout::Layout;
-use crate::model::VectorModel;
-use crate::partition_file::PartitionFile;
+use super::shuffled_rows::{RowPosition, ShuffledRows, separate_long_residuals};
+use super::step::Step;
+use super::survey::Surveyor;
+use crate::kernels::TILE_PADDING_BYTES;
+use crate::list::{EXTRA_COPY_BIT, List, ListFormat};
+use crate::segment_files::PARTITION_FILE_PREFIX;
 
 pub const MAX_FILE_BYTES: usize = 64 << 20;
-const PROGRESS_ROW_COUNT: usize = 16_384;
 
 pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
-    let (queries, model) = (step.read_held_out_rows()?, &step.open_model()?);
+    let model = &step.open_model()?;
+    let (surveyor, format) = (
+        Surveyor::new(step, model)?,
+        &ListFormat::new(model.shape, model.metric() == Metric::Dot),
+    );
     let (mut output, mut report) = (TaskOutput::default(), Report::default());
     // A bucket far above its expected size arrives in several batches. Its partitions then have one
     // list in each, which keeps memory bounded whatever the skew.
     read_row_sections(step, section..section + 1, |mut sections| {
-        let contents = sections.swap_remove(0);
-        let file_count = contents
-            .iter()
-            .map(Bytes::len)
-            .sum::<usize>()
-            .div_ceil(MAX_FILE_BYTES);
-        let (rows, mut positions) = ShuffledRows::parse(contents, model.shape)?;
+        let (rows, mut positions) =
+            ShuffledRows::parse(sections.swap_remove(0), model.shape, format.rows)?;
+        let file_count = (positions.len() * format.rows.record_bytes).div_ceil(MAX_FILE_BYTES);
         let file_row_count = positions.len().div_ceil(file_count);
         for positions in positions.chunks_mut(file_row_count) {
-            pack_partitions(positions);
+            let content = Vec::with_capacity(positions.len() * format.rows.record_bytes * 9 / 8);
             let mut writer = FileWriter {
                 step,
-                model,
                 rows: &rows,
+                format,
                 lists: Vec::new(),
-                sublists: SublistWriter::new(step, &rows, positions, model.shape.scan_dimension),
+                content,
             };
             for partition_rows in positions.chunk_by_mut(|a, b| a.partition == b.partition) {
                 writer.add_partition(partition_rows)?;
             }
-            let file = writer.encode_file(positions)?;
-            output.rows += file.iterate_addresses().collect();
-            let queries = find_neighbors(step, model, &queries, &file, &writer.lists)?;
+            let FileWriter {
+                lists, mut content, ..
+            } = writer;
+            content.resize(content.len() + TILE_PADDING_BYTES, 0);
+            let first_copies = positions
+                .iter()
+                .filter(|it| it.row_word & EXTRA_COPY_BIT == 0);
+            output.rows += first_copies.map(|it| it.address).collect();
+            let survey = surveyor.survey_file(&lists, positions, &content)?;
             let name = format!("{PARTITION_FILE_PREFIX}{}", report.files.len());
-            let chunks = vec![file.body, file.keys.as_bytes().clone()];
-            let reported = ReportedFile {
-                file: step.context.write_file(&name, chunks)?,
-                layout: file.layout,
-                range_index: step.range_index,
-            };
+            let file = step.context.write_file(&name, vec![Bytes::from(content)])?;
             report.append(Report {
-                files: vec![reported],
-                lists: writer.lists,
-                queries,
+                files: vec![ReportedFile {
+                    file,
+                    range_index: step.range_index,
+                }],
+                lists,
+                survey,
             });
         }
         Ok(())
@@ -75,24 +70,21 @@ pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
     Ok(output)
 }
 
-/// Arranges the rows of one partition file in lists, and then encodes them.
+/// Arranges the copies of one partition file in lists.
 struct FileWriter<'a> {
     step: Step<'a>,
-    model: &'a VectorModel,
     rows: &'a ShuffledRows,
+    format: &'a ListFormat,
     lists: Vec<List>,
-    sublists: SublistWriter<'a>,
+    content: Vec<u8>,
 }
 
 impl FileWriter<'_> {
     /// Reorders `positions`, which are the file's next rows, and adds their lists.
     fn add_partition(&mut self, mut positions: &mut [RowPosition]) -> Result<()> {
         while !positions.is_empty() {
-            // An outlier would inflate the radius by which dot probes a list, or move a sub-centroid.
-            let mut count = positions.len();
-            if self.step.plan.metric == Metric::Dot || count >= self.sublists.min_row_count {
-                count = separate_outliers(positions);
-            }
+            // A long residual would dominate the score of its leaf, and the radius of its list.
+            let count = separate_long_residuals(positions);
             for (row_count, is_uniform) in self.rows.separate_duplicates(&mut positions[..count]) {
                 self.add_list(&mut positions[..row_count], is_uniform)?;
                 positions = &mut positions[row_count..];
@@ -102,72 +94,28 @@ impl FileWriter<'_> {
     }
 
     fn add_list(&mut self, positions: &mut [RowPosition], is_uniform: bool) -> Result<()> {
-        let mut list = List {
-            partition: positions[0].partition,
+        self.lists.push(List {
+            centroid: positions[0].partition,
             file: 0,
-            first_row: self.lists.last().map_or(0, |last| last.rows().end),
+            byte_offset: self.content.len() as u32,
+            first_position: self
+                .lists
+                .last()
+                .map_or(0, |last| last.first_position + last.row_count),
             row_count: positions.len() as u32,
             max_radius: positions.iter().map(|it| it.radius).fold(0.0, f32::max),
             is_uniform: is_uniform.into(),
-            first_sublist: self.sublists.sublist_count,
-            sublist_count: 0,
-        };
-        let has_extent = list.max_radius.powi(2).is_normal();
-        if !is_uniform && has_extent && positions.len() >= self.sublists.min_row_count {
-            self.sublists.add_list(&mut list, positions)?;
+        });
+        if !is_uniform {
+            let writer = LeafWriter {
+                step: self.step,
+                source: self.rows,
+                format: &self.format.leaves,
+            };
+            writer.write_leaves(positions, &mut self.content)?;
         }
-        self.lists.push(list);
+        let records = Vec::from_iter(positions.iter().map(|it| self.rows.get_copy(it).content));
+        self.format.rows.append_tiles(&records, &mut self.content);
         Ok(())
-    }
-
-    fn encode_file(&self, positions: &[RowPosition]) -> Result<PartitionFile> {
-        let (rows, shape) = (self.rows, self.model.shape);
-        let layout = Layout::new(
-            shape,
-            rows.address_bounds,
-            positions.len(),
-            self.sublists.sublist_count as usize,
-        );
-        let mut buffer = AlignedBuffer::new_zeroed(layout.get_keys_offset() as usize);
-        let (all_rows, all_sublists) = (&layout.all_rows(), &layout.all_sublists());
-        let sections = [
-            0..size_of::<Layout>() as u64,
-            layout.find_blocks(all_rows),
-            layout.find_residuals(all_rows),
-            layout.find_sub_centroids(all_sublists),
-            layout.find_details(all_rows),
-        ];
-        let sections = sections.map(|Range { start, end }| start as usize..end as usize);
-        let [header, blocks, residuals, sub_centroids, details] =
-            buffer.get_disjoint_mut(sections).map_err(Error::internal)?;
-        header.copy_from_slice(bytes_of(&layout));
-        sub_centroids[..self.sublists.sub_centroids.len()]
-            .copy_from_slice(&self.sublists.sub_centroids);
-        let mut encoder = ScanEncoder::new(self.model);
-        let residuals = residuals.chunks_exact_mut(shape.get_residual_bytes());
-        for (row, (position, residual)) in positions.iter().zip(residuals).enumerate() {
-            if row % PROGRESS_ROW_COUNT == 0 {
-                self.step.context.report_progress()?;
-            }
-            rows.prefetch_record(positions, row);
-            let record = rows.get_record(position);
-            let header = read_header(record);
-            let (scan_code, scan_factors) =
-                encoder.encode_record(record, position.partition, position.radius);
-            write_block_row(blocks, row, scan_code, scan_factors);
-            residual.copy_from_slice(get_residual(record, shape));
-            let details = &mut details[row * layout.get_details_bytes()..];
-            layout.encode_details(position.address, header.code_factors, details);
-        }
-        // In a loop of their own, the cache misses of the keys overlap.
-        let mut keys = KeyColumnBuilder::default();
-        for position in positions {
-            keys.push_from_column(rows.get_keys(position), position.row as usize);
-        }
-        Ok(PartitionFile {
-            layout,
-            body: buffer.into_bytes(),
-            keys: keys.build(),
-        })
     }
 }

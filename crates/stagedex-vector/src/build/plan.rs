@@ -2,38 +2,40 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stagedex_core::{
     ColumnType, Error, FileRef, Fragment, IndexKind, Metric, PlanRequest, Result, RowSpace, Schema,
+    codec,
 };
 
 use super::partition::MAX_FILE_BYTES;
 use super::principal_axes::AXIS_SAMPLE_COUNT;
-use super::record::{LABEL_BYTES, get_record_bytes};
-use crate::calibration::{
-    DEFAULT_TARGET_RECALL, MIN_CALIBRATED_ROW_COUNT, MIN_TAIL_MEASURED_ROW_COUNT,
-};
-use crate::directory::{MAX_PARTITION_COUNT, MODEL_FILE_INDEX, QueryStatistics, SegmentMetadata};
-use crate::projection::get_code_shape;
-use crate::quantizer::CodeShape;
-use crate::refine_file::has_refine_files;
+use super::record::{LABEL_BYTES, get_copy_bytes};
+use crate::calibration::{DEFAULT_TARGET_RECALL, MIN_CALIBRATED_ROW_COUNT};
+use crate::directory::MAX_PARTITION_COUNT;
+use crate::list::EXTRA_COPY_BIT;
+use crate::metadata::SegmentMetadata;
+use crate::refine_file::{get_refine_bytes, has_refine_files};
+use crate::segment_files::MODEL_FILE_INDEX;
+use crate::shape::CodeShape;
 use crate::transform::{MAX_DIMENSION, get_padded_dimension};
 
-const MAX_DEFAULT_PARTITION_COUNT: u64 = 65_536;
+/// Starts an encoded plan. One of an earlier release starts with the length of a column's name.
+const PLAN_PREFIX: [u8; 2] = [0, 3];
+const MAX_DEFAULT_PARTITION_COUNT: u64 = 262_144;
+/// Opening a partition costs a search as much as scoring the leaves of about this many rows.
+const MIN_DEFAULT_PARTITION_ROW_COUNT: u64 = 256;
 const SAMPLE_ROWS_PER_PARTITION: u64 = 48;
 
 const SAMPLE_ROWS_PER_GROUP: u64 = 128;
 const MIN_SAMPLE_ROW_COUNT: u64 = 2048;
 /// Fewer rows give poor principal axes, and are no larger than the axes would be.
 pub const MIN_PROJECTED_ROW_COUNT: u64 = 4096;
-/// A model serves segments of up to this many times the rows that it was trained for.
+/// A model serves segments of up to this many times the rows that it was trained for. Those that
+/// are this many times smaller inherit its calibration.
 const MAX_MODEL_GROWTH: u64 = 4;
-/// A segment with shorter lists inherits the calibration of its model, because calibrating it would
-/// cost far more than building it: each query is compared with each list of each shard.
-const MIN_CALIBRATED_LIST_LENGTH: u64 = 32;
-pub const QUERY_COUNT: usize = 512;
-/// The held-out rows of a segment that measures only its tail error, too few for `calibrate_segment`.
-pub const TAIL_QUERY_COUNT: u64 = 48;
+pub const QUERY_COUNT: usize = 256;
 
 const MIB: u64 = 1 << 20;
 /// The limit on the memory of an opened model. It does not depend on the workers, because the
@@ -77,9 +79,11 @@ pub struct Plan {
     pub held_out_row_count: u64,
     /// Whether one task builds each shard.
     pub is_single_task: bool,
-    /// The expected size of each shard's encoded rows.
+    /// The first row of each shard.
+    pub shard_starts: Vec<u64>,
+    /// The expected size of each shard's shuffled copies.
     pub shard_bytes: Vec<u64>,
-    /// The size of all encoded rows without a projection, and about that of their refine codes.
+    /// About the size of all rows as 8-bit codes, which the time of a shuffle follows.
     pub total_bytes: u64,
     /// The expected input size of a merge or partition task.
     pub task_bytes: u64,
@@ -89,16 +93,6 @@ pub struct Plan {
     pub window_bytes: u64,
     /// The most sampled vectors that a task holds.
     pub training_bytes: u64,
-    /// Those of `base`. A plan in the build log of an earlier release ends before them.
-    #[serde(deserialize_with = "deserialize_or_default")]
-    pub base_statistics: QueryStatistics,
-}
-
-#[allow(clippy::unnecessary_wraps)]
-fn deserialize_or_default<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> std::result::Result<QueryStatistics, D::Error> {
-    Ok(QueryStatistics::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Plan {
@@ -117,6 +111,18 @@ impl Plan {
             )));
         };
         let dimension = find_dimension(request.schema, column)?;
+        let shard_row_counts = request
+            .shard_row_ranges
+            .iter()
+            .map(|rows| rows.end - rows.start);
+        if let Some(count) = shard_row_counts
+            .max()
+            .filter(|&it| it > EXTRA_COPY_BIT.into())
+        {
+            return Err(Error::invalid_input(format!(
+                "a shard has {count} rows, but a vector index supports {EXTRA_COPY_BIT} in each; raise shard_count"
+            )));
+        }
         let padded_dimension = get_padded_dimension(dimension.max(1));
         let row_count = request.rows.row_count();
         let base = find_base_model(request, dimension, *metric)?;
@@ -132,10 +138,10 @@ impl Plan {
             _ => (partition_count.isqrt() + 8) / 32 * 32,
         };
         let may_project = match &base {
-            Some(base) => base.metadata.refine_column_id.is_some(),
+            Some(base) => base.metadata.is_projected,
             None => row_count >= MIN_PROJECTED_ROW_COUNT,
         };
-        let shape = get_code_shape(padded_dimension, may_project);
+        let shape = CodeShape::new(padded_dimension, may_project);
         let vector_bytes = (padded_dimension * size_of::<f32>()) as u64;
         let sample_row_count = (partition_count * SAMPLE_ROWS_PER_PARTITION)
             .max(MIN_SAMPLE_ROW_COUNT)
@@ -165,19 +171,21 @@ impl Plan {
             .map(|rows| select_shard_rows(request, rows));
         let shard_bytes: Vec<_> = shards.map(|rows| count_bytes(&rows, shape)).collect();
         let expected_bytes: u64 = shard_bytes.iter().sum();
-        let total_bytes = count_bytes(request.rows, get_code_shape(padded_dimension, false));
+        let input_sizes = request
+            .rows
+            .fragments()
+            .iter()
+            .map(|it| get_input_bytes(request.schema, padded_dimension, it));
+        let total_bytes: u64 = input_sizes.sum();
         let sample_bytes = if base.is_some() {
             0
         } else {
             4 * sample_row_count * vector_bytes
         };
-        let list_count = partition_count * shard_bytes.len() as u64;
-        // Only the Euclidean probing rule widens by itself when rows drift from the model.
-        let min_calibrated_row_count = if base.is_some() && *metric != Metric::Dot {
-            MIN_CALIBRATED_ROW_COUNT.max(MIN_CALIBRATED_LIST_LENGTH * list_count)
-        } else {
-            MIN_CALIBRATED_ROW_COUNT
-        };
+        let model_row_count = base.as_ref().map_or(0, |it| it.metadata.model_row_count);
+        let min_calibrated_row_count =
+            MIN_CALIBRATED_ROW_COUNT.max(model_row_count / MAX_MODEL_GROWTH);
+
         let is_small = total_bytes <= MIN_TASK_BYTES * if base.is_some() { 4 } else { 1 };
         let is_single_task = row_count == 0
             || (is_small || request.parallelism == 1)
@@ -191,11 +199,7 @@ impl Plan {
             .isqrt()
             .min(32 * MIB);
         let is_calibrated = row_count >= min_calibrated_row_count;
-        let mut min_task_bytes = exchange_bytes.max(MIN_TASK_BYTES);
-        if is_calibrated {
-            // The time of a task with short lists follows their number, not their bytes.
-            min_task_bytes /= (MIN_CALIBRATED_LIST_LENGTH * list_count).div_ceil(row_count);
-        }
+        let min_task_bytes = exchange_bytes.max(MIN_TASK_BYTES);
         // Query nodes load a task's files when it ends, so a thread has four tasks if each still
         // fills a file, and otherwise two.
         let thread_bytes = expected_bytes / u64::from(request.parallelism);
@@ -206,7 +210,7 @@ impl Plan {
             .min(memory_bytes / 8)
             .max(1);
         let task_bytes = if is_single_task {
-            total_bytes.max(1)
+            expected_bytes.max(total_bytes).max(1)
         } else {
             task_bytes
         };
@@ -226,10 +230,11 @@ impl Plan {
             target_recall: target_recall.map_or(DEFAULT_TARGET_RECALL, |it| f64::from(it) as f32),
             row_count,
             refined_row_count: refined.map(|it| u64::from(it.row_count)).sum(),
-            base_statistics: base
-                .as_ref()
-                .map(|it| it.metadata.query_statistics)
-                .unwrap_or_default(),
+            shard_starts: request
+                .shard_row_ranges
+                .iter()
+                .map(|rows| rows.start)
+                .collect(),
             base,
             partition_count: partition_count as usize,
             min_partition_sample_count: if requested_count.is_some() { 1 } else { 16 },
@@ -237,9 +242,7 @@ impl Plan {
             sample_row_count,
             top_level_row_count,
             held_out_row_count: if is_calibrated {
-                (row_count / 8).min(2 * QUERY_COUNT as u64)
-            } else if shape.is_projected && row_count >= MIN_TAIL_MEASURED_ROW_COUNT {
-                TAIL_QUERY_COUNT
+                (row_count / 8).min(4 * QUERY_COUNT as u64)
             } else {
                 0
             },
@@ -253,6 +256,19 @@ impl Plan {
         })
     }
 
+    pub fn encode(&self) -> Bytes {
+        [&PLAN_PREFIX, &codec::encode(self)[..]].concat().into()
+    }
+
+    pub fn decode(parameters: &[u8]) -> Result<Self> {
+        let message = "an earlier release planned this build of a vector index; submit it again";
+        codec::decode(
+            parameters
+                .strip_prefix(&PLAN_PREFIX)
+                .ok_or_else(|| Error::invalid_input(message))?,
+        )
+    }
+
     /// Returns the number of partition tasks of a shard.
     pub fn count_buckets(&self, range_index: u32) -> u32 {
         self.shard_bytes[range_index as usize].div_ceil(self.task_bytes) as u32
@@ -264,11 +280,7 @@ impl Plan {
 
     /// Returns the expected codes. A task uses those of its model.
     pub fn get_code_shape(&self) -> CodeShape {
-        get_code_shape(self.padded_dimension(), self.expects_projection)
-    }
-
-    pub fn needs_rescoring(&self) -> bool {
-        self.expects_projection && self.held_out_row_count > 0
+        CodeShape::new(self.padded_dimension(), self.expects_projection)
     }
 
     pub fn get_vector_bytes(&self) -> u64 {
@@ -279,9 +291,9 @@ impl Plan {
         get_model_bytes(self.partition_count as u64, self.padded_dimension())
     }
 
-    /// Returns the memory of the calibration queries and their lookup tables.
+    /// Returns the memory of the calibration queries in their several forms.
     pub fn get_query_bytes(&self) -> u64 {
-        3 * QUERY_COUNT as u64 * self.get_vector_bytes()
+        6 * QUERY_COUNT as u64 * self.get_vector_bytes()
     }
 
     /// Returns the most sampled rows from which one group's centroids are trained.
@@ -309,9 +321,15 @@ pub fn get_key_bytes(schema: &Schema, fragment: &Fragment) -> u64 {
     u64::from(fragment.row_count) * size_of::<u32>() as u64 + text_bytes
 }
 
-/// Returns the size of a fragment's records, labels and keys.
-pub fn get_encoded_bytes(schema: &Schema, shape: CodeShape, fragment: &Fragment) -> u64 {
-    u64::from(fragment.row_count) * (get_record_bytes(shape) + LABEL_BYTES) as u64
+/// Returns the size of a fragment's copies in the exchange, with their labels and keys.
+fn get_encoded_bytes(schema: &Schema, shape: CodeShape, fragment: &Fragment) -> u64 {
+    let record_bytes = u64::from(fragment.row_count) * (get_copy_bytes(shape) + LABEL_BYTES) as u64;
+    shape.get_copy_count() as u64 * (record_bytes + get_key_bytes(schema, fragment))
+}
+
+/// Returns the size of a fragment's rows as 8-bit codes, with their keys.
+pub fn get_input_bytes(schema: &Schema, padded_dimension: usize, fragment: &Fragment) -> u64 {
+    u64::from(fragment.row_count) * get_refine_bytes(padded_dimension) as u64
         + get_key_bytes(schema, fragment)
 }
 
@@ -361,6 +379,7 @@ fn find_base_model(
     };
     let metadata = SegmentMetadata::decode(segment)?;
     let is_suitable = (metadata.dimension, metadata.metric) == (dimension, metric)
+        && !metadata.is_legacy()
         && request.rows.row_count() <= MAX_MODEL_GROWTH * metadata.model_row_count;
     let model_file = segment.files.get(MODEL_FILE_INDEX).filter(|_| is_suitable);
     Ok(model_file.cloned().map(|model_file| BaseModel {
@@ -377,9 +396,9 @@ fn choose_partition_count(
     let max_count = MAX_MODEL_BYTES / get_model_bytes(1, padded_dimension);
     let count = match requested_count {
         None => (3 * row_count.isqrt())
-            .min(row_count / 32)
-            .min(MAX_DEFAULT_PARTITION_COUNT)
-            .min(max_count),
+            .min(row_count / MIN_DEFAULT_PARTITION_ROW_COUNT)
+            // A task needs twice the memory of the model, and has about 1 GiB on a worker of 4 GiB.
+            .min(MAX_DEFAULT_PARTITION_COUNT.min(max_count / 2)),
         Some(count @ 1..=MAX_PARTITION_COUNT) => u64::from(count).min(row_count),
         Some(count) => {
             return Err(Error::invalid_input(format!(

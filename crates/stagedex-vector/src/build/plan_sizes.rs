@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, IndexSpec, Result, Schema, TaskGraph, codec};
+use stagedex_core::{Fragment, IndexSpec, Result, Schema, TaskGraph};
 use stagedex_index::QueryBytes;
 
 use super::packed_row::get_packed_bytes;
-use super::plan::{MIN_PROJECTED_ROW_COUNT, Plan, find_dimension, get_encoded_bytes};
-use super::record::{LABEL_BYTES, get_record_bytes};
+use super::plan::{MIN_PROJECTED_ROW_COUNT, Plan, find_dimension, get_key_bytes};
+
 use super::section_index::MAX_INDEXED_SECTION_COUNT;
+use crate::list::{LEAF_ROW_COUNT, ListFormat};
 use crate::model::get_centroid_bytes;
-use crate::projection::get_code_shape;
-use crate::quantizer::CodeShape;
 use crate::refine_file::get_refine_bytes;
+use crate::row_record::get_record_bytes;
+use crate::shape::CodeShape;
 use crate::transform::get_padded_dimension;
 
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +34,8 @@ pub struct PlanSizes {
     pub refine_bytes: u64,
     /// The size of all shuffled rows.
     pub encoded_bytes: u64,
+    /// The size of all record files.
+    pub record_bytes: u64,
     /// The size of all partition files.
     pub partition_bytes: u64,
     pub model_bytes: u64,
@@ -51,22 +54,24 @@ pub struct PlanSizes {
 impl PlanSizes {
     /// `graph` must have been planned by [`super::VectorIndex`].
     pub fn from_graph(graph: &TaskGraph) -> Result<Self> {
-        let plan: Plan = codec::decode(&graph.parameters)?;
+        let plan = Plan::decode(&graph.parameters)?;
         let (shape, dimension) = (plan.get_code_shape(), plan.padded_dimension());
         let bucket_counts = (0..graph.segment_count).map(|shard| plan.count_buckets(shard));
         let encoded_bytes: u64 = plan.shard_bytes.iter().sum();
+        let key_bytes = plan.total_bytes - plan.row_count * get_refine_bytes(dimension) as u64;
         let keep_if_projected = |count: u64| u64::from(shape.is_projected) * count;
         Ok(Self {
             row_count: plan.row_count,
             vector_bytes: plan.get_vector_bytes(),
-            scan_dimension: shape.scan_dimension as u64,
-            axis_count: keep_if_projected(shape.scan_dimension as u64),
+            scan_dimension: shape.get_routing_dimension() as u64,
+            axis_count: keep_if_projected(shape.get_code_dimension() as u64),
             refined_fraction: keep_if_projected(plan.refined_row_count) as f64
                 / plan.row_count.max(1) as f64,
             refine_bytes: keep_if_projected(plan.row_count) * get_refine_bytes(dimension) as u64,
             encoded_bytes,
-            partition_bytes: estimate_partition_bytes(encoded_bytes, plan.row_count, shape),
-            model_bytes: (plan.partition_count * get_centroid_bytes(dimension, shape)) as u64,
+            record_bytes: plan.row_count * get_record_bytes(shape) as u64 + key_bytes,
+            partition_bytes: estimate_partition_bytes(plan.row_count, shape),
+            model_bytes: (plan.partition_count * get_centroid_bytes(shape)) as u64,
             partition_count: plan.partition_count as u64,
             bucket_count: bucket_counts.clone().map(u64::from).sum(),
             is_shuffle_indexed: bucket_counts.max() <= Some(MAX_INDEXED_SECTION_COUNT as u32),
@@ -79,13 +84,13 @@ impl PlanSizes {
     }
 }
 
-/// Replaces the records in `encoded_bytes` with the rows of partition files.
-fn estimate_partition_bytes(encoded_bytes: u64, row_count: u64, shape: CodeShape) -> u64 {
-    // The scan factors, an address of typical width, and the factors of an 8-bit residual.
-    let other_bytes = size_of::<u32>() * if shape.is_projected { 2 } else { 3 };
-    let row_bytes = shape.get_scan_bytes() + shape.get_residual_bytes() + other_bytes;
-    encoded_bytes + row_count * row_bytes as u64
-        - row_count * (get_record_bytes(shape) + LABEL_BYTES) as u64
+fn estimate_partition_bytes(row_count: u64, shape: CodeShape) -> u64 {
+    let (format, copy_count) = (
+        ListFormat::new(shape, false),
+        row_count * shape.get_copy_count() as u64,
+    );
+    copy_count * format.rows.record_bytes as u64
+        + copy_count / u64::from(LEAF_ROW_COUNT) * format.leaves.record_bytes as u64
 }
 
 pub fn estimate_query_bytes(
@@ -96,12 +101,12 @@ pub fn estimate_query_bytes(
     let dimension = find_dimension(schema, &spec.kind.columns()[0]).unwrap_or_default();
     let dimension = get_padded_dimension(dimension);
     let row_count: u64 = fragments.iter().map(|it| u64::from(it.row_count)).sum();
-    let shape = get_code_shape(dimension, row_count >= MIN_PROJECTED_ROW_COUNT);
-    let sizes = fragments
-        .iter()
-        .map(|it| get_encoded_bytes(schema, shape, it));
+    let shape = CodeShape::new(dimension, row_count >= MIN_PROJECTED_ROW_COUNT);
+    let key_bytes: u64 = fragments.iter().map(|it| get_key_bytes(schema, it)).sum();
     QueryBytes {
-        resident_bytes: estimate_partition_bytes(sizes.sum(), row_count, shape),
+        resident_bytes: estimate_partition_bytes(row_count, shape)
+            + row_count * get_record_bytes(shape) as u64
+            + key_bytes,
         range_bytes: u64::from(shape.is_projected) * row_count * get_refine_bytes(dimension) as u64,
     }
 }

@@ -13,10 +13,11 @@ use stagedex_core::{
 };
 use stagedex_index::RowBatch;
 
-use super::step::{REFINE_FILE_PREFIX, Step};
+use super::step::Step;
 use crate::refine_file::{
     REFINE_ENCODING, RefineEncoder, create_refine_request, find_refine_file, get_refine_bytes,
 };
+use crate::segment_files::REFINE_FILE_PREFIX;
 use crate::vectors::VectorColumn;
 
 /// The windows that are read while one is used. They are mostly on different servers.

@@ -1,28 +1,37 @@
-//! What partition tasks tell the last task: their files, lists and calibration neighbors.
+//! What shuffle and partition tasks tell the last tasks about their files.
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Result};
 
-use super::query_report::QueryReport;
+use super::neighbors::Neighbors;
 use super::step::Step;
-use crate::directory::List;
-use crate::layout::Layout;
+use super::survey::Survey;
+use crate::list::List;
+use crate::row_map::RowMap;
+
+/// The report of a shuffle task, or of all those of one shard.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ShuffleReport {
+    /// One for each of [`RowMap::files`].
+    pub record_files: Vec<FileRef>,
+    pub rows: RowMap,
+    pub neighbors: Neighbors,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct ReportedFile {
     pub file: FileRef,
-    pub layout: Layout,
+
     /// The file's shard.
     pub range_index: u32,
 }
 
-/// File numbers in `lists` are indexes into `files`.
+/// The report of partition tasks. File numbers in `lists` are indexes into `files`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {
     pub files: Vec<ReportedFile>,
     pub lists: Vec<List>,
-    /// One for each held-out row.
-    pub queries: Vec<QueryReport>,
+    pub survey: Survey,
 }
 
 impl Report {
@@ -43,10 +52,6 @@ impl Report {
             file: list.file + offset,
             ..list
         }));
-        let query_count = self.queries.len().max(other.queries.len());
-        self.queries.resize_with(query_count, QueryReport::default);
-        for (query, other) in self.queries.iter_mut().zip(other.queries) {
-            query.merge_report(other);
-        }
+        self.survey.append(other.survey);
     }
 }

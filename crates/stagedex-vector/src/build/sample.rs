@@ -46,8 +46,15 @@ const MAX_UNORDERED_FRACTION: f64 = 0.566;
 pub struct HeldOutRow {
     pub address: RowAddress,
     pub vector: Vec<f32>,
-    /// The search for the row's neighbors skips partitions at a larger internal distance.
-    pub max_centroid_distance: f32,
+}
+
+/// The queries of calibration.
+#[derive(Default, Serialize, Deserialize)]
+pub struct HeldOutRows {
+    pub rows: Vec<HeldOutRow>,
+    /// The principal axes along which a planted neighbor keeps its own values, in the model's space. A
+    /// segment that reuses a model has none.
+    pub planting_axes: Vec<f32>,
 }
 
 fn count_rows(step: Step<'_>) -> u64 {
@@ -71,28 +78,39 @@ fn draw_held_out_rows(step: Step<'_>, random: &mut impl Rng) -> Result<Vec<HeldO
         &select_slices(step, &draw_runs(row_count, count, 1, random)),
         |address, vector| {
             let vector = vector.to_vec();
-            rows.push(HeldOutRow {
-                address,
-                vector,
-                max_centroid_distance: f32::INFINITY,
-            })
+            rows.push(HeldOutRow { address, vector })
         },
     )?;
     Ok(rows)
 }
 
 /// Writes the held-out rows that calibration uses.
-pub fn write_queries(step: Step<'_>, mut rows: Vec<HeldOutRow>) -> Result<FileRef> {
+pub fn write_queries(
+    step: Step<'_>,
+    mut rows: Vec<HeldOutRow>,
+    planting_axes: Vec<f32>,
+) -> Result<FileRef> {
     // A frequent duplicate is an easy query, which would inflate the measured recall.
     let mut distinct_vectors = BTreeSet::new();
     rows.retain(|row| distinct_vectors.insert(cast_slice::<_, u32>(&row.vector).to_vec()));
     rows.shuffle(&mut step.create_random());
     rows.truncate(QUERY_COUNT);
-    step.write_value("held-out", &rows)
+    step.write_value(
+        "held-out",
+        &HeldOutRows {
+            rows,
+            planting_axes,
+        },
+    )
 }
 
 pub fn draw_queries(step: Step<'_>) -> Result<TaskOutput> {
-    write_queries(step, draw_held_out_rows(step, &mut step.create_random())?).map(create_output)
+    write_queries(
+        step,
+        draw_held_out_rows(step, &mut step.create_random())?,
+        Vec::new(),
+    )
+    .map(create_output)
 }
 
 /// Draws the held-out rows and the small sample from which the top level is trained.
@@ -110,7 +128,9 @@ pub fn draw_top_level_sample(step: Step<'_>) -> Result<TaskOutput> {
     )?;
     let sections = [codec::encode(&held_out), convert_to_bytes(rows)];
     let chunks = encode_sections(sections.map(|buffer| vec![buffer]).into());
-    step.context.write_file("sample", chunks).map(create_output)
+    step.context
+        .write_intermediate_file("sample", chunks)
+        .map(create_output)
 }
 
 /// Passes the task's share of the sample from which the partitions are trained to `visit`, in parts,
@@ -126,8 +146,8 @@ pub fn visit_training_rows(
     for part in 0..part_count {
         let rows = part * row_count / part_count..(part + 1) * row_count / part_count;
         let slices = &select_slices(step, &[rows]);
-        let rows = draw_training_rows(Step { slices, ..step }, model, &held_out, &mut random)?;
-        visit(Matrix::new(&rows, model.padded_dimension()))?;
+        let rows = draw_training_rows(Step { slices, ..step }, model, &held_out.rows, &mut random)?;
+        visit(Matrix::new(&rows, model.shape.dimension))?;
     }
     Ok(())
 }
@@ -143,7 +163,7 @@ fn draw_training_rows(
         .clamp(count / MAX_LONG_RUN_COUNT, count / MIN_LONG_RUN_COUNT);
     if run_length > SHORT_RUN_ROW_COUNT {
         let rows = draw_rows(step, Some(model), count, run_length, held_out, random)?;
-        if !is_ordered(Matrix::new(&rows, model.padded_dimension()), random) {
+        if !is_ordered(Matrix::new(&rows, model.shape.dimension), random) {
             return Ok(rows);
         }
     }
@@ -211,7 +231,7 @@ fn draw_rows(
             for code in
                 drawn.filter_map(|(record, _)| RefineCode::decode(record, &model.header.transform))
             {
-                model.append_refined_row(code, &mut rows);
+                code.append_vector(&model.origin, &mut rows);
             }
             step.context.report_progress()
         })?;

@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 use super::exchange::Sections;
 
 /// The lease of each consumer carries the index of each of its inputs, so indexes must be small.
-pub const MAX_INDEXED_SECTION_COUNT: usize = 512;
+pub const MAX_INDEXED_SECTION_COUNT: usize = 1024;
 /// The units of a section of mean length. A count below 128 is encoded in one byte.
 const MEAN_UNIT_COUNT: u64 = 96;
 /// A section that is not empty ends with its content's length and its checksum.

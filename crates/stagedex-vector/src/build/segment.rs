@@ -1,33 +1,36 @@
-//! The last task of each shard, which assembles its segment.
+//! The tasks that assemble the segment of each shard.
 //!
-//! Each of these tasks calibrates from the reports of all shards. They run at the same time, so that
-//! is faster than one more serial task.
+//! Each last task calibrates from the reports of all shards. They run at the same time, so that is
+//! faster than one more serial task.
 
-use stagedex_core::{Metric, Result, TaskOutput};
+use stagedex_core::{FileRef, Result, TaskOutput, codec};
 
 use super::calibrate::calibrate_segment;
-use super::plan::{Plan, TAIL_QUERY_COUNT};
-use super::query_statistics::measure_queries;
-use super::report::{Report, ReportedFile};
-use super::rescore::apply_rescored_distances;
-use super::step::{DIRECTORY_FILE_NAME, Step};
+use super::neighbors::Neighbors;
+use super::plan::Plan;
+use super::report::{Report, ShuffleReport};
+use super::step::Step;
+use super::survey::SurveyPlan;
 use crate::calibration::Calibration;
-use crate::directory::{List, QueryStatistics, SegmentMetadata, encode_directory};
+use crate::directory::Directory;
+use crate::list::List;
+use crate::metadata::SegmentMetadata;
 use crate::model::VectorModel;
+use crate::segment_files::DIRECTORY_FILE_NAME;
 
 /// Returns the metadata of a segment that has no rows, and whose model is not calibrated.
 pub fn create_metadata(plan: &Plan, model: Option<&VectorModel>) -> SegmentMetadata {
     SegmentMetadata {
         dimension: plan.dimension,
         metric: plan.metric,
+        is_projected: model.is_some_and(|it| it.shape.is_projected),
         partition_count: model.map_or(0, VectorModel::partition_count),
         model_row_count: plan.row_count,
-        row_count: Some(0),
-        refine_column_id: model
-            .and_then(VectorModel::projection)
-            .map(|_| plan.column_id),
-        calibration: Calibration::create_exhaustive(plan.target_recall),
-        query_statistics: QueryStatistics::default(),
+        centroid_distance: model.map_or(0.0, VectorModel::typical_squared_radius),
+        row_count: 0,
+        copy_count: 0,
+        calibration: Calibration::create_unmeasured(plan.target_recall),
+        legacy: None,
     }
 }
 
@@ -38,79 +41,108 @@ pub fn create_empty_segment(plan: &Plan) -> TaskOutput {
     }
 }
 
-/// Returns the files of one shard, and their lists in order of partition.
-fn select_shard(report: &Report, range_index: u32) -> (Vec<&ReportedFile>, Vec<List>) {
+/// Merges the reports of one shard's shuffle tasks. It outputs a [`SurveyPlan`], the [`Neighbors`] and
+/// the rest of the report, and the number of vectors as its metadata.
+pub fn collect_rows(step: Step<'_>) -> Result<TaskOutput> {
+    let (mut merged, mut neighbors) = (ShuffleReport::default(), Neighbors::default());
+    step.visit_input_values(|report: ShuffleReport| {
+        merged.record_files.extend(report.record_files);
+        merged.rows.append(report.rows);
+        neighbors.merge(report.neighbors);
+    })?;
+    Ok(TaskOutput {
+        files: vec![
+            step.write_value("survey-plan", &SurveyPlan::new(step, &neighbors)?)?,
+            step.write_value("neighbors", &neighbors)?,
+            step.write_value("shard-report", &merged)?,
+        ],
+        metadata: codec::encode(&merged.rows.count_vectors()),
+        ..TaskOutput::default()
+    })
+}
+
+/// Returns the partition files of one shard, and their lists in order of centroid.
+fn select_shard(report: &Report, range_index: u32) -> (Vec<FileRef>, Vec<List>) {
     let (mut files, mut file_numbers) = (Vec::new(), Vec::new());
-    for file in &report.files {
-        let is_selected = file.range_index == range_index;
+    for reported in &report.files {
+        let is_selected = reported.range_index == range_index;
         file_numbers.push(is_selected.then_some(files.len() as u32));
-        files.extend(is_selected.then_some(file));
+        files.extend(is_selected.then(|| reported.file.clone()));
     }
     let renumber_list =
         |list: &List| file_numbers[list.file as usize].map(|file| List { file, ..*list });
     let mut lists: Vec<_> = report.lists.iter().filter_map(renumber_list).collect();
-    lists.sort_by_key(|list| list.partition);
+    lists.sort_by_key(|list| list.centroid);
     (files, lists)
 }
 
-fn count_rows(lists: &[List]) -> u64 {
-    lists.iter().map(|list| u64::from(list.row_count)).sum()
-}
-
-/// Returns the metadata of the segments of all shards, apart from their row counts.
-fn create_shared_metadata(step: Step<'_>, report: &Report) -> Result<SegmentMetadata> {
-    let inherited = step.plan.base.as_ref().map(|base| {
-        let mut metadata = base.metadata;
-        metadata.calibration.recall = None;
-        metadata.query_statistics = step.plan.base_statistics;
-        if metadata.metric == Metric::Dot {
-            metadata.calibration = Calibration::create_exhaustive(step.plan.target_recall);
-        }
-        metadata
+/// Returns the metadata of the segments of all shards, apart from their row counts. `collected` is
+/// the result of [`collect_rows`] for the task's shard.
+fn create_shared_metadata(
+    step: Step<'_>,
+    report: &Report,
+    collected: &TaskOutput,
+) -> Result<SegmentMetadata> {
+    let inherited = step.plan.base.as_ref().map(|base| SegmentMetadata {
+        calibration: Calibration {
+            recall: None,
+            ..base.metadata.calibration
+        },
+        ..base.metadata
     });
-    if let Some(metadata) = inherited.filter(|_| report.queries.is_empty()) {
+    if let Some(metadata) = inherited.filter(|_| step.plan.held_out_row_count == 0) {
         return Ok(metadata);
     }
     let model = step.open_model()?;
-    let mut metadata = inherited.unwrap_or(SegmentMetadata {
-        model_row_count: count_rows(&report.lists),
-        ..create_metadata(step.plan, Some(&model))
-    });
-    let statistics = measure_queries(step, &model, &report.queries)?;
-    // Fewer queries cannot tell whether 1% of them are undecided.
-    if step.plan.held_out_row_count > TAIL_QUERY_COUNT {
-        metadata.query_statistics.has_undecided_queries |= statistics.has_undecided_queries;
+    let mut metadata = inherited.unwrap_or(create_metadata(step.plan, Some(&model)));
+    if step.plan.held_out_row_count == 0 {
+        return Ok(metadata);
     }
-    metadata.query_statistics.tail_error = statistics
-        .tail_error
-        .max(metadata.query_statistics.tail_error);
-    if let Some(calibration) = calibrate_segment(step, &model, report)? {
-        metadata.calibration = calibration;
-        metadata.query_statistics.hit_distance = statistics.hit_distance;
+    let (mut neighbors, mut vector_count) = (Neighbors::default(), 0);
+    for shard in step.side_inputs {
+        neighbors.merge(step.read_value(&shard.files[1])?);
+        vector_count += codec::decode::<u64>(&shard.metadata)?;
+    }
+    if inherited.is_none() {
+        metadata.model_row_count = vector_count;
+    }
+    let plan: SurveyPlan = step.read_value(&collected.files[0])?;
+    if let Some(measured) = calibrate_segment(step, &model, report, &plan.routes, &neighbors)? {
+        let has_undecided_queries =
+            measured.has_undecided_queries || metadata.calibration.has_undecided_queries;
+        metadata.calibration = Calibration {
+            has_undecided_queries,
+            ..measured
+        };
     }
     Ok(metadata)
 }
 
 pub fn finish_segment(step: Step<'_>) -> Result<TaskOutput> {
-    let mut report = Report::merge_inputs(step)?;
-    apply_rescored_distances(step, &mut report)?;
-    let (partition_files, lists) = select_shard(&report, step.range_index);
-    if partition_files.is_empty() {
+    let collected = &step.side_inputs[(step.range_index as usize).min(step.side_inputs.len() - 1)];
+    let ShuffleReport {
+        record_files, rows, ..
+    } = step.read_value(&collected.files[2])?;
+    if rows.count_vectors() == 0 {
         return Ok(create_empty_segment(step.plan));
     }
+    let report = Report::merge_inputs(step)?;
+    let (partition_files, lists) = select_shard(&report, step.range_index);
     let metadata = SegmentMetadata {
-        row_count: Some(count_rows(&lists)),
-        ..create_shared_metadata(step, &report)?
+        row_count: rows.count_vectors(),
+        copy_count: lists.iter().map(|list| u64::from(list.row_count)).sum(),
+        ..create_shared_metadata(step, &report, collected)?
     };
-    let layouts: Vec<_> = partition_files.iter().map(|it| it.layout).collect();
-    let directory = vec![encode_directory(&layouts, &lists)];
-    let mut files = vec![
-        step.get_model_file()?.clone(),
-        step.context.write_file(DIRECTORY_FILE_NAME, directory)?,
-    ];
-    files.extend(partition_files.iter().map(|it| it.file.clone()));
+    let directory = step
+        .context
+        .write_file(DIRECTORY_FILE_NAME, vec![Directory::encode(&rows, &lists)])?;
     Ok(TaskOutput {
-        files,
+        files: [
+            vec![step.get_model_file()?.clone(), directory],
+            partition_files,
+            record_files,
+        ]
+        .concat(),
         metadata: metadata.encode(),
         ..TaskOutput::default()
     })

@@ -1,72 +1,41 @@
-//! Assigns and encodes a range of the table, and writes it with one section for each bucket.
+//! Assigns and encodes a range of the table.
+//!
+//! A shuffle task writes the record files of its rows, which are final, and sends the rows' copies to
+//! the partition tasks.
 
+use bytes::Bytes;
 use stagedex_core::{Result, RowAddress, RowChecksum, TaskOutput};
 use stagedex_index::{KeyColumnBuilder, RowBatch};
 
 use super::assign::Assigner;
+use super::buckets::Buckets;
 use super::exchange::RowFileWriter;
-use super::record::{AssignedRow, Chunk, RecordEncoder, RowLabels, get_record_bytes};
+use super::neighbors::NeighborSearch;
+use super::partition::MAX_FILE_BYTES;
+use super::record::{RowLabels, get_copy_bytes};
 use super::refine_scan::RefineScan;
+use super::report::ShuffleReport;
+use super::row_encoder::{EncodedRow, RowEncoder};
 use super::step::Step;
 use crate::matrix::Matrix;
 use crate::model::VectorModel;
 use crate::refine_file::{RefineCode, get_refine_bytes};
-use crate::vectors::VectorColumn;
+use crate::row_map::{FileRows, RowSpan};
+use crate::row_record::get_record_bytes;
+use crate::segment_files::{RECORD_FILE_PREFIX, RECORD_HEADER_BYTES};
+use crate::transform::MAX_NORM;
 
 /// The rows that are assigned at once, if the centroids fit in the cache.
 const SMALL_BLOCK_ROW_COUNT: usize = 2048;
 const MAX_SMALL_BLOCK_BYTES: usize = 4 << 20;
-/// The size of the centroids whose loads are in flight during encoding.
-const PREFETCH_BYTES: usize = 1024;
-/// The rows that are projected at once.
-const PROJECTED_ROW_COUNT: usize = 8;
-
-/// Divides the partitions, in order, into buckets of about equal weight in the sample.
-struct BucketMap {
-    /// The first bucket of each partition, and the number of buckets over which it is spread.
-    /// It is empty if there is one bucket, so that a small build does not pay for a large model.
-    spans: Vec<(u32, u32)>,
-}
-
-impl BucketMap {
-    fn new(weights: &[f32], bucket_count: u32) -> Self {
-        if bucket_count == 1 {
-            return Self { spans: Vec::new() };
-        }
-        let total: f64 = weights.iter().copied().map(f64::from).sum();
-        let mut end = 0.0;
-        let get_span = |&weight: &f32| {
-            let width = f64::from(weight) / total * f64::from(bucket_count);
-            end += width;
-            let count = (width.round() as u32).clamp(1, bucket_count);
-            let first = (end - (width + f64::from(count)) / 2.0).round() as u32;
-            (first.min(bucket_count - count), count)
-        };
-        Self {
-            spans: weights.iter().map(get_span).collect(),
-        }
-    }
-
-    #[inline]
-    fn find_bucket(&self, partition: u32, address: RowAddress) -> usize {
-        let (first, count) = *self.spans.get(partition as usize).unwrap_or(&(0, 1));
-        let hash = RowChecksum::from(address).hash_sum >> 32;
-        first as usize + ((hash * u64::from(count)) >> 32) as usize
-    }
-}
-
-#[derive(Default)]
-struct Bucket {
-    records: Vec<u8>,
-    labels: RowLabels,
-    keys: KeyColumnBuilder,
-}
+/// The rows whose full vectors are held at once.
+const TILE_ROW_COUNT: usize = 8;
 
 /// Returns the number of rows that are assigned at once. Each block reads all int8 centroids from
 /// memory, so the blocks of a large model have half of their size.
 fn get_block_row_count(model: &VectorModel) -> usize {
-    let vector_bytes = model.shape.scan_dimension * size_of::<f32>();
-    let centroid_bytes = model.partition_count() * model.shape.scan_dimension;
+    let vector_bytes = model.shape.get_code_dimension() * size_of::<f32>();
+    let centroid_bytes = model.partition_count() * model.shape.get_routing_dimension();
     let small_row_count = SMALL_BLOCK_ROW_COUNT.min(MAX_SMALL_BLOCK_BYTES / vector_bytes);
     small_row_count.max(centroid_bytes / 2 / vector_bytes)
 }
@@ -74,237 +43,305 @@ fn get_block_row_count(model: &VectorModel) -> usize {
 /// Rows that are not assigned yet.
 #[derive(Default)]
 struct Block {
-    /// In the scan space.
+    /// In the code space.
     vectors: Vec<f32>,
-    /// The last few rows, in the model's space, if it has a projection.
-    unprojected: Vec<f32>,
+    /// The last few rows, in the model's space.
+    tile: Vec<f32>,
     /// Empty if the model has no projection.
     refine_records: Vec<u8>,
-    addresses: Vec<RowAddress>,
+    /// The number and the address of each row.
+    rows: Vec<(u32, RowAddress)>,
     keys: KeyColumnBuilder,
 }
 
-impl Block {
-    /// Returns whether `record` has a vector to index.
-    fn add_refine_record(&mut self, model: &VectorModel, record: &[u8]) -> bool {
-        let Some(code) = RefineCode::decode(record, &model.header.transform) else {
-            return false;
-        };
-        self.refine_records.extend_from_slice(record);
-        model.append_refined_row(code, &mut self.unprojected);
-        if self.unprojected.len() == PROJECTED_ROW_COUNT * model.padded_dimension() {
-            self.project_rows(model);
-        }
-        true
-    }
-
-    fn project_rows(&mut self, model: &VectorModel) {
-        if let Some(projection) = model.projection() {
-            let rows = Matrix::new(&self.unprojected, model.padded_dimension());
-            projection.append_rows(rows, &mut self.vectors);
-            self.unprojected.clear();
-        }
-    }
+/// The content of the next record file.
+#[derive(Default)]
+struct Records {
+    content: Vec<u8>,
+    rows: Vec<u32>,
+    keys: KeyColumnBuilder,
 }
 
 struct Shuffler<'a> {
     step: Step<'a>,
     model: &'a VectorModel,
     assigner: Assigner<'a>,
-    encoder: RecordEncoder<'a>,
-    bucket_map: BucketMap,
-    buckets: Vec<Bucket>,
-    /// The expected size of one bucket's records, which avoids most reallocation.
-    bucket_capacity: usize,
-    buffered_bytes: u64,
+    encoder: RowEncoder<'a>,
+    neighbor_search: Option<NeighborSearch<'a>>,
     block: Block,
     block_row_count: usize,
+    buckets: Buckets,
+    records: Records,
+    /// The expected number of rows between two flushes.
+    buffer_row_count: usize,
+    buffered_bytes: u64,
     writer: RowFileWriter,
-    /// The rows without a vector.
+    report: ShuffleReport,
+    /// The index of the span of the latest row.
+    span_index: usize,
+    /// The rows that get no copy.
     excluded_rows: RowChecksum,
 }
 
+/// The output's first file is a [`ShuffleReport`].
 pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
     let (plan, model) = (step.plan, &step.open_model()?);
-    let row_count: usize = step.slices.iter().map(|slice| slice.offsets.len()).sum();
-    let buffer_bytes = (row_count * get_record_bytes(model.shape)).min(plan.batch_bytes as usize);
-    let bucket_count = plan.count_buckets(step.range_index);
-    let mut shuffler = Shuffler {
-        step,
-        model,
-        assigner: Assigner::new(model),
-        encoder: RecordEncoder::new(model),
-        bucket_map: BucketMap::new(&model.header.partition_weights, bucket_count),
-        buckets: (0..bucket_count).map(|_| Bucket::default()).collect(),
-        bucket_capacity: buffer_bytes * 5 / 4 / bucket_count as usize,
-        buffered_bytes: 0,
-        block: Block::default(),
-        block_row_count: get_block_row_count(model),
-        writer: RowFileWriter::default(),
-        excluded_rows: RowChecksum::default(),
-    };
-    let block_row_count = shuffler.block_row_count.min(row_count) + PROJECTED_ROW_COUNT;
-    shuffler
-        .block
-        .vectors
-        .reserve_exact(block_row_count * model.shape.scan_dimension);
+    let (mut shuffler, transform) = (Shuffler::new(step, model)?, &model.header.transform);
     let mut refine_scan = RefineScan::new(step, true);
     if model.shape.is_projected {
-        let record_bytes = get_refine_bytes(model.padded_dimension());
-        shuffler
-            .block
-            .refine_records
-            .reserve_exact(block_row_count * record_bytes);
         refine_scan.scan_rows(step.slices, &[&plan.key_column], |batch, records| {
-            shuffler.add_batch(batch, |block, row| {
-                block.add_refine_record(model, records[row])
+            shuffler.add_batch(batch, |row, vectors| {
+                RefineCode::decode(records[row], transform)?.append_vector(&model.origin, vectors);
+                Some(records[row])
             })
         })?;
     } else {
-        shuffler.scan_vectors()?;
-    }
-    shuffler.encode_block()?;
-    shuffler.flush_buckets()?;
-    Ok(TaskOutput {
-        derived_files: refine_scan.written_files.unwrap_or_default(),
-        ..shuffler.writer.into_output(shuffler.excluded_rows)
-    })
-}
-
-impl Shuffler<'_> {
-    fn scan_vectors(&mut self) -> Result<()> {
-        let (step, model) = (self.step, self.model);
-        let columns = [step.plan.key_column.as_str(), &step.plan.column];
+        let columns = [plan.key_column.as_str(), &plan.column];
         step.context
             .rows()
             .scan_rows(step.slices, &columns, &mut |batch| {
-                let column = VectorColumn::new(&batch.columns[1], step.plan.metric)?;
-                self.add_batch(&batch, |block, row| {
-                    let transform = &model.header.transform;
-                    let add_vector =
-                        |vector| transform.append_row(model.kernels, vector, &mut block.vectors);
-                    column.get_vector(row).map(add_vector).is_some()
+                let column = crate::vectors::VectorColumn::new(&batch.columns[1], plan.metric)?;
+                shuffler.add_batch(&batch, |row, vectors| {
+                    transform.append_row(model.kernels, column.get_vector(row)?, vectors);
+                    Some(&[])
                 })
-            })
+            })?;
+    }
+    shuffler.encode_block()?;
+    shuffler.flush_buffers()?;
+    let Shuffler {
+        mut report,
+        writer,
+        neighbor_search,
+        excluded_rows,
+        ..
+    } = shuffler;
+    report.neighbors = neighbor_search
+        .map(NeighborSearch::finish)
+        .unwrap_or_default();
+    let mut output = writer.into_output(excluded_rows);
+    output
+        .files
+        .insert(0, step.write_value("shuffle-report", &report)?);
+    output.files.extend(report.record_files);
+    output.derived_files = refine_scan.written_files.unwrap_or_default();
+    Ok(output)
+}
+
+impl<'a> Shuffler<'a> {
+    fn new(step: Step<'a>, model: &'a VectorModel) -> Result<Self> {
+        let (plan, shape, mut report) = (step.plan, model.shape, ShuffleReport::default());
+        let (first_row, mut row_count) = (
+            step.first_row - plan.shard_starts[step.range_index as usize],
+            0,
+        );
+        for slice in step.slices.iter().filter(|slice| !slice.offsets.is_empty()) {
+            report.rows.spans.push(RowSpan {
+                first_row: first_row as u32 + row_count as u32,
+                first_address: RowAddress::new(slice.fragment.id, slice.offsets.start),
+                row_count: slice.offsets.len() as u32,
+            });
+            row_count += slice.offsets.len();
+        }
+        let copy_bytes = shape.get_copy_count() * get_copy_bytes(shape);
+        let buffer_row_count =
+            row_count.min(plan.batch_bytes as usize / (copy_bytes + get_record_bytes(shape)));
+        let (block_row_count, mut block) = (get_block_row_count(model), Block::default());
+        let reserved_count = block_row_count.min(row_count) + TILE_ROW_COUNT;
+        block
+            .vectors
+            .reserve_exact(reserved_count * shape.get_code_dimension());
+        block.refine_records.reserve_exact(
+            usize::from(shape.is_projected) * reserved_count * get_refine_bytes(shape.dimension),
+        );
+        Ok(Self {
+            step,
+            model,
+            assigner: Assigner::new(model),
+            encoder: RowEncoder::new(model),
+            neighbor_search: NeighborSearch::new(step, model, step.read_held_out_rows()?),
+            block,
+            block_row_count,
+            buckets: Buckets::new(
+                &model.header.partition_weights,
+                plan.count_buckets(step.range_index),
+                buffer_row_count * copy_bytes,
+            ),
+            records: Records::default(),
+            buffer_row_count,
+            buffered_bytes: 0,
+            writer: RowFileWriter::default(),
+            report,
+            span_index: 0,
+            excluded_rows: RowChecksum::default(),
+        })
     }
 
-    /// The first column of `batch` is the key. `add_vector` returns whether the row has a vector.
-    fn add_batch(
+    /// Rows arrive in the order of the spans.
+    #[inline]
+    fn find_row_number(&mut self, address: RowAddress) -> u32 {
+        loop {
+            let span = &self.report.rows.spans[self.span_index];
+            let index = address.0.wrapping_sub(span.first_address.0);
+            if index < span.row_count.into() {
+                return span.first_row + index as u32;
+            }
+            self.span_index += 1;
+        }
+    }
+
+    /// The first column of `batch` is the key. `append_vector` appends a row in the model's space and
+    /// returns its refine record, or returns `None` if the row has no vector.
+    fn add_batch<'b>(
         &mut self,
         batch: &RowBatch,
-        mut add_vector: impl FnMut(&mut Block, usize) -> bool,
+        append_vector: impl Fn(usize, &mut Vec<f32>) -> Option<&'b [u8]>,
     ) -> Result<()> {
         let mut keys = KeyColumnBuilder::default();
         keys.extend_from_array(&batch.columns[0])?;
-        let keys = keys.build();
-        self.buffered_bytes += keys.as_bytes().len() as u64;
-        for (row, &address) in batch.addresses.iter().enumerate() {
-            let block = &mut self.block;
-            if !add_vector(block, row) {
+        let (keys, shape) = (keys.build(), self.model.shape);
+        self.buffered_bytes += ((1 + shape.get_copy_count()) * keys.as_bytes().len()) as u64;
+        for (index, &address) in batch.addresses.iter().enumerate() {
+            let start = self.block.tile.len();
+            let Some(refine_record) = append_vector(index, &mut self.block.tile) else {
+                self.excluded_rows += address.into();
+                continue;
+            };
+            let vector = &self.block.tile[start..];
+            // The transform may have shortened such a vector.
+            if self.model.kernels.compute_dot(vector, vector).min(f32::MAX)
+                >= (MAX_NORM / 2.0).powi(2)
+            {
+                self.block.tile.truncate(start);
+                self.report.rows.unencoded_rows.push(address);
                 self.excluded_rows += address.into();
                 continue;
             }
-            block.addresses.push(address);
-            block.keys.push_from_column(&keys, row);
-            if block.addresses.len() == self.block_row_count {
+            let (row, block) = (self.find_row_number(address), &mut self.block);
+            block.refine_records.extend_from_slice(refine_record);
+            block.rows.push((row, address));
+            block.keys.push_from_column(&keys, index);
+            if block.rows.len() == self.block_row_count {
                 self.encode_block()?;
+            } else if block.tile.len() == TILE_ROW_COUNT * shape.dimension {
+                self.convert_tile();
             }
         }
         // Large keys must not accumulate in the block.
         if self.buffered_bytes > self.step.plan.batch_bytes {
             self.encode_block()?;
-            self.flush_buckets()?;
+            self.flush_buffers()?;
+        } else if self.records.content.len() >= MAX_FILE_BYTES {
+            self.write_record_file()?;
         }
         self.step.context.report_progress()
     }
 
-    /// Moves the block's rows to their buckets.
+    /// Compares the block's last rows with the held-out ones, and converts them to the code space.
+    fn convert_tile(&mut self) {
+        let Block {
+            vectors,
+            tile,
+            rows,
+            ..
+        } = &mut self.block;
+        let matrix = Matrix::new(tile, self.model.shape.dimension);
+        if let Some(search) = self.neighbor_search.as_mut().filter(|_| !tile.is_empty()) {
+            search.add_rows(matrix, &rows[rows.len() - matrix.row_count()..]);
+        }
+        match &self.model.projection {
+            Some(projection) => projection.append_rows(matrix, vectors),
+            None => vectors.extend_from_slice(tile),
+        }
+        tile.clear();
+    }
+
+    /// Moves the block's rows to the records and to their buckets.
     fn encode_block(&mut self) -> Result<()> {
-        let (plan, model, block) = (self.step.plan, self.model, &mut self.block);
-        if block.addresses.is_empty() {
+        if self.block.rows.is_empty() {
             return Ok(());
         }
         self.step.context.report_progress()?;
+        self.convert_tile();
+        let (shape, block, records) = (self.model.shape, &mut self.block, &mut self.records);
         let keys = std::mem::take(&mut block.keys).build();
-        block.project_rows(model);
-        let vectors = Matrix::new(&block.vectors, model.shape.scan_dimension);
+        let vectors = Matrix::new(&block.vectors, shape.get_code_dimension());
         let mut refine_records = block
             .refine_records
-            .chunks_exact(get_refine_bytes(model.padded_dimension()));
-        let partitions = self.assigner.assign_rows(vectors);
-        // In a loop of their own, the cache misses of the bucket map overlap.
-        let find_bucket = |(&partition, &address)| self.bucket_map.find_bucket(partition, address);
-        let rows = partitions.iter().zip(&block.addresses);
-        let bucket_indexes: Vec<_> = rows.clone().map(find_bucket).collect();
-        let prefetch_count = PREFETCH_BYTES.div_ceil(plan.get_vector_bytes() as usize);
-        for (row, (&partition, &address)) in rows.enumerate() {
-            if let Some(&upcoming) = partitions.get(row + prefetch_count) {
-                model.prefetch_centroid(upcoming as usize);
-            }
-            let bucket = &mut self.buckets[bucket_indexes[row]];
-            if bucket.records.is_empty() {
-                bucket.records.reserve(self.bucket_capacity);
-            }
-            let decode_record = |record| RefineCode::decode(record, &model.header.transform);
-            let record = self.encoder.encode_row(&AssignedRow {
-                partition,
-                vector: vectors.get_row(row),
-                refine_code: refine_records.next().and_then(decode_record),
-            });
-            bucket.records.extend_from_slice(record);
-            bucket.labels.push_row(address, partition);
-            bucket.keys.push_from_column(&keys, row);
-            self.buffered_bytes += (record.len() + RowLabels::ROW_MEMORY_BYTES) as u64;
+            .chunks_exact(get_refine_bytes(shape.dimension));
+        let create_row = |((vector, &(row, _)), partitions)| EncodedRow {
+            row,
+            partitions,
+            vector,
+            refine_record: refine_records.next(),
+        };
+        let rows = Vec::from_iter(
+            vectors
+                .rows()
+                .zip(&block.rows)
+                .zip(self.assigner.assign_rows(vectors))
+                .map(create_row),
+        );
+        if records.content.is_empty() {
+            records.content.reserve(
+                (self.buffer_row_count * get_record_bytes(shape)).min(MAX_FILE_BYTES) * 9 / 8,
+            );
         }
+        for start in (0..rows.len()).step_by(TILE_ROW_COUNT) {
+            let tile = &rows[start..rows.len().min(start + TILE_ROW_COUNT)];
+            self.encoder
+                .encode_rows(tile, &mut records.content, |index, centroid, copy| {
+                    self.buckets.push_copy(
+                        centroid,
+                        copy,
+                        block.rows[start + index].1,
+                        &keys,
+                        start + index,
+                    );
+                    self.buffered_bytes += (copy.len() + RowLabels::ROW_MEMORY_BYTES) as u64;
+                });
+        }
+        for (index, row) in rows.iter().enumerate() {
+            records.rows.push(row.row);
+            records.keys.push_from_column(&keys, index);
+        }
+        self.buffered_bytes +=
+            (rows.len() * (get_record_bytes(shape) + 2 * size_of::<u32>())) as u64;
         block.vectors.clear();
         block.refine_records.clear();
-        block.addresses.clear();
+        block.rows.clear();
         Ok(())
     }
 
-    fn flush_buckets(&mut self) -> Result<()> {
+    fn write_record_file(&mut self) -> Result<()> {
+        let Records {
+            content,
+            rows,
+            keys,
+        } = std::mem::take(&mut self.records);
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let keys_offset = ((RECORD_HEADER_BYTES + content.len()) as u64).to_le_bytes();
+        let chunks = vec![
+            Bytes::copy_from_slice(&keys_offset),
+            content.into(),
+            keys.build().as_bytes().clone(),
+        ];
+        let name = format!("{RECORD_FILE_PREFIX}{}", self.report.record_files.len());
+        self.report
+            .record_files
+            .push(self.step.context.write_file(&name, chunks)?);
+        self.report.rows.files.push(FileRows::new(&rows));
+        Ok(())
+    }
+
+    fn flush_buffers(&mut self) -> Result<()> {
         if std::mem::take(&mut self.buffered_bytes) == 0 {
             return Ok(());
         }
-        let encode_bucket = |bucket: Bucket| {
-            if bucket.records.is_empty() {
-                return Vec::new();
-            }
-            let chunk = Chunk {
-                records: bucket.records.into(),
-                labels: bucket.labels.encode(),
-                keys: bucket.keys.build(),
-            };
-            chunk.into_buffers()
-        };
-        let sections = self
-            .buckets
-            .iter_mut()
-            .map(std::mem::take)
-            .map(encode_bucket);
+        self.write_record_file()?;
         self.writer
-            .write_file(self.step, "shuffle", sections.collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn heavy_partition_is_spread_over_its_share_of_buckets() {
-        let map = BucketMap::new(&[1.0, 1.0, 1.0, 1.0, 8.0, 1.0, 1.0, 1.0, 1.0], 8);
-        let expected = [
-            (0, 1),
-            (0, 1),
-            (1, 1),
-            (1, 1),
-            (2, 4),
-            (6, 1),
-            (6, 1),
-            (7, 1),
-            (7, 1),
-        ];
-        assert_eq!(map.spans, expected);
+            .write_file(self.step, self.buckets.take_sections())
     }
 }

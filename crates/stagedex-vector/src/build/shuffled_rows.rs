@@ -1,52 +1,50 @@
-//! The records that a partition task holds together, and their division into lists.
+//! The copies that a partition task holds together, and their division into lists.
 
-use bytemuck::cast_slice;
 use bytes::Bytes;
 use stagedex_core::{Result, RowAddress};
 use stagedex_index::KeyColumn;
 
-use super::record::{
-    Chunk, RowLabels, find_scan_code, get_record_bytes, get_residual, read_header,
-};
-use crate::layout::AddressBounds;
-use crate::quantizer::CodeShape;
-use crate::simd::{Kernels, prefetch};
-use crate::transform::ZEROS;
+use super::record::{Chunk, RowLabels, ShuffledCopy, get_copy_bytes};
+use crate::kernels::TileFormat;
+use crate::shape::CodeShape;
+use crate::simd::prefetch_unaligned;
 
 const PREFETCH_ROW_COUNT: usize = 8;
 /// Fewer copies of a vector cost less to rerank than a list of their own costs to probe.
 const MIN_UNIFORM_ROW_COUNT: usize = 32;
-/// The number of rows of a partition that are checked for duplicates.
-const DUPLICATE_SAMPLE_COUNT: usize = 32;
-/// A row is an outlier if its radius exceeds this many times the median of its partition.
-const OUTLIER_RADIUS_RATIO: f32 = 2.0;
+/// The radii in a list are at most this many times their median.
+const MAX_RADIUS_RATIO: f32 = 2.0;
 
 #[derive(Clone, Copy)]
 pub struct RowPosition {
     pub address: RowAddress,
     pub partition: u32,
     pub radius: f32,
+    pub row_word: u32,
+    code_hash: u32,
     chunk: u32,
-    pub row: u32,
+    row: u32,
 }
 
 pub struct ShuffledRows {
     chunks: Vec<Chunk>,
-    shape: CodeShape,
-    record_bytes: usize,
-    pub address_bounds: AddressBounds,
+    format: TileFormat,
+    copy_bytes: usize,
 }
 
 impl ShuffledRows {
-    /// Also returns the positions of all rows, in order of partition.
-    pub fn parse(contents: Vec<Bytes>, shape: CodeShape) -> Result<(Self, Vec<RowPosition>)> {
-        let (kernels, mut chunks) = (Kernels::detect(), Vec::new());
+    /// Also returns the positions of all copies, in order of partition.
+    pub fn parse(
+        contents: Vec<Bytes>,
+        shape: CodeShape,
+        format: TileFormat,
+    ) -> Result<(Self, Vec<RowPosition>)> {
+        let (mut chunks, copy_bytes) = (Vec::new(), get_copy_bytes(shape));
         for mut content in contents {
             while !content.is_empty() {
                 chunks.push(Chunk::split_from(&mut content)?);
             }
         }
-        let (record_bytes, mut address_bounds) = (get_record_bytes(shape), AddressBounds::EMPTY);
         let mut positions =
             Vec::with_capacity(chunks.iter().map(|chunk| chunk.keys.row_count()).sum());
         for (
@@ -57,93 +55,65 @@ impl ShuffledRows {
         ) in chunks.iter().zip(0..)
         {
             let rows = records
-                .chunks_exact(record_bytes)
+                .chunks_exact(copy_bytes)
                 .zip(RowLabels::decode(labels)?);
-            for ((record, (address, partition)), row) in rows.zip(0..) {
-                address_bounds.add_address(address);
+            for ((content, (address, partition)), row) in rows.zip(0..) {
+                let copy = ShuffledCopy {
+                    format: &format,
+                    content,
+                };
                 positions.push(RowPosition {
                     address,
                     partition,
-                    radius: compute_radius(kernels, record, shape),
+                    radius: copy.get_factors().radius,
+                    row_word: copy.get_row_word(),
+                    code_hash: copy.get_details().code_hash,
                     chunk,
                     row,
                 });
             }
         }
-        let rows = Self {
-            chunks,
-            shape,
-            record_bytes,
-            address_bounds,
-        };
-        Ok((rows, sort_by_partition(&positions)))
+        Ok((
+            Self {
+                chunks,
+                format,
+                copy_bytes,
+            },
+            sort_by_partition(&positions),
+        ))
     }
 
     #[inline]
-    pub fn get_record(&self, position: &RowPosition) -> &[u8] {
+    pub fn get_copy(&self, position: &RowPosition) -> ShuffledCopy<'_> {
         let records = &self.chunks[position.chunk as usize].records;
-        &records[position.row as usize * self.record_bytes..][..self.record_bytes]
+        ShuffledCopy {
+            format: &self.format,
+            content: &records[position.row as usize * self.copy_bytes..][..self.copy_bytes],
+        }
     }
 
-    /// Starts loading a record that a pass over `positions`, now at `index`, will soon need.
+    /// Starts loading a copy that a pass over `positions`, now at `index`, will soon need.
     #[inline]
-    pub fn prefetch_record(&self, positions: &[RowPosition], index: usize) {
+    pub fn prefetch_copy(&self, positions: &[RowPosition], index: usize) {
         if let Some(upcoming) = positions.get(index + PREFETCH_ROW_COUNT) {
-            let record = self.get_record(upcoming);
-            prefetch(record);
-            // A record is not aligned, so its end may be in one more cache line.
-            prefetch(&record[record.len() - 1..]);
+            prefetch_unaligned(self.get_copy(upcoming).content);
         }
     }
 
-    /// Returns the column that has the key of `position`, at `position.row`.
-    #[inline]
-    pub fn get_keys(&self, position: &RowPosition) -> &KeyColumn {
+    fn get_keys(&self, position: &RowPosition) -> &KeyColumn {
         &self.chunks[position.chunk as usize].keys
-    }
-
-    /// Writes the row's difference from its centroid, in the scan space.
-    #[inline]
-    pub fn decode_residual(&self, kernels: Kernels, position: &RowPosition, residual: &mut [f32]) {
-        let record = self.get_record(position);
-        let (header, code) = (read_header(record), get_residual(record, self.shape));
-        if let Some((header, scan_code)) = find_scan_code(record, self.shape) {
-            kernels.decode_extended(scan_code, code, header.scan_factors.get_scale(), residual);
-        } else {
-            kernels.decode_difference(
-                &ZEROS,
-                cast_slice(code),
-                header.code_factors.get_step(),
-                residual,
-            );
-        }
     }
 
     /// Returns a value that is equal for rows whose distances to any query are equal.
     fn get_distance_key(&self, position: &RowPosition) -> (u32, &[u8]) {
-        let record = self.get_record(position);
-        (
-            read_header(record).code_factors.0,
-            get_residual(record, self.shape),
-        )
-    }
-
-    fn has_frequent_duplicates(&self, positions: &[RowPosition]) -> bool {
-        if positions.len() < 2 * DUPLICATE_SAMPLE_COUNT {
-            return false;
-        }
-        let mut keys: [_; DUPLICATE_SAMPLE_COUNT] = std::array::from_fn(|index| {
-            self.get_distance_key(&positions[index * positions.len() / DUPLICATE_SAMPLE_COUNT])
-        });
-        keys.sort_unstable();
-        keys.windows(2).any(|pair| pair[0] == pair[1])
+        (position.code_hash, self.get_copy(position).get_scan_code())
     }
 
     /// Reorders the rows of one partition into lists, and returns the length of each and whether it
     /// is uniform. A search would otherwise rerank every copy of a vector that ties with its bound.
     /// Copies are in order of key, which breaks their ties.
     pub fn separate_duplicates(&self, positions: &mut [RowPosition]) -> Vec<(usize, bool)> {
-        if !self.has_frequent_duplicates(positions) {
+        if !may_have_uniform_list(positions) {
             return vec![(positions.len(), false)];
         }
         positions.sort_unstable_by_key(|position| self.get_distance_key(position));
@@ -169,17 +139,16 @@ impl ShuffledRows {
     }
 }
 
-/// Returns the distance of a row from its centroid.
-#[inline]
-fn compute_radius(kernels: Kernels, record: &[u8], shape: CodeShape) -> f32 {
-    if let Some((header, _)) = find_scan_code(record, shape) {
-        return header.radius;
-    }
-    let code = cast_slice(get_residual(record, shape));
-    let code_norm = kernels
-        .compute_code_distance(&ZEROS, &ZEROS, code, 1.0)
-        .sqrt();
-    code_norm * read_header(record).code_factors.get_step()
+/// Returns `false` if no hash is frequent, without sorting them.
+fn may_have_uniform_list(positions: &[RowPosition]) -> bool {
+    let mut counts = vec![0u32; (positions.len() / 4).next_power_of_two()];
+    let mask = counts.len() - 1;
+    positions
+        .iter()
+        .for_each(|position| counts[position.code_hash as usize & mask] += 1);
+    counts
+        .iter()
+        .any(|&count| count as usize >= MIN_UNIFORM_ROW_COUNT)
 }
 
 /// A counting sort.
@@ -201,14 +170,14 @@ fn sort_by_partition(positions: &[RowPosition]) -> Vec<RowPosition> {
     sorted
 }
 
-/// Moves the outliers of one partition to the end, and returns the number of other rows.
-pub fn separate_outliers(positions: &mut [RowPosition]) -> usize {
+/// Moves the long residuals of one partition to the end, and returns the number of other rows.
+pub fn separate_long_residuals(positions: &mut [RowPosition]) -> usize {
     let mut radii: Vec<_> = positions.iter().map(|it| it.radius.to_bits()).collect();
     let median = f32::from_bits(*radii.select_nth_unstable((positions.len() - 1) / 2).1);
-    let is_outlier = |position: &RowPosition| position.radius > OUTLIER_RADIUS_RATIO * median;
-    let outlier_count = positions.iter().filter(|it| is_outlier(it)).count();
-    if outlier_count > 0 {
-        positions.sort_by_key(is_outlier);
+    let is_long = |position: &RowPosition| position.radius > MAX_RADIUS_RATIO * median;
+    let long_count = positions.iter().filter(|it| is_long(it)).count();
+    if long_count > 0 {
+        positions.sort_by_key(is_long);
     }
-    positions.len() - outlier_count
+    positions.len() - long_count
 }

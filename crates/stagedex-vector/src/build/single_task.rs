@@ -7,9 +7,7 @@ use stagedex_core::{FileRef, FileSource, MemoryFiles, Result, TaskOutput};
 use stagedex_index::{LayeredFiles, RowSource, TaskContext};
 
 use super::segment::create_empty_segment;
-use super::step::{
-    DIRECTORY_FILE_NAME, MODEL_FILE_NAME, PARTITION_FILE_PREFIX, REFINE_FILE_PREFIX, Step, TaskKind,
-};
+use super::step::{Step, TaskKind};
 
 struct ScratchContext<'a> {
     task: &'a dyn TaskContext,
@@ -26,12 +24,10 @@ impl TaskContext for ScratchContext<'_> {
     }
 
     fn write_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
-        if [MODEL_FILE_NAME, DIRECTORY_FILE_NAME].contains(&name)
-            || name.starts_with(PARTITION_FILE_PREFIX)
-            || name.starts_with(REFINE_FILE_PREFIX)
-        {
-            return self.task.write_file(name, chunks);
-        }
+        self.task.write_file(name, chunks)
+    }
+
+    fn write_intermediate_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
         Ok(self
             .files
             .memory
@@ -92,20 +88,17 @@ pub fn run_all_steps(task: Step<'_>) -> Result<TaskOutput> {
     }
     let shuffled = run(TaskKind::Shuffle, None, model.as_ref())?;
     let model = model.as_ref();
-    let mut report = run(TaskKind::Partition { section: 0 }, Some(&shuffled), model)?;
-    let (rows, mut rescored) = (shuffled.rows + report.rows, None);
-    if task.plan.needs_rescoring() {
-        report = run(TaskKind::ListCandidates, Some(&report), None)?;
-        let inputs = [Some(&report), Some(&shuffled)];
-        rescored = Some(run_with_side_input(TaskKind::Rescore, inputs, model)?);
-    }
+    let collected = run(TaskKind::CollectRows, Some(&shuffled), model)?;
+    let kind = TaskKind::Partition { section: 0 };
+    let partitioned = run_with_side_input(kind, [Some(&shuffled), Some(&collected)], model)?;
+    let segment = run_with_side_input(
+        TaskKind::Calibrate,
+        [Some(&partitioned), Some(&collected)],
+        model,
+    )?;
     Ok(TaskOutput {
-        rows,
+        rows: shuffled.rows + partitioned.rows,
         derived_files: shuffled.derived_files,
-        ..run_with_side_input(
-            TaskKind::Calibrate,
-            [Some(&report), rescored.as_ref()],
-            model,
-        )?
+        ..segment
     })
 }

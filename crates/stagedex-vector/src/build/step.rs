@@ -12,17 +12,12 @@ use stagedex_core::{Error, FileRef, FragmentSlice, Result, TaskOutput, codec, sp
 use stagedex_index::TaskContext;
 
 use super::plan::Plan;
-use super::sample::HeldOutRow;
-use super::{exchange, partition, report, rescore, sample, segment, shuffle, single_task, train};
-use crate::VectorModel;
+use super::sample::HeldOutRows;
+use super::{exchange, partition, report, sample, segment, shuffle, single_task, train};
+use crate::model::VectorModel;
 
 /// The most stored input that a task holds while it decodes values. Its fixed memory covers that.
 const MAX_INPUT_READ_BYTES: u64 = 4 << 20;
-
-pub const MODEL_FILE_NAME: &str = "model";
-pub const DIRECTORY_FILE_NAME: &str = "directory";
-pub const REFINE_FILE_PREFIX: &str = "refine-";
-pub const PARTITION_FILE_PREFIX: &str = "partition-";
 
 #[derive(Clone, Debug, Serialize, serde::Deserialize)]
 pub enum TaskKind {
@@ -43,9 +38,8 @@ pub enum TaskKind {
         section: u32,
     },
     MergeReports,
-    /// Merges all reports, and lists the rows whose distances calibration needs more precisely.
-    ListCandidates,
-    Rescore,
+    /// Merges the reports of one shard's shuffle tasks, and plans the survey of its leaves.
+    CollectRows,
     /// Outputs one shard's segment.
     Calibrate,
     /// Draws the calibration queries of a segment that reuses a model.
@@ -58,6 +52,7 @@ pub enum TaskKind {
 pub struct TaskParameters {
     pub kind: TaskKind,
     pub has_inputs: bool,
+    pub has_trained: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -65,13 +60,15 @@ pub struct Step<'a> {
     pub plan: &'a Plan,
     pub context: &'a dyn TaskContext,
     pub slices: &'a [FragmentSlice],
-    pub seed: u64,
+    /// The index of the task's first row among the rows of all shards.
+    pub first_row: u64,
     /// The shard that the task works for.
     pub range_index: u32,
     pub inputs: &'a [Arc<TaskOutput>],
     /// The latest model, unless the plan has a base model, and then the held-out rows.
     pub trained: Option<&'a TaskOutput>,
-    /// The shuffle tasks of a rescore task's rows, or the rescore tasks of a last task.
+    /// The outputs of [`TaskKind::CollectRows`]: that of the task's shard or, if the last tasks
+    /// calibrate, those of all shards.
     pub side_inputs: &'a [Arc<TaskOutput>],
 }
 
@@ -92,19 +89,22 @@ impl Step<'_> {
             TaskKind::MergeReports => report::Report::merge_inputs(self)?
                 .write(self)
                 .map(create_output),
-            TaskKind::ListCandidates => rescore::list_candidates(self),
-            TaskKind::Rescore => rescore::rescore_candidates(self),
+            TaskKind::CollectRows => segment::collect_rows(self),
             TaskKind::Calibrate => segment::finish_segment(self),
         }
     }
 
     pub fn create_random(self) -> SmallRng {
-        SmallRng::seed_from_u64(self.seed)
+        SmallRng::seed_from_u64(self.first_row)
     }
 
     pub fn write_value(self, name: &str, value: &impl Serialize) -> Result<FileRef> {
         self.context
             .write_intermediate_file(name, vec![codec::encode(value)])
+    }
+
+    pub fn read_value<T: DeserializeOwned>(self, file: &FileRef) -> Result<T> {
+        codec::decode(&self.context.files().read_file(file)?)
     }
 
     /// Decodes the first file of each input, in order.
@@ -138,10 +138,10 @@ impl Step<'_> {
     }
 
     /// Returns the calibration queries.
-    pub fn read_held_out_rows(self) -> Result<Vec<HeldOutRow>> {
+    pub fn read_held_out_rows(self) -> Result<HeldOutRows> {
         match self.trained.and_then(|trained| trained.files.last()) {
-            Some(file) => codec::decode(&self.context.files().read_file(file)?),
-            None => Ok(Vec::new()),
+            Some(file) => self.read_value(file),
+            None => Ok(HeldOutRows::default()),
         }
     }
 }

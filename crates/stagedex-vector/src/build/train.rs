@@ -10,23 +10,25 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{FileRef, MemoryFiles, Result, TaskOutput, codec};
+use stagedex_core::{MemoryFiles, Result, TaskOutput, codec};
 
 use super::exchange::{encode_sections, read_sections};
+use super::outlier_training::{choose_score_limits, find_usual_radii, train_whitening};
 use super::packed_row::{get_packed_bytes, pack_row, unpack_row};
-use super::principal_axes::train_projection;
-use super::query_report::limit_neighbor_search;
+use super::principal_axes::train_axes;
 use super::sample::{
-    HELD_OUT_SECTION, HeldOutRow, TOP_LEVEL_SECTION, visit_training_rows, write_queries,
+    HELD_OUT_SECTION, HeldOutRow, HeldOutRows, TOP_LEVEL_SECTION, visit_training_rows,
+    write_queries,
 };
 use super::segment::create_metadata;
-use super::step::{MODEL_FILE_NAME, Step, create_output};
+use super::step::{Step, convert_to_bytes, create_output};
 use crate::kernels::{CentroidMatrix, DistanceScratch};
 use crate::kmeans::{Clusters, find_clusters};
-use crate::matrix::Matrix;
-use crate::model::{ModelHeader, VectorModel, convert_to_scan_space, encode_centroids};
-use crate::projection::{Projection, get_code_shape};
-use crate::quantizer::Quantizer;
+use crate::matrix::{Matrix, find_quantile};
+use crate::model::{ModelHeader, VectorModel, encode_centroids};
+use crate::projection::Projection;
+use crate::segment_files::MODEL_FILE_NAME;
+use crate::shape::CodeShape;
 use crate::simd::Kernels;
 use crate::transform::{Transform, ZEROS};
 
@@ -39,6 +41,7 @@ const ITERATION_COUNT: usize = 10;
 struct TrainedGroup {
     centroids: Bytes,
     weights: Vec<f32>,
+    squared_radii: Vec<f32>,
 }
 
 pub fn train_top_level(step: Step<'_>) -> Result<TaskOutput> {
@@ -63,49 +66,55 @@ pub fn train_top_level(step: Step<'_>) -> Result<TaskOutput> {
     let transform = Transform::fit_to_rows(plan.metric, Matrix::new(&rows, plan.dimension));
     rows = transform_rows(&transform, rows.chunks_exact(plan.dimension));
     let rows = Matrix::new(&rows, plan.padded_dimension());
-    let mut projection = None;
-    if plan.get_code_shape().is_projected {
-        held_out.shuffle(&mut random);
-        let queries = transform_rows(&transform, held_out.iter().map(|row| &row.vector[..]));
-        projection = train_projection(
-            step,
-            &transform,
-            rows,
-            Matrix::new(&queries, rows.dimension),
-        )?;
-    }
-    let projection = projection.as_ref();
-    let clusters = cluster_rows(step, projection, rows, plan.group_count, &mut random)?;
+    held_out.shuffle(&mut random);
+    let queries = transform_rows(&transform, held_out.iter().map(|row| &row.vector[..]));
+    let trained = train_axes(
+        step,
+        &transform,
+        rows,
+        Matrix::new(&queries, rows.dimension),
+    )?;
+    let axes = trained.projection.map(convert_to_bytes);
+    let projection = axes
+        .clone()
+        .and_then(|axes| Projection::new(axes, rows.dimension));
+    let clusters = cluster_rows(
+        step,
+        projection.as_ref(),
+        rows,
+        plan.group_count,
+        &mut random,
+    )?;
     let mut centroids = clusters.compute_centroids(rows);
     // A sample of only nulls gives no centroid, but the table may hold a few vectors.
     centroids.resize(centroids.len().max(rows.dimension), 0.0);
-    let quantizer = Quantizer::new(get_code_shape(rows.dimension, projection.is_some()));
     let group_count = centroids.len() / rows.dimension;
-    let header = ModelHeader {
+    let mut header = ModelHeader {
+        scale: transform.scale,
         transform,
-        quantizer,
-        group_centroids: centroids.clone(),
+        axes,
+        outlier_parameters: None,
         group_starts: (0..=group_count as u32).collect(),
         partition_weights: vec![1.0; group_count],
+        squared_radii: vec![0.0; group_count],
+        usual_squared_radii: [0.0; 2],
     };
-    let centroids = encode_centroids(projection, Matrix::new(&centroids, rows.dimension));
-    let chunks = vec![header.encode_prefix(projection), centroids];
-    write_outputs(
-        step,
-        step.context.write_file("top-level", chunks)?,
-        held_out,
-    )
-}
-
-fn write_outputs(
-    step: Step<'_>,
-    model_file: FileRef,
-    held_out: Vec<HeldOutRow>,
-) -> Result<TaskOutput> {
+    let centroids = encode_centroids(projection.as_ref(), Matrix::new(&centroids, rows.dimension));
+    let mut chunks = vec![header.encode_prefix(), centroids.clone(), centroids];
+    if !trained.planting.is_empty() {
+        header.outlier_parameters = Some(train_whitening(step, &parse_model(&chunks)?, rows)?);
+        chunks[0] = header.encode_prefix();
+    }
+    let model_file = step.context.write_intermediate_file("top-level", chunks)?;
     Ok(TaskOutput {
-        files: vec![model_file, write_queries(step, held_out)?],
+        files: vec![model_file, write_queries(step, held_out, trained.planting)?],
         ..TaskOutput::default()
     })
+}
+
+fn parse_model(chunks: &[Bytes]) -> Result<VectorModel> {
+    let files = MemoryFiles::default();
+    VectorModel::open(&files.insert(MODEL_FILE_NAME, chunks), &files)
 }
 
 fn transform_rows<'a>(
@@ -125,19 +134,24 @@ fn cluster_rows(
     cluster_count: usize,
     random: &mut impl Rng,
 ) -> Result<Clusters> {
-    let shape = get_code_shape(rows.dimension, projection.is_some());
-    let rows = convert_to_scan_space(projection, rows);
-    let rows = Matrix::new(&rows, shape.scan_dimension);
+    let shape = CodeShape::new(rows.dimension, projection.is_some());
+    let projected = projection.map(|it| it.project_for_routing(rows));
+    let rows = Matrix::new(
+        projected.as_deref().unwrap_or(rows.values),
+        shape.get_routing_dimension(),
+    );
     find_clusters(rows, cluster_count, ITERATION_COUNT, random, step.context)
 }
 
 /// Draws a part of the sample, and writes it transformed, with one section for each group.
 pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
     let (plan, model, mut row_count) = (step.plan, step.open_model()?, 0u64);
+    let group_centroids = model.decode_centroids(model.get_group_centroids());
+    let group_centroids = Matrix::new(&group_centroids, model.shape.dimension);
     // The origin is that of `Assigner`. With other rounding errors, the rows of a tight cluster could be
     // assigned to groups that have no centroid in it.
-    let origin = &ZEROS[..model.padded_dimension()];
-    let matrix = CentroidMatrix::with_origin(model.kernels, model.group_centroids(), origin);
+    let origin = &ZEROS[..model.shape.dimension];
+    let matrix = CentroidMatrix::with_origin(model.kernels, group_centroids, origin);
     let (mut groups, mut scratch) = (
         vec![Vec::new(); plan.group_count],
         DistanceScratch::default(),
@@ -155,7 +169,7 @@ pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
                 group_rows[group].push(rows.get_row(row as usize));
             },
         );
-        let centroids = model.group_centroids().rows();
+        let centroids = group_centroids.rows();
         for ((buffers, rows), centroid) in groups.iter_mut().zip(group_rows).zip(centroids) {
             let mut packed = vec![0; rows.len() * packed_bytes];
             for (row, packed) in rows.into_iter().zip(packed.chunks_exact_mut(packed_bytes)) {
@@ -171,7 +185,7 @@ pub fn group_sample(step: Step<'_>) -> Result<TaskOutput> {
     })?;
     let file = step
         .context
-        .write_file("grouped-sample", encode_sections(groups))?;
+        .write_intermediate_file("grouped-sample", encode_sections(groups))?;
     Ok(TaskOutput {
         metadata: codec::encode(&row_count),
         ..create_output(file)
@@ -217,9 +231,11 @@ pub fn train_groups(step: Step<'_>, groups: Range<u32>) -> Result<TaskOutput> {
         plan.get_max_group_row_count(),
     );
     let model = step.open_model()?;
+    let group_centroids = model.decode_centroids(model.get_group_centroids());
+    let group_centroids = Matrix::new(&group_centroids, model.shape.dimension);
     let packed_bytes = get_packed_bytes(dimension, model.shape.is_projected);
     let (centroids, mut row) = (
-        model.group_centroids().rows().skip(groups.start as usize),
+        group_centroids.rows().skip(groups.start as usize),
         vec![0.0; dimension],
     );
     read_sections(step, groups, plan.batch_bytes, |sections| {
@@ -252,7 +268,7 @@ pub fn train_groups(step: Step<'_>, groups: Range<u32>) -> Result<TaskOutput> {
             .max(1.0);
         let clusters = cluster_rows(
             step,
-            model.projection(),
+            model.projection.as_ref(),
             rows,
             cluster_count as usize,
             &mut random,
@@ -260,8 +276,24 @@ pub fn train_groups(step: Step<'_>, groups: Range<u32>) -> Result<TaskOutput> {
         let row_weight = offered_count as f32 / rows.row_count() as f32;
         let centroids = clusters.compute_centroids(rows);
         let sizes = clusters.members.iter().map(Vec::len);
+        let compute_squared_radius = |(members, centroid): (&Vec<u32>, &[f32])| {
+            let distances = members.iter().map(|&row| {
+                model
+                    .kernels
+                    .compute_squared_distance(rows.get_row(row as usize), centroid)
+            });
+            find_quantile(&mut Vec::from_iter(distances), 0.5)
+        };
+        let partitions = clusters
+            .members
+            .iter()
+            .zip(centroids.chunks_exact(dimension));
         trained_groups.push(TrainedGroup {
-            centroids: encode_centroids(model.projection(), Matrix::new(&centroids, dimension)),
+            squared_radii: partitions.map(compute_squared_radius).collect(),
+            centroids: encode_centroids(
+                model.projection.as_ref(),
+                Matrix::new(&centroids, dimension),
+            ),
             weights: sizes.map(|size| size as f32 * row_weight).collect(),
         });
     }
@@ -271,43 +303,63 @@ pub fn train_groups(step: Step<'_>, groups: Range<u32>) -> Result<TaskOutput> {
 
 /// The output is also a valid base segment.
 pub fn write_model(step: Step<'_>) -> Result<TaskOutput> {
-    let top_level = step.open_model()?;
-    let (group_centroids, projection) = (top_level.group_centroids(), top_level.projection());
-    let mut groups = Vec::new();
+    let (top_level, mut groups) = (step.open_model()?, Vec::new());
     step.visit_input_values(|mut trained: Vec<TrainedGroup>| groups.append(&mut trained))?;
+    let get_group_centroid =
+        |group| Bytes::copy_from_slice(top_level.get_centroid_records(group..group + 1));
     if groups.iter().all(|group| group.weights.is_empty()) {
         // The sample held only nulls.
-        let centroids = encode_centroids(projection, group_centroids.slice_rows(0..1));
         groups[0] = TrainedGroup {
-            centroids,
+            centroids: get_group_centroid(0),
             weights: vec![1.0],
+            squared_radii: vec![0.0],
         };
     }
     let mut header = ModelHeader {
-        transform: top_level.header.transform.clone(),
-        quantizer: top_level.quantizer().clone(),
-        group_centroids: Vec::new(),
         group_starts: vec![0],
         partition_weights: Vec::new(),
+        squared_radii: Vec::new(),
+        ..top_level.header.clone()
     };
-    let mut chunks = Vec::new();
-    for (group, centroid) in groups.into_iter().zip(group_centroids.rows()) {
+    let (mut chunks, mut group_centroids) = (vec![Bytes::new()], Vec::new());
+    for (index, group) in groups.into_iter().enumerate() {
         if !group.weights.is_empty() {
-            header.group_centroids.extend_from_slice(centroid);
+            group_centroids.push(get_group_centroid(index));
             header.partition_weights.extend(group.weights);
+            header.squared_radii.extend(group.squared_radii);
             header
                 .group_starts
                 .push(header.partition_weights.len() as u32);
             chunks.push(group.centroids);
         }
     }
-    chunks.insert(0, header.encode_prefix(projection));
-    let (mut held_out, files) = (step.read_held_out_rows()?, MemoryFiles::default());
-    let model = VectorModel::open(&files.insert(MODEL_FILE_NAME, &chunks), &files)?;
-    limit_neighbor_search(step, &model, &mut held_out)?;
+    chunks.extend(group_centroids);
+    header.usual_squared_radii = find_usual_radii(&header);
+    chunks[0] = header.encode_prefix();
+    let (
+        model,
+        HeldOutRows {
+            rows,
+            planting_axes,
+        },
+    ) = (parse_model(&chunks)?, step.read_held_out_rows()?);
+    if let Some((test, parameters)) = model
+        .outlier_test
+        .as_ref()
+        .zip(header.outlier_parameters.as_mut())
+    {
+        let vectors = transform_rows(
+            &model.header.transform,
+            rows.iter().map(|row| &row.vector[..]),
+        );
+        parameters.limits =
+            choose_score_limits(&model, test, Matrix::new(&vectors, model.shape.dimension));
+        chunks[0] = header.encode_prefix();
+    }
     let model_file = step.context.write_file(MODEL_FILE_NAME, chunks)?;
     Ok(TaskOutput {
+        files: vec![model_file, write_queries(step, rows, planting_axes)?],
         metadata: create_metadata(step.plan, Some(&model)).encode(),
-        ..write_outputs(step, model_file, held_out)?
+        ..TaskOutput::default()
     })
 }

@@ -83,3 +83,18 @@ define_kernel! {
         count
     }
 }
+
+define_kernel! {
+    /// Appends each index at which `products + error * norms` exceeds `thresholds + offset`.
+    fn find_large_products(simd, products: &[f32], norms: &[f32], thresholds: &[f32], error: f32, offset: f32, indexes: &mut Vec<usize>) {
+        let columns = as_lanes(products).iter().zip(as_lanes(norms)).zip(as_lanes(thresholds));
+        for (index, ((&products, &norms), &thresholds)) in columns.enumerate() {
+            let max_products = simd.multiply_add(cast(norms), simd.splat(error), cast(products));
+            let mut mask = simd.compare_less(simd.add(cast(thresholds), simd.splat(offset)), max_products);
+            while mask != 0 {
+                indexes.push(index * LANE_COUNT + mask.trailing_zeros() as usize);
+                mask &= mask - 1;
+            }
+        }
+    }
+}

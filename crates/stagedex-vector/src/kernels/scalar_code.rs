@@ -21,7 +21,7 @@ pub(super) const MAX_HALF_NORM: f32 = 177.0;
 /// Writes `round((vector - origin) / step)` to `code`. The step is the smallest at which the values
 /// are in `-max_code..=max_code`, and no half of a segment has a norm above `max_half_norm`.
 #[inline(always)]
-pub(super) fn quantize<S: Simd>(
+pub fn quantize<S: Simd>(
     simd: S,
     [vector, origin]: [&[f32]; 2],
     max_code: f32,

@@ -3,25 +3,17 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::product_code::{CODEWORD_COUNT, GROUP_CODE_BYTES};
 use super::*;
 use crate::matrix::Matrix;
-use crate::projection::get_code_shape;
-use crate::simd::{Kernels, LANE_COUNT, as_lanes};
-use crate::transform::get_subspace_dimension;
+use crate::shape::{Band, CodeShape};
+use crate::simd::Kernels;
+use crate::transform::ZEROS;
 
 const PADDED_DIMENSIONS: [usize; 5] = [16, 64, 96, 768, 4096];
 
 fn draw_values(count: usize, seed: u64) -> Vec<f32> {
     let mut random = SmallRng::seed_from_u64(seed);
     (0..count).map(|_| random.random_range(-1.0..1.0)).collect()
-}
-
-/// Returns the index of the codeword that `code` selects for `dimension`.
-fn unpack_code(code: &[u8], subspace_dimension: usize, dimension: usize) -> usize {
-    let group = dimension >> (LANE_COUNT * subspace_dimension).trailing_zeros();
-    let byte = code[group * GROUP_CODE_BYTES + dimension % GROUP_CODE_BYTES];
-    usize::from(byte >> (dimension % LANE_COUNT / GROUP_CODE_BYTES * 4) & 15)
 }
 
 fn compute_dot(a: &[f32], b: &[f32]) -> f32 {
@@ -194,185 +186,6 @@ fn narrow_sums_hold_the_largest_inner_products() {
 }
 
 #[test]
-fn scan_reproduces_inner_products_of_nearest_codewords() {
-    check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
-        let (subspace_dimension, code_bytes) = (
-            get_subspace_dimension(dimension),
-            get_code_shape(dimension, false).get_scan_bytes(),
-        );
-        let codewords = draw_values(dimension * CODEWORD_COUNT, 12);
-        let codewords = as_lanes(&codewords);
-        let encoding = EncodingTable::new(codewords, subspace_dimension);
-        let (query, origin) = (draw_values(dimension, 13), vec![0.0; dimension]);
-        let (mut blocks, mut expected) = (vec![0; 3 * get_block_bytes(code_bytes)], Vec::new());
-        for row in 0..3 * BLOCK_ROW_COUNT {
-            let (vector, mut code) = (
-                draw_values(dimension, 100 + row as u64),
-                vec![0; code_bytes],
-            );
-            let products = kernels.encode_direction(&encoding, &vector, &origin, 1.0, &mut code);
-            let decode_value =
-                |column: usize| codewords[column][unpack_code(&code, subspace_dimension, column)];
-            let decoded: Vec<_> = (0..dimension).map(decode_value).collect();
-            assert_near(
-                products.with_direction,
-                compute_dot(&vector, &decoded),
-                0.01,
-            );
-            let subspace = (0..subspace_dimension).map(|index| row % 16 + 16 * index);
-            let sum_errors = |get_value: &dyn Fn(usize) -> f32| -> f32 {
-                subspace
-                    .clone()
-                    .map(|column| (vector[column] - get_value(column)).powi(2))
-                    .sum()
-            };
-            let errors = (0..CODEWORD_COUNT)
-                .map(|codeword| sum_errors(&|column| codewords[column][codeword]));
-            assert_near(
-                sum_errors(&decode_value),
-                errors.fold(f32::MAX, f32::min),
-                1e-5,
-            );
-            write_block_row(&mut blocks, row, &code, ScanFactors::new(2.0, row as f32));
-            expected.push(7.0 + row as f32 + 2.0 * compute_dot(&query, &decoded));
-        }
-        let table = kernels.create_lookup_table(codewords, subspace_dimension, &query);
-        let scan_rows = |max_lower_bound| {
-            let contents = blocks.chunks(get_block_bytes(table.entries.len()));
-            let masks = [(0, u64::MAX << 5), (64, u64::MAX), (128, u64::MAX >> 22)];
-            let create_block = |(content, (first_row, mask))| ScanBlock {
-                content,
-                mask,
-                list: 0,
-                first_row,
-                offset: 7.0,
-                scale_factor: -table.step * table.zero_sum,
-            };
-            let blocks: Vec<_> = contents.zip(masks).map(create_block).collect();
-            let mut candidates = Vec::new();
-            kernels.scan_masked_blocks(
-                &table,
-                &blocks,
-                3,
-                table.step,
-                max_lower_bound,
-                &mut candidates,
-            );
-            candidates
-        };
-        let candidates = scan_rows(f32::INFINITY);
-        assert!(candidates.iter().map(|candidate| candidate.row).eq(5..170));
-        for candidate in &candidates {
-            assert_near(
-                candidate.lower_bound,
-                expected[candidate.row as usize],
-                10.0 * table.get_rounding_deviation(),
-            );
-        }
-        let near_rows = candidates
-            .iter()
-            .filter(|candidate| candidate.lower_bound <= 90.0);
-        assert!(
-            scan_rows(90.0)
-                .iter()
-                .map(|candidate| candidate.row)
-                .eq(near_rows.map(|candidate| candidate.row))
-        );
-    });
-}
-
-#[test]
-fn grid_encoding_finds_the_nearest_codewords() {
-    check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
-        let subspace_dimension = get_subspace_dimension(dimension);
-        let grid = Grid::new(dimension, subspace_dimension);
-        let codewords: Vec<_> = (0..dimension)
-            .map(|column| grid.get_coordinates(column / 16 % subspace_dimension))
-            .collect();
-        let table = EncodingTable::new(&codewords, subspace_dimension);
-        let [vector, origin] = [14, 15].map(|seed| draw_values(dimension, seed));
-        let inverse_norm = compute_distance(&vector, &origin).sqrt().recip();
-        let mut expected_code = vec![0; get_code_shape(dimension, false).get_scan_bytes()];
-        let mut code = expected_code.clone();
-        let expected =
-            kernels.encode_direction(&table, &vector, &origin, inverse_norm, &mut expected_code);
-        let actual = kernels.encode_on_grid(grid, &vector, &origin, inverse_norm, &mut code);
-        assert_eq!(code, expected_code);
-        assert_near(actual.with_direction, expected.with_direction, 1e-3);
-        assert_near(actual.with_origin, expected.with_origin, 1e-3);
-    });
-}
-
-#[test]
-fn extended_code_decodes_to_its_signs_plus_its_levels() {
-    check_each_case(&[256, 512], |kernels, dimension| {
-        let [vector, origin] = [20, 21].map(|seed| draw_values(dimension, seed));
-        let (mut code, mut extension) = (
-            vec![0; dimension / 8],
-            vec![0; get_extension_bytes(dimension)],
-        );
-        let products = kernels.encode_extended(&vector, &origin, &mut code, &mut extension);
-        let mut decoded = vec![0.0; dimension];
-        kernels.decode_extended(&code, &extension, products.scale, &mut decoded);
-        let residual: Vec<_> = vector.iter().zip(&origin).map(|(a, b)| a - b).collect();
-        let error = compute_distance(&decoded, &residual).sqrt();
-        assert_near(error / products.scale, EXTENSION_DEVIATION, 0.015);
-        let with_origin = products.signs_with_origin + products.levels_with_origin;
-        assert_near(
-            products.scale * with_origin,
-            compute_dot(&decoded, &origin),
-            0.01,
-        );
-        let product = ExtensionQuery::new(kernels, &origin).compute_product(&extension);
-        assert_near(product, products.levels_with_origin, 0.01);
-    });
-}
-
-#[test]
-fn sub_centroids_estimate_distances_relative_to_the_origin() {
-    check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
-        let difference = draw_values(dimension, 1);
-        let origin = Vec::from_iter(draw_values(dimension, 2).iter().map(|it| 100.0 * it));
-        let query = SubCentroidQuery {
-            vector: &Vec::from_iter(origin.iter().zip(&difference).map(|(a, b)| a + b)),
-            origin: &origin,
-            product_weight: 2.0,
-            centroid_distance: compute_dot(&difference, &difference),
-        };
-        let mut scores = SublistScores::default();
-        for count in [1, 16, 37] {
-            // The first mean is the query.
-            let (means, mut records, mut content) =
-                (draw_values(count * dimension, 1), Vec::new(), Vec::new());
-            for (index, mean) in means.chunks(dimension).enumerate() {
-                let (bias, squared_radius) = (compute_dot(mean, mean), index as f32);
-                SubCentroid {
-                    mean,
-                    bias,
-                    squared_radius,
-                }
-                .append_record(&mut records);
-            }
-            append_sub_centroid_tiles(&records, dimension, &mut content);
-            assert_eq!(content.len(), count * get_sub_centroid_bytes(dimension));
-            content.extend([0xFF; SUB_CENTROID_PADDING_BYTES]);
-            let start = scores.distances.len();
-            kernels.score_sub_centroids(&query, &content, count, &mut scores);
-            assert_eq!(scores.distances.len(), start + count);
-            for (index, mean) in means.chunks(dimension).enumerate() {
-                let expected = compute_distance(&difference, mean);
-                assert_near(
-                    scores.distances[start + index],
-                    expected,
-                    0.1 * query.centroid_distance,
-                );
-                assert_eq!(scores.squared_radii[start + index], index as f32);
-            }
-        }
-    });
-}
-
-#[test]
 fn row_tiles_find_the_centroid_with_the_lowest_cost() {
     const ROW_COUNT: usize = 45;
     const CENTROID_COUNT: usize = 7;
@@ -415,6 +228,170 @@ fn row_tiles_find_the_centroid_with_the_lowest_cost() {
             let (centroid, cost) = tiles.get_assignment(index);
             assert_near(cost, compute_cost(centroid), tolerance);
             assert!((0..CENTROID_COUNT).all(|other| cost < compute_cost(other) + tolerance));
+        }
+    });
+}
+
+/// Returns the levels of `band`, whose planes start `words`.
+fn unpack_levels(band: Band, words: &[u32]) -> Vec<f32> {
+    let get_level = |index: usize| {
+        let shift = index % 4 * 8 + index % 32 / 4;
+        let get_bit =
+            |plane| (words[plane * band.count_plane_words() + index / 32] >> shift & 1) << plane;
+        (0..band.bit_count).map(get_bit).sum::<u32>() as f32
+    };
+    (0..band.length).map(get_level).collect()
+}
+
+/// Returns the bytes of a query, padded to whole words of a plane, and their values.
+fn draw_query_code(dimension: usize, seed: u64) -> (Vec<i32>, Vec<f32>) {
+    let values = draw_values(dimension.next_multiple_of(32), seed).into_iter();
+    let code = Vec::from_iter(values.map(|it| (63.9 * it) as i8));
+    (
+        bytemuck::pod_collect_to_vec(&code),
+        code.into_iter().map(f32::from).collect(),
+    )
+}
+
+#[test]
+fn band_code_has_the_nearest_levels_and_is_exact_for_a_parallel_query() {
+    check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
+        let values = draw_values(dimension, 1);
+        for bit_count in 1..=4 {
+            let (band, mut words) = (
+                Band {
+                    start: 0,
+                    length: dimension,
+                    bit_count,
+                    dimension,
+                },
+                Vec::new(),
+            );
+            let sums = kernels.encode_band(band, &values, &ZEROS, &mut words);
+            let step = band.get_unit_step() * (sums.squared_norm / dimension as f32).sqrt();
+            let middle = band.get_middle_level();
+            let levels = Vec::from_iter(unpack_levels(band, &words).iter().map(|it| it - middle));
+            for (&level, value) in levels.iter().zip(&values) {
+                assert_near(level, (value / step).clamp(-middle, middle), 0.501);
+            }
+            let product = sums.compute_scale(band, 0.0)
+                * band.get_unit_scale()
+                * compute_dot(&levels, &values);
+            assert_near(product / compute_dot(&values, &values), 1.0, 1e-3);
+        }
+    });
+}
+
+#[test]
+fn rescore_bands_multiply_as_their_levels_do() {
+    check_each_case(&[320, 768, 4096], |kernels, dimension| {
+        let shape = CodeShape::new(dimension, true);
+        let (values, (code, query)) =
+            (draw_values(dimension * 2, 1), draw_query_code(dimension, 2));
+        let mut words = Vec::new();
+        let expected = shape.get_rescore_bands().map(|band| {
+            let start = words.len();
+            kernels.encode_band(band, &values, &ZEROS, &mut words);
+            compute_dot(&unpack_levels(band, &words[start..]), &query[band.values()])
+        });
+        let (code, words) = (bytemuck::cast_slice(&code), bytemuck::cast_slice(&words));
+        assert_eq!(
+            kernels.multiply_bands(&shape.get_rescore_bands(), code, words),
+            expected
+        );
+    });
+}
+
+#[test]
+fn tiles_give_the_scores_of_their_definition() {
+    check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
+        for (may_project, is_dot, record_count) in
+            [(false, false, 16), (true, true, 5), (true, false, 1)]
+        {
+            let shape = CodeShape::new(dimension, may_project);
+            let format = &TileFormat::new(shape.get_scan_bands(), is_dot, true);
+            let (codes, query) = draw_query_code(shape.get_code_dimension(), 1);
+            let bands = [0.002, 0.003].map(|factor| BandTerms {
+                factor,
+                offset: 0.1,
+                variance: 100.0 * factor,
+            });
+            let terms = TileTerms {
+                base: 3.0,
+                square_weight: 0.5,
+                radial_weight: -0.7,
+                bands,
+                radius_variance: 0.01,
+            };
+            let (mut records, mut expected) = (Vec::new(), Vec::new());
+            for row in 0..record_count {
+                let (values, mut words) = (
+                    draw_values(shape.get_code_dimension(), 2 + u64::from(row)),
+                    Vec::new(),
+                );
+                let exact = RecordFactors {
+                    radius: 2.0 + row as f32,
+                    scales: [1.5, 0.8],
+                    radial_component: 0.6,
+                };
+                let factors = format.decode_factors(format.encode_factors(exact));
+                assert!((1.0..1.13).contains(&(factors.radius / exact.radius)));
+                assert_near(factors.scales[1], exact.scales[1], 0.013 * factors.radius);
+                assert!(!is_dot || (factors.radial_component - 0.6).abs() < 0.002 * factors.radius);
+                let mut score = 3.0 + 0.5 * factors.radius.powi(2) - 0.7 * factors.radial_component;
+                let mut variance = 0.01 * factors.radius.powi(2);
+                for ((band, terms), scale) in
+                    format.bands.into_iter().zip(bands).zip(factors.scales)
+                {
+                    variance += scale * scale * terms.variance;
+                    if band.length > 0 {
+                        let start = words.len();
+                        kernels.encode_band(band, &values, &ZEROS, &mut words);
+                        let sum = compute_dot(
+                            &unpack_levels(band, &words[start..]),
+                            &query[band.values()],
+                        );
+                        score -= scale * (terms.factor * sum + terms.offset);
+                    }
+                }
+                words.extend([format.encode_factors(exact), 100 + row]);
+                records.push(words);
+                expected.push(score - variance.sqrt());
+            }
+            let mut content = Vec::new();
+            format.append_tiles(
+                &Vec::from_iter(records.iter().map(|it| bytemuck::cast_slice(it))),
+                &mut content,
+            );
+            content.resize(content.len() + TILE_PADDING_BYTES, 0xFF);
+            let mask = 0b1111_1111_1111_1101 & u16::MAX >> (16 - record_count);
+            let tiles = [Tile {
+                content: &content,
+                record_count: record_count as u16,
+                mask,
+                query: 0,
+                tag: 7,
+            }];
+            let queries = TileQueries {
+                format,
+                terms: &[terms],
+                codes: &codes,
+                code_length: codes.len(),
+            };
+            let (mut scores, mut rows) = (Vec::new(), Vec::new());
+            kernels.score_tiles(&queries, &tiles, &mut scores);
+            for (&score, &expected) in scores.iter().zip(&expected) {
+                assert_near(score, expected, 1e-3);
+            }
+            assert!(scores[expected.len()..].iter().all(|it| it.is_infinite()));
+            let bound = scores[expected.len() / 2];
+            kernels.scan_tiles(&queries, &tiles, bound, &mut rows);
+            let selected =
+                (0..record_count).filter(|&row| row != 1 && scores[row as usize] <= bound);
+            assert_eq!(
+                Vec::from_iter(rows.iter().map(|it| (it.row_word, it.tag, it.lower_bound))),
+                Vec::from_iter(selected.map(|row| (100 + row, 7, scores[row as usize])))
+            );
         }
     });
 }

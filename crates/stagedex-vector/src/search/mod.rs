@@ -1,129 +1,111 @@
-//! Searches all segments of an index that one node holds, in one blocking call.
+//! Searches all segments of an index that one shard has, in one blocking call.
+//!
+//! The segments of one model are searched together. [`probing`] chooses their lists and leaves,
+//! [`scan`] bounds the distances of those rows, [`rescore`] estimates the candidates from their
+//! records, [`refine`] reads the 8-bit codes of the best, and [`ranking`] orders the hits.
 
-mod centroid_queue;
-mod cost;
-mod exact;
-mod group_search;
+mod anchors;
+pub mod cost;
+pub mod exact;
+pub mod keys;
+mod leaf_queue;
 mod open_segment;
-mod packed_partitions;
-mod partition_order;
+pub mod partition_order;
 mod pool;
-mod prepared_query;
-mod priority_queue;
-mod probe_rule;
-mod ranking;
+pub mod prepared_query;
+mod probing;
+pub mod query_vector;
+pub mod ranking;
 mod refine;
-mod request;
-mod route;
-mod router;
-mod row_positions;
-mod scanner;
-mod sublist_queue;
-mod survey;
-mod uncertainty;
+pub mod request;
+mod rescore;
+pub mod round_trips;
+mod scan;
+mod search_width;
+mod selected_rows;
+mod smallest_values;
+pub mod uncertainty;
 
 use std::cmp::Reverse;
 
-use stagedex_core::{Metric, Result};
-use stagedex_index::SearchContext;
+use stagedex_core::{Result, Segment};
+use stagedex_index::{SearchContext, get_file_key};
 
+pub use self::anchors::{Anchors, score_list_leaves};
 use self::open_segment::OpenSegment;
+use self::partition_order::PartitionOrder;
+use self::prepared_query::PreparedQuery;
 use self::ranking::Ranking;
-pub(crate) use self::ranking::is_small_product_imprecise;
-use crate::calibration::Calibration;
-use crate::directory::{MODEL_FILE_INDEX, SegmentMetadata};
+use self::request::{SearchResult, SearchScope, VectorQuery, check_query};
+pub use self::search_width::MIN_SCANNED_ROW_COUNT;
+use crate::legacy;
+use crate::metadata::SegmentMetadata;
+use crate::model::VectorModel;
+use crate::route::Route;
+use crate::segment_files::MODEL_FILE_INDEX;
 
-pub use cost::{SearchCost, estimate_exact_nanoseconds, estimate_search_cost};
-pub use exact::ExactSearch;
-pub use request::{
-    SearchResult, SearchScope, SearchStatistics, SearchedSegment, SegmentRows, VectorQuery,
-    check_query,
-};
-pub use route::Route;
-pub use row_positions::RowPositions;
-pub use uncertainty::{RepeatOptions, ShardEstimates};
-
-pub(crate) use open_segment::OpenFile;
-pub(crate) use prepared_query::{Estimate, PreparedQuery};
-pub(crate) use probe_rule::{Cluster, MARGIN_WEIGHT, ProbeRule, compute_excess, compute_score};
-pub(crate) use refine::measure_tail_error;
-pub(crate) use survey::{ListSize, Survey, SurveyedRow, Surveyor};
-pub(crate) use uncertainty::{ValueEstimate, is_order_uncertain};
-
-/// Returns the nearest selected rows of all segments of `scope`.
+/// Returns the nearest selected rows of all segments of `scope`. They do not depend on what the
+/// cache holds.
 pub fn search_segments(
     query: &VectorQuery,
     scope: &SearchScope<'_>,
     context: &dyn SearchContext,
 ) -> Result<SearchResult> {
-    let mut segments = Vec::with_capacity(scope.segments.len());
-    for (index, &searched) in scope.segments.iter().enumerate() {
-        let SearchedSegment {
-            segment,
-            metadata,
-            rows,
-        } = searched;
-        check_query(query, metadata.metric, metadata.dimension)?;
-        if query.limit > 0 && rows.count_candidates() != Some(0) {
-            segments.extend(OpenSegment::open(index, segment, metadata, rows, context)?);
-        }
+    for searched in scope.segments {
+        check_query(query, searched.metadata.metric, searched.metadata.dimension)?;
     }
-    for segment in &mut segments {
-        segment.uses_prefilter = !query.is_repeatable;
-    }
-    let Some(first) = segments.first() else {
+    let Some(first) = scope.segments.first().filter(|_| query.limit > 0) else {
         return Ok(SearchResult::default());
     };
     let mut ranking = Ranking::new(query, scope, first.metadata.metric, context);
-    // The hits of the largest segment bound the search of the others most tightly.
-    segments.sort_by_key(|segment| Reverse(segment.directory.row_count));
-    let is_unmeasured = |segment: &OpenSegment<'_>| {
-        query.nprobes.is_none() && segment.metadata.has_unmeasured_tails()
-    };
-    let mut searched = Vec::with_capacity(segments.len());
-    while !segments.is_empty() {
-        let (first, start) = (segments.remove(0), searched.len());
-        let model_file = &first.segment.files[MODEL_FILE_INDEX];
-        let (calibration, is_group_unmeasured) =
-            (first.metadata.calibration, is_unmeasured(&first));
-        searched.push(first);
-        searched.extend(segments.extract_if(.., |other| {
-            other.segment.files[MODEL_FILE_INDEX] == *model_file
-                && is_unmeasured(other) == is_group_unmeasured
-                && can_use_calibration(&other.metadata, &calibration)
-        }));
-        if ranking.needs_exact_search {
-            continue;
-        }
-        if is_group_unmeasured {
-            group_search::search_unmeasured_group(
-                query,
-                &searched[start..],
-                &mut ranking,
-                context,
-            )?;
-        } else {
-            // A family that a small segment has measured can have rows in this group too.
-            let min_tail_error = (searched.iter().chain(&segments))
-                .filter(|it| is_unmeasured(it) && it.segment.files[MODEL_FILE_INDEX] == *model_file)
-                .filter(|it| can_use_calibration(&it.metadata, &calibration))
-                .map(|it| it.metadata.query_statistics.tail_error)
-                .fold(0.0, f32::max);
-            let group = &searched[start..];
-            group_search::search_group(query, group, min_tail_error, &mut ranking, context)?;
+    legacy::search_segments(query, &mut ranking)?;
+
+    let mut segments = Vec::with_capacity(scope.segments.len());
+    for (index, searched) in scope.segments.iter().enumerate() {
+        if !searched.metadata.is_legacy() {
+            segments.extend(OpenSegment::open(index, searched, context)?);
         }
     }
-    group_search::search_hit_partitions(query, &searched, &mut ranking, context)?;
-    if ranking.needs_exact_search {
-        ranking.search_exactly(&searched)?;
+    // The hits of the largest segment bound the search of the others most tightly.
+    segments.sort_by_key(|segment| Reverse(segment.metadata.row_count));
+    while let Some(largest) = segments.first() {
+        let model_file = &largest.segment.files[MODEL_FILE_INDEX];
+        let has_model =
+            |it: &mut OpenSegment<'_>| it.segment.files[MODEL_FILE_INDEX] == *model_file;
+        probing::search_model(
+            query,
+            &Vec::from_iter(segments.extract_if(.., has_model)),
+            &mut ranking,
+        )?;
     }
     ranking.finish()
 }
 
-/// Returns whether a segment is searched with `calibration`, that of a larger one of its model. One
-/// without a measurement of its own is, because it may have been built before that existed. Under
-/// dot it is short and searched exhaustively, because there the probing rule does not follow drift.
-fn can_use_calibration(metadata: &SegmentMetadata, calibration: &Calibration) -> bool {
-    metadata.calibration.parameters == calibration.parameters
-        || metadata.calibration.recall.is_none() && metadata.metric != Metric::Dot
+/// Returns the route of `query` through the model of `segment`. It reads no file, and returns `None`
+/// if the model is not loaded or the query is invalid.
+pub fn compute_route(
+    query: &VectorQuery,
+    segment: &Segment,
+    metadata: &SegmentMetadata,
+    is_filtered: bool,
+    context: &dyn SearchContext,
+) -> Option<Route> {
+    let model_file = segment.files.get(MODEL_FILE_INDEX)?;
+    let model = &context.find_open_file::<VectorModel>(model_file)?;
+    check_query(query, model.metric(), model.header.transform.dimension()).ok()?;
+    let (prepared, first_length) = (
+        &PreparedQuery::new(model, &query.vector),
+        search_width::get_first_route_length(metadata),
+    );
+    let mut order = PartitionOrder::new(prepared, first_length, Vec::new());
+    order.get_nearest(search_width::estimate_probe_count(
+        query,
+        metadata,
+        is_filtered,
+    ));
+    Some(Route {
+        model_key: get_file_key(model_file),
+        first_length,
+        partitions: order.into_partitions(),
+    })
 }

@@ -1,130 +1,138 @@
-//! The order in which a Euclidean search probes a model's partitions.
+//! The order in which a search probes a model's partitions.
 //!
-//! It depends only on the model and the query, so one node can compute it for all shards.
+//! It is computed in stages of growing length. Each takes the best of the remaining centroids in the
+//! query's nearest groups. It depends only on the model and the query, so one node can compute the
+//! first stages for all shards.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use super::centroid_queue::CentroidQueue;
 use super::prepared_query::PreparedQuery;
-use super::priority_queue::Item;
+use crate::item::Item;
+use crate::kernels::DistanceScratch;
 
-pub const TAIL_CODE_COUNT: u32 = 16;
-const MAX_TAIL_CODE: f32 = (TAIL_CODE_COUNT - 1) as f32;
-/// An offset keeps 8 bits of its mantissa, so that a route needs about 3 bytes for a partition.
-const DROPPED_BIT_COUNT: u32 = 15;
-/// Projected distances order the centroids only roughly. The next partition is the nearest of this
-/// many that are next by projection, and one more for each `LOOKAHEAD_DIVISOR` earlier partitions.
-const MIN_LOOKAHEAD_COUNT: usize = 16;
-const LOOKAHEAD_DIVISOR: usize = 8;
-/// The number of centroids whose loads are in flight.
-const BATCH_LENGTH: usize = 4;
-
-/// A partition, and the rounded squared distance of its centroid from the query. Without a projection,
-/// that is only an estimate.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct RankedPartition {
-    pub partition: u32,
-    pub distance: f32,
-    /// Ascends with the offset of `distance` from that of the first partition.
-    pub offset_code: i32,
-    /// Is proportional to the root of the share of `distance` that the projection drops.
-    pub tail_code: u32,
-}
-
-impl RankedPartition {
-    #[inline]
-    pub fn new(partition: u32, first_distance: f32, offset_code: i32, tail_code: u32) -> Self {
-        let offset = f32::from_bits(offset_code.unsigned_abs() << DROPPED_BIT_COUNT);
-        Self {
-            partition,
-            distance: (first_distance + offset.copysign(offset_code as f32)).min(f32::MAX),
-            offset_code,
-            tail_code,
-        }
-    }
-
-    /// Returns the part of `distance` that is in the scan space.
-    #[inline]
-    pub fn compute_scan_distance(self) -> f32 {
-        self.distance * (1.0 - (self.tail_code as f32 / MAX_TAIL_CODE).powi(2))
-    }
-}
+const STAGE_GROWTH: usize = 3;
+const MIN_GROUP_COUNT: usize = 12;
+/// A stage compares at least this many centroids for each partition of the order.
+const COMPARED_RATIO: usize = 4;
+/// It also compares a share of the groups that is this many times the root of its share of the
+/// partitions, because the nearest partitions are at the borders of many groups.
+const GROUP_SHARE_FACTOR: f32 = 1.5;
+/// A centroid's int8 distance is used if its error is at most this fraction of the distance or, under
+/// dot, of the typical radius.
+const MAX_RELATIVE_ERROR: f32 = 0.05;
 
 pub struct PartitionOrder<'a> {
     query: &'a PreparedQuery<'a>,
-    queue: CentroidQueue<'a>,
-    /// Partitions with exact distances. An identifier is the partition and its tail code.
-    lookahead: BinaryHeap<Reverse<Item>>,
-    measured_count: usize,
-    first_distance: Option<f32>,
+    first_length: usize,
+    partitions: Vec<u32>,
+    /// Those of `partitions` that another node computed, in ascending order.
+    routed: Vec<u32>,
+    /// Nearest first.
+    groups: Vec<Item>,
+    compared_group_count: usize,
+    compared_count: usize,
+    /// The compared partitions that are not yet in `partitions`.
+    candidates: Vec<Item>,
 }
 
 impl<'a> PartitionOrder<'a> {
-    pub fn new(query: &'a PreparedQuery<'a>, group_factor: f32) -> Self {
+    /// `routed` are whole stages.
+    pub fn new(query: &'a PreparedQuery<'a>, first_length: usize, routed: Vec<u32>) -> Self {
         Self {
             query,
-            queue: CentroidQueue::new(query, group_factor),
-            lookahead: BinaryHeap::new(),
-            measured_count: 0,
-            first_distance: None,
+            first_length,
+            partitions: routed,
+            routed: Vec::new(),
+            groups: Vec::new(),
+            compared_group_count: 0,
+            compared_count: 0,
+            candidates: Vec::new(),
         }
+    }
+
+    /// Returns the first `count` partitions, or all if there are fewer.
+    pub fn get_nearest(&mut self, count: usize) -> &[u32] {
+        let partition_count = self.query.model.partition_count();
+        let count = count.min(partition_count);
+        while self.partitions.len() < count {
+            self.add_stage(
+                self.first_length
+                    .max(STAGE_GROWTH * self.partitions.len())
+                    .min(partition_count),
+            );
+        }
+        &self.partitions[..count]
+    }
+
+    pub fn into_partitions(self) -> Vec<u32> {
+        self.partitions
     }
 
     /// Returns the size of the centroids that were compared with the query.
     pub fn count_compared_bytes(&self) -> usize {
-        let model = self.query.model;
-        self.queue.compared_count * model.shape.scan_dimension
-            + self.measured_count * model.centroid_bytes
+        (self.compared_count + self.groups.len() * size_of::<f32>())
+            * self.query.routing_vector().len()
     }
 
-    /// Adds the next partitions of the queue to `lookahead`. Returns whether there were any.
-    fn measure_batch(&mut self) -> bool {
-        let batch = [(); BATCH_LENGTH].map(|()| {
-            let (partition, _) = self.queue.pop_nearest()?;
-            self.query.model.prefetch_centroid(partition as usize);
-            Some(partition)
-        });
-        for partition in batch.into_iter().flatten() {
-            let distance = self
-                .query
-                .compute_centroid_distance(partition)
-                .min(f32::MAX);
-            let tail_share = 1.0 - self.query.compute_scan_distance(partition) / distance;
-            let tail_code = (MAX_TAIL_CODE * tail_share.max(0.0).sqrt() + 0.5) as u32;
-            let id = partition * TAIL_CODE_COUNT + tail_code;
-            self.lookahead.push(Reverse(Item::new(distance, id)));
-            self.measured_count += 1;
+    /// Extends the order to `length` partitions.
+    fn add_stage(&mut self, length: usize) {
+        let (model, vector) = (self.query.model, self.query.routing_vector());
+        if self.groups.is_empty() {
+            let create_item = |(centroid, group)| {
+                Item::new(
+                    model.kernels.compute_squared_distance(vector, centroid),
+                    group,
+                )
+            };
+            self.groups
+                .extend(model.get_routing_groups().rows().zip(0..).map(create_item));
+            self.groups.sort_unstable();
+            self.routed.clone_from(&self.partitions);
+            self.routed.sort_unstable();
         }
-        batch[0].is_some()
-    }
-
-    /// Returns the next partition as an item of `lookahead`.
-    fn pop_item(&mut self) -> Option<Item> {
-        if !self.query.model.shape.is_projected {
-            let (partition, distance) = self.queue.pop_nearest()?;
-            return Some(Item::new(distance, partition * TAIL_CODE_COUNT));
+        // A group's centroid does not bound the inner products of its partitions.
+        let share = if self.query.is_dot {
+            1.0
+        } else {
+            GROUP_SHARE_FACTOR * (length as f32 / model.partition_count() as f32).sqrt()
+        };
+        let group_count = MIN_GROUP_COUNT + (share * self.groups.len() as f32) as usize;
+        let mut scratch = DistanceScratch::default();
+        while let Some(group) = self.groups.get(self.compared_group_count)
+            && (self.compared_group_count < group_count
+                || self.compared_count < COMPARED_RATIO * length)
+        {
+            self.compare_group(group.id() as usize, &mut scratch);
         }
-        while self.lookahead.len() < MIN_LOOKAHEAD_COUNT + self.measured_count / LOOKAHEAD_DIVISOR
-            && self.measure_batch()
-        {}
-        self.lookahead.pop().map(|item| item.0)
+        let count = length - self.partitions.len();
+        self.candidates.select_nth_unstable(count - 1);
+        self.candidates[..count].sort_unstable();
+        self.partitions
+            .extend(self.candidates.drain(..count).map(Item::id));
     }
-}
 
-impl Iterator for PartitionOrder<'_> {
-    type Item = RankedPartition;
-
-    fn next(&mut self) -> Option<RankedPartition> {
-        let item = self.pop_item()?;
-        let first_distance = *self.first_distance.get_or_insert(item.priority());
-        let offset = item.priority() - first_distance;
-        let magnitude_code = (offset.abs().to_bits() >> DROPPED_BIT_COUNT) as i32;
-        Some(RankedPartition::new(
-            item.id() / TAIL_CODE_COUNT,
-            first_distance,
-            magnitude_code * offset.signum() as i32,
-            item.id() % TAIL_CODE_COUNT,
-        ))
+    fn compare_group(&mut self, group: usize, scratch: &mut DistanceScratch) {
+        let (query, model) = (self.query, self.query.model);
+        let (partitions, matrix) = (
+            model.get_group_partitions(group),
+            model.get_group_matrix(group),
+        );
+        let (distances, error) = if query.is_dot {
+            matrix.compute_negated_dots(query.routing_vector(), scratch)
+        } else {
+            matrix.compute_distances(query.routing_vector(), scratch)
+        };
+        self.compared_group_count += 1;
+        self.compared_count += partitions.len();
+        let (radius, mut buffer) = (model.typical_squared_radius().sqrt(), Vec::new());
+        self.candidates.reserve(partitions.len());
+        for (partition, &distance) in partitions.zip(distances) {
+            let mut score = distance + query.get_partition_bias(partition);
+            if error > MAX_RELATIVE_ERROR * if query.is_dot { radius } else { distance } {
+                score = query.compute_partition_score(partition as u32, &mut buffer);
+            }
+            if self.routed.binary_search(&(partition as u32)).is_err() {
+                self.candidates
+                    .push(Item::new(score.min(f32::MAX), partition as u32));
+            }
+        }
     }
 }

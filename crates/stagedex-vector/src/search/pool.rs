@@ -1,22 +1,40 @@
-//! The rows that may be among the nearest, given the errors of their distances.
+//! The rescored rows that may be hits, and the bound that they give.
+//!
+//! Only selected rows enter the pool, in an order that depends on nothing but the index and the query.
+//! Prefilters and the sizes of batches therefore change no result.
 
-use std::collections::BinaryHeap;
-
+use roaring::RoaringBitmap;
 use stagedex_core::RowAddress;
 
-use super::prepared_query::Estimate;
-use super::priority_queue::Item;
-use crate::kernels::Candidate;
+use super::query_vector::Estimate;
+use super::smallest_values::SmallestValues;
 
-/// Bounds the memory of the rows beyond twice the limit.
-const MAX_EXTRA_ROW_COUNT: usize = 1 << 18;
-/// Rows within this many standard deviations of the last hit count as crowding it. They are more than
-/// can change places with it, so that their number varies little by chance.
-pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
-/// Limits the slack relative to the bound, because it may have been measured among far longer rows.
-const MAX_SLACK_RATIO: f32 = 0.3;
+/// A bias of this share of the margin doubles the rows that the scan loses.
+const MAX_BIAS_PER_MARGIN: f32 = 0.15;
 
-/// A row that passed the filter.
+/// A row whose record is worth reading.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    /// From its scan code, or negative infinity if that was not read.
+    pub lower_bound: f32,
+    /// By how much the estimate from that code exceeds `lower_bound`.
+    pub margin: f32,
+    /// An index into the segments of one model.
+    pub segment: u32,
+    pub row: u32,
+}
+
+impl Candidate {
+    pub fn without_bound(segment: u32, row: u32) -> Self {
+        Self {
+            lower_bound: f32::NEG_INFINITY,
+            margin: 0.0,
+            segment,
+            row,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Neighbor {
     pub candidate: Candidate,
@@ -24,167 +42,129 @@ pub struct Neighbor {
     pub distance: Estimate,
 }
 
-pub struct Pool {
-    pub limit: usize,
-    /// A row is kept if its distance is within this many standard deviations of the bound.
-    pub deviation_count: f32,
-    /// The standard deviations that the bound adds to the distance of the last hit.
-    pub bound_deviation_count: f32,
-    /// How much nearer than its estimates any row may be, beyond their deviations.
-    pub slack: f32,
-    /// The largest `slack` that applies, relative to the bound.
-    pub max_slack_ratio: f32,
-    /// The most rows that are kept.
-    pub max_row_count: usize,
-    /// The smallest distance that a row which was dropped because of that may have.
-    min_dropped_distance: f32,
-    neighbors: Vec<Neighbor>,
-    /// `neighbors` is pruned when it reaches this length.
-    max_length: usize,
-    /// The smallest `limit` sums of a distance and its deviation.
-    upper_estimates: BinaryHeap<Item>,
-    /// The scan's lower bounds that exceed their row's distance, which is the item's identifier.
-    overestimates: BinaryHeap<Item>,
-    /// The estimated distance of the last hit, or infinity while there are too few.
-    pub bound: f32,
+/// One of the nearest rows, and when it was found.
+#[derive(Clone, Copy)]
+struct NearRow {
+    distance: f32,
+    candidate: Candidate,
+    round: u32,
 }
 
-/// Returns `bound` widened by [`Pool::slack`].
-#[inline]
-pub fn add_slack(bound: f32, slack: f32, max_ratio: f32) -> f32 {
-    bound + slack.min(max_ratio * bound.abs())
+pub struct Pool {
+    /// A row is kept if its estimate is within this many standard deviations of the bound.
+    pub deviation_count: f32,
+    /// No hit is farther. It is infinite while there are too few rows.
+    pub bound: f32,
+    /// Estimates do not lower the bound below this.
+    min_bound: f32,
+    upper_estimates: SmallestValues,
+    pub neighbors: Vec<Neighbor>,
+    /// For each segment, the rows that entered. A row has several copies.
+    known_rows: Vec<RoaringBitmap>,
+    near_distances: SmallestValues,
+    near_rows: Vec<NearRow>,
+    /// The number of the current round of probing.
+    pub round: u32,
 }
 
 impl Pool {
-    pub fn new(limit: usize, bound: f32) -> Self {
+    /// The bound stays within `bounds`. The probing rule follows the nearest `near_row_count` rows.
+    pub fn new(
+        limit: usize,
+        near_row_count: usize,
+        [min_bound, bound]: [f32; 2],
+        deviation_count: f32,
+        segment_count: usize,
+    ) -> Self {
         Self {
-            limit,
-            deviation_count: CROWDING_DEVIATION_COUNT,
-            bound_deviation_count: 1.0,
-            slack: 0.0,
-            max_slack_ratio: MAX_SLACK_RATIO,
-            max_row_count: 2 * limit + MAX_EXTRA_ROW_COUNT,
-            min_dropped_distance: f32::INFINITY,
-            neighbors: Vec::new(),
-            max_length: 4 * limit,
-            upper_estimates: BinaryHeap::new(),
-            overestimates: BinaryHeap::new(),
+            deviation_count,
             bound,
+            min_bound,
+            upper_estimates: SmallestValues::new(limit),
+            neighbors: Vec::new(),
+            known_rows: vec![RoaringBitmap::new(); segment_count],
+            near_distances: SmallestValues::new(near_row_count),
+            near_rows: Vec::new(),
+            round: 0,
         }
     }
 
     #[inline]
-    pub fn admits(&self, neighbor: &Neighbor) -> bool {
-        neighbor.distance.add_deviations(-self.deviation_count)
-            <= add_slack(self.bound, self.slack, self.max_slack_ratio)
+    pub fn get_lower_bound(&self, candidate: &Candidate, distance: Estimate) -> f32 {
+        candidate
+            .lower_bound
+            .max(distance.add_deviations(-self.deviation_count))
+    }
+
+    /// Returns whether [`Self::push`] would have any effect.
+    #[inline]
+    pub fn admits(&self, candidate: &Candidate, distance: Estimate) -> bool {
+        let is_near =
+            distance.value < self.near_distances.limit && candidate.lower_bound <= self.bound;
+        (is_near || self.get_lower_bound(candidate, distance) <= self.bound)
+            && !self.known_rows[candidate.segment as usize].contains(candidate.row)
     }
 
     pub fn push(&mut self, neighbor: Neighbor) {
-        if !self.admits(&neighbor) {
+        let Neighbor {
+            candidate,
+            distance,
+            ..
+        } = neighbor;
+        if !self.admits(&candidate, distance) {
             return;
         }
+        self.known_rows[candidate.segment as usize].insert(candidate.row);
+        if distance.value < self.near_distances.limit {
+            self.near_distances.push(distance.value);
+            self.near_rows.push(NearRow {
+                distance: distance.value,
+                candidate,
+                round: self.round,
+            });
+        }
         self.neighbors.push(neighbor);
-        let lower_bound = neighbor.candidate.lower_bound;
-        if lower_bound > neighbor.distance.value {
-            let item = Item::new(lower_bound, neighbor.distance.value.to_bits());
-            self.overestimates.push(item);
-        }
-        let upper_estimate = neighbor
-            .distance
-            .add_deviations(self.bound_deviation_count)
-            .min(f32::MAX);
-        self.upper_estimates.push(Item::new(upper_estimate, 0));
-        if self.upper_estimates.len() > self.limit {
-            self.upper_estimates.pop();
-        }
-        if self.upper_estimates.len() == self.limit
-            && let Some(last) = self.upper_estimates.peek()
-        {
-            self.bound = self.bound.min(last.priority());
-        }
-        if self.neighbors.len() >= self.max_length {
-            self.prune_neighbors();
-        }
+        // With the lower bound, the rows that set the bound are within it themselves.
+        self.upper_estimates
+            .push(distance.add_deviations(1.0).max(candidate.lower_bound));
+        self.bound = self
+            .bound
+            .min(self.upper_estimates.limit.max(self.min_bound));
     }
 
-    /// Returns the largest lower bound that a scan must accept. It includes those of the hits, so
-    /// that all copies of a hit's vector are found, and their keys decide among them.
-    pub fn get_scan_bound(&mut self) -> f32 {
-        while let Some(item) = self.overestimates.peek() {
-            if f32::from_bits(item.id()) <= self.bound {
-                return item.priority().max(add_slack(
-                    self.bound,
-                    self.slack,
-                    self.max_slack_ratio,
-                ));
-            }
-            self.overestimates.pop();
-        }
-        add_slack(self.bound, self.slack, self.max_slack_ratio)
-    }
-
-    /// Returns the nearest `limit` rows, in no particular order.
-    pub fn select_hits(&mut self) -> &[Neighbor] {
-        self.select_nearest(self.limit);
-        &self.neighbors[..self.limit.min(self.neighbors.len())]
-    }
-
-    /// Returns the nearest `count` hits, and the bound that a pool with that limit has. It is infinite
-    /// as long as this pool's is.
-    pub fn select_first_hits(&mut self, count: usize) -> (&[Neighbor], f32) {
-        let has_more_hits = self.select_nearest(count).is_some() && count < self.limit;
-        let hits = &self.neighbors[..count.min(self.neighbors.len())];
-        if !has_more_hits || self.bound == f32::INFINITY {
-            return (hits, self.bound);
-        }
-        let upper_estimates = hits
-            .iter()
-            .map(|hit| hit.distance.add_deviations(self.bound_deviation_count));
-        (
-            hits,
-            upper_estimates.fold(f32::MIN, f32::max).min(self.bound),
-        )
-    }
-
-    /// Removes the rows but keeps the bounds, for a scan that finds the rows again.
-    pub fn clear(&mut self) {
-        self.neighbors.clear();
-        self.upper_estimates.clear();
-    }
-
-    pub fn take_neighbors(&mut self) -> Vec<Neighbor> {
-        self.prune_neighbors();
-        std::mem::take(&mut self.neighbors)
-    }
-
-    /// Returns whether a row that may be a hit was dropped, because there were too many.
-    pub fn has_overflowed(&self) -> bool {
-        self.min_dropped_distance < self.bound
-    }
-
-    /// Moves the nearest `count` rows to the front, and returns the distance of the next.
-    fn select_nearest(&mut self, count: usize) -> Option<f32> {
-        let compare = |a: &Neighbor, b: &Neighbor| a.distance.value.total_cmp(&b.distance.value);
-        let neighbors = &mut self.neighbors;
-        (count < neighbors.len()).then(|| {
-            neighbors
-                .select_nth_unstable_by(count, compare)
-                .1
-                .distance
-                .value
-        })
-    }
-
-    fn prune_neighbors(&mut self) {
+    /// Removes the rows that the bound excludes.
+    pub fn prune_neighbors(&mut self) {
         let mut neighbors = std::mem::take(&mut self.neighbors);
-        neighbors.retain(|neighbor| self.admits(neighbor));
+        neighbors.retain(|it| self.get_lower_bound(&it.candidate, it.distance) <= self.bound);
         self.neighbors = neighbors;
-        if self.select_nearest(self.max_row_count).is_some() {
-            for dropped in self.neighbors.drain(self.max_row_count..) {
-                let distance = dropped.distance.add_deviations(-self.deviation_count);
-                self.min_dropped_distance = self.min_dropped_distance.min(distance);
-            }
-        }
-        self.max_length = self.max_length.max(2 * self.neighbors.len());
+    }
+
+    /// Returns whether the scan codes put the nearest rows too far on average, beyond chance. The errors
+    /// of rows that are far nearer to each other than to their centroid are not independent, so their
+    /// lower bounds can all fail together.
+    pub fn has_biased_scan(&self) -> bool {
+        let rows = self
+            .near_rows
+            .iter()
+            .filter(|it| it.distance <= self.near_distances.limit && it.candidate.margin > 0.0);
+        let compute_error = |it: &NearRow| {
+            (1.0 + (it.candidate.lower_bound - it.distance) / it.candidate.margin).clamp(-1.0, 1.0)
+        };
+        let count = rows.clone().count() as f32;
+        rows.map(compute_error).sum::<f32>() > MAX_BIAS_PER_MARGIN * count + count.sqrt()
+    }
+
+    /// Returns the share of the nearest rows that were found in `first_round` or later. It counts only
+    /// rows that would still pass the scan, because later rounds find no others.
+    pub fn measure_recent_share(&mut self, first_round: u32) -> f32 {
+        self.near_rows.retain(|it| {
+            it.distance <= self.near_distances.limit && it.candidate.lower_bound <= self.bound
+        });
+        let recent_count = self
+            .near_rows
+            .iter()
+            .filter(|it| it.round >= first_round)
+            .count();
+        recent_count as f32 / self.near_rows.len().max(1) as f32
     }
 }

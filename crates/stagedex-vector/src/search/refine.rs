@@ -1,121 +1,149 @@
-//! Computes the distances of projected rows from the refine files beside their fragments.
+//! Computes the most precise distances that codes give, and passes the rows to the ranking.
 
-use stagedex_core::{Result, RowAddress};
+use stagedex_core::Result;
 
+use super::keys::read_keys;
+use super::open_segment::OpenSegment;
 use super::pool::{Neighbor, Pool};
-use super::prepared_query::Estimate;
-use super::request::SearchScope;
-use super::scanner::Scanner;
-use crate::refine_file::{RefineCode, create_refine_request, find_refine_file};
+use super::prepared_query::PreparedQuery;
+use super::ranking::{Ranking, RowLocation};
+use super::round_trips::read_in_round_trips;
+use super::smallest_values::SmallestValues;
+use super::uncertainty::CROWDING_DEVIATION_COUNT;
+use crate::refine_file::{create_refine_request, find_refine_file};
 use crate::simd::prefetch_unaligned;
 
 /// The size of the codes that one read fetches at most.
 const MAX_READ_BYTES: usize = 2 << 20;
-/// With more rows within their errors of the hits, the lowest estimates are mostly error.
-const MAX_NEIGHBORS_PER_HIT: usize = 4;
-/// Independent tails make one estimate in three million too far by this many deviations.
-const ALIGNED_DEVIATION_COUNT: f32 = 5.0;
 
-/// The result of a scan, with the most precise distances that codes give.
-pub struct RefinedRows {
+pub struct Refiner<'a, 'b> {
+    query: &'a PreparedQuery<'a>,
+    segments: &'a [OpenSegment<'b>],
+    /// Its limit is the distance of the last hit.
+    pub distances: SmallestValues,
     pub neighbors: Vec<Neighbor>,
-    /// The segment's index and the address of each projected row that has no refine file.
-    pub missing_rows: Vec<(usize, RowAddress)>,
-    /// The bound by which the scan rejected rows.
-    pub bound: f32,
-    /// The bound according to the refine codes, if enough rows have them.
-    refined_bound: Option<f32>,
-    /// The largest result of [`measure_tail_error`].
-    pub tail_error: f32,
 }
 
-impl RefinedRows {
-    /// Returns whether `bound` may be nearer than the last hit is, because it came from the lowest of
-    /// many estimates.
-    pub fn is_bound_uncertain(&self, limit: usize) -> bool {
-        self.neighbors.len() > MAX_NEIGHBORS_PER_HIT * limit
-            || self.refined_bound.is_some_and(|it| it > self.bound)
-    }
-}
-
-/// Takes the rows from the pool of `scanner`, and refines their distances if they are projected.
-pub fn refine_neighbors(scanner: &mut Scanner<'_>, scope: &SearchScope<'_>) -> Result<RefinedRows> {
-    let (query, model) = (scanner.query, scanner.query.model);
-    let (candidates, bound) = (scanner.pool.take_neighbors(), scanner.pool.bound);
-    if !model.shape.is_projected {
-        return Ok(RefinedRows {
-            neighbors: candidates,
-            missing_rows: Vec::new(),
-            bound,
-            refined_bound: None,
-            tail_error: 0.0,
-        });
-    }
-    let (mut neighbors, mut requests, mut missing_rows) = (Vec::new(), Vec::new(), Vec::new());
-    for neighbor in candidates {
-        let segment_index = scanner.get_file(neighbor.candidate.list).segment_index;
-        let (rows, offset) = (
-            scope.segments[segment_index].rows,
-            neighbor.address.offset(),
-        );
-        let derived_files = rows.get_derived_files(neighbor.address.fragment_id());
-        if let Some(file) = find_refine_file(derived_files, scope.column_id, offset) {
-            requests.push(create_refine_request(
-                file,
-                query.vector.len(),
-                offset..offset + 1,
-            ));
-            neighbors.push(neighbor);
-        } else {
-            missing_rows.push((segment_index, neighbor.address));
+impl<'a, 'b> Refiner<'a, 'b> {
+    pub fn new(
+        query: &'a PreparedQuery<'a>,
+        segments: &'a [OpenSegment<'b>],
+        limit: usize,
+    ) -> Self {
+        Self {
+            query,
+            segments,
+            distances: SmallestValues::new(limit),
+            neighbors: Vec::new(),
         }
     }
-    scanner.statistics.refined_row_count += neighbors.len() as u64;
-    scanner.statistics.scanned_bytes += (neighbors.len() * query.vector.len()) as u64;
-    let mut pool = Pool::new(scanner.pool.limit, f32::INFINITY);
-    let mut tail_error = 0.0f32;
-    let batch_length = MAX_READ_BYTES / query.vector.len();
-    for (neighbors, requests) in neighbors
-        .chunks(batch_length)
-        .zip(requests.chunks(batch_length))
-    {
-        scanner.context.check_cancellation()?;
-        let records = scanner.context.files().read_ranges(requests)?;
-        records
-            .iter()
-            .take(2)
-            .for_each(|record| prefetch_unaligned(record));
-        for (index, (&neighbor, record)) in neighbors.iter().zip(&records).enumerate() {
-            prefetch_unaligned(records.get(index + 2).map_or(&[][..], |next| next));
-            if let Some(code) = RefineCode::decode(record, &model.header.transform) {
-                let distance = model.compute_refined_distance(&query.vector, code);
-                let distance = query.finish_distance(distance, code.squared_error, None);
-                tail_error = tail_error.max(measure_tail_error(neighbor.distance, distance, bound));
-                pool.push(Neighbor {
-                    distance,
-                    ..neighbor
+
+    /// Takes the rows of `pool`. It reads refine codes in two batches: of the rows that the estimates
+    /// leave as possible hits, and then of those that the refined distances still do.
+    pub fn refine_pool(&mut self, pool: &mut Pool, ranking: &mut Ranking<'_>) -> Result<()> {
+        pool.prune_neighbors();
+        let mut pending = std::mem::take(&mut pool.neighbors);
+        if self.query.model.shape.is_projected {
+            let mut estimates = self.distances.clone();
+            pending
+                .iter()
+                .for_each(|it| estimates.push(it.distance.value));
+            let mut limit = estimates.limit;
+            for _ in 0..2 {
+                let batch = pending.extract_if(.., |it| {
+                    it.distance.add_deviations(-pool.deviation_count) <= limit
                 });
+                self.read_refine_codes(&Vec::from_iter(batch), ranking)?;
+                limit = self.distances.limit;
+            }
+        } else {
+            pending
+                .into_iter()
+                .for_each(|neighbor| self.push_neighbor(neighbor));
+        }
+
+        let limit = self.distances.limit;
+        self.neighbors
+            .retain(|it| it.distance.add_deviations(-CROWDING_DEVIATION_COUNT) <= limit);
+        Ok(())
+    }
+
+    /// Moves the refined rows to `ranking`.
+    pub fn rank_neighbors(&mut self, ranking: &mut Ranking<'_>) -> Result<()> {
+        let (neighbors, files) = (std::mem::take(&mut self.neighbors), ranking.context.files());
+        let locate_key = |it: &Neighbor| {
+            self.segments[it.candidate.segment as usize].locate_key(it.candidate.row)
+        };
+        ranking.add_estimated_rows(
+            self.query,
+            neighbors,
+            |it| (self.locate_row(it), it.distance),
+            |neighbors| {
+                read_keys(
+                    &neighbors
+                        .iter()
+                        .map(locate_key)
+                        .collect::<Result<Vec<_>>>()?,
+                    files,
+                )
+            },
+        )
+    }
+
+    fn locate_row(&self, neighbor: &Neighbor) -> RowLocation {
+        (
+            self.segments[neighbor.candidate.segment as usize].index,
+            neighbor.address,
+        )
+    }
+
+    fn push_neighbor(&mut self, neighbor: Neighbor) {
+        self.distances.push(neighbor.distance.add_deviations(1.0));
+        self.neighbors.push(neighbor);
+    }
+
+    fn read_refine_codes(
+        &mut self,
+        neighbors: &[Neighbor],
+        ranking: &mut Ranking<'_>,
+    ) -> Result<()> {
+        let dimension = self.query.vector.len();
+        for neighbors in neighbors.chunks(MAX_READ_BYTES / dimension) {
+            ranking.context.check_cancellation()?;
+            let (mut refined, mut requests, mut rows_without_code) =
+                (Vec::new(), Vec::new(), Vec::new());
+            for neighbor in neighbors {
+                let (rows, offset) = (
+                    self.segments[neighbor.candidate.segment as usize].rows,
+                    neighbor.address.offset(),
+                );
+                let derived_files = rows.get_derived_files(neighbor.address.fragment_id());
+                if let Some(file) = find_refine_file(derived_files, ranking.scope.column_id, offset)
+                {
+                    requests.push(create_refine_request(file, dimension, offset..offset + 1));
+                    refined.push(*neighbor);
+                } else {
+                    rows_without_code.push(self.locate_row(neighbor));
+                }
+            }
+            ranking.rank_exactly(rows_without_code)?;
+            ranking.statistics.refined_row_count += refined.len() as u64;
+            ranking.statistics.scanned_bytes += (refined.len() * dimension) as u64;
+            let records = read_in_round_trips(ranking.context.files(), &requests)?;
+            records
+                .iter()
+                .take(2)
+                .for_each(|record| prefetch_unaligned(record));
+            for (index, (neighbor, record)) in refined.into_iter().zip(&records).enumerate() {
+                prefetch_unaligned(records.get(index + 2).map_or(&[][..], |next| next));
+                if let Some(distance) = self.query.score_refine_record(record) {
+                    self.push_neighbor(Neighbor {
+                        distance,
+                        ..neighbor
+                    });
+                }
             }
         }
-    }
-    Ok(RefinedRows {
-        neighbors: pool.take_neighbors(),
-        missing_rows,
-        bound,
-        refined_bound: Some(pool.bound).filter(|it| it.is_finite()),
-        tail_error,
-    })
-}
-
-/// Returns by how much `projected` exceeds `refined` if the row is within `bound` mainly because its
-/// tail is aligned with the query's, and otherwise zero. The estimates may have rejected more such
-/// rows. A near-duplicate of the query has an aligned tail too, but is near in the projection.
-pub fn measure_tail_error(projected: Estimate, refined: Estimate, bound: f32) -> f32 {
-    let error = projected.value - refined.value;
-    let is_aligned = error > ALIGNED_DEVIATION_COUNT * projected.deviation.hypot(refined.deviation);
-    if is_aligned && error > bound - projected.value {
-        error
-    } else {
-        0.0
+        Ok(())
     }
 }

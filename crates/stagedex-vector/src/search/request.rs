@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{DerivedFile, Error, Metric, Result, RowAddress, Segment};
 use stagedex_index::{Hit, RowBatch, RowFilter};
 
-use super::route::Route;
 use super::uncertainty::ShardEstimates;
-use crate::directory::SegmentMetadata;
+use crate::metadata::SegmentMetadata;
+use crate::route::Route;
 use crate::vectors::{check_query_dimension, check_query_values};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,17 +18,11 @@ pub struct VectorQuery {
     /// The number of partitions to scan, in place of the calibrated default. More are scanned only
     /// if these hold fewer than `limit` matching rows.
     pub nprobes: Option<u32>,
-    /// Whether the result must not depend on what the cache holds, which costs time. The
-    /// selectivities and candidate counts of the filters must then not depend on it either.
-    ///
-    /// Query nodes always set it. Without it, a prefilter makes a filtered search of a loaded shard
-    /// several times faster, so clear it only where nodes may return different hits. See
-    /// `journal/bugs/a8-pages-depend-on-the-cache.md`.
-    pub is_repeatable: bool,
 }
 
 /// The selected rows of one segment, and their data outside the index. Addresses hold the segment's
-/// fragment ordinals.
+/// fragment ordinals. The selectivity and the candidate count at the start of a search choose its
+/// plan, so they must not depend on what the cache holds.
 pub trait SegmentRows: RowFilter {
     /// Returns the derived files of a fragment that has a selected row.
     fn get_derived_files(&self, fragment_ordinal: u32) -> &[DerivedFile];
@@ -67,7 +61,9 @@ pub struct SearchStatistics {
     pub scanned_row_count: u64,
     /// The size of the centroids and codes that were compared with the query.
     pub scanned_bytes: u64,
-    /// The rows whose 8-bit codes were read.
+    /// The rows whose rescore records were read.
+    pub rescored_row_count: u64,
+    /// The rows whose refine codes or, in formats 1 and 2, 8-bit residuals were read.
     pub refined_row_count: u64,
     /// The rows whose original vectors were read.
     pub exact_row_count: u64,
@@ -77,6 +73,7 @@ impl std::ops::AddAssign for SearchStatistics {
     fn add_assign(&mut self, other: Self) {
         self.scanned_row_count += other.scanned_row_count;
         self.scanned_bytes += other.scanned_bytes;
+        self.rescored_row_count += other.rescored_row_count;
         self.refined_row_count += other.refined_row_count;
         self.exact_row_count += other.exact_row_count;
     }

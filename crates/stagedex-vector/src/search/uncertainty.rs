@@ -3,8 +3,11 @@
 use serde::{Deserialize, Serialize};
 use stagedex_index::Hit;
 
-use super::pool::CROWDING_DEVIATION_COUNT;
 use crate::calibration::CALIBRATED_LIMIT;
+
+/// Rows within this many standard deviations of the last hit count as crowding it. They are more than
+/// can change places with it, so that their number varies little by chance.
+pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
 
 /// The standard deviation of a value, relative to its magnitude, up to which it counts as precise.
 pub const MAX_RELATIVE_DEVIATION: f64 = 0.01;
@@ -51,10 +54,11 @@ pub fn is_order_uncertain(rows: &[ValueEstimate], limit: usize) -> bool {
     has_near_duplicate || has_too_many_misranked_rows(rows, limit)
 }
 
-/// Estimates how many of the first `limit` of the ascending `rows` are not hits.
-fn has_too_many_misranked_rows(rows: &[ValueEstimate], limit: usize) -> bool {
+/// Estimates how many of the first `limit` of the ascending `rows` are not hits. Also returns the
+/// number of rows that are close to the cutoff.
+pub fn estimate_misranked_count(rows: &[ValueEstimate], limit: usize) -> (f64, usize) {
     let Some([last, next, ..]) = rows.get(limit - 1..) else {
-        return false;
+        return (0.0, 0);
     };
     let cutoff = last.value.midpoint(next.value);
     let (mut misranked_count, mut close_count) = (0.0, 0);
@@ -67,6 +71,11 @@ fn has_too_many_misranked_rows(rows: &[ValueEstimate], limit: usize) -> bool {
             close_count += 1;
         }
     }
+    (misranked_count, close_count)
+}
+
+fn has_too_many_misranked_rows(rows: &[ValueEstimate], limit: usize) -> bool {
+    let (misranked_count, close_count) = estimate_misranked_count(rows, limit);
     let max_count = if close_count >= MIN_DENSE_ROW_COUNT {
         MAX_DENSE_MISRANKED_COUNT
     } else {

@@ -45,6 +45,10 @@ impl Simd for Avx2 {
         }
         fn minimum(a: Floats, b: Floats) -> Floats { map_halves!(a, b => _mm256_min_ps(a, b)) }
         fn maximum(a: Floats, b: Floats) -> Floats { map_halves!(a, b => _mm256_max_ps(a, b)) }
+        fn square_root(a: Floats) -> Floats { map_halves!(a => _mm256_sqrt_ps(a)) }
+        fn spread_words(words: [i32; 2]) -> Integers {
+            map_halves!(words => _mm256_srlv_epi32(_mm256_set1_epi32(words), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7)))
+        }
         fn absolute(a: Floats) -> Floats {
             map_halves!(a => _mm256_andnot_ps(_mm256_set1_ps(-0.0), a))
         }

@@ -36,6 +36,11 @@ impl Simd for Avx512 {
         fn multiply_add(a: __m512, b: __m512, c: __m512) -> __m512 { _mm512_fmadd_ps(a, b, c) }
         fn minimum(a: __m512, b: __m512) -> __m512 { _mm512_min_ps(a, b) }
         fn maximum(a: __m512, b: __m512) -> __m512 { _mm512_max_ps(a, b) }
+        fn square_root(a: __m512) -> __m512 { _mm512_sqrt_ps(a) }
+        fn spread_words(words: [i32; 2]) -> __m512i {
+            let words = _mm512_mask_set1_epi32(_mm512_set1_epi32(words[0]), 0xFF00, words[1]);
+            _mm512_srlv_epi32(words, _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2, 3, 4, 5, 6, 7))
+        }
         fn absolute(a: __m512) -> __m512 { _mm512_abs_ps(a) }
         fn select_less(a: __m512, b: __m512, if_less: __m512, otherwise: __m512) -> __m512 {
             _mm512_mask_blend_ps(_mm512_cmp_ps_mask::<_CMP_LT_OQ>(a, b), otherwise, if_less)

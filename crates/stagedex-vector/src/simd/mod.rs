@@ -66,6 +66,9 @@ pub trait Simd: Copy {
     /// Returns `a` where `a > b` and `b` elsewhere.
     fn maximum(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
     fn absolute(self, a: Self::Floats) -> Self::Floats;
+    fn square_root(self, a: Self::Floats) -> Self::Floats;
+    /// Returns `words[i / 8] >> (i % 8)` in each lane `i`.
+    fn spread_words(self, words: [i32; 2]) -> Self::Integers;
     /// Returns `if_less` where `a < b` and `otherwise` elsewhere.
     fn select_less(
         self,

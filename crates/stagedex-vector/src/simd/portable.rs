@@ -34,6 +34,8 @@ impl Simd for Portable {
         fn multiply_add(a: Lanes, b: Lanes, c: Lanes) -> Lanes = |i| a[i] * b[i] + c[i];
         fn minimum(a: Lanes, b: Lanes) -> Lanes = |i| if a[i] < b[i] { a[i] } else { b[i] };
         fn maximum(a: Lanes, b: Lanes) -> Lanes = |i| if a[i] > b[i] { a[i] } else { b[i] };
+        fn square_root(a: Lanes) -> Lanes = |i| a[i].sqrt();
+        fn spread_words(words: [i32; 2]) -> Integers = |i| (words[i / 8] as u32 >> (i % 8)) as i32;
         fn absolute(a: Lanes) -> Lanes = |i| a[i].abs();
         fn select_less(a: Lanes, b: Lanes, if_less: Lanes, otherwise: Lanes) -> Lanes =
             |i| if a[i] < b[i] { if_less[i] } else { otherwise[i] };

@@ -12,7 +12,7 @@ use super::*;
 
 /// Each index, and a vector to search it for.
 static INDEXES: LazyLock<Vec<(TestIndex, Vec<f32>)>> = LazyLock::new(|| {
-    // The first has sublists, and the last a projection too.
+    // The first has many leaves in one list, and the last a projection.
     let shapes = [
         (Metric::L2, 20, 2000, Some(1)),
         (Metric::Dot, 70, 300, None),
@@ -93,7 +93,7 @@ fn search_segment(index: &TestIndex, segment: &Segment, vector: &[f32]) -> Resul
     let context = TestContext::new(index.files.clone());
     let search = |limit| {
         let query = create_query(vector, limit);
-        estimate_search_cost(&query, &[(segment, SegmentMetadata::decode(segment)?)], 1.0)?;
+        estimate_search_cost(&query, &[SegmentMetadata::decode(segment)?], 1.0);
         index
             .try_search(segment, &context, &query, &AllRows)
             .map(drop)

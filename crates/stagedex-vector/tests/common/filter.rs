@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use stagedex_core::{Result, RowAddress};
-use stagedex_index::{IndexType, Prefilter, RowFilter, SearchContext, get_file_key};
+use stagedex_index::{IndexType, Prefilter, RowFilter};
 use stagedex_vector::VectorIndex;
 
 use super::search::get_address;
@@ -21,9 +21,12 @@ impl IndexedFilter {
         let rows = 0..index.table.create_row_space().row_count() as usize;
         let is_match: Vec<_> = rows.clone().map(predicate).collect();
         let create_words = |file| {
-            let open_file = index.context.find_object(get_file_key(file)).unwrap();
             let mut addresses = Vec::new();
-            VectorIndex.visit_addresses(&open_file, &mut |it| addresses.extend_from_slice(it));
+            VectorIndex
+                .visit_addresses(&index.segment, file, &index.context, &mut |it| {
+                    addresses.extend_from_slice(it)
+                })
+                .unwrap();
             let mut words = vec![0; addresses.len() / 64 + 2];
             for (position, address) in addresses.into_iter().enumerate() {
                 words[position / 64] |=
@@ -33,7 +36,7 @@ impl IndexedFilter {
         };
         Self {
             addresses: rows.filter(|&row| is_match[row]).map(get_address).collect(),
-            file_words: index.segment.files.iter().map(create_words).collect(),
+            file_words: (0..index.segment.files.len()).map(create_words).collect(),
             is_match,
         }
     }

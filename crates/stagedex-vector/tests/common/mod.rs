@@ -20,7 +20,7 @@ use stagedex_core::{
 use stagedex_index::{
     Hit, IndexType, LayeredFiles, LocalBuild, MemoryTable, RowFilter, build_segments_locally,
 };
-use stagedex_vector::{Calibration, VectorIndex, VectorQuery, read_calibration};
+use stagedex_vector::{Calibration, SegmentMetadata, VectorIndex, VectorQuery};
 
 use self::search::TestContext;
 
@@ -232,10 +232,10 @@ impl TestIndex {
     }
 
     pub fn calibration(&self) -> Calibration {
-        read_calibration(&self.segment).unwrap()
+        SegmentMetadata::decode(&self.segment).unwrap().calibration
     }
 
-    /// They follow the model and the directory.
+    /// The partition files and the record files, which follow the model and the directory.
     pub fn partition_files(&self) -> &[FileRef] {
         self.segment.files.get(2..).unwrap_or_default()
     }
@@ -258,7 +258,6 @@ pub fn create_query(vector: &[f32], limit: usize) -> VectorQuery {
         vector: vector.to_vec(),
         limit,
         nprobes: None,
-        is_repeatable: false,
     }
 }
 

@@ -33,6 +33,9 @@ impl TestContext {
                 VectorIndex.open_file(file, files)
             })?;
         }
+        if RowPositions::estimate_bytes(segment) == 0 {
+            return Ok(());
+        }
         let positions = Arc::new(RowPositions::create(segment, self)?);
         self.objects
             .lock()

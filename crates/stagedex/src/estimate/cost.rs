@@ -150,7 +150,9 @@ impl CostModel {
         match self.kind {
             ModelKind::Compaction { loaded_bytes, .. } => loaded_bytes,
             ModelKind::KeyLookup { .. } => 0,
-            ModelKind::Vector(sizes) => sizes.partition_bytes + sizes.model_bytes,
+            ModelKind::Vector(sizes) => {
+                sizes.partition_bytes + sizes.record_bytes + sizes.model_bytes
+            }
             ModelKind::Inverted { size_ratio, .. } => {
                 (self.column_bytes as f64 * size_ratio) as u64
             }
@@ -241,7 +243,8 @@ impl CostModel {
                 cost.add_computation(sizes.row_count * compared_bytes, COMPARISON_NANOSECONDS);
                 cost.add_computation(self.column_bytes, ENCODING_NANOSECONDS);
                 cost.traffic.written_bytes =
-                    sizes.encoded_bytes + sizes.refine_bytes - read_refine_bytes;
+                    sizes.encoded_bytes + sizes.record_bytes + sizes.refine_bytes
+                        - read_refine_bytes;
                 // Each worker reads the model once.
                 cost.traffic.read_bytes += model_bytes * self.worker_count.min(level.task_count);
             }
@@ -259,6 +262,8 @@ impl CostModel {
             "partition" => {
                 let bytes = sizes.encoded_bytes / sizes.bucket_count.max(1) * level.task_count;
                 cost.add_indexed_exchange(level, bytes);
+                cost.traffic.written_bytes =
+                    sizes.partition_bytes / sizes.bucket_count.max(1) * level.task_count;
                 cost.add_computation(bytes, PARTITION_NANOSECONDS);
             }
             _ => cost.add_exchange(level, model_bytes, 0),

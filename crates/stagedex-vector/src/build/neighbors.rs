@@ -1,0 +1,263 @@
+//! Finds the exact neighbors of the held-out rows while a shuffle reads the table.
+//!
+//! It also plants neighbors. A few rows may share an offset outside the principal axes, which decide
+//! their partitions, and no held-out row need be among them. So sampled rows are given a query's values
+//! outside those axes, and those that would then be its hits show how far such a family is spread.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+use stagedex_core::RowAddress;
+
+use super::sample::HeldOutRows;
+use super::step::Step;
+use crate::calibration::CALIBRATED_LIMIT;
+use crate::kernels::CentroidMatrix;
+use crate::matrix::Matrix;
+use crate::model::VectorModel;
+use crate::search::query_vector::QueryVector;
+use crate::simd::LANE_COUNT;
+use crate::transform::ZEROS;
+
+/// More than the hits, so that the gaps after the last one are known.
+const NEIGHBOR_COUNT: usize = 16;
+/// The number of rows that are tried as planted neighbors of each query.
+pub const PLANTING_TRIAL_COUNT: f64 = 128.0;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Neighbor {
+    pub shard: u32,
+    pub row: u32,
+    pub distance: f32,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct QueryNeighbors {
+    /// In order of distance.
+    pub nearest: Vec<Neighbor>,
+    /// With the distances that they would have.
+    pub planted: Vec<Neighbor>,
+}
+
+impl QueryNeighbors {
+    fn get_distance(&self, rank: usize) -> f32 {
+        self.nearest
+            .get(rank - 1)
+            .map_or(f32::INFINITY, |it| it.distance)
+    }
+}
+
+/// One entry for each held-out row.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Neighbors(pub Vec<QueryNeighbors>);
+
+impl Neighbors {
+    pub fn merge(&mut self, other: Self) {
+        self.0
+            .resize_with(self.0.len().max(other.0.len()), QueryNeighbors::default);
+        for (query, other) in self.0.iter_mut().zip(other.0) {
+            query.nearest.extend(other.nearest);
+            query
+                .nearest
+                .sort_by(|a, b| a.distance.total_cmp(&b.distance));
+            query.nearest.truncate(NEIGHBOR_COUNT);
+            let hit_distance = query.get_distance(CALIBRATED_LIMIT);
+            query.planted.extend(other.planted);
+            query.planted.retain(|it| it.distance < hit_distance);
+        }
+    }
+}
+
+struct Query<'a> {
+    vector: QueryVector<'a>,
+    address: RowAddress,
+    /// The coordinates of `vector` on the planting axes.
+    head: Vec<f32>,
+    /// The distance that a row with the held-out row's tail has outside those axes.
+    tail_distance: f32,
+}
+
+pub struct NeighborSearch<'a> {
+    model: &'a VectorModel,
+    shard: u32,
+    queries: Vec<Query<'a>>,
+    planting_axes: Vec<f32>,
+    /// The mean number of queries for which one row is planted.
+    trial_rate: f64,
+    random: SmallRng,
+    matrix: CentroidMatrix,
+    /// Those of the queries, and padding.
+    norms: Vec<f32>,
+    /// A row of norm zero is among a query's neighbors if their inner product exceeds this.
+    thresholds: Vec<f32>,
+    neighbors: Neighbors,
+    products: Vec<f32>,
+}
+
+impl<'a> NeighborSearch<'a> {
+    /// Returns `None` without held-out rows.
+    pub fn new(step: Step<'_>, model: &'a VectorModel, held_out: HeldOutRows) -> Option<Self> {
+        let (kernels, transform, dimension) = (
+            model.kernels,
+            &model.header.transform,
+            model.shape.dimension,
+        );
+        let axes = Matrix::new(&held_out.planting_axes, dimension);
+        let project_vector = |vector: &[f32]| {
+            Vec::from_iter(axes.rows().map(|axis| kernels.compute_dot(axis, vector)))
+        };
+        let (mut queries, mut vectors) = (Vec::new(), Vec::new());
+        for row in &held_out.rows {
+            let vector = QueryVector::new(
+                transform,
+                &model.origin,
+                model.shape.is_projected,
+                &row.vector,
+            );
+            let (head, mut tail_distance) = (project_vector(&vector.vector), 0.0);
+            if vector.is_dot {
+                let mut own_row = Vec::new();
+                transform.append_row(kernels, &row.vector, &mut own_row);
+                tail_distance = kernels.compute_dot(&head, &project_vector(&own_row))
+                    - kernels.compute_dot(&vector.vector, &own_row);
+            }
+            vectors.extend_from_slice(&vector.vector);
+            queries.push(Query {
+                vector,
+                address: row.address,
+                head,
+                tail_distance,
+            });
+        }
+        let padded_count = queries.len().next_multiple_of(LANE_COUNT);
+        let mut norms = Vec::from_iter(queries.iter().map(|it| it.vector.norm));
+        norms.resize(padded_count, 0.0);
+        // The search for a query that is out of range is exact.
+        let get_threshold = |it: &Query<'_>| {
+            if it.vector.is_out_of_range() {
+                f32::INFINITY
+            } else {
+                f32::NEG_INFINITY
+            }
+        };
+        let mut thresholds = Vec::from_iter(queries.iter().map(get_threshold));
+        thresholds.resize(padded_count, f32::INFINITY);
+        let trial_count = if axes.values.is_empty() {
+            0.0
+        } else {
+            PLANTING_TRIAL_COUNT
+        };
+        (!queries.is_empty()).then(|| Self {
+            model,
+            shard: step.range_index,
+            trial_rate: trial_count * queries.len() as f64 / step.plan.row_count as f64,
+            random: step.create_random(),
+            matrix: CentroidMatrix::with_origin(
+                kernels,
+                Matrix::new(&vectors, dimension),
+                &ZEROS[..dimension],
+            ),
+            norms,
+            thresholds,
+            neighbors: Neighbors(vec![QueryNeighbors::default(); queries.len()]),
+            queries,
+            planting_axes: held_out.planting_axes,
+            products: Vec::new(),
+        })
+    }
+
+    /// `vectors` are in the model's space, and `rows` has the number and the address of each.
+    pub fn add_rows(&mut self, vectors: Matrix<'_>, rows: &[(u32, RowAddress)]) {
+        let (kernels, mut products, mut indexes) = (
+            self.model.kernels,
+            std::mem::take(&mut self.products),
+            Vec::new(),
+        );
+        products.clear();
+        self.matrix.append_products(vectors, &mut products);
+        let row_products = products.chunks_exact(products.len() / rows.len());
+        for ((vector, products), &(row, address)) in vectors.rows().zip(row_products).zip(rows) {
+            let squared_norm = kernels.compute_dot(vector, vector);
+            let error = 0.5 * self.matrix.get_relative_error() * squared_norm.sqrt();
+            let offset = if self.queries[0].vector.is_dot {
+                0.0
+            } else {
+                0.5 * squared_norm
+            };
+            kernels.find_large_products(
+                products,
+                &self.norms,
+                &self.thresholds,
+                error,
+                offset,
+                &mut indexes,
+            );
+            for index in indexes.drain(..) {
+                if self.queries[index].address != address {
+                    self.offer_neighbor(index, vector, row);
+                }
+            }
+            let trial_count = (self.trial_rate + self.random.random::<f64>()) as usize;
+            if trial_count > 0 {
+                self.plant_row(vector, row, trial_count);
+            }
+        }
+        self.products = products;
+    }
+
+    pub fn finish(self) -> Neighbors {
+        let mut neighbors = Neighbors::default();
+        neighbors.merge(self.neighbors);
+        neighbors
+    }
+
+    fn compute_distance(&self, query: &[f32], vector: &[f32]) -> f32 {
+        if self.queries[0].vector.is_dot {
+            -self.model.kernels.compute_dot(query, vector)
+        } else {
+            self.model.kernels.compute_squared_distance(query, vector)
+        }
+    }
+
+    fn offer_neighbor(&mut self, index: usize, vector: &[f32], row: u32) {
+        let query = &self.queries[index].vector;
+        let distance = self.compute_distance(&query.vector, vector);
+        let neighbors = &mut self.neighbors.0[index];
+        if distance >= neighbors.get_distance(NEIGHBOR_COUNT) {
+            return;
+        }
+        let rank = neighbors
+            .nearest
+            .partition_point(|it| it.distance <= distance);
+        neighbors.nearest.insert(
+            rank,
+            Neighbor {
+                shard: self.shard,
+                row,
+                distance,
+            },
+        );
+        neighbors.nearest.truncate(NEIGHBOR_COUNT);
+        let max_distance = neighbors.get_distance(NEIGHBOR_COUNT);
+        self.thresholds[index] = if query.is_dot {
+            -max_distance
+        } else {
+            0.5 * (query.norm.powi(2) - max_distance)
+        };
+    }
+
+    fn plant_row(&mut self, vector: &[f32], row: u32, trial_count: usize) {
+        let axes = self.planting_axes.chunks_exact(vector.len());
+        let head = Vec::from_iter(axes.map(|axis| self.model.kernels.compute_dot(axis, vector)));
+        for _ in 0..trial_count {
+            let index = self.random.random_range(0..self.queries.len());
+            let distance = self.compute_distance(&self.queries[index].head, &head)
+                + self.queries[index].tail_distance;
+            self.neighbors.0[index].planted.push(Neighbor {
+                shard: self.shard,
+                row,
+                distance,
+            });
+        }
+    }
+}

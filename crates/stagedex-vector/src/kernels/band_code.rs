@@ -1,0 +1,116 @@
+//! RaBitQ codes of one band, as bit planes.
+//!
+//! A plane is 32-bit words, and the plane of the lowest bit comes first. Bit `8 * j + g` of word `w`
+//! belongs to value `32 * w + 4 * g + j`, so that a shift and a mask give four consecutive values as
+//! bytes.
+
+use bytemuck::{cast, pod_read_unaligned};
+
+use crate::shape::Band;
+use crate::simd::{LANE_COUNT, ROUNDING_OFFSET, as_lanes, define_kernel};
+
+/// The lowest bit of each byte.
+pub(super) const LOW_BITS: u32 = 0x0101_0101;
+
+/// What encoding found out about the stored values of a band.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BandSums {
+    pub squared_norm: f32,
+    /// Their inner product with their centered levels.
+    level_product: f32,
+}
+
+impl BandSums {
+    /// Returns the scale of the code of `band`, whose whole subspace has `squared_norm`. With it, an
+    /// inner product is unbiased, and exact for a query that is parallel to the band.
+    #[inline]
+    pub fn compute_scale(self, band: Band, squared_norm: f32) -> f32 {
+        if self.level_product <= 0.0 {
+            return 0.0;
+        }
+        squared_norm.max(self.squared_norm) / (self.level_product * band.get_unit_scale())
+    }
+}
+
+/// With `sum` the inner product of a query's bytes and a band's levels, a code of scale `s` takes
+/// `s * (factor * sum + offset)` off the distance, and adds `s * s * variance` to its variance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BandTerms {
+    pub factor: f32,
+    pub offset: f32,
+    pub variance: f32,
+}
+
+define_kernel! {
+    /// Appends the planes of `band` of `vector - origin` to `words`.
+    fn encode_band(simd, band: Band, vector: &[f32], origin: &[f32], words: &mut Vec<u32>) -> BandSums {
+        let (vector, origin) = (as_lanes(&vector[band.values()]), as_lanes(&origin[band.values()]));
+        let zeros = simd.splat(0.0);
+        let (mut squares, mut products) = (zeros, zeros);
+        for (&vector, &origin) in vector.iter().zip(origin) {
+            let difference = simd.subtract(cast(vector), cast(origin));
+            squares = simd.multiply_add(difference, difference, squares);
+        }
+        let squared_norm = simd.reduce_sum(squares);
+        let step = band.get_unit_step() * (squared_norm / band.length as f32).sqrt();
+        let (inverse_step, middle) = (simd.splat(step.max(1e-30).recip()), simd.splat(band.get_middle_level()));
+        let (max_level, rounding) = (simd.add(middle, middle), simd.splat(ROUNDING_OFFSET));
+        let (start, word_count) = (words.len(), band.count_plane_words());
+        words.resize(start + band.count_words(), 0);
+        let words = &mut words[start..];
+        for (index, (&vector, &origin)) in vector.iter().zip(origin).enumerate() {
+            let difference = simd.subtract(cast(vector), cast(origin));
+            let levels = simd.minimum(simd.maximum(simd.multiply_add(difference, inverse_step, middle), zeros), max_level);
+            let levels = simd.subtract(simd.add(levels, rounding), rounding);
+            products = simd.multiply_add(simd.subtract(levels, middle), difference, products);
+            let [low, high]: [u64; 2] = cast(simd.round_to_bytes(levels));
+            for plane in 0..band.bit_count {
+                let bits = (low >> plane & (u64::MAX / 0xFF)) | (high >> plane & (u64::MAX / 0xFF)) << 2;
+                words[plane * word_count + index / 2] |= ((bits | bits >> 31) as u32) << (index % 2 * 4);
+            }
+        }
+        BandSums { squared_norm, level_product: simd.reduce_sum(products) }
+    }
+}
+
+define_kernel! {
+    /// Returns the inner product of `query` with the levels of each of `bands`, whose planes are
+    /// consecutive in `code`. Their lengths are multiples of 64.
+    fn multiply_bands(simd, bands: &[Band; 3], query: &[i8], code: &[u8]) -> [f32; 3] {
+        let (mut pairs, mut products) = (code.as_chunks::<8>().0, [0.0; 3]);
+        for (band, product) in bands.iter().zip(&mut products) {
+            let (query, mut sums) = (query[band.values()].as_chunks::<{ 4 * LANE_COUNT }>().0, simd.splat_integer(0));
+            for plane in 0..band.bit_count {
+                let mut plane_sums = simd.splat_integer(0);
+                for (&query, pair) in query.iter().zip(pairs) {
+                    let bits = simd.and_integers(simd.spread_words(pod_read_unaligned(pair)), simd.splat_integer(LOW_BITS as i32));
+                    plane_sums = simd.dot_bytes(plane_sums, bits, cast(query));
+                }
+                pairs = &pairs[query.len()..];
+                sums = simd.add_integers(sums, simd.shift_left(plane_sums, plane as i32));
+            }
+            *product = simd.reduce_sum(simd.convert_to_floats(sums));
+        }
+        products
+    }
+}
+
+define_kernel! {
+    /// Returns the sum of `code`, and that of its squares.
+    fn sum_code(simd, code: &[i8]) -> [f32; 2] {
+        let (mut sums, mut squares) = (simd.splat(0.0), simd.splat(0.0));
+        for &bytes in as_lanes(code) {
+            let values = simd.widen_bytes(bytes);
+            (sums, squares) = (simd.add(sums, values), simd.multiply_add(values, values, squares));
+        }
+        [simd.reduce_sum(sums), simd.reduce_sum(squares)]
+    }
+}
+
+define_kernel! {
+    /// Encodes `vector - origin` with the values that [`crate::simd::Simd::dot_bytes`] accepts, and
+    /// returns the step.
+    fn quantize_query(simd, vector: &[f32], origin: &[f32], code: &mut [i8]) -> f32 {
+        super::quantize(simd, [vector, origin], 63.0, f32::INFINITY, code).step
+    }
+}

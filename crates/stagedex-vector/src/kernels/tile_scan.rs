@@ -1,0 +1,219 @@
+//! Scores tiles of leaves or of rows against the query's residual from their centroid.
+
+use bytemuck::{cast, pod_read_unaligned};
+use stagedex_core::prefetch_value;
+
+use super::band_code::{BandTerms, LOW_BITS};
+use super::tile_format::{Field, TILE_PADDING_BYTES, TileFormat};
+use crate::shape::Band;
+use crate::simd::{LANE_COUNT, Lanes, Simd, define_kernel};
+
+/// How far the loads are ahead of the scan.
+const PREFETCH_BYTES: usize = 6000;
+const CACHE_LINE_BYTES: usize = 64;
+
+#[derive(Clone, Copy)]
+pub struct Tile<'a> {
+    /// Starts with the tile, and has [`TILE_PADDING_BYTES`] after it.
+    pub content: &'a [u8],
+    pub record_count: u16,
+    /// One bit for each record that is to be scored.
+    pub mask: u16,
+    /// An index into the arrays of [`TileQueries`].
+    pub query: u32,
+    /// Copied to each [`ScannedRow`].
+    pub tag: u32,
+}
+
+/// With `r` a record's radius, its score is `base + square_weight * r * r`, plus `radial_weight` times
+/// its radial component, less what its bands take off, less the root of its variance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TileTerms {
+    pub base: f32,
+    pub square_weight: f32,
+    pub radial_weight: f32,
+    pub bands: [BandTerms; 2],
+    /// The variance also has `r * r` times this.
+    pub radius_variance: f32,
+}
+
+/// The residuals of one query from several centroids.
+#[derive(Clone, Copy)]
+pub struct TileQueries<'a> {
+    pub format: &'a TileFormat,
+    pub terms: &'a [TileTerms],
+    /// For each, `code_length` groups of four bytes.
+    pub codes: &'a [i32],
+    pub code_length: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ScannedRow {
+    pub lower_bound: f32,
+    /// By how much the estimate exceeds `lower_bound`.
+    pub margin: f32,
+    pub tag: u32,
+    /// The last word of the record.
+    pub row_word: u32,
+}
+
+#[inline(always)]
+fn read_words<S: Simd>(tile: &Tile<'_>, index: usize) -> S::Integers {
+    let start = index * usize::from(tile.record_count) * size_of::<u32>();
+    pod_read_unaligned(&tile.content[start..start + TILE_PADDING_BYTES])
+}
+
+/// Returns the inner products of `query` with the levels of `band`, whose planes start at `first_word`.
+#[inline(always)]
+fn multiply_band<S: Simd>(
+    simd: S,
+    tile: &Tile<'_>,
+    band: Band,
+    first_word: usize,
+    query: &[i32],
+) -> S::Floats {
+    let (zeros, low_bits) = (simd.splat_integer(0), simd.splat_integer(LOW_BITS as i32));
+    let word_count = band.count_plane_words();
+    let query = &query[band.start / 4..].as_chunks::<8>().0[..word_count];
+    let mut totals = zeros;
+    for plane in 0..band.bit_count {
+        // Each of these 16-bit sums takes at most 4096 / 8 values of at most 63.
+        let mut sums = [zeros; 4];
+        for (index, query) in query.iter().enumerate() {
+            let words = read_words::<S>(tile, first_word + plane * word_count + index);
+            for shift in 0..8 {
+                let bits = simd.and_integers(simd.shift_right(words, shift as i32), low_bits);
+                let (sum, query) = (&mut sums[shift % 4], simd.splat_integer(query[shift]));
+                *sum = if S::HAS_BYTE_DOT {
+                    simd.dot_bytes(*sum, bits, query)
+                } else {
+                    simd.dot_byte_pairs(*sum, bits, query)
+                };
+            }
+        }
+        let mut plane_sums = zeros;
+        for sum in sums {
+            plane_sums = simd.add_integers(
+                plane_sums,
+                if S::HAS_BYTE_DOT {
+                    sum
+                } else {
+                    simd.sum_halves(sum)
+                },
+            );
+        }
+        totals = simd.add_integers(totals, simd.shift_left(plane_sums, plane as i32));
+    }
+    simd.convert_to_floats(totals)
+}
+
+#[inline(always)]
+fn decode_field<S: Simd>(simd: S, words: S::Integers, field: Field) -> S::Floats {
+    let bits = simd.and_integers(words, simd.splat_integer(field.mask as i32));
+    simd.multiply(simd.convert_to_floats(bits), simd.splat(field.unit))
+}
+
+/// Returns the score of each record, and the root of its variance. An overflow gives the lowest score,
+/// which excludes nothing.
+#[inline(always)]
+fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [S::Floats; 2] {
+    let (format, terms) = (queries.format, &queries.terms[tile.query as usize]);
+    let query = &queries.codes[tile.query as usize * queries.code_length..];
+    let factors = read_words::<S>(tile, format.factor_index);
+    let radii = cast(simd.shift_right(
+        simd.and_integers(factors, simd.splat_integer(format.radius_mask as i32)),
+        1,
+    ));
+    let radial_weight = simd.splat(terms.radial_weight);
+    let mut sums = simd.multiply_add(
+        radii,
+        simd.splat(terms.square_weight),
+        simd.splat(-terms.radial_weight),
+    );
+    sums = simd.multiply_add(
+        decode_field(simd, factors, format.radial_field),
+        radial_weight,
+        sums,
+    );
+    let (mut variances, mut first_word) = (simd.splat(terms.radius_variance), 0);
+    for index in 0..2 {
+        let (band, terms) = (format.bands[index], terms.bands[index]);
+        let scales = decode_field(simd, factors, format.scale_fields[index]);
+        variances = simd.multiply_add(
+            simd.multiply(scales, scales),
+            simd.splat(terms.variance),
+            variances,
+        );
+        if band.length > 0 {
+            let products = multiply_band(simd, tile, band, first_word, query);
+            let products = simd.multiply_add(
+                products,
+                simd.splat(-terms.factor),
+                simd.splat(-terms.offset),
+            );
+            sums = simd.multiply_add(products, scales, sums);
+            first_word += band.count_words();
+        }
+    }
+    let margins = simd.square_root(variances);
+    let scores = simd.multiply_add(radii, simd.subtract(sums, margins), simd.splat(terms.base));
+    [
+        simd.minimum(
+            simd.maximum(scores, simd.splat(f32::MIN)),
+            simd.splat(f32::MAX),
+        ),
+        simd.multiply(radii, margins),
+    ]
+}
+
+/// Starts the loads of the tiles that follow `tiles[index]`. A leaf is too short for the hardware
+/// prefetcher.
+#[inline(always)]
+fn prefetch_tiles(tiles: &[Tile<'_>], index: usize, distance: usize, record_bytes: usize) {
+    let start = if index == 0 { 0 } else { index + distance };
+    for tile in &tiles[start.min(tiles.len())..tiles.len().min(index + distance + 1)] {
+        let (length, mut offset) = (usize::from(tile.record_count) * record_bytes, 0);
+        while offset < length + CACHE_LINE_BYTES {
+            prefetch_value(&tile.content[offset.min(length - 1)]);
+            offset += CACHE_LINE_BYTES;
+        }
+    }
+}
+
+define_kernel! {
+    /// Appends 16 scores for each of `tiles`. Those beyond a tile's records are infinite.
+    fn score_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], scores: &mut Vec<f32>) {
+        let record_bytes = queries.format.record_bytes;
+        let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
+        let lanes = cast::<Lanes, _>(std::array::from_fn(|lane| lane as f32));
+        for (index, tile) in tiles.iter().enumerate() {
+            prefetch_tiles(tiles, index, distance, record_bytes);
+            let count = simd.splat(tile.record_count.into());
+            let values = simd.select_less(lanes, count, score_tile(simd, queries, tile)[0], simd.splat(f32::INFINITY));
+            scores.extend_from_slice(&cast::<_, Lanes>(values));
+        }
+    }
+}
+
+define_kernel! {
+    /// Appends the selected records of `tiles` whose scores are at most `bound`.
+    fn scan_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], bound: f32, rows: &mut Vec<ScannedRow>) {
+        let record_bytes = queries.format.record_bytes;
+        let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
+        for (index, tile) in tiles.iter().enumerate() {
+            prefetch_tiles(tiles, index, distance, record_bytes);
+            let [scores, margins] = score_tile(simd, queries, tile);
+            let mut mask = tile.mask & !simd.compare_less(simd.splat(bound), scores);
+            if mask == 0 {
+                continue;
+            }
+            let [scores, margins]: [Lanes; 2] = cast([scores, margins]);
+            let row_words: [u32; LANE_COUNT] = cast(read_words::<S>(tile, queries.format.factor_index + 1));
+            while mask != 0 {
+                let lane = mask.trailing_zeros() as usize % LANE_COUNT;
+                rows.push(ScannedRow { lower_bound: scores[lane], margin: margins[lane], tag: tile.tag, row_word: row_words[lane] });
+                mask &= mask - 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The content of [`Segment::metadata`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stagedex_core::{Metric, Result, Segment, codec};
+
+use crate::calibration::{Calibration, MIN_CALIBRATED_ROW_COUNT};
+use crate::legacy;
+use crate::shape::CodeShape;
+use crate::transform::{MAX_DIMENSION, get_padded_dimension};
+
+/// The metadata of format 2 starts with `FF FF`, and that of format 1 with a dimension of at most two
+/// bytes, the last of which is below `80`.
+const PREFIX: [u8; 2] = [0xFF, 0x83];
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SegmentMetadata {
+    /// Zero if the table had no schema.
+    pub dimension: usize,
+    pub metric: Metric,
+    /// Whether the model has a projection, so that a search reads refine files.
+    pub is_projected: bool,
+    pub partition_count: usize,
+    /// The number of vectors that the model was trained for.
+    pub model_row_count: u64,
+    /// The typical squared distance of a row from its centroid, or zero if it is unknown.
+    pub centroid_distance: f32,
+    /// The number of indexed vectors.
+    pub row_count: u64,
+    /// The number of scan codes in all lists.
+    pub copy_count: u64,
+    pub calibration: Calibration,
+    #[serde(skip)]
+    pub(crate) legacy: Option<legacy::SegmentMetadata>,
+}
+
+impl SegmentMetadata {
+    pub fn decode(segment: &Segment) -> Result<Self> {
+        match segment.metadata.strip_prefix(&PREFIX) {
+            Some(content) => codec::decode_stored(content),
+            None => legacy::decode_metadata(segment),
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        [&PREFIX, &codec::encode_stored(self)[..]].concat().into()
+    }
+
+    /// Returns whether the segment has storage format 1 or 2.
+    pub fn is_legacy(&self) -> bool {
+        self.legacy.is_some()
+    }
+
+    /// Returns whether ordinary queries may be ranked by the table's own vectors.
+    pub fn needs_original_vectors(&self) -> bool {
+        self.calibration.has_undecided_queries
+            || self.calibration.max_crowding == 0.0
+            // Nothing was measured, and the vectors take little memory.
+            || self.model_row_count < MIN_CALIBRATED_ROW_COUNT
+    }
+
+    pub(crate) fn get_shape(&self) -> CodeShape {
+        CodeShape::new(
+            get_padded_dimension(self.dimension.min(MAX_DIMENSION)),
+            self.is_projected,
+        )
+    }
+}

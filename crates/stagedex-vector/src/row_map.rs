@@ -1,0 +1,170 @@
+//! Maps a segment's row numbers to addresses and to records.
+//!
+//! Row numbers count all rows of the segment's fragments, in the order of the build. A row that was
+//! deleted or has no vector has a number, but no record.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stagedex_core::RowAddress;
+
+/// Consecutive rows of one fragment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RowSpan {
+    pub first_row: u32,
+    pub first_address: RowAddress,
+    pub row_count: u32,
+}
+
+/// The rows of one record file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileRows {
+    pub first_row: u32,
+    pub record_count: u32,
+    /// For each 32 rows, the number of earlier records and one bit for each row with a record. It is
+    /// empty if the rows with records are consecutive.
+    presence: Vec<(u32, u32)>,
+}
+
+impl FileRows {
+    /// `rows` ascend, and are not empty.
+    pub fn new(rows: &[u32]) -> Self {
+        let (first_row, mut presence) = (rows[0], Vec::new());
+        if rows[rows.len() - 1] - first_row >= rows.len() as u32 {
+            for (row, index) in rows.iter().zip(0..) {
+                let word = ((row - first_row) / u32::BITS) as usize;
+                presence.resize(word + 1, (index, 0));
+                presence[word].1 |= 1 << ((row - first_row) % u32::BITS);
+            }
+        }
+        Self {
+            first_row,
+            record_count: rows.len() as u32,
+            presence,
+        }
+    }
+
+    #[inline]
+    fn find_record(&self, row: u32) -> Option<u32> {
+        let mut index = row.checked_sub(self.first_row)?;
+        if !self.presence.is_empty() {
+            let (earlier_count, bits) = self.presence.get((index / u32::BITS) as usize)?;
+            let bit = Some(1u32 << (index % u32::BITS)).filter(|bit| bits & bit != 0)?;
+            index = earlier_count.saturating_add((bits & (bit - 1)).count_ones());
+        }
+        (index < self.record_count).then_some(index)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RowMap {
+    /// In order of row number.
+    pub spans: Vec<RowSpan>,
+    /// In order of row number.
+    pub files: Vec<FileRows>,
+    /// The rows whose vectors are too long for any code. Only their original vectors rank them.
+    pub unencoded_rows: Vec<RowAddress>,
+}
+
+impl RowMap {
+    /// The rows of `other` follow those of `self`.
+    pub fn append(&mut self, other: Self) {
+        self.spans.extend(other.spans);
+        self.files.extend(other.files);
+        self.unencoded_rows.extend(other.unencoded_rows);
+    }
+
+    pub fn count_vectors(&self) -> u64 {
+        let record_counts = self.files.iter().map(|file| u64::from(file.record_count));
+        record_counts.sum::<u64>() + self.unencoded_rows.len() as u64
+    }
+
+    #[inline]
+    pub fn find_address(&self, row: u32) -> Option<RowAddress> {
+        let span = self.spans[..self.spans.partition_point(|it| it.first_row <= row)].last()?;
+        let index = row
+            .checked_sub(span.first_row)
+            .filter(|&it| it < span.row_count)?;
+        Some(RowAddress(span.first_address.0.wrapping_add(index.into())))
+    }
+
+    /// Returns the number of the record file of `row`, and the index of its record.
+    #[inline]
+    pub fn find_record(&self, row: u32) -> Option<(usize, u32)> {
+        let file = self
+            .files
+            .partition_point(|it| it.first_row <= row)
+            .checked_sub(1)?;
+        Some((file, self.files[file].find_record(row)?))
+    }
+
+    /// Returns a range that has the rows of the record file `file`, and no other row with a record.
+    pub fn get_file_rows(&self, file: usize) -> Range<u32> {
+        let FileRows {
+            first_row,
+            record_count,
+            presence,
+        } = &self.files[file];
+        let row_count = match presence.last() {
+            Some((_, bits)) => {
+                (presence.len() as u32).saturating_mul(u32::BITS) - bits.leading_zeros()
+            }
+            None => *record_count,
+        };
+        *first_row..first_row.saturating_add(row_count)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let presence_bytes = self
+            .files
+            .iter()
+            .map(|it| size_of_val(it) + size_of_val(&it.presence[..]));
+        size_of_val(&self.spans[..])
+            + size_of_val(&self.unencoded_rows[..])
+            + presence_bytes.sum::<usize>()
+    }
+}
+
+/// The inverse of [`RowMap::find_address`].
+pub struct AddressMap(Vec<RowSpan>);
+
+impl AddressMap {
+    pub fn new(mut spans: Vec<RowSpan>) -> Self {
+        spans.sort_unstable_by_key(|span| span.first_address);
+        Self(spans)
+    }
+
+    #[inline]
+    pub fn find_row(&self, address: RowAddress) -> Option<u32> {
+        let span = self.0[..self.0.partition_point(|it| it.first_address <= address)].last()?;
+        let index = address.0 - span.first_address.0;
+        (index < span.row_count.into()).then(|| span.first_row.wrapping_add(index as u32))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_are_found_with_and_without_gaps() {
+        let files = [vec![5, 6, 7], vec![9, 10, 41, 140, 141], vec![143]];
+        let map = RowMap {
+            files: files.iter().map(|rows| FileRows::new(rows)).collect(),
+            ..RowMap::default()
+        };
+        for row in 0..200 {
+            let find_index =
+                |file: usize| Some((file, files[file].iter().position(|&it| it == row)? as u32));
+            assert_eq!(
+                map.find_record(row),
+                (0..files.len()).find_map(find_index),
+                "row {row}"
+            );
+        }
+        assert_eq!(
+            [0, 1, 2].map(|file| map.get_file_rows(file)),
+            [5..8, 9..142, 143..144]
+        );
+    }
+}

@@ -1,0 +1,311 @@
+//! Estimates the distances of candidates from their records, and passes on those that may be hits.
+//!
+//! Each stage passes its rows to the next when it holds too many, so memory is bounded even if the
+//! codes cannot tell millions of rows apart.
+
+use bytemuck::cast_slice;
+use stagedex_core::Result;
+
+use super::anchors::Anchors;
+use super::open_segment::{OpenSegment, read_contents};
+use super::pool::{Candidate, Neighbor, Pool};
+use super::prepared_query::PreparedQuery;
+use super::query_vector::Estimate;
+use super::ranking::Ranking;
+use super::refine::Refiner;
+use crate::directory::create_file_error;
+use crate::item::Item;
+use crate::list::List;
+use crate::refine_file::CodeFactors;
+use crate::row_record::{read_partition, split_record};
+use crate::simd::{LANE_COUNT, prefetch_unaligned};
+
+/// The number of loaded records whose cache misses overlap. Each batch tightens the bound of the next.
+const LOADED_BATCH_LENGTH: usize = 64;
+/// The rows that are read, tested or listed between two checks of the cancellation.
+pub const MAX_BATCH_LENGTH: usize = 4096;
+/// The rows that a stage holds beyond twice the limit.
+const MAX_EXTRA_ROW_COUNT: usize = 1 << 12;
+
+/// A uniform list of which only the first selected rows were rescored.
+struct TruncatedList {
+    segment: u32,
+    list: List,
+    /// In ascending order.
+    first_rows: Vec<u32>,
+}
+
+pub struct Rescorer<'a, 'b, 'c> {
+    pub query: &'a PreparedQuery<'a>,
+    pub segments: &'a [OpenSegment<'b>],
+    pub ranking: &'a mut Ranking<'c>,
+    pub anchors: Anchors<'a>,
+    pub pool: Pool,
+    refiner: Refiner<'a, 'b>,
+    truncated_lists: Vec<TruncatedList>,
+    /// Whether a record was in a file that is not loaded. Larger batches then save round trips.
+    is_reading: bool,
+}
+
+impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
+    pub fn new(
+        query: &'a PreparedQuery<'a>,
+        segments: &'a [OpenSegment<'b>],
+        ranking: &'a mut Ranking<'c>,
+        anchors: Anchors<'a>,
+        pool: Pool,
+    ) -> Self {
+        let refiner = Refiner::new(query, segments, ranking.limit);
+        Self {
+            query,
+            segments,
+            ranking,
+            anchors,
+            pool,
+            refiner,
+            truncated_lists: Vec::new(),
+            is_reading: false,
+        }
+    }
+
+    /// Rescores `candidates` in order of their lower bounds, until the bound excludes the others.
+    pub fn rescore_in_order(&mut self, candidates: &[Candidate]) -> Result<()> {
+        let mut order = Vec::from_iter(
+            candidates
+                .iter()
+                .zip(0..)
+                .map(|(it, index)| Item::new(it.lower_bound, index)),
+        );
+        order.sort_unstable();
+        self.rescore_candidates(&Vec::from_iter(
+            order.iter().map(|item| candidates[item.id() as usize]),
+        ))
+    }
+
+    /// The lower bounds of `candidates` ascend.
+    pub fn rescore_candidates(&mut self, mut candidates: &[Candidate]) -> Result<()> {
+        loop {
+            let count = candidates.partition_point(|it| it.lower_bound <= self.pool.bound);
+            let count = count.min(match self.is_reading {
+                false => LOADED_BATCH_LENGTH,
+                true if self.pool.bound.is_finite() => MAX_BATCH_LENGTH,
+                true => (2 * self.ranking.limit).clamp(LOADED_BATCH_LENGTH, MAX_BATCH_LENGTH),
+            });
+            let Some(batch) = candidates.split_off(..count).filter(|it| !it.is_empty()) else {
+                return Ok(());
+            };
+            let mut admitted =
+                Vec::from_iter(batch.iter().copied().zip(self.estimate_distances(batch)?));
+            admitted.retain(|(candidate, distance)| self.pool.admits(candidate, *distance));
+            for run in admitted.chunk_by(|a, b| a.0.segment == b.0.segment) {
+                let addresses = self.segments[run[0].0.segment as usize]
+                    .select_rows(run.iter().map(|it| it.0.row))?;
+                for (&(candidate, distance), address) in run.iter().zip(addresses) {
+                    if let Some(address) = address {
+                        self.push_neighbor(Neighbor {
+                            candidate,
+                            address,
+                            distance,
+                        })?;
+                    }
+                }
+            }
+        }
+    }
+
+    fn push_neighbor(&mut self, neighbor: Neighbor) -> Result<()> {
+        self.pool.push(neighbor);
+        let max_count = 2 * self.ranking.limit + MAX_EXTRA_ROW_COUNT;
+        if self.pool.neighbors.len() < 2 * max_count {
+            return Ok(());
+        }
+        self.pool.prune_neighbors();
+        if self.pool.neighbors.len() > max_count {
+            self.refiner.refine_pool(&mut self.pool, self.ranking)?;
+            if self.refiner.neighbors.len() > max_count {
+                self.rank_neighbors()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn estimate_distances(&mut self, candidates: &[Candidate]) -> Result<Vec<Estimate>> {
+        let (model, mut ranges, mut buffers) = (
+            self.query.model,
+            Vec::with_capacity(candidates.len()),
+            Vec::new(),
+        );
+        for candidate in candidates {
+            ranges.push(self.segments[candidate.segment as usize].locate_record(candidate.row)?);
+        }
+        let records = read_contents(&ranges, self.ranking.context.files(), &mut buffers)?;
+        records.iter().for_each(|record| prefetch_unaligned(record));
+        for ((file, _), record) in ranges.iter().zip(&records) {
+            if read_partition(record) as usize >= model.partition_count() {
+                return Err(create_file_error(file.file));
+            }
+            self.is_reading |= file.loaded.is_none();
+            self.ranking.statistics.scanned_bytes += record.len() as u64;
+        }
+        self.ranking.statistics.rescored_row_count += records.len() as u64;
+        let partitions = records.iter().map(|record| read_partition(record));
+        if !model.shape.is_projected {
+            return Ok(records
+                .iter()
+                .map(|record| score_residual(self.query, record))
+                .collect());
+        }
+        self.anchors.limit_memory();
+        let anchors = self.anchors.find_indexes(partitions);
+        Ok(anchors
+            .into_iter()
+            .zip(records)
+            .map(|(anchor, record)| self.anchors.score_record(anchor, record))
+            .collect())
+    }
+
+    /// Rescores the first selected rows of those uniform `lists` whose vector may be a hit. Their rows
+    /// are in order of key, so no later one can be. Each list follows the index of its segment.
+    pub fn rescore_uniform_lists(&mut self, lists: &[(u32, &List)]) -> Result<()> {
+        let (format, mut ranges, mut buffers) = (self.anchors.format, Vec::new(), Vec::new());
+        for &(segment, list) in lists {
+            let first_tile = 0..list.row_count.min(LANE_COUNT as u32);
+            ranges.push((
+                self.segments[segment as usize].get_list_file(list)?,
+                format.locate_rows(list, first_tile),
+            ));
+        }
+        let contents = read_contents(&ranges, self.ranking.context.files(), &mut buffers)?;
+        let first_rows = contents
+            .iter()
+            .filter_map(|content| format.iterate_row_words(content).next());
+        let create_candidate = |(&(segment, _), word): (&(u32, _), u32)| {
+            Candidate::without_bound(segment, word & !crate::list::EXTRA_COPY_BIT)
+        };
+        let candidates = Vec::from_iter(lists.iter().zip(first_rows).map(create_candidate));
+        let mut estimates =
+            Vec::from_iter(self.estimate_distances(&candidates)?.into_iter().zip(lists));
+        estimates.sort_by(|a, b| a.0.value.total_cmp(&b.0.value));
+        for (distance, &(segment, list)) in estimates {
+            if distance.add_deviations(-self.pool.deviation_count) <= self.pool.bound {
+                self.rescore_first_copies(segment, list)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn rescore_first_copies(&mut self, segment: u32, list: &List) -> Result<()> {
+        let (opened, limit) = (&self.segments[segment as usize], self.ranking.limit);
+        let (mut first_rows, mut start) = (Vec::new(), 0);
+        while first_rows.len() <= limit && start < list.row_count {
+            self.ranking.context.check_cancellation()?;
+            let end = list
+                .row_count
+                .min(start + start.clamp(LANE_COUNT as u32, MAX_BATCH_LENGTH as u32));
+            let rows = opened.read_list_rows(&self.anchors.format, list, start..end)?;
+            let addresses = opened.select_rows(rows.iter().copied())?;
+            first_rows.extend(
+                rows.into_iter()
+                    .zip(addresses)
+                    .filter_map(|(row, address)| address.map(|_| row)),
+            );
+            start = end;
+        }
+        if first_rows.len() > limit {
+            first_rows.truncate(limit);
+            first_rows.sort_unstable();
+            self.truncated_lists.push(TruncatedList {
+                segment,
+                list: *list,
+                first_rows: first_rows.clone(),
+            });
+        }
+        self.rescore_candidates(&Vec::from_iter(
+            first_rows
+                .into_iter()
+                .map(|row| Candidate::without_bound(segment, row)),
+        ))
+    }
+
+    /// Refines the remaining rows, and returns the distance of the last hit.
+    pub fn refine_neighbors(&mut self) -> Result<f32> {
+        self.refiner.refine_pool(&mut self.pool, self.ranking)?;
+        self.ranking.statistics.scanned_bytes +=
+            (self.anchors.created_count * self.query.model.centroid_bytes) as u64;
+        Ok(self.refiner.distances.limit)
+    }
+
+    /// Moves the refined rows to the ranking, with all rows of a truncated list of near-duplicates.
+    pub fn rank_neighbors(&mut self) -> Result<()> {
+        for TruncatedList {
+            segment,
+            list,
+            first_rows,
+        } in &self.truncated_lists
+        {
+            let is_in_list = |it: &&Neighbor| {
+                it.candidate.segment == *segment
+                    && first_rows.binary_search(&it.candidate.row).is_ok()
+            };
+            let (opened, neighbors) = (
+                &self.segments[*segment as usize],
+                &mut self.refiner.neighbors,
+            );
+            let Some(first) = neighbors.iter().find(is_in_list) else {
+                continue;
+            };
+            let addresses = neighbors
+                .iter()
+                .filter(is_in_list)
+                .map(|it| it.address)
+                .collect();
+            if self.ranking.check_copies(
+                self.query,
+                opened.index,
+                addresses,
+                first.distance,
+                list.row_count,
+            )? {
+                continue;
+            }
+            neighbors.retain(|neighbor| !is_in_list(&neighbor));
+            for start in (0..list.row_count).step_by(MAX_BATCH_LENGTH) {
+                let positions = start
+                    ..list
+                        .row_count
+                        .min(start.saturating_add(MAX_BATCH_LENGTH as u32));
+                let rows = opened.read_list_rows(&self.anchors.format, list, positions)?;
+                let addresses = opened.select_rows(rows.into_iter())?.into_iter().flatten();
+                self.ranking
+                    .add_exact_rows(opened.index, addresses.collect())?;
+            }
+        }
+        self.refiner.rank_neighbors(self.ranking)
+    }
+}
+
+/// Returns the distance of a row from the 8-bit code in its record.
+#[inline]
+fn score_residual(query: &PreparedQuery<'_>, record: &[u8]) -> Estimate {
+    let (model, partition) = (query.model, read_partition(record) as usize);
+    let (factors, code) = split_record::<CodeFactors>(record);
+    let (code, step, centroid) = (
+        cast_slice(code),
+        factors.get_step(),
+        model.get_centroid(partition),
+    );
+    let squared_error = factors.get_squared_error(step, code.len());
+    if query.is_dot {
+        let product = model.kernels.compute_dot(&query.vector, centroid)
+            + step * model.kernels.compute_code_dot(&query.vector, code);
+        return query.create_estimate(
+            -product,
+            squared_error,
+            model.get_centroid_norms(partition).centered,
+        );
+    }
+    let distance = model
+        .kernels
+        .compute_code_distance(&query.vector, centroid, code, step);
+    query.create_estimate(distance - squared_error, squared_error, 0.0)
+}
