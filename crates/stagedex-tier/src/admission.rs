@@ -1,4 +1,4 @@
-//! Queues jobs by class, shares each class fairly, and refuses what overloads it.
+//! Queues jobs by class, shares each class fairly, and refuses what would miss its deadline.
 //!
 //! A **flow** is the jobs of one table with a similar cost. Waiting flows get equal shares of time,
 //! and only a flow whose own queue is too long is refused. So neither expensive queries nor one
@@ -22,12 +22,15 @@ use crate::usage::{Usage, UsageMeter};
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
 /// A backlog that is younger than this, and drains within it, is never refused.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
+pub(crate) const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
 const MIN_RATE_JOBS_PER_SLOT: usize = 8;
-/// Under lasting overload, accepted jobs wait about this long.
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// A few clients that each wait for their answer are not an overload, however slow their queries.
-const MIN_OVERLOAD_JOBS_PER_SLOT: usize = 32;
+
+/// The table, and the logarithm of the cost.
+pub(crate) type FlowKey = (Arc<str>, u32);
+
+pub(crate) fn compute_flow_key(table: &Arc<str>, cost: Cost) -> FlowKey {
+    (table.clone(), cost.cpu_time.as_millis().max(1).ilog(4))
+}
 
 /// An estimate of what one job needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,8 +124,7 @@ struct Flow {
 
 #[derive(Default)]
 struct State {
-    /// By table and the logarithm of the cost.
-    flows: BTreeMap<(Arc<str>, u32), Flow>,
+    flows: BTreeMap<FlowKey, Flow>,
     running_counts: BTreeMap<Arc<str>, usize>,
     running_count: usize,
     reserved_bytes: u64,
@@ -147,15 +149,14 @@ impl Queue {
             if self.find_next_flow(&state).is_none() && self.can_start(&state, &job) {
                 return Ok(self.start_job(&mut state, job, now));
             }
-            let magnitude = job.cost.cpu_time.as_millis().max(1).ilog(4);
             let virtual_time = state.virtual_time;
-            let flow = state.flows.entry((job.table.clone(), magnitude));
+            let flow = state.flows.entry(compute_flow_key(&job.table, job.cost));
             let flow = flow.or_insert_with(|| self.create_flow(&job.table, virtual_time, now));
             let (sender, receiver) = oneshot::channel();
             if job.cost.holds_input {
                 flow.waiters.push_front((job, sender));
             } else {
-                self.check_overload(flow, &job.table, now, deadline)?;
+                self.check_deadline(flow, &job.table, now, deadline)?;
                 flow.waiters.push_back((job, sender));
             }
             flow.depth.inc();
@@ -177,7 +178,7 @@ impl Queue {
     }
 
     /// Cold jobs are never refused, because their queue drains at once when a load ends.
-    fn check_overload(
+    fn check_deadline(
         &self,
         flow: &Flow,
         table: &str,
@@ -194,20 +195,12 @@ impl Queue {
         // Expensive jobs hold their slots during a store outage, which `delay` mistakes for slow jobs.
         let may_be_stalled =
             self.class == JobClass::Expensive && !has_rate && length < min_rate_job_count;
-        if self.class == JobClass::Cold || is_burst || may_be_stalled {
+        if self.class == JobClass::Cold || is_burst || may_be_stalled || now + 2 * delay <= deadline
+        {
             return Ok(());
         }
-        let cause = if now + 2 * delay > deadline {
-            "deadline"
-        } else if delay > OVERLOAD_QUEUE_DELAY
-            && length > MIN_OVERLOAD_JOBS_PER_SLOT * self.slot_count
-        {
-            "overload"
-        } else {
-            return Ok(());
-        };
         let class = self.class.as_str();
-        let labels = create_labels(&[("table", table), ("class", class), ("cause", cause)]);
+        let labels = create_labels(&[("table", table), ("class", class), ("cause", "deadline")]);
         self.metrics.refusals.get_or_create(&labels).inc();
         let message = format!(
             "{length} {class} queries of table {table:?} are queued, and would delay this one by \
@@ -231,7 +224,7 @@ impl Queue {
             && (has_memory || state.running_count == 0)
     }
 
-    fn find_next_flow(&self, state: &State) -> Option<(Arc<str>, u32)> {
+    fn find_next_flow(&self, state: &State) -> Option<FlowKey> {
         let flows = state.flows.iter();
         let flows = flows.filter(|((table, _), _)| self.has_table_slot(state, table));
         let (key, _) = flows.min_by_key(|(_, flow)| flow.virtual_time)?;

@@ -6,7 +6,8 @@
 //! | Decide whether this node is healthy | `health`, `usage` |
 //! | Map shards to nodes | `assignment`, `placement`, `assigner` |
 //! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `load_plan`, `loader`, `load_limit`, `pacing` |
-//! | Queue or refuse work | `admission` |
+//! | Admit or refuse whole queries | `query_limit` |
+//! | Queue the jobs of one node | `admission` |
 //! | Send a task to one replica of each shard | `routing`, `session`, `failover`, `hedging` |
 //! | Delay a commit until its files are loaded | `publisher`, `readiness` |
 //! | End the service of a dropped table | `invalidation` |
@@ -37,6 +38,7 @@ mod peers;
 mod placement;
 mod protocol;
 mod publisher;
+mod query_limit;
 mod readiness;
 mod registration;
 mod routing;

@@ -13,6 +13,22 @@ pub(crate) fn create_labels(labels: &[(&'static str, &str)]) -> Labels {
     labels.collect()
 }
 
+/// Adds one to a gauge until it is dropped.
+pub(crate) struct GaugeGuard(Gauge);
+
+impl GaugeGuard {
+    pub fn new(gauge: Gauge) -> Self {
+        gauge.inc();
+        Self(gauge)
+    }
+}
+
+impl Drop for GaugeGuard {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
 /// Clones share their values.
 #[derive(Clone)]
 pub struct TierMetrics {
@@ -74,9 +90,13 @@ impl TierMetrics {
         registry.register("query_duration_seconds", help, metrics.query_seconds);
         let help = "Queries that entered at this node and failed";
         registry.register("query_failures", help, metrics.query_failures);
-        let help = "Jobs that wait for a thread or for memory";
+        let help = "Queries that wait for admission, and jobs that wait for a thread or for memory";
         registry.register("query_queue_depth", help, metrics.queue_depth);
-        registry.register("query_refusals", "Refused jobs", metrics.refusals);
+        registry.register(
+            "query_refusals",
+            "Refused queries and jobs",
+            metrics.refusals,
+        );
         let help = "Jobs that needed the store, or were expensive";
         registry.register("query_slow_jobs", help, metrics.slow_jobs);
         let help = "Requests that were also sent to a further node";

@@ -24,6 +24,7 @@ use crate::ownership::{Ownership, TierView, collect_statuses};
 use crate::peer::Peer;
 use crate::peers::Peers;
 use crate::protocol::NodeStatus;
+use crate::query_limit::QueryLimiter;
 
 /// Events start a reconciliation at once. This interval covers what changes with time alone.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +39,7 @@ pub(crate) struct Node<B: Backend> {
     pub catalog: Catalog<B>,
     pub loader: Arc<Loader<B>>,
     pub admission: Admission,
+    pub query_limiter: Arc<QueryLimiter>,
     pub local_hedge_policy: HedgePolicy,
     pub remote_hedge_policy: HedgePolicy,
     pub status_lock: Mutex<()>,

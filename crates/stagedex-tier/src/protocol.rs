@@ -203,6 +203,8 @@ pub(crate) struct TaskRequest {
 pub(crate) enum TaskResponse<T> {
     Done {
         result: T,
+        /// How long the task waited for a thread.
+        wait_time: Duration,
         /// How long a further cheap task would wait for a thread.
         queue_delay: Duration,
     },

@@ -10,7 +10,6 @@ use futures::future::{Either, RemoteHandle, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
 use stagedex_core::{Error, ErrorKind, FileRef, Result, codec};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
@@ -21,7 +20,7 @@ use tokio::sync::Notify;
 
 use crate::assignment::ShardSize;
 use crate::health::Impairment;
-use crate::metrics::create_labels;
+use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
 use crate::placement::choose_shard_count;
@@ -368,22 +367,6 @@ impl Announcement {
                 GaugeGuard::new(peers.metrics.waiting_commits.get_or_create_owned(&labels));
             environment.timeout(CHECK_INTERVAL, progressed).await;
         }
-    }
-}
-
-/// Adds one to a gauge until it is dropped.
-struct GaugeGuard(Gauge);
-
-impl GaugeGuard {
-    fn new(gauge: Gauge) -> Self {
-        gauge.inc();
-        Self(gauge)
-    }
-}
-
-impl Drop for GaugeGuard {
-    fn drop(&mut self) {
-        self.0.dec();
     }
 }
 

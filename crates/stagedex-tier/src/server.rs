@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use stagedex_core::{Error, Result, codec};
 use stagedex_table::{Change, ManifestDelta, VersionRecord};
+use tokio::sync::OnceCell;
 
 use crate::backend::Backend;
 use crate::catalog::{AnnouncedContent, Table};
@@ -200,13 +201,16 @@ impl<B: Backend> Node<B> {
             view,
             deadline: self.environment().now() + request.timeout,
             answering_peers: Mutex::default(),
+            permit: OnceCell::new(),
         };
         let task = codec::decode(&request.task)?;
         let run = session.run_locally(&task, &request.shard_indexes, request.cost, is_forced);
         let result = self.environment().timeout(request.timeout, run).await;
         let result = result.ok_or_else(|| Error::unavailable("the query exceeded timeout_ms"))?;
+        let (result, wait_time) = result?;
         Ok(TaskResponse::Done {
-            result: result?,
+            result,
+            wait_time,
             queue_delay: self.admission.predict_queue_delay(),
         })
     }

@@ -8,8 +8,9 @@ use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result, codec};
 use stagedex_table::VersionRecord;
+use tokio::sync::OnceCell;
 
-use crate::admission::{Cost, MAX_CHEAP_CPU_TIME, Permit};
+use crate::admission::{Cost, MAX_CHEAP_CPU_TIME, Permit, compute_flow_key};
 use crate::backend::Backend;
 use crate::catalog::{Table, View};
 use crate::failover::run_with_fallback;
@@ -18,6 +19,7 @@ use crate::node::Node;
 use crate::ownership::iterate_shards;
 use crate::peer::Peer;
 use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
+use crate::query_limit::QueryPermit;
 use crate::routing::{Attempt, Route, RoutingRequest};
 
 /// A node that answers pings but not its task gets this fraction of the query's remaining time.
@@ -35,6 +37,7 @@ pub struct Session<B: Backend> {
     pub(crate) view: Arc<View<B>>,
     pub(crate) deadline: Duration,
     pub(crate) answering_peers: Mutex<Vec<Arc<Peer>>>,
+    pub(crate) permit: OnceCell<QueryPermit>,
 }
 
 /// A task, and what all its attempts share.
@@ -100,6 +103,7 @@ impl<B: Backend> Session<B> {
         if result_bytes < MIN_RESERVED_RESULT_BYTES {
             return Ok(None);
         }
+        self.admit_query(task_cost).await?;
         let permit = admission.reserve_result_memory(
             table,
             task_cost,
@@ -117,6 +121,7 @@ impl<B: Backend> Session<B> {
         shard_indexes: &[u32],
         cost: Cost,
     ) -> Result<Vec<B::TaskResult>> {
+        self.admit_query(cost).await?;
         let call = Call {
             task: Arc::new(task),
             encoded_task: OnceLock::new(),
@@ -127,15 +132,24 @@ impl<B: Backend> Session<B> {
         self.run_groups(&call, groups, &[]).await
     }
 
+    /// The cost of its first task decides a query's flow.
+    async fn admit_query(&self, cost: Cost) -> Result<()> {
+        let acquire_permit = || {
+            let key = compute_flow_key(&self.table.name, cost);
+            self.node.query_limiter.acquire_permit(key, self.deadline)
+        };
+        self.permit.get_or_try_init(acquire_permit).await.map(drop)
+    }
+
     /// Runs a task on this node. Unless it `is_forced`, it may read the store only for what no other
-    /// replica would have either.
+    /// replica would have either. Also returns its wait for a thread.
     pub(crate) async fn run_locally(
         &self,
         task: &Arc<B::Task>,
         shard_indexes: &[u32],
         cost: Cost,
         is_forced: bool,
-    ) -> Result<B::TaskResult> {
+    ) -> Result<(B::TaskResult, Duration)> {
         let may_read_store =
             || is_forced || (!self.table.is_stale() && self.has_loaded(shard_indexes));
         let cost = Cost {
@@ -143,14 +157,17 @@ impl<B: Backend> Session<B> {
             ..cost
         };
         let (node, table) = (&self.node, &self.table.name);
-        let run = |permit| {
+        // A second attempt may also wait for other jobs' reads of the store.
+        let wait_time = OnceLock::new();
+        let run = |permit: Permit| {
+            wait_time.get_or_init(|| permit.get_wait_time());
             node.backend
                 .run_task(self.snapshot(), task, shard_indexes, permit)
         };
         let job = node
             .admission
             .run_job(table, cost, self.deadline, may_read_store, run);
-        job.await
+        Ok((job.await?, wait_time.into_inner().unwrap_or_default()))
     }
 
     /// Whether the node has finished loading the shards of this version or of a later one.
@@ -302,12 +319,15 @@ impl<B: Backend> Session<B> {
     ) -> Result<B::TaskResult> {
         let indexes = Vec::from_iter(shards.iter().map(|shard| shard.index));
         let start_time = self.node.environment().now();
-        let result = if self.is_local(attempt) {
+        let (result, wait_time) = if self.is_local(attempt) {
             self.run_locally(&call.task, &indexes, call.cost, attempt.is_forced())
                 .await?
         } else {
             self.run_remotely(call, attempt, &indexes).await?
         };
+        if let Some(permit) = self.permit.get() {
+            permit.record_task_wait(wait_time);
+        }
         let latency = self.node.environment().now() - start_time;
         self.get_hedge_policy(attempt).record_latency(latency);
         Ok(result)
@@ -318,7 +338,7 @@ impl<B: Backend> Session<B> {
         call: &Call<B>,
         attempt: &Attempt,
         shard_indexes: &[u32],
-    ) -> Result<B::TaskResult> {
+    ) -> Result<(B::TaskResult, Duration)> {
         let peer = &attempt.peer;
         let task = call.encoded_task.get_or_init(|| codec::encode(&*call.task));
         let mut manifest = None;
@@ -338,11 +358,12 @@ impl<B: Backend> Session<B> {
             match peer.send_request(&request, is_large).await? {
                 TaskResponse::Done {
                     result,
+                    wait_time,
                     queue_delay,
                 } => {
                     peer.record_queue_delay(queue_delay);
                     self.answering_peers.lock().push(peer.clone());
-                    return Ok(result);
+                    return Ok((result, wait_time));
                 }
                 TaskResponse::MissingManifest(base) => {
                     let (loader, base) = (

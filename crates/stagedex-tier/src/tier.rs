@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use stagedex_core::Result;
 use stagedex_storage::Store;
 use stagedex_table::{TableReader, VersionLease};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 
 use crate::admission::Admission;
 use crate::assigner::{check_first_assignment, run_assigner, run_assignment_fetches};
@@ -27,6 +27,7 @@ use crate::pacing::run_pacing;
 use crate::peer::Transport;
 use crate::peers::Peers;
 use crate::protocol::{Capacity, NodeAddress};
+use crate::query_limit::QueryLimiter;
 use crate::registration::run_renewals;
 use crate::session::Session;
 
@@ -123,6 +124,7 @@ impl<B: Backend> Tier<B> {
             version: *lease.record(),
             deadline,
             answering_peers: Mutex::default(),
+            permit: OnceCell::new(),
         }
     }
 
@@ -196,6 +198,11 @@ fn create_node<B: Backend>(
             environment.clone(),
             capacity,
             options.max_large_load_count,
+        )),
+        query_limiter: Arc::new(QueryLimiter::new(
+            environment,
+            peers.metrics(),
+            thread_count,
         )),
         admission: Admission::new(environment, peers.metrics(), thread_count, memory_bytes),
         backend,

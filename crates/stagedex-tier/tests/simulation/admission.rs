@@ -1,11 +1,13 @@
 //! A query pays its own cost.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use stagedex_core::ErrorKind;
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
+use crate::load::{run_load, run_load_scenario};
 use crate::traffic::run_traffic;
 use crate::writer::{TABLE, run_scenario};
 
@@ -90,5 +92,56 @@ fn short_queue_behind_stalled_expensive_jobs_is_not_refused() {
         );
         let queued = send_burst(cluster, "other", (estimate, estimate), (30, stall_duration));
         assert_eq!(futures::future::join(stalled, queued).await, (0, 0));
+    });
+}
+
+#[test]
+fn spike_keeps_goodput_and_latency_and_a_refused_query_runs_no_task() {
+    run_load_scenario(async |cluster, _| {
+        let nodes = cluster.list_nodes();
+        let take_task_count = || -> u64 {
+            nodes
+                .iter()
+                .map(|it| it.backend.shard_task_count.swap(0, Relaxed))
+                .sum()
+        };
+        let half_load = run_load(cluster, 50, 10 * SECOND).await;
+        take_task_count();
+        let spike = run_load(cluster, 150, 10 * SECOND).await;
+        let (answer_count, capacity) = (spike.latencies.len(), 2 * half_load.latencies.len());
+        assert!(
+            spike
+                .errors
+                .iter()
+                .all(|it| it.kind == ErrorKind::Overloaded)
+        );
+        assert!(
+            100 * answer_count > 95 * capacity,
+            "{answer_count} of {capacity}"
+        );
+        assert!(spike.get_p99() < 250 * MILLISECOND, "{:?}", spike.get_p99());
+        let hedge_count: u64 = nodes
+            .iter()
+            .map(|it| it.tier.peers().metrics().count_repeated_requests())
+            .sum();
+        let extra_count = take_task_count() - 3 * answer_count as u64;
+        assert!(
+            extra_count <= 2 * hedge_count,
+            "{extra_count} tasks, {hedge_count} hedges"
+        );
+        run_load(cluster, 50, 5 * SECOND)
+            .await
+            .assert_p99_below(100 * MILLISECOND);
+    });
+}
+
+#[test]
+fn spike_that_drains_within_two_seconds_is_not_refused() {
+    run_load_scenario(async |cluster, _| {
+        let (base, spike) = futures::join!(
+            run_load(cluster, 30, 5 * SECOND),
+            run_load(cluster, 120, SECOND)
+        );
+        assert_eq!([base.errors, spike.errors].concat(), []);
     });
 }
