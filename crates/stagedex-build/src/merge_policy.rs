@@ -4,19 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stagedex_core::{Fragment, Segment};
-use stagedex_table::{Index, Manifest};
+use stagedex_table::{
+    Index, MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, Manifest, compute_merge_tier,
+};
 
 use crate::sharding::{ShardFragments, ShardMap, count_live_bytes, fold_shards};
-
-/// This many segments of one tier merge into one, and each tier's segments have this many times
-/// more rows. A row is therefore indexed again about once for each tier.
-const MERGE_FACTOR: usize = 4;
-
-/// The lowest tier holds the segments below `MERGE_FACTOR` times this row count.
-const MIN_TIER_ROW_COUNT: u64 = 4096;
-
-/// Larger segments are never merged: new rows would wait too long, and a rebuild retrains too.
-const MAX_MERGED_SEGMENT_ROW_COUNT: u64 = 16 << 20;
 
 /// For [`find_size_limit`], in decoded bytes of a segment's rows.
 const MAX_FREE_SEGMENT_BYTES: u64 = 4 << 20;
@@ -60,27 +52,21 @@ pub(crate) fn list_dominant_segments<'a>(
     shards.into_values().flat_map(select_dominant).collect()
 }
 
-fn compute_tier(row_count: u64) -> u32 {
-    (row_count / MIN_TIER_ROW_COUNT)
-        .max(1)
-        .ilog(MERGE_FACTOR as u64)
-}
-
 pub(crate) fn is_lowest_tier(row_count: u64) -> bool {
-    compute_tier(row_count) == 0
+    compute_merge_tier(row_count) == 0
 }
 
 /// Returns the positions in `row_counts` of the segments to merge with each other and with
 /// `new_row_count` uncovered rows.
 fn select_merged_segments(mut new_row_count: u64, row_counts: &[u64]) -> Vec<usize> {
     let (mut merged, mut smaller) = (Vec::new(), Vec::new());
-    for tier in 0..=compute_tier(MAX_MERGED_SEGMENT_ROW_COUNT) {
+    for tier in 0..=compute_merge_tier(MAX_MERGED_SEGMENT_ROW_COUNT) {
         let is_peer = |position: &usize| {
             let row_count = row_counts[*position];
-            row_count <= MAX_MERGED_SEGMENT_ROW_COUNT && compute_tier(row_count) == tier
+            row_count <= MAX_MERGED_SEGMENT_ROW_COUNT && compute_merge_tier(row_count) == tier
         };
         let peers: Vec<usize> = (0..row_counts.len()).filter(is_peer).collect();
-        let has_new_segment = new_row_count > 0 && compute_tier(new_row_count) >= tier;
+        let has_new_segment = new_row_count > 0 && compute_merge_tier(new_row_count) >= tier;
         let is_full = peers.len() + usize::from(has_new_segment) >= MERGE_FACTOR;
         smaller.extend(peers);
         if is_full {

@@ -36,6 +36,7 @@ pub(crate) struct View<B: Backend> {
     pub manifest: Arc<Manifest>,
     backend: Arc<B>,
     resources: Vec<OnceLock<Resources<B::Source>>>,
+    unmerged_count: OnceLock<u32>,
 }
 
 impl<B: Backend> View<B> {
@@ -188,16 +189,19 @@ impl<B: Backend> Table<B> {
         self.state.lock().activity.is_stale
     }
 
-    pub fn is_merging_under_queries(&self) -> bool {
+    /// Returns the [`Manifest::count_unmerged_segments`] of the latest version, or 0 without queries.
+    pub fn count_unmerged_segments(&self) -> u32 {
         let state = self.state.lock();
-        let is_merge = |announcement: &Announcement<B>| match &announcement.content {
-            AnnouncedContent::Change(change) => match &**change {
-                Change::Compact(_, change) => matches!(**change, Change::AutoIndex(_)),
-                change => matches!(change, Change::AutoIndex(_)),
-            },
-            AnnouncedContent::Manifest(_) => false,
-        };
-        state.activity.is_queried_anywhere && state.announcements.values().any(is_merge)
+        let latest = state
+            .latest
+            .clone()
+            .filter(|_| state.activity.is_queried_anywhere);
+        drop(state);
+        latest.map_or(0, |(.., view)| {
+            *view
+                .unmerged_count
+                .get_or_init(|| view.manifest.count_unmerged_segments())
+        })
     }
 
     /// Replaces the announcement of `transaction`.
@@ -258,6 +262,7 @@ impl<B: Backend> Table<B> {
             manifest,
             backend: self.backend.clone(),
             resources: (0..shard_count).map(|_| OnceLock::new()).collect(),
+            unmerged_count: OnceLock::new(),
         })
     }
 

@@ -180,8 +180,8 @@ pub(crate) struct Progress {
     pub loaded_bytes: u64,
     /// The recent share of the node's threads that cheap queries used.
     pub utilization: f64,
-    /// Whether `auto_index` has announced a change of the table, which is queried.
-    pub is_merging: bool,
+    /// See [`crate::catalog::Table::count_unmerged_segments`]. It is 0 unless the node is busy.
+    pub unmerged_count: u32,
 }
 
 #[derive(Serialize, Deserialize)]

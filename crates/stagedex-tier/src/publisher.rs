@@ -25,7 +25,7 @@ use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
 use crate::placement::choose_shard_count;
 use crate::protocol::{PreparationState, PrepareRequest, Progress, Request, ShardKey};
-use crate::readiness::{Report, WaitReason, find_wait_reason, needs_backpressure};
+use crate::readiness::{Report, WaitReason, compute_write_delay, find_wait_reason};
 use crate::usage::StallDetector;
 
 /// The assignment's writer is replaced within two lease timeouts, unless the store is unreachable.
@@ -312,13 +312,14 @@ impl Announcement {
         peers.map(create_report).collect()
     }
 
-    /// Returns why the wait ended. Backpressure delays the commit until `backpressure_deadline` at most.
+    /// Returns why the wait ended.
     async fn wait_until_ready(
         &self,
-        backpressure_deadline: Duration,
+        adds_row_segments: bool,
         may_add_index: bool,
     ) -> Result<&'static str> {
         let (peers, environment) = (&self.peers, self.peers.environment());
+        let start_time = environment.now();
         // A node that has just started learns of a table's first index only from its announcement.
         let discovery = async {
             if may_add_index {
@@ -338,7 +339,8 @@ impl Announcement {
             let progressed = self.progressed.notified();
             let reports = self.collect_reports(&mut detectors)?;
             let now = environment.now();
-            let is_delayed = now < backpressure_deadline && needs_backpressure(&reports);
+            let is_delayed = adds_row_segments
+                && now < start_time + compute_write_delay(&reports, lease_timeout);
             let mut reason = find_wait_reason(&reports);
             if reason == Some(WaitReason::SlowOwner) {
                 slow_owner_time.get_or_insert(now);
@@ -391,19 +393,15 @@ impl Publication for TierPublication {
         let Announcement { peers, table, .. } = &*self.announcement;
         let (environment, start_time) = (peers.environment(), peers.environment().now());
         self.announcement.set_change(&change, false);
-        let mut backpressure_deadline = start_time;
-        if matches!(change, Change::Append(_) | Change::Update(_))
-            && !change.list_new_segments().is_empty()
-        {
-            backpressure_deadline += peers.get_settings().lease_timeout;
-        }
+        let adds_row_segments = matches!(change, Change::Append(_) | Change::Update(_))
+            && !change.list_new_segments().is_empty();
         let may_add_index = !matches!(
             change,
             Change::Append(_) | Change::Update(_) | Change::AutoIndex(_)
         );
         let wait = self
             .announcement
-            .wait_until_ready(backpressure_deadline, may_add_index);
+            .wait_until_ready(adds_row_segments, may_add_index);
         let timeout = peers.get_settings().max_publish_wait;
         let outcome = environment.timeout(timeout, wait).await.transpose()?;
         if outcome.is_none() {

@@ -1,13 +1,15 @@
 //! Decides from the nodes' reports whether a commit may proceed.
 
+use std::time::Duration;
+
 use crate::health::Health;
 use crate::protocol::{NodeKey, PreparationState, Progress, ShardProgress};
 
-/// The ready replicas of a shard must carry its traffic at this utilization, after losing one. The
-/// rest of the cores is for the network and for loading.
-const MAX_UTILIZATION: f64 = 0.6;
-/// Above this, queries queue. Each further segment of a shard would make them more expensive.
-const SATURATED_UTILIZATION: f64 = 0.8;
+/// Commits must not raise a node's utilization above this. The rest of its cores is for the network,
+/// for loading and for bursts.
+pub(crate) const MAX_UTILIZATION: f64 = 0.6;
+/// Each unmerged segment of a shard makes its queries more expensive.
+const MAX_UNMERGED_SEGMENT_COUNT: u32 = 8;
 
 /// What a commit waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,15 +57,17 @@ impl Report {
     }
 }
 
-/// Whether a write should wait for the table's running merge, because an owner is saturated.
-pub(crate) fn needs_backpressure(reports: &[Report]) -> bool {
-    reports.iter().any(|report| {
+/// Returns for how long a write of new segments should wait for a merge, or for fewer queries.
+pub(crate) fn compute_write_delay(reports: &[Report], lease_timeout: Duration) -> Duration {
+    let is_healthy_owner = |report: &&Report| {
         let mut shards = report.find_shards().into_iter().flat_map(|(_, it)| it);
-        report.health != Health::Down
-            && report.progress.is_merging
-            && report.progress.utilization > SATURATED_UTILIZATION
-            && shards.any(|shard| shard.owners.contains(&report.key))
-    })
+        report.health == Health::Healthy && shards.any(|shard| shard.owners.contains(&report.key))
+    };
+    let counts = reports
+        .iter()
+        .filter(is_healthy_owner)
+        .map(|it| it.progress.unmerged_count);
+    lease_timeout * (counts.max().unwrap_or(0) / MAX_UNMERGED_SEGMENT_COUNT)
 }
 
 /// Returns `None` if the commit may proceed.

@@ -19,6 +19,7 @@ use crate::protocol::{
     PollResponse, PreparationState, PrepareRequest, Progress, Request, ShardProgress, TaskRequest,
     TaskResponse,
 };
+use crate::readiness::MAX_UTILIZATION;
 use crate::session::Session;
 
 fn encode_response(result: Result<impl Serialize>) -> Bytes {
@@ -124,11 +125,16 @@ impl<B: Backend> Node<B> {
         };
         let environment = self.environment();
         environment.timeout(POLL_DURATION, wait_for_progress).await;
+        let utilization = self.admission.measure_utilization();
         Ok(Some(Progress {
             state: self.get_preparation_state(&table, revision),
             loaded_bytes: self.loader.count_loaded_bytes(),
-            utilization: self.admission.measure_utilization(),
-            is_merging: table.is_merging_under_queries(),
+            utilization,
+            unmerged_count: if utilization > MAX_UTILIZATION {
+                table.count_unmerged_segments()
+            } else {
+                0
+            },
         }))
     }
 

@@ -10,6 +10,7 @@ mod expiry;
 mod head;
 mod index_restore;
 mod manifest;
+mod merge_tiers;
 mod optional_columns;
 mod preview;
 mod rebase;
@@ -27,6 +28,7 @@ pub use expiry::{ExpiryTimer, Observation};
 pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
+pub use merge_tiers::{MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier};
 pub use shard::Shard;
 pub use transaction::{
     ArchivedOutcomes, Committed, Operation, Outcome, Rejection, Transaction, TransactionState,

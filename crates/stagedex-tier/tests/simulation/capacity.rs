@@ -132,33 +132,38 @@ async fn measure_append_wait(cluster: &Cluster, writer: &Writer, id: Transaction
 }
 
 #[test]
-fn append_waits_for_a_running_merge_only_while_an_owner_is_saturated() {
+fn append_waits_in_proportion_to_the_unmerged_segments_only_while_an_owner_is_busy() {
     run_scenario(async |cluster, writer| {
         warm_up(cluster).await;
         let (append_id, _) = writer.create_build(TABLE, 3, 0, "unused").await;
-        let (merge_id, _) = writer.create_build(TABLE, 3, 0, "unused").await;
-        let start_merge = async || {
-            let merge = writer.publisher.start_publication(TABLE, merge_id);
-            merge.announce_change(Change::AutoIndex(Vec::new()));
-            cluster.simulation.sleep(SECOND).await;
-            merge
-        };
         let measure_wait = || measure_append_wait(cluster, writer, append_id);
-        let merge = start_merge().await;
-        assert!(measure_wait().await < SECOND);
+        // The shard has one segment, and merges may leave three.
+        for (added_count, lease_count) in [(9, 0), (1, 1), (8, 2)] {
+            for _ in 0..added_count {
+                writer.add_segment(1000).await;
+            }
+            cluster.simulation.sleep(3 * SECOND).await;
+            assert!(measure_wait().await < SECOND);
+            saturate_nodes(cluster, async {
+                let (wait, expected) = (
+                    measure_wait().await,
+                    Settings::default().lease_timeout * lease_count,
+                );
+                assert!((expected..expected + SECOND).contains(&wait), "{wait:?}");
+            })
+            .await;
+        }
         saturate_nodes(cluster, async {
-            // A merge that never ends delays each append by one lease timeout.
-            let (wait, lease_timeout) = (measure_wait().await, Settings::default().lease_timeout);
+            let merge = async {
+                cluster.simulation.sleep(3 * SECOND).await;
+                writer.rebuild_index(TABLE, 3, 1000).await;
+            };
+            let (wait, merge_time) =
+                futures::join!(measure_wait(), cluster.measure_duration(merge));
             assert!(
-                (lease_timeout..lease_timeout + SECOND).contains(&wait),
+                (3 * SECOND..merge_time + SECOND).contains(&wait),
                 "{wait:?}"
             );
-            let end_merge = async {
-                cluster.simulation.sleep(3 * SECOND).await;
-                drop(merge);
-            };
-            let (wait, ()) = futures::join!(measure_wait(), end_merge);
-            assert!((3 * SECOND..4 * SECOND).contains(&wait), "{wait:?}");
             assert!(measure_wait().await < SECOND);
         })
         .await;
