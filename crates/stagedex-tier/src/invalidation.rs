@@ -7,14 +7,12 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use stagedex_core::Result;
 
-use crate::peer::Peer;
-use crate::peers::Peers;
+use crate::peer::{PROBE_TIMEOUT, Peer};
+use crate::peers::{FAILED_POLL_DELAY, Peers};
 use crate::protocol::Request;
 use crate::publisher::broadcast_request;
 use crate::registration::Registration;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 const REGISTRATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Peers {
@@ -82,16 +80,16 @@ impl Peers {
         let environment = self.environment();
         while !peer.is_replaced() {
             let attempt = peer.send_request::<()>(request, false);
-            if environment.timeout(REQUEST_TIMEOUT, attempt).await == Some(Ok(())) {
+            if environment.timeout(PROBE_TIMEOUT, attempt).await == Some(Ok(())) {
                 return;
             }
-            environment.sleep(RETRY_DELAY).await;
+            environment.sleep(FAILED_POLL_DELAY).await;
         }
     }
 
     async fn wait_until_unregistered(&self, peer: &Peer) {
         // Most nodes answer within this delay, which saves the requests to the store.
-        self.environment().sleep(RETRY_DELAY).await;
+        self.environment().sleep(FAILED_POLL_DELAY).await;
         while self.measure_registration(peer).await != Ok(Duration::ZERO) {
             self.environment().sleep(REGISTRATION_CHECK_INTERVAL).await;
         }

@@ -16,7 +16,7 @@ use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(15);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that has been suspected for this long is down.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 

@@ -30,7 +30,7 @@ pub const DEFAULT_TIER_DIRECTORY: &str = "query-tier/v5";
 /// A long poll is answered after this time, even if nothing has changed.
 pub(crate) const POLL_DURATION: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
-const FAILED_POLL_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const FAILED_POLL_DELAY: Duration = Duration::from_millis(250);
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 /// The same while no node answers, since none can then tell of a new one.
 const ISOLATED_LISTING_INTERVAL: Duration = Duration::from_secs(2);
