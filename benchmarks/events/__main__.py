@@ -14,7 +14,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from ..fleet.api import FleetError
-from . import capacity, nodes, requests, writes
+from . import capacity, nodes, overload, requests, writes
 from .cluster import Cluster
 from .session import Session
 
@@ -35,6 +35,10 @@ EVENTS: dict[str, Callable[[Session], None]] = {
     "restarts": nodes.measure_restarts,
     "node-loss": nodes.measure_node_loss,
     "partitions": nodes.measure_partitions,
+    "slow-node": overload.measure_slow_node,
+    "zone-loss": overload.measure_zone_loss,
+    "spike": overload.measure_spike,
+    "writes-without-workers": overload.measure_writes_without_workers,
     "disk-cache": capacity.measure_disk_cache,
     "text-on-disk": capacity.measure_text_on_disk,
     "four-tables": capacity.measure_four_tables,
@@ -62,6 +66,8 @@ def parse_options() -> argparse.Namespace:
     add("--duration", type=float, default=5, help="seconds of each steady load")
     add("--after", type=float, default=5, help="seconds of queries after each event")
     add("--query-nodes", type=int, default=3)
+    add("--zones", type=int, help="by default 3 in `zone-loss`, and otherwise none")
+    add("--pin-query-nodes", action="store_true", help="gives each only --threads cores")
     add("--shard-count", type=int, help="by default the planner's choice")
     add("--query-node-flags", type=shlex.split, default=[], help="such as a --memory-limit")
     add("--workers", type=int, default=3)
@@ -80,6 +86,14 @@ def run_event(name: str, options: argparse.Namespace) -> list[str]:
         "restarts": sharded,
         "node-loss": sharded,
         "partitions": sharded | {"proxies_peers": True},
+        "slow-node": sharded,
+        "zone-loss": {
+            "query_nodes": 6,
+            "shard_count": 3,
+            "zones": 3 if options.zones is None else options.zones,
+        },
+        "spike": sharded,
+        "writes-without-workers": sharded,
         "disk-cache": {"query_nodes": 1, "dimension": 768, "rate": options.rate // 3},
         "text-on-disk": {"query_nodes": 1, "rate": options.rate // 3},
         "four-tables": {"rows": options.rows // capacity.TABLE_COUNT},

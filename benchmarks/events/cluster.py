@@ -29,7 +29,7 @@ from ..fleet.roles import (
 )
 from .proxy import Address, Network, Proxy
 
-FIRST_PORT = 17700
+FIRST_PORT = int(os.environ.get("EVENTS_FIRST_PORT", "17700"))
 IMPORT_PREFIX = "incoming"
 IMPORT_FLAG = f"--import-prefixes=s3://stagedex/{IMPORT_PREFIX}"
 RECALL_QUERY_COUNT = 200
@@ -108,9 +108,18 @@ class Cluster:
         has_proxy = role == "query-node" and self.options.proxies_peers
         proxy_url = f"http://{host.partition(':')[0]}:{PEER_PROXY_PORT}"
         arguments.advertise = proxy_url if has_proxy else None
-        with use_cores(QUERY_CORES if role == "query-node" else OTHER_CORES):
+        with use_cores(self.list_query_cores(host) if role == "query-node" else OTHER_CORES):
             # Linux may give each session an equal share of the CPU, whatever its threads' priority.
             start_role(arguments, is_detached=False)
+
+    def get_query_index(self, host: str) -> int:
+        return (self.query_hosts + self.spare_query_hosts).index(host)
+
+    def list_query_cores(self, host: str) -> list[int]:
+        if not self.options.pin_query_nodes:
+            return QUERY_CORES
+        start = self.get_query_index(host) * self.options.threads
+        return [QUERY_CORES[(start + i) % len(QUERY_CORES)] for i in range(self.options.threads)]
 
     def kill_process(self, role: str, host: str) -> None:
         stop_role(self.describe_process(role, host), signal.SIGKILL)
@@ -122,8 +131,10 @@ class Cluster:
         for host in hosts:
             disk = [f"--cache-dir={self.directory / host / 'cache'}"] if has_disk else []
             threads = f"--threads={self.options.threads}"
+            zones = self.options.zones
+            zone = [f"--zone={self.get_query_index(host) % zones}"] if zones else []
             self.start_process(
-                "query-node", host, threads, *self.options.query_node_flags, *disk, *flags
+                "query-node", host, threads, *zone, *self.options.query_node_flags, *disk, *flags
             )
         self.memory_limit_bytes = self.read_metric(hosts[0], "memory_limit_bytes")
 

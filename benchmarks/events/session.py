@@ -8,7 +8,7 @@ from typing import Any
 from ..fleet.api import record_result
 from ..fleet.queries import list_query_failures, run_query_load
 from ..fleet.summary import format_errors, format_query_usage
-from .cluster import QUERY_CORES, Cluster, use_cores
+from .cluster import OTHER_CORES, QUERY_CORES, Cluster, use_cores
 
 Report = dict[str, Any]
 
@@ -29,13 +29,14 @@ def compute_query_cpu_seconds(report: Report) -> float:
 class Session:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.options = cluster, cluster.options
+        self.client_cores = OTHER_CORES if self.options.pin_query_nodes else QUERY_CORES
         self.failures: list[str] = []
         # The load without an event.
         self.baseline: Report = {}
 
     def measure_steady_load(self, **overrides: Any) -> Report:
         arguments = self.cluster.create_arguments(after=0, **overrides)
-        with use_cores(QUERY_CORES), run_query_load(arguments, has_event=False) as report:
+        with use_cores(self.client_cores), run_query_load(arguments, has_event=False) as report:
             pass
         return report | {"requirements": {}}
 
@@ -75,7 +76,7 @@ class Session:
         """Set `figure` in the yielded report to replace the default, the event's duration."""
         arguments = self.cluster.create_arguments(duration=0, **overrides)
         with ExitStack() as load:
-            with use_cores(QUERY_CORES):
+            with use_cores(self.client_cores):
                 report = load.enter_context(run_query_load(arguments))
             report["requirements"] = {}
             start_time = time.monotonic()

@@ -1,0 +1,151 @@
+"""Events that take capacity from a loaded tier, or add load to it."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from itertools import count
+
+from ..fleet.api import FleetError, is_ready
+from ..fleet.load import send_rows
+from ..fleet.queries import run_query_load
+from ..fleet.roles import find_role_pid, get_role_url
+from .cluster import Cluster
+from .session import Session, get_phase
+
+THROTTLE_PERIOD_SECONDS = 0.03
+EJECTION_SECONDS = 5
+MAX_P99_MS = 250
+WRITER_COUNT, WRITE_ROW_COUNT = 4, 10
+
+
+def measure_baseline_at(session: Session, share: float) -> int:
+    """Measures the baseline at `share` of the tier's highest rate, and returns that rate."""
+    session.warm_up(rate=100, skip_recall=True)
+    session.cluster.wait_until_loaded()
+    rate = int(session.measure_capacity() * share)
+    session.baseline = session.measure_steady_load(rate=rate, skip_recall=True)
+    return rate
+
+
+@contextmanager
+def throttle_query_node(cluster: Cluster, host: str, speed: float) -> Iterator[None]:
+    """Lets the process run for only the share `speed` of each period."""
+    pid, stop_event = find_role_pid(cluster.describe_process("query-node", host)), threading.Event()
+    if pid is None:
+        raise FleetError(f"query node {host} is not running")
+
+    def repeat_pauses() -> None:
+        while not stop_event.wait(THROTTLE_PERIOD_SECONDS * speed):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(THROTTLE_PERIOD_SECONDS * (1 - speed))
+            os.kill(pid, signal.SIGCONT)
+
+    with ThreadPoolExecutor() as pool:
+        pauses = pool.submit(repeat_pauses)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    pauses.result()
+
+
+def measure_slow_node(session: Session) -> None:
+    """One node at a third of its speed, at 60% of the highest rate: its first 5 s, and the rest."""
+    cluster, host = session.cluster, session.cluster.query_hosts[0]
+    load = {
+        "rate": measure_baseline_at(session, 0.6),
+        "after": 0,
+        "skip_recall": True,
+        "ready_count": 1,
+    }
+    with throttle_query_node(cluster, host, 1 / 3):
+        with session.measure_event("slow node, first 5 s", **load) as report:
+            time.sleep(EJECTION_SECONDS)
+            report["may_be_slow"] = True
+            report["requirements"]["ejection"] = not is_ready(get_role_url("query-node", host))
+        report = session.measure_steady_load(
+            rate=load["rate"],
+            skip_recall=True,
+            ready_count=1,
+            duration=2 * session.options.duration,
+        )
+    max_p99_ms = 3 * get_phase(session.baseline)["p99_ms"]
+    report["requirements"]["p99 within 3 times"] = get_phase(report)["p99_ms"] <= max_p99_ms
+    session.report_event("slow node", report | {"may_be_slow": True})
+
+
+def measure_zone_loss(session: Session) -> None:
+    """One of three zones of two nodes each is killed, at 40% of the highest rate."""
+    cluster, rate = session.cluster, measure_baseline_at(session, 0.4)
+    zone_count = session.options.zones
+    # Without zones, the worst case is the loss of a shard's two owners, which have equal shares.
+    by_share = sorted(cluster.query_hosts, key=lambda it: cluster.count_share_bytes(it, "loaded"))
+    hosts = cluster.query_hosts[::zone_count] if zone_count else by_share[:2]
+    with run_query_load(
+        cluster.create_arguments(rate=rate, duration=0, skip_recall=True)
+    ) as report:
+        time.sleep(1)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda host: cluster.kill_process("query-node", host), hosts))
+        time.sleep(2 * session.options.duration)
+    # A connection to a killed node is the load balancer's failure, so it is only reported.
+    phase, prefixes = report["measurements"][-1], [f"{it.partition(':')[0]}:" for it in hosts]
+    lost_count = sum(
+        error["count"]
+        for error in phase["errors"]
+        if not error["status"] and error["body"].startswith(tuple(prefixes))
+    )
+    phase["failed_count"] -= lost_count
+    report["figure"] = f"{lost_count} sent to killed nodes"
+    requirements = {"worst second": get_phase(report)["worst_second_p99_ms"] < MAX_P99_MS}
+    session.report_event("zone loss", report | {"may_be_slow": True, "requirements": requirements})
+
+
+def measure_spike(session: Session) -> None:
+    """150% of the highest rate."""
+    capacity, duration = 2 * measure_baseline_at(session, 0.5), 2 * session.options.duration
+    report = session.measure_steady_load(
+        rate=int(1.5 * capacity), duration=duration, skip_recall=True
+    )
+    phase = report["measurements"][-1]
+    goodput = (phase["query_count"] - phase["failed_count"]) / duration / capacity
+    report["requirements"] |= {"goodput": goodput >= 0.9, "p99": phase["p99_ms"] < MAX_P99_MS}
+    report["figure"] = f"goodput {goodput:.0%} of {capacity}, {phase['refused_count']} refused"
+    # Refusals are the expected result of this event.
+    phase["failed_count"] -= phase["refused_count"]
+    phase["errors"] = [error for error in phase["errors"] if error["status"] != 429]
+    session.report_event("spike", report | {"may_be_slow": True})
+
+
+def measure_writes_without_workers(session: Session) -> None:
+    """Appends of 10 rows from 4 clients, with no worker, at 50% of the highest rate."""
+    cluster, rate = session.cluster, measure_baseline_at(session, 0.5)
+    for host in cluster.worker_hosts:
+        cluster.kill_process("worker", host)
+    first_ids, stop_event = count(session.options.rows, WRITE_ROW_COUNT), threading.Event()
+    start_version = cluster.describe_table()["version"]
+
+    def repeat_appends() -> None:
+        while not stop_event.is_set():
+            first_id = next(first_ids)
+            send_rows(cluster.create_arguments(), range(first_id, first_id + WRITE_ROW_COUNT))
+
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        try:
+            with session.measure_event(
+                "writes without workers", rate=rate, after=0, skip_recall=True
+            ) as report:
+                writers = [pool.submit(repeat_appends) for _ in range(WRITER_COUNT)]
+                time.sleep(6 * session.options.duration)
+                write_count = cluster.describe_table()["version"] - start_version
+                report |= {"figure": f"{write_count} writes", "may_be_slow": True}
+        finally:
+            stop_event.set()
+            # Its merges release the writes that are waiting.
+            cluster.start_process("worker", cluster.worker_hosts[0])
+    for writer in writers:
+        writer.result()
