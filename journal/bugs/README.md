@@ -203,13 +203,13 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |
 | H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
-| H56 | A restarted query node is ready before it has loaded a new table | Partly fixed | [1](h56-ready-under-an-outdated-assignment.md) |
+| H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md), [2](../node-health.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |
 | H58 | The repair of an older head fails if the table has an archive | Fixed | [1](h58-older-head-with-a-swept-archive.md) |
 | H59 | A damaged object of the archive stops all writes, and has no repair | Fixed | [1](h59-damaged-archive-has-no-repair.md), [2](h59-earlier-record-or-earlier-chunk.md), [3](h59-restore-lists-all-versions.md), [4](../table-repair.md) |
 | H65 | One damaged status ends a starting worker | Fixed | [1](h65-damaged-status-ends-a-worker.md) |
 | H66 | One damaged ETag ends a starting coordinator | Fixed | [1](h66-damaged-etag-ends-a-coordinator.md) |
-| H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Open | [1](h67-hung-cache-disk-counts-as-overload.md) |
+| H67 | One node's hung cache disk gives 429 to queries of healthy nodes | Fixed | [1](h67-hung-cache-disk-counts-as-overload.md), [2](../node-health.md) |
 | H68 | A repaired table stays damaged | Fixed | [1](h68-hash-of-an-unconfirmed-chunk.md) |
 | H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
 | H70 | Vector queries with a rare filter time out on a cold node | Fixed | [1](h70-rare-filters-on-a-cold-node.md) |
@@ -262,7 +262,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P51 | Empty lists over a sliced array are refused | Open | [1](p51-empty-slice-of-list-values.md) |
 | P52 | Nested views are sent once for each slice | Open | [1](p52-nested-views-are-sent-repeatedly.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
-| K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Partly fixed | [1](k13-failover-to-partly-loaded-replica.md) |
+| K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
 | K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md), [2](../table-repair.md) |
 | K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open | [1](k21-scale-not-reached.md) |

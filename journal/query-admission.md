@@ -1,0 +1,49 @@
+# Admitting whole queries, and slowing writers
+
+## Problem
+
+At 150% of the highest rate, each shard queued tasks for 2 s and then refused single ones. So admitted
+queries took seconds, and a refusal wasted the other shards' work. Without workers, small writes added
+segments until a third of the queries were refused, because backpressure needed a running merge.
+
+## Queries
+
+The entry node limits the concurrent queries of each table and range of cost. The limit follows the
+median wait of their tasks for a thread, which each shard reports. The rejected options were not built.
+
+| Option | Verdict |
+| --- | --- |
+| A limit that follows the queries' latency | It mistakes a slow store for an overload. |
+| A first-in, first-out queue of 2 s | Admitted queries wait 2 s. |
+| The same of 0.2 s | A short stall refuses queries, as [it once did](query-scheduling.md#choice). |
+| **New queries first; late ones are refused only after 2 s of overload** | A burst still completes, and under lasting overload admitted queries are fast. |
+
+Shards still refuse a job that would miss its deadline, because queries of several seconds report their wait too late.
+
+## Writes
+
+A write of new segments waits while an owner is over 60% busy and a shard has 8 segments more than
+merges would leave, for up to a lease timeout for each 8. A limit without the condition on load was
+rejected [again](bugs/h4-no-backpressure.md): it would slow a stream of appends on an idle tier.
+
+## Measurements
+
+[The entry on health](node-health.md#measurements) has the command and the shared machine.
+
+| Three runs each | 0.4.0 | Now |
+| --- | --- | --- |
+| 150% for 8 s: goodput | 70%, 62%, 70% | 87%, 90%, 103% |
+| p99 of admitted queries, ms | 2,855, 2,303, 2,304 | 124, 115, 474 |
+| Writes without workers at 50%, for 24 s: refused queries | 31%, 0.8%, 6.6% | 0, 0, 0 |
+| p99, ms | 973, 528, 1,188 | 45, 173, 26 |
+| Committed writes | 396, 491, 389 | 47, 38, 104 |
+
+The goodput of 103% shows how much the highest rate varied within one run.
+
+## What remains
+
+- Goodput is near 90%, and below it in some runs. Refusals cost the one-core nodes CPU time, which was not measured alone.
+- One spike missed a p99 of 250 ms, and one run of writes had a second with a p99 of 1.6 s. The causes are unknown.
+- Without workers, queries are protected by nearly stopping the writers. Any number of writes needs merges on the query nodes.
+- Segments that arrive while the tier is idle can overload it later (H4).
+- A tier whose tasks all exceed 20 ms never counts as busy.
