@@ -226,9 +226,12 @@ impl IndexBuild {
         for fragment in &manifest.fragments {
             range_bytes += fragment.estimate_loaded_bytes(&manifest.schema);
         }
-        options
-            .publisher
-            .choose_shard_count(resident_bytes, range_bytes, manifest.count_shards())
+        options.publisher.choose_shard_count(
+            resident_bytes,
+            range_bytes,
+            manifest.count_shards(),
+            !manifest.indexes.is_empty(),
+        )
     }
 }
 

@@ -62,7 +62,7 @@ impl Publisher for FakeTier {
         })
     }
 
-    fn choose_shard_count(&self, resident_bytes: u64, _: u64, _: u32) -> u32 {
+    fn choose_shard_count(&self, resident_bytes: u64, _: u64, _: u32, _: bool) -> u32 {
         resident_bytes
             .div_ceil(self.lock().max_shard_bytes.unwrap_or(u64::MAX))
             .max(1) as u32

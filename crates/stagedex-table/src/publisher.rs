@@ -15,8 +15,15 @@ pub trait Publisher: Send + Sync + 'static {
     fn start_publication(&self, table: &str, transaction: TransactionId) -> Box<dyn Publication>;
 
     /// Returns the shard count of a table whose queries need `resident_bytes` of memory, and
-    /// `range_bytes` of local disk or memory. The table has `current_count` shards.
-    fn choose_shard_count(&self, resident_bytes: u64, range_bytes: u64, current_count: u32) -> u32;
+    /// `range_bytes` of local disk or memory. The table has `current_count` shards. Unless it
+    /// `is_indexed`, that count only follows the size of its data.
+    fn choose_shard_count(
+        &self,
+        resident_bytes: u64,
+        range_bytes: u64,
+        current_count: u32,
+        is_indexed: bool,
+    ) -> u32;
 
     /// The leader calls it after every swap that made a new latest version, with the difference to
     /// the previous one. It must not block.
@@ -51,7 +58,7 @@ impl Publisher for NoPublisher {
         Box::new(Self)
     }
 
-    fn choose_shard_count(&self, resident_bytes: u64, range_bytes: u64, _: u32) -> u32 {
+    fn choose_shard_count(&self, resident_bytes: u64, range_bytes: u64, _: u32, _: bool) -> u32 {
         let resident_count = resident_bytes.div_ceil(DEFAULT_SHARD_RESIDENT_BYTES);
         let range_count = range_bytes.div_ceil(DEFAULT_SHARD_RANGE_BYTES);
         resident_count.max(range_count).max(1) as u32

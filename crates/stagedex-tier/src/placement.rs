@@ -64,10 +64,11 @@ pub(crate) fn choose_shard_count(
     size: ShardSize,
     capacities: &[Capacity],
     current_count: u32,
+    is_indexed: bool,
 ) -> u32 {
     if capacities.is_empty() {
         let capacities = [DEFAULT_CAPACITY; DEFAULT_NODE_COUNT];
-        return choose_shard_count(size, &capacities, current_count).max(current_count);
+        return choose_shard_count(size, &capacities, current_count, is_indexed).max(current_count);
     }
     let rebuild_size = ShardSize {
         memory_bytes: 2 * size.memory_bytes,
@@ -78,7 +79,10 @@ pub(crate) fn choose_shard_count(
     let node_count = capacities.len() as u64;
     let is_even = |&count: &u64| node_count.is_multiple_of(count) || node_count >= 4 * count;
     let split_count = size.memory_bytes.div_ceil(PREFERRED_SHARD_BYTES);
-    let kept_count = min_count.max(split_count).min(current_count.into());
+    // Only a count that a build chose shows that the tier had the nodes for a split.
+    let kept_count = min_count
+        .max(if is_indexed { split_count } else { 1 })
+        .min(current_count.into());
     let split_count = (1..=split_count.min(node_count / MIN_SPLIT_OWNER_COUNT)).rfind(is_even);
     let min_count = min_count.max(split_count.unwrap_or(1));
     let count = (min_count..node_count).find(is_even).unwrap_or(node_count);

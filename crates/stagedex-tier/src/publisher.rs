@@ -59,7 +59,13 @@ impl Publisher for TierPublisher {
         })
     }
 
-    fn choose_shard_count(&self, resident_bytes: u64, range_bytes: u64, current_count: u32) -> u32 {
+    fn choose_shard_count(
+        &self,
+        resident_bytes: u64,
+        range_bytes: u64,
+        current_count: u32,
+        is_indexed: bool,
+    ) -> u32 {
         let peers = self.0.list_live_peers();
         let statuses = peers
             .iter()
@@ -70,7 +76,7 @@ impl Publisher for TierPublisher {
             memory_bytes: resident_bytes,
             range_bytes,
         };
-        choose_shard_count(size, &capacities, current_count)
+        choose_shard_count(size, &capacities, current_count, is_indexed)
     }
 
     fn push_manifest(&self, table: &str, version: VersionRecord, delta: ManifestDelta) {

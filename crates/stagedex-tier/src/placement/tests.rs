@@ -221,7 +221,8 @@ fn degraded_node_keeps_its_shards_and_has_substitutes_until_it_recovers() {
 
 #[test]
 fn shard_count_leaves_room_for_a_rebuild_and_divides_the_tier() {
-    let choose = |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 1);
+    let choose =
+        |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 1, true);
     assert_eq!(choose(400, 24), 1);
     assert_eq!(choose(2000, 24), 5);
     assert_eq!(choose(1000, 8), 4);
@@ -230,8 +231,9 @@ fn shard_count_leaves_room_for_a_rebuild_and_divides_the_tier() {
 
 #[test]
 fn large_shards_are_split_only_among_spare_nodes() {
-    let choose =
-        |bytes, count| choose_shard_count(create_size(bytes), &vec![DEFAULT_CAPACITY; count], 1);
+    let choose = |bytes, count| {
+        choose_shard_count(create_size(bytes), &vec![DEFAULT_CAPACITY; count], 1, true)
+    };
     assert_eq!(choose(1 << 30, 24), 1);
     assert_eq!(choose(3 << 30, 5), 1);
     assert_eq!(choose(3 << 30, 24), 3);
@@ -241,9 +243,20 @@ fn large_shards_are_split_only_among_spare_nodes() {
 
 #[test]
 fn absent_nodes_do_not_lower_the_shard_count_but_a_smaller_table_does() {
-    let choose = |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 5);
+    let choose =
+        |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 5, true);
     for node_count in [0, 1, 2, 24] {
         assert_eq!(choose(2000, node_count), 5, "{node_count} nodes");
     }
     assert_eq!(choose(400, 24), 1);
+}
+
+#[test]
+fn first_build_keeps_only_the_shards_that_are_needed_to_fit() {
+    let choose = |bytes, is_indexed| {
+        choose_shard_count(create_size(bytes), &[DEFAULT_CAPACITY], 4, is_indexed)
+    };
+    assert_eq!(choose(4 << 30, false), 1);
+    assert_eq!(choose(4 << 30, true), 4);
+    assert_eq!(choose(400 << 30, false), 4);
 }
