@@ -1,7 +1,6 @@
 """Open bugs in the subject of `search/test_vector_search.py`."""
 
 import numpy as np
-import pytest
 from search.test_vector_search import (
     create_correlated_vectors,
     create_rows,
