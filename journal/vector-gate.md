@@ -8,7 +8,7 @@ still pass, as `families_1.5%_l2` below shows, and a new design could not be tri
 
 ## The design
 
-`stagedex-recall-gate` has 370 generated cases. Each builds one index at the defaults, and must reach a
+`stagedex-recall-gate` has over 400 generated cases. Each builds one index at the defaults, and must reach a
 recall of 0.95 for each kind of query under each of its filters. A few affected queries would vanish
 in a mean with ordinary ones, so the kinds are measured separately. A wrong number of hits, a repeated
 hit or an excluded row is an error.
@@ -31,6 +31,7 @@ target/debug/stagedex-recall-gate --embeddings embeddings minilm mpnet
 | `norms_*`, `offset_*`, `scale_*` and the like | The tests of `stagedex-vector`; see [outliers](vector-outliers.md) |
 | `scattered_*` | New: the neighbors of a few queries are in unrelated partitions, as for a brand's name |
 | `low_variance_*` | New: queries in the directions in which the rows vary least |
+| `model_*`, `features_*` | [Held-out geometries](#held-out-geometries), written after the index of format 3 |
 
 A model wrote the generators. They follow the distributions of the earlier tests, not their exact rows,
 and some are smaller. Where a prototype perturbed mpnet's embeddings, the gate perturbs `manifold` rows, so
@@ -645,4 +646,321 @@ tfidf_l2: ordinary 0.981 7358 18620 552 0 436
 uneven_clusters_cosine: ordinary 0.993 75 416 320 0 48
 uneven_clusters_dot: ordinary 0.991 86 443 396 0 60
 uneven_clusters_l2: ordinary 0.993 81 470 322 0 42
+```
+
+## Held-out geometries
+
+The constants of format 3 were chosen with the cases above. A model that had read neither that index's source
+nor its documents then wrote 14 more geometries, each under all three metrics. All were fixed before the first
+run, and none has changed since. They take about one core-minute. "Format 3" below is `1e8fa964`, and "the old
+index" is `6536854c`, both as development builds on a shared machine.
+
+41 of the 42 cases passed at the default size, and 40 at the larger sizes listed below.
+
+### Recall under 0.95
+
+**`features_topic_weights_101_l2`, `diffuse` queries.** The recall falls as the table grows, and the default size
+does not show it. The old index scans most of the table for these queries. With seeds 2 and 3, 990,000 rows
+give just under 0.950, and 0.963.
+
+| `--size-factor` | 1 | 3 | 10 | 33 | 100 | 133 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Rows | 30,000 | 90,000 | 300,000 | 990,000 | 3,000,000 | 3,990,000 |
+| Format 3 | 0.978 | 0.968 | 0.960 | 0.936 | 0.916 | 0.882 |
+| The old index | | | | 0.990 | | 0.989 |
+
+**`features_descriptors_128_filtered_l2`, `rescaled` queries.** The recall is 0.912 under `delete_20%`, and at
+990,000 rows 0.900 under `delete_region`. The old index has 1.000 in both. These queries are all near the origin, so
+they share most neighbors, and one missed row can cost 0.1. Seeds 1, 15, 16 and 24 of the first 30 fail, each under
+one of its seven selections. The gate omits this case until it passes.
+
+At 3,990,000 rows, `item_factors`, `descriptors`, `point_cloud` and `unscaled_columns` pass. Their lowest recall is
+0.961, for `item_factors` under cosine. Its `new_users` fall from 0.985 to 0.977 and 0.964 over the three sizes.
+
+### Cost
+
+At about a million rows, these queries cost over 10 times as much as their table's unfiltered ordinary ones:
+
+| Geometry | Queries | Highest ratio of kB | Highest ratio of CPU time |
+| --- | --- | --- | --- |
+| `missing_blocks` | `image` | 65 | 85 |
+| `sign_bits`, under l2 | `float` | 28 | 72 |
+| `amounts` | With `filter_custom` | 10 | 196 |
+| `point_cloud` | With `delete_region` | 65 | 88 |
+| `unscaled_columns` | With `delete_region` | 26 | 30 |
+| `item_factors` | With `delete_region` | 58 | 69 |
+| `item_factors` | `users` and `new_users`, with `filter_custom` or `filter_region` | 18 | 13 |
+
+Ordinary queries can also cost more than with the old index. On `faces`, every query scans nearly all rows.
+Three alternating runs under l2, at about a million rows:
+
+| Geometry | The old index: recall, kB, CPU µs | Format 3 |
+| --- | --- | --- |
+| `descriptors` | 0.978, 1133, 120 to 124 | 0.982, 1429, 213 to 242 |
+| `missing_blocks` | 0.992, 634, 175 to 183 | 0.992, 2198, 642 to 699 |
+| `faces` | 0.980, 23456, 1242 to 1324 | 0.996, 52001, 5670 to 5972 |
+
+### First results of format 3 at the default size
+
+The columns are those of the figures above.
+
+```text
+features_amounts_1_cosine: ordinary 1.000 1 0 0 38 51
+features_amounts_1_cosine filter_custom: ordinary 1.000 0 0 0 11 254
+features_amounts_1_dot: ordinary 1.000 26 35 0 0 109
+features_amounts_1_dot filter_custom: ordinary 1.000 108 2705 0 0 505
+features_amounts_1_l2: ordinary 0.998 31 232 0 13 139
+features_amounts_1_l2 filter_custom: ordinary 1.000 60 1017 0 0 470
+features_descriptors_128_filtered_cosine: ordinary 0.998 788 16600 0 0 198; distorted 0.993 845 18006 0 0 198; rescaled 0.995 788 16603 0 0 192
+features_descriptors_128_filtered_cosine filter_30%: ordinary 0.994 799 4947 0 0 199; distorted 0.994 857 5370 0 0 223; rescaled 0.995 800 4960 0 0 199
+features_descriptors_128_filtered_cosine filter_3%: ordinary 0.998 119 0 0 0 140; distorted 0.995 119 0 0 0 136; rescaled 0.998 119 0 0 0 140
+features_descriptors_128_filtered_cosine filter_0.1%: ordinary 0.998 4 0 0 0 16; distorted 0.999 4 0 0 0 19; rescaled 0.998 4 0 0 0 15
+features_descriptors_128_filtered_cosine filter_region: ordinary 0.994 541 2586 0 0 177; distorted 0.996 571 2748 0 0 191; rescaled 0.995 533 2539 0 0 178
+features_descriptors_128_filtered_cosine delete_20%: ordinary 0.996 789 16600 0 0 203; distorted 0.994 847 18032 0 0 217; rescaled 0.993 789 16603 0 0 206
+features_descriptors_128_filtered_cosine delete_region: ordinary 0.996 799 16630 0 0 215; distorted 0.992 853 18006 0 0 226; rescaled 0.993 800 16632 0 0 184
+features_descriptors_128_filtered_dot: ordinary 0.996 804 16970 0 0 209; distorted 0.995 803 16946 0 0 212; rescaled 0.995 802 16941 0 0 199
+features_descriptors_128_filtered_dot filter_30%: ordinary 0.997 814 5060 0 0 216; distorted 0.995 813 5055 0 0 214; rescaled 0.994 814 5066 0 0 219
+features_descriptors_128_filtered_dot filter_3%: ordinary 0.998 119 0 0 0 141; distorted 0.999 119 0 0 0 136; rescaled 0.997 119 0 0 0 144
+features_descriptors_128_filtered_dot filter_0.1%: ordinary 0.999 4 0 0 0 17; distorted 0.998 4 0 0 0 17; rescaled 0.997 4 0 0 0 17
+features_descriptors_128_filtered_dot filter_region: ordinary 0.996 562 3615 0 0 182; distorted 0.992 566 3659 0 0 191; rescaled 0.995 562 3621 0 0 176
+features_descriptors_128_filtered_dot delete_20%: ordinary 0.994 805 16973 0 0 207; distorted 0.995 805 16948 0 0 212; rescaled 0.994 804 16946 0 0 204
+features_descriptors_128_filtered_dot delete_region: ordinary 0.996 806 16971 0 0 212; distorted 0.994 805 16946 0 0 212; rescaled 0.995 805 16941 0 0 202
+features_descriptors_128_filtered_l2: ordinary 0.996 799 16859 0 0 211; distorted 0.993 810 17147 0 0 218; rescaled 1.000 810 17224 0 0 191
+features_descriptors_128_filtered_l2 filter_30%: ordinary 0.996 809 5046 0 0 211; distorted 0.993 820 5127 0 0 203; rescaled 1.000 820 5135 0 0 190
+features_descriptors_128_filtered_l2 filter_3%: ordinary 0.997 119 0 0 0 140; distorted 0.997 119 0 0 0 143; rescaled 1.000 119 0 0 0 133
+features_descriptors_128_filtered_l2 filter_0.1%: ordinary 1.000 4 0 0 0 16; distorted 1.000 4 0 0 0 18; rescaled 1.000 4 0 0 0 15
+features_descriptors_128_filtered_l2 filter_region: ordinary 0.996 554 3086 0 0 191; distorted 0.992 566 3163 0 0 194; rescaled 1.000 513 2518 0 0 169
+FAIL features_descriptors_128_filtered_l2 delete_20%: ordinary 0.994 805 16976 0 0 210; distorted 0.993 813 17177 0 0 205; rescaled 0.912 810 17224 0 0 184
+features_descriptors_128_filtered_l2 delete_region: ordinary 0.996 851 17422 0 0 244; distorted 0.993 859 17805 0 0 238; rescaled 0.985 902 17224 0 0 300
+features_item_factors_65_4_shards_filtered_cosine: ordinary 0.994 825 17416 0 0 499; users 0.992 841 17726 0 0 505; new_users 0.985 885 18115 0 0 616
+features_item_factors_65_4_shards_filtered_cosine filter_custom: ordinary 0.996 762 11670 0 0 641; users 0.992 793 10808 0 0 659; new_users 0.984 891 12607 0 0 758
+features_item_factors_65_4_shards_filtered_cosine filter_30%: ordinary 0.995 833 5233 0 0 536; users 0.991 838 5308 0 0 588; new_users 0.991 901 5678 0 0 650
+features_item_factors_65_4_shards_filtered_cosine filter_3%: ordinary 0.996 94 0 0 0 212; users 0.999 94 0 0 0 215; new_users 0.995 94 0 0 0 217
+features_item_factors_65_4_shards_filtered_cosine filter_0.1%: ordinary 1.000 3 0 0 0 44; users 1.000 3 0 0 0 43; new_users 0.999 3 0 0 0 45
+features_item_factors_65_4_shards_filtered_cosine filter_region: ordinary 0.995 498 4709 0 0 551; users 0.992 503 4730 0 0 633; new_users 0.989 510 4725 0 0 649
+features_item_factors_65_4_shards_filtered_cosine delete_20%: ordinary 0.994 828 17432 0 0 547; users 0.993 845 17717 0 0 517; new_users 0.989 898 18342 0 0 607
+features_item_factors_65_4_shards_filtered_cosine delete_region: ordinary 0.997 870 17728 0 0 609; users 0.994 902 17905 0 0 647; new_users 0.990 936 18875 0 0 734
+features_item_factors_65_4_shards_filtered_dot: ordinary 0.997 429 5155 0 0 505; users 0.995 445 5653 0 0 515; new_users 0.992 477 6876 0 0 539
+features_item_factors_65_4_shards_filtered_dot filter_custom: ordinary 0.998 521 5589 0 0 514; users 0.995 659 7971 0 0 560; new_users 0.986 721 9021 0 0 648
+features_item_factors_65_4_shards_filtered_dot filter_30%: ordinary 0.998 503 2275 0 0 506; users 0.997 517 2391 0 0 515; new_users 0.992 529 2514 0 0 597
+features_item_factors_65_4_shards_filtered_dot filter_3%: ordinary 1.000 94 0 0 0 223; users 0.998 94 0 0 0 207; new_users 0.995 94 0 0 0 204
+features_item_factors_65_4_shards_filtered_dot filter_0.1%: ordinary 0.999 3 0 0 0 46; users 0.999 3 0 0 0 42; new_users 1.000 3 0 0 0 43
+features_item_factors_65_4_shards_filtered_dot filter_region: ordinary 0.998 379 2520 0 0 551; users 0.996 449 3843 0 0 622; new_users 0.993 466 4284 0 0 666
+features_item_factors_65_4_shards_filtered_dot delete_20%: ordinary 0.998 445 5570 0 0 545; users 0.996 463 6095 0 0 555; new_users 0.994 489 7116 0 0 516
+features_item_factors_65_4_shards_filtered_dot delete_region: ordinary 0.998 515 7338 0 0 545; users 0.997 545 8147 0 0 597; new_users 0.994 529 8089 0 0 569
+features_item_factors_65_4_shards_filtered_l2: ordinary 0.992 834 17181 0 0 586; users 0.991 791 16112 0 0 556; new_users 0.991 923 19493 0 0 637
+features_item_factors_65_4_shards_filtered_l2 filter_custom: ordinary 0.995 722 10094 0 0 570; users 0.991 684 8185 0 0 566; new_users 0.986 884 10387 0 11 878
+features_item_factors_65_4_shards_filtered_l2 filter_30%: ordinary 0.994 846 5241 0 0 577; users 0.992 822 5103 0 0 532; new_users 0.990 926 5914 0 0 615
+features_item_factors_65_4_shards_filtered_l2 filter_3%: ordinary 0.996 94 0 0 0 221; users 0.996 94 0 0 0 219; new_users 0.994 94 0 0 0 222
+features_item_factors_65_4_shards_filtered_l2 filter_0.1%: ordinary 1.000 3 0 0 0 46; users 1.000 3 0 0 0 48; new_users 0.999 3 0 0 0 40
+features_item_factors_65_4_shards_filtered_l2 filter_region: ordinary 0.995 420 3073 0 0 531; users 0.996 422 2975 0 0 531; new_users 0.987 430 3147 0 0 561
+features_item_factors_65_4_shards_filtered_l2 delete_20%: ordinary 0.991 843 17309 0 0 551; users 0.990 801 16293 0 0 576; new_users 0.991 931 19589 0 0 650
+features_item_factors_65_4_shards_filtered_l2 delete_region: ordinary 0.993 864 17548 0 0 607; users 0.993 880 17366 0 0 679; new_users 0.991 938 19458 0 0 655
+features_point_cloud_3_filtered_cosine: ordinary 0.998 44 590 0 8 104; affected 0.994 45 648 0 6 101
+features_point_cloud_3_filtered_cosine filter_30%: ordinary 0.997 46 207 0 4 93; affected 0.997 47 226 0 2 92
+features_point_cloud_3_filtered_cosine filter_3%: ordinary 0.999 22 0 0 0 99; affected 0.999 22 0 0 0 106
+features_point_cloud_3_filtered_cosine filter_0.1%: ordinary 1.000 1 0 0 0 13; affected 1.000 1 0 0 0 13
+features_point_cloud_3_filtered_cosine filter_region: ordinary 0.997 53 490 0 1 108; affected 0.992 51 490 0 2 104
+features_point_cloud_3_filtered_cosine delete_20%: ordinary 0.997 44 599 0 7 102; affected 0.994 45 662 0 5 102
+features_point_cloud_3_filtered_cosine delete_region: ordinary 0.994 233 5103 0 3 536; affected 0.994 251 5420 0 3 549
+features_point_cloud_3_filtered_dot: ordinary 0.990 39 400 0 4 105; affected 0.994 36 271 0 14 115
+features_point_cloud_3_filtered_dot filter_30%: ordinary 0.992 40 137 0 1 99; affected 0.992 36 86 0 3 94
+features_point_cloud_3_filtered_dot filter_3%: ordinary 1.000 22 0 0 0 105; affected 1.000 22 0 0 0 105
+features_point_cloud_3_filtered_dot filter_0.1%: ordinary 1.000 1 0 0 0 14; affected 1.000 1 0 0 0 14
+features_point_cloud_3_filtered_dot filter_region: ordinary 0.988 60 887 0 4 135; affected 0.993 49 500 0 12 119
+features_point_cloud_3_filtered_dot delete_20%: ordinary 0.987 39 407 0 3 103; affected 0.988 36 272 0 10 107
+features_point_cloud_3_filtered_dot delete_region: ordinary 0.990 197 4515 0 4 438; affected 0.998 192 4370 0 12 436
+features_point_cloud_3_filtered_l2: ordinary 0.999 44 577 0 8 108; affected 0.990 55 1039 0 5 117
+features_point_cloud_3_filtered_l2 filter_30%: ordinary 0.998 46 207 0 3 101; affected 0.994 56 328 0 1 107
+features_point_cloud_3_filtered_l2 filter_3%: ordinary 0.999 22 0 0 0 107; affected 0.997 22 0 0 0 107
+features_point_cloud_3_filtered_l2 filter_0.1%: ordinary 1.000 1 0 0 0 13; affected 1.000 1 0 0 0 14
+features_point_cloud_3_filtered_l2 filter_region: ordinary 0.994 64 742 0 1 125; affected 0.988 55 545 0 1 119
+features_point_cloud_3_filtered_l2 delete_20%: ordinary 0.996 45 608 0 7 108; affected 0.986 55 1042 0 3 114
+features_point_cloud_3_filtered_l2 delete_region: ordinary 0.998 176 3957 0 4 383; affected 0.994 211 4924 0 3 435
+features_sensor_windows_97_4_shards_cosine: ordinary 0.999 576 6045 0 0 493; spike 0.989 1024 17039 0 0 670; centered 0.997 370 1294 0 0 492
+features_sensor_windows_97_4_shards_dot: ordinary 0.994 389 2290 0 0 406; spike 0.993 386 2207 0 0 388; centered 0.998 556 6611 0 0 473
+features_sensor_windows_97_4_shards_l2: ordinary 0.997 421 3171 0 0 392; spike 0.989 637 8477 0 0 494; centered 0.997 328 964 0 0 379
+features_topic_weights_101_cosine: ordinary 0.998 707 14631 0 0 183; rare_pair 0.998 645 13089 0 0 179; diffuse 0.995 944 20480 0 0 258
+features_topic_weights_101_dot: ordinary 0.986 685 13879 0 0 189; rare_pair 0.997 660 13312 0 0 198; diffuse 0.992 1279 28926 0 0 293
+features_topic_weights_101_l2: ordinary 0.996 699 14395 0 0 194; rare_pair 0.997 612 12251 0 0 173; diffuse 0.978 1013 21848 0 0 286
+features_unscaled_columns_23_2_shards_filtered_cosine: ordinary 0.995 92 1297 0 2 242; affected 0.993 103 816 0 63 426
+features_unscaled_columns_23_2_shards_filtered_cosine filter_30%: ordinary 0.995 93 442 0 1 217; affected 0.996 121 498 0 56 409
+features_unscaled_columns_23_2_shards_filtered_cosine filter_3%: ordinary 1.000 35 0 0 0 147; affected 0.990 38 0 0 3 164
+features_unscaled_columns_23_2_shards_filtered_cosine filter_0.1%: ordinary 1.000 1 0 0 0 27; affected 0.997 1 0 0 0 26
+features_unscaled_columns_23_2_shards_filtered_cosine filter_region: ordinary 0.997 106 1145 0 1 246; affected 0.990 78 343 0 4 253
+features_unscaled_columns_23_2_shards_filtered_cosine delete_20%: ordinary 0.995 91 1310 0 2 238; affected 0.993 107 915 0 61 435
+features_unscaled_columns_23_2_shards_filtered_cosine delete_region: ordinary 0.997 287 6068 0 1 534; affected 0.990 124 1478 0 48 423
+features_unscaled_columns_23_2_shards_filtered_dot: ordinary 0.998 79 788 0 1 233; affected 0.987 85 757 0 11 303
+features_unscaled_columns_23_2_shards_filtered_dot filter_30%: ordinary 0.999 86 345 0 1 204; affected 0.987 92 380 0 2 258
+features_unscaled_columns_23_2_shards_filtered_dot filter_3%: ordinary 0.999 35 0 0 0 136; affected 0.998 35 0 0 1 140
+features_unscaled_columns_23_2_shards_filtered_dot filter_0.1%: ordinary 0.999 1 0 0 0 30; affected 0.998 1 0 0 0 30
+features_unscaled_columns_23_2_shards_filtered_dot filter_region: ordinary 0.998 76 561 0 1 230; affected 0.995 77 580 0 2 261
+features_unscaled_columns_23_2_shards_filtered_dot delete_20%: ordinary 0.998 81 843 0 1 228; affected 0.988 86 813 0 7 293
+features_unscaled_columns_23_2_shards_filtered_dot delete_region: ordinary 0.998 80 799 0 1 219; affected 0.987 84 878 0 3 285
+features_unscaled_columns_23_2_shards_filtered_l2: ordinary 0.997 88 1128 0 1 221; affected 0.977 112 943 0 59 420
+features_unscaled_columns_23_2_shards_filtered_l2 filter_30%: ordinary 0.999 90 392 0 1 224; affected 0.986 121 499 0 51 403
+features_unscaled_columns_23_2_shards_filtered_l2 filter_3%: ordinary 0.999 35 0 0 0 135; affected 0.992 40 0 0 4 170
+features_unscaled_columns_23_2_shards_filtered_l2 filter_0.1%: ordinary 0.999 1 0 0 0 27; affected 0.988 1 0 0 0 29
+features_unscaled_columns_23_2_shards_filtered_l2 filter_region: ordinary 0.998 90 498 0 0 240; affected 0.983 76 304 0 2 274
+features_unscaled_columns_23_2_shards_filtered_l2 delete_20%: ordinary 0.998 88 1150 0 1 228; affected 0.975 111 1015 0 59 436
+features_unscaled_columns_23_2_shards_filtered_l2 delete_region: ordinary 0.996 292 6160 0 0 570; affected 0.989 126 1570 0 40 406
+model_cross_modal_512_cosine: ordinary 0.996 1141 31726 16 0 290; affected 0.996 1129 30240 50 0 341
+model_cross_modal_512_cosine filter_custom: ordinary 0.996 1153 31102 16 0 327; affected 0.988 1732 31680 68 1 1173
+model_cross_modal_512_dot: ordinary 0.992 1150 31984 16 0 328; affected 0.993 653 15883 36 0 288
+model_cross_modal_512_dot filter_custom: ordinary 0.992 1163 31356 16 0 359; affected 0.987 1361 30720 41 0 777
+model_cross_modal_512_l2: ordinary 0.996 1136 31593 16 0 331; affected 0.996 1137 30446 51 0 364
+model_cross_modal_512_l2 filter_custom: ordinary 0.996 1148 30971 16 0 337; affected 0.988 1717 31560 68 1 1157
+model_faces_160_cosine: ordinary 0.996 1077 20000 0 0 200; blurred 0.996 1066 20000 0 0 203; unknown 0.984 1095 20000 0 0 244
+model_faces_160_dot: ordinary 0.997 1076 20000 0 0 209; blurred 0.994 1066 20000 0 0 192; unknown 0.982 1092 20000 0 0 251
+model_faces_160_l2: ordinary 0.996 1077 20000 0 0 222; blurred 0.996 1066 20000 0 0 204; unknown 0.984 1095 20000 0 0 259
+model_hidden_states_4096_cosine: ordinary 1.000 874 991 0 0 129; affected 0.998 638 561 0 0 108
+model_hidden_states_4096_dot: ordinary 0.999 913 982 0 0 162; affected 1.000 651 104 0 0 169
+model_hidden_states_4096_l2: ordinary 0.999 880 982 0 0 138; affected 0.999 651 104 0 0 142
+model_missing_blocks_321_2_shards_cosine: ordinary 0.996 1329 34481 34 0 483; text 0.998 1333 34630 33 0 447; image 0.981 4441 48640 438 5 4145
+model_missing_blocks_321_2_shards_dot: ordinary 0.994 1350 35196 33 0 497; text 0.994 1338 34870 34 0 503; image 0.984 3406 43280 254 1 3256
+model_missing_blocks_321_2_shards_l2: ordinary 0.997 1322 34338 33 0 473; text 0.998 1347 34988 32 0 427; image 0.980 4585 48400 402 5 4548
+model_sign_bits_255_cosine: ordinary 1.000 1381 16643 0 0 243; float 0.989 1379 16608 0 0 242
+model_sign_bits_255_dot: ordinary 1.000 1469 17827 0 0 256; float 0.990 1450 17553 0 0 262
+model_sign_bits_255_l2: ordinary 1.000 1382 16645 0 0 215; float 0.994 5226 19969 0 120 2598
+model_tokens_128_4_shards_cosine: ordinary 0.993 1352 24339 0 0 606; rare 0.989 1537 28102 0 0 723; masked 0.993 1529 28844 0 0 648
+model_tokens_128_4_shards_dot: ordinary 0.992 1404 25629 0 0 628; rare 0.990 1608 29907 0 0 671; masked 0.994 1555 29486 0 0 628
+model_tokens_128_4_shards_l2: ordinary 0.993 1352 24347 0 0 547; rare 0.989 1538 28109 0 0 719; masked 0.993 1529 28844 0 0 677
+model_zero_padded_1025_cosine: ordinary 0.992 796 11660 19 0 261; affected 0.998 794 11836 25 0 223
+model_zero_padded_1025_dot: ordinary 0.993 793 11660 19 0 266; affected 0.998 791 11836 24 0 238
+model_zero_padded_1025_l2: ordinary 0.993 787 11528 19 0 244; affected 0.998 797 11880 25 0 225
+```
+
+### First results of format 3 at larger sizes
+
+```sh
+target/debug/stagedex-recall-gate --jobs 3 --size-factor 33 ^features_ model_tokens            # about 1,000,000 rows
+target/debug/stagedex-recall-gate --jobs 3 --size-factor 50 sign_bits faces missing_blocks     # 1,000,000
+target/debug/stagedex-recall-gate --jobs 3 --size-factor 65 cross_modal                        # 994,500
+target/debug/stagedex-recall-gate --jobs 3 --size-factor 60 zero_padded hidden_states          # 330,000 and 60,000
+```
+
+```text
+features_amounts_1_cosine: ordinary 1.000 1 0 0 96 65
+features_amounts_1_cosine filter_custom: ordinary 1.000 1 0 0 11 12750
+features_amounts_1_dot: ordinary 1.000 67 91 0 0 91
+features_amounts_1_dot filter_custom: ordinary 1.000 683 1127 0 0 13740
+features_amounts_1_l2: ordinary 1.000 63 228 0 18 115
+features_amounts_1_l2 filter_custom: ordinary 1.000 535 4878 0 2 11859
+features_descriptors_128_filtered_cosine: ordinary 0.990 1394 18978 0 0 302; distorted 0.987 1381 18746 0 0 278; rescaled 0.986 1380 18705 0 0 285
+features_descriptors_128_filtered_cosine filter_30%: ordinary 0.991 1558 6540 0 0 321; distorted 0.990 1599 6784 0 0 341; rescaled 0.987 1489 6156 0 0 310
+features_descriptors_128_filtered_cosine filter_3%: ordinary 0.984 1384 1033 0 0 361; distorted 0.986 1669 1333 0 0 456; rescaled 0.985 1358 1010 0 0 383
+features_descriptors_128_filtered_cosine filter_0.1%: ordinary 0.998 131 0 0 0 116; distorted 0.996 131 0 0 0 121; rescaled 0.996 131 0 0 0 120
+features_descriptors_128_filtered_cosine filter_region: ordinary 0.988 2242 6365 0 0 646; distorted 0.991 2341 6909 0 0 570; rescaled 0.989 2365 7204 0 0 538
+features_descriptors_128_filtered_cosine delete_20%: ordinary 0.991 1384 18743 0 0 313; distorted 0.986 1411 19266 0 0 312; rescaled 0.991 1399 19036 0 0 297
+features_descriptors_128_filtered_cosine delete_region: ordinary 0.992 1630 22960 0 0 371; distorted 0.989 1755 24818 0 0 432; rescaled 0.986 1719 24434 0 0 390
+features_descriptors_128_filtered_dot: ordinary 0.991 1626 23262 0 0 315; distorted 0.991 1820 27041 0 0 343; rescaled 0.984 1586 22478 0 0 314
+features_descriptors_128_filtered_dot filter_30%: ordinary 0.990 1803 7935 0 0 355; distorted 0.992 1978 8954 0 0 396; rescaled 0.990 1720 7450 0 0 332
+features_descriptors_128_filtered_dot filter_3%: ordinary 0.979 1447 1110 0 0 395; distorted 0.985 1581 1253 0 0 404; rescaled 0.990 1379 1038 0 0 364
+features_descriptors_128_filtered_dot filter_0.1%: ordinary 0.998 131 0 0 0 124; distorted 0.996 131 0 0 0 126; rescaled 1.000 131 0 0 0 122
+features_descriptors_128_filtered_dot filter_region: ordinary 0.989 1557 10300 0 0 332; distorted 0.988 1777 12586 0 0 359; rescaled 0.990 1610 10704 0 0 405
+features_descriptors_128_filtered_dot delete_20%: ordinary 0.988 1636 23419 0 0 330; distorted 0.992 1878 28121 0 0 362; rescaled 0.990 1626 23208 0 0 367
+features_descriptors_128_filtered_dot delete_region: ordinary 0.992 1705 24726 0 0 367; distorted 0.986 1899 28421 0 0 400; rescaled 0.989 1698 24475 0 0 359
+features_descriptors_128_filtered_l2: ordinary 0.982 1429 19125 0 0 286; distorted 0.979 1413 18878 0 0 289; rescaled 0.993 1336 16825 0 0 196
+features_descriptors_128_filtered_l2 filter_30%: ordinary 0.974 1583 6506 0 0 306; distorted 0.984 1627 6770 0 0 318; rescaled 1.000 1346 5084 0 0 210
+features_descriptors_128_filtered_l2 filter_3%: ordinary 0.981 1469 1079 0 0 371; distorted 0.977 1565 1180 0 0 417; rescaled 0.996 944 534 0 0 156
+features_descriptors_128_filtered_l2 filter_0.1%: ordinary 0.997 131 0 0 0 125; distorted 0.996 131 0 0 0 121; rescaled 1.000 131 0 0 0 112
+features_descriptors_128_filtered_l2 filter_region: ordinary 0.978 5338 20559 0 0 1250; distorted 0.972 4863 16392 0 0 1276; rescaled 0.959 7917 20185 0 0 2011
+features_descriptors_128_filtered_l2 delete_20%: ordinary 0.982 1438 19254 0 0 304; distorted 0.984 1446 19444 0 0 305; rescaled 0.993 1336 16825 0 0 198
+FAIL features_descriptors_128_filtered_l2 delete_region: ordinary 0.976 2159 31827 0 0 499; distorted 0.982 2315 34240 0 0 565; rescaled 0.900 2530 35513 0 0 510
+features_item_factors_65_4_shards_filtered_cosine: ordinary 0.993 1212 21450 0 0 938; users 0.988 1678 28108 0 0 943; new_users 0.977 6072 91508 0 0 3175
+features_item_factors_65_4_shards_filtered_cosine filter_custom: ordinary 0.968 2865 27278 0 0 2227; users 0.970 14260 165119 0 0 9625; new_users 0.978 22298 338004 0 1 12548
+features_item_factors_65_4_shards_filtered_cosine filter_30%: ordinary 0.993 1268 6769 0 0 1229; users 0.988 2153 11671 0 0 1920; new_users 0.970 7266 37198 0 0 5325
+features_item_factors_65_4_shards_filtered_cosine filter_3%: ordinary 0.996 1587 1299 0 0 1997; users 0.992 3159 2527 0 0 2900; new_users 0.986 9596 7562 0 0 6300
+features_item_factors_65_4_shards_filtered_cosine filter_0.1%: ordinary 0.998 109 0 0 0 334; users 0.998 109 0 0 0 293; new_users 0.992 109 0 0 0 297
+features_item_factors_65_4_shards_filtered_cosine filter_region: ordinary 0.997 8047 64647 0 0 5545; users 0.999 13510 111052 0 0 8138; new_users 0.999 13993 123594 0 0 7795
+features_item_factors_65_4_shards_filtered_cosine delete_20%: ordinary 0.994 1215 21468 0 0 553; users 0.987 1845 30082 0 0 692; new_users 0.973 6319 95335 0 0 2016
+features_item_factors_65_4_shards_filtered_cosine delete_region: ordinary 0.972 5800 98037 0 0 2429; users 0.966 32574 568199 0 0 14668; new_users 0.981 70616 882805 0 1 64928
+features_item_factors_65_4_shards_filtered_dot: ordinary 0.998 1610 15783 0 0 1411; users 0.998 1563 17192 0 0 1149; new_users 0.992 3930 49559 0 0 2382
+features_item_factors_65_4_shards_filtered_dot filter_custom: ordinary 0.996 7249 51154 0 0 5617; users 0.996 13800 115043 0 0 9444; new_users 0.987 18397 218588 0 0 10903
+features_item_factors_65_4_shards_filtered_dot filter_30%: ordinary 0.997 1458 5858 0 0 1297; users 0.996 1430 6365 0 0 1333; new_users 0.992 3087 15374 0 0 2898
+features_item_factors_65_4_shards_filtered_dot filter_3%: ordinary 0.997 1477 963 0 0 1872; users 0.997 2010 1348 0 0 2498; new_users 0.995 4273 2991 0 0 4578
+features_item_factors_65_4_shards_filtered_dot filter_0.1%: ordinary 0.999 109 0 0 0 377; users 0.998 109 0 0 0 379; new_users 0.998 109 0 0 0 376
+features_item_factors_65_4_shards_filtered_dot filter_region: ordinary 0.999 6296 25593 0 0 6481; users 0.997 10697 42057 0 1 8811; new_users 0.997 11331 45763 0 1 9740
+features_item_factors_65_4_shards_filtered_dot delete_20%: ordinary 0.998 1632 16339 0 0 1329; users 0.995 1603 18004 0 0 1219; new_users 0.994 3957 49354 0 0 2325
+features_item_factors_65_4_shards_filtered_dot delete_region: ordinary 0.999 21511 303536 0 0 19807; users 0.994 45078 599430 0 0 40144; new_users 0.983 63575 728253 0 0 52501
+features_item_factors_65_4_shards_filtered_l2: ordinary 0.994 1441 24988 0 0 1200; users 0.977 1663 26605 0 0 1232; new_users 0.976 5851 85330 0 0 3336
+features_item_factors_65_4_shards_filtered_l2 filter_custom: ordinary 0.994 2936 24755 0 0 2388; users 0.986 12206 102348 0 0 7721; new_users 0.989 26546 325582 0 26 14835
+features_item_factors_65_4_shards_filtered_l2 filter_30%: ordinary 0.991 1679 9044 0 0 1349; users 0.981 2147 11362 0 0 1683; new_users 0.982 6980 35121 0 0 5242
+features_item_factors_65_4_shards_filtered_l2 filter_3%: ordinary 0.994 2392 1993 0 0 2364; users 0.989 3145 2476 0 0 2912; new_users 0.986 8326 6406 0 0 5737
+features_item_factors_65_4_shards_filtered_l2 filter_0.1%: ordinary 0.998 109 0 0 0 312; users 0.996 109 0 0 0 287; new_users 0.994 109 0 0 0 312
+features_item_factors_65_4_shards_filtered_l2 filter_region: ordinary 0.990 8188 41022 0 0 7297; users 0.992 10791 46723 0 0 9327; new_users 0.986 11240 53889 0 0 8079
+features_item_factors_65_4_shards_filtered_l2 delete_20%: ordinary 0.992 1508 25784 0 0 1073; users 0.974 1785 28173 0 0 1270; new_users 0.971 6115 89524 0 0 1916
+features_item_factors_65_4_shards_filtered_l2 delete_region: ordinary 0.992 5083 82130 0 0 2113; users 0.990 25483 441841 0 0 10429; new_users 0.988 59482 984480 0 25 28889
+features_point_cloud_3_filtered_cosine: ordinary 1.000 98 627 0 12 127; affected 1.000 111 1123 0 23 142
+features_point_cloud_3_filtered_cosine filter_30%: ordinary 1.000 100 220 0 9 113; affected 1.000 112 355 0 13 115
+features_point_cloud_3_filtered_cosine filter_3%: ordinary 1.000 98 49 0 4 106; affected 1.000 101 55 0 4 96
+features_point_cloud_3_filtered_cosine filter_0.1%: ordinary 1.000 22 0 0 0 89; affected 1.000 22 0 0 0 87
+features_point_cloud_3_filtered_cosine filter_region: ordinary 1.000 800 731 0 10 577; affected 1.000 760 964 0 16 548
+features_point_cloud_3_filtered_cosine delete_20%: ordinary 1.000 98 636 0 12 121; affected 1.000 112 1128 0 21 139
+features_point_cloud_3_filtered_cosine delete_region: ordinary 1.000 6326 128073 0 12 11202; affected 1.000 4699 94166 0 17 7980
+features_point_cloud_3_filtered_dot: ordinary 0.978 132 1908 0 9 153; affected 0.992 161 3099 0 32 170
+features_point_cloud_3_filtered_dot filter_30%: ordinary 0.984 134 566 0 3 132; affected 0.990 163 908 0 10 133
+features_point_cloud_3_filtered_dot filter_3%: ordinary 0.996 109 67 0 0 120; affected 0.994 120 97 0 0 132
+features_point_cloud_3_filtered_dot filter_0.1%: ordinary 1.000 22 0 0 0 80; affected 1.000 22 0 0 0 79
+features_point_cloud_3_filtered_dot filter_region: ordinary 0.988 641 1711 0 5 536; affected 0.994 750 2074 0 14 632
+features_point_cloud_3_filtered_dot delete_20%: ordinary 0.980 132 1915 0 7 125; affected 0.992 161 3103 0 27 141
+features_point_cloud_3_filtered_dot delete_region: ordinary 0.981 3563 72597 0 5 5301; affected 0.993 2178 44252 0 18 3180
+features_point_cloud_3_filtered_l2: ordinary 1.000 98 516 0 12 133; affected 0.999 159 2809 0 26 162
+features_point_cloud_3_filtered_l2 filter_30%: ordinary 1.000 99 174 0 9 124; affected 0.998 156 837 0 16 142
+features_point_cloud_3_filtered_l2 filter_3%: ordinary 1.000 98 41 0 2 111; affected 0.999 116 95 0 5 113
+features_point_cloud_3_filtered_l2 filter_0.1%: ordinary 1.000 22 0 0 0 93; affected 1.000 22 0 0 0 93
+features_point_cloud_3_filtered_l2 filter_region: ordinary 1.000 981 916 0 12 744; affected 1.000 823 1220 0 17 615
+features_point_cloud_3_filtered_l2 delete_20%: ordinary 1.000 98 525 0 11 133; affected 0.998 158 2787 0 24 173
+features_point_cloud_3_filtered_l2 delete_region: ordinary 1.000 3876 77626 0 11 6827; affected 0.999 2537 51458 0 18 4297
+features_sensor_windows_97_4_shards_cosine: ordinary 0.995 1301 18105 0 0 531; spike 0.991 7555 94232 0 0 2017; centered 0.998 3652 5781 0 0 1190
+features_sensor_windows_97_4_shards_dot: ordinary 0.992 2099 1572 0 1 666; spike 0.993 3572 1601 0 0 1074; centered 0.994 4162 18153 0 0 1318
+features_sensor_windows_97_4_shards_l2: ordinary 0.996 1145 14954 0 0 471; spike 0.991 6496 71812 0 0 1664; centered 0.998 3486 1538 0 0 929
+features_topic_weights_101_cosine: ordinary 0.996 1257 16965 0 0 260; rare_pair 0.997 1347 19955 0 0 295; diffuse 0.996 6363 126276 0 0 1284
+features_topic_weights_101_dot: ordinary 0.984 1573 20743 0 0 338; rare_pair 0.999 1291 15807 0 0 278; diffuse 0.989 6391 128694 0 0 1170
+FAIL features_topic_weights_101_l2: ordinary 0.997 1163 15388 0 0 339; rare_pair 0.999 1456 21871 0 0 314; diffuse 0.936 4451 78036 0 0 1027
+features_unscaled_columns_23_2_shards_filtered_cosine: ordinary 0.998 217 5176 0 0 264; affected 0.994 727 11276 0 78 772
+features_unscaled_columns_23_2_shards_filtered_cosine filter_30%: ordinary 0.997 230 1780 0 0 249; affected 0.993 566 3844 0 55 512
+features_unscaled_columns_23_2_shards_filtered_cosine filter_3%: ordinary 0.998 169 262 0 0 197; affected 0.992 422 544 0 8 379
+features_unscaled_columns_23_2_shards_filtered_cosine filter_0.1%: ordinary 0.999 42 0 0 0 154; affected 0.993 42 0 0 0 154
+features_unscaled_columns_23_2_shards_filtered_cosine filter_region: ordinary 0.998 1536 1112 0 0 1422; affected 0.995 489 7212 0 6 444
+features_unscaled_columns_23_2_shards_filtered_cosine delete_20%: ordinary 0.996 220 5303 0 0 259; affected 0.994 753 11993 0 67 698
+features_unscaled_columns_23_2_shards_filtered_cosine delete_region: ordinary 0.998 5682 122079 0 0 6407; affected 0.991 982 17227 0 28 860
+features_unscaled_columns_23_2_shards_filtered_dot: ordinary 0.999 1542 655 0 0 2837; affected 0.994 1682 1644 0 4 3179
+features_unscaled_columns_23_2_shards_filtered_dot filter_30%: ordinary 0.999 1543 237 0 0 2751; affected 0.993 2012 751 0 3 3392
+features_unscaled_columns_23_2_shards_filtered_dot filter_3%: ordinary 1.000 1163 0 0 0 1758; affected 0.998 1177 0 0 0 1771
+features_unscaled_columns_23_2_shards_filtered_dot filter_0.1%: ordinary 1.000 42 0 0 0 184; affected 0.996 42 0 0 0 187
+features_unscaled_columns_23_2_shards_filtered_dot filter_region: ordinary 0.999 1540 516 0 0 2630; affected 0.995 1608 1463 0 2 2709
+features_unscaled_columns_23_2_shards_filtered_dot delete_20%: ordinary 0.999 1543 668 0 0 2624; affected 0.995 1755 1797 0 4 2889
+features_unscaled_columns_23_2_shards_filtered_dot delete_region: ordinary 0.999 1542 655 0 0 2622; affected 0.992 1613 1809 0 2 2690
+features_unscaled_columns_23_2_shards_filtered_l2: ordinary 0.994 227 5645 0 0 212; affected 0.989 1055 24597 0 62 641
+features_unscaled_columns_23_2_shards_filtered_l2 filter_30%: ordinary 0.997 241 1925 0 0 220; affected 0.990 917 7894 0 46 512
+features_unscaled_columns_23_2_shards_filtered_l2 filter_3%: ordinary 0.998 171 273 0 0 211; affected 0.992 549 918 0 6 427
+features_unscaled_columns_23_2_shards_filtered_l2 filter_0.1%: ordinary 1.000 42 0 0 0 191; affected 0.992 42 0 0 0 155
+features_unscaled_columns_23_2_shards_filtered_l2 filter_region: ordinary 0.999 1529 735 0 0 1542; affected 0.993 654 13770 0 4 499
+features_unscaled_columns_23_2_shards_filtered_l2 delete_20%: ordinary 0.996 234 5827 0 0 194; affected 0.995 1140 26715 0 63 676
+features_unscaled_columns_23_2_shards_filtered_l2 delete_region: ordinary 0.996 5832 125200 0 0 6427; affected 0.992 1308 30453 0 21 918
+model_cross_modal_512_cosine: ordinary 0.983 2644 33679 26 0 466; affected 0.994 4699 62491 20 0 827
+model_cross_modal_512_cosine filter_custom: ordinary 0.983 2678 33679 26 0 489; affected 0.978 11783 146059 119 4 4327
+model_cross_modal_512_dot: ordinary 1.000 2979 39971 28 19 599; affected 1.000 4602 61168 19 10 930
+model_cross_modal_512_dot filter_custom: ordinary 1.000 3014 39815 28 19 640; affected 0.998 8343 111803 65 18 2420
+model_cross_modal_512_l2: ordinary 0.984 2703 34443 27 0 480; affected 0.994 4625 61652 19 0 829
+model_cross_modal_512_l2 filter_custom: ordinary 0.984 2738 34443 27 0 492; affected 0.976 11210 137400 115 4 4208
+model_faces_160_cosine: ordinary 0.997 52063 999870 0 0 5752; blurred 0.990 52045 999885 0 0 5621; unknown 0.979 52118 999935 0 0 5881
+model_faces_160_dot: ordinary 0.996 51985 999441 0 0 5934; blurred 0.986 51979 999640 0 0 5964; unknown 0.984 52057 999961 0 0 6116
+model_faces_160_l2: ordinary 0.996 52001 999704 0 0 6129; blurred 0.990 51993 999898 0 0 5825; unknown 0.984 52065 999965 0 0 6034
+model_hidden_states_4096_cosine: ordinary 0.995 3534 33411 32 0 493; affected 0.994 2463 2400 150 0 572
+model_hidden_states_4096_dot: ordinary 0.993 3963 36813 18 0 708; affected 0.996 2391 3385 15 0 586
+model_hidden_states_4096_l2: ordinary 0.992 3578 34289 31 0 495; affected 0.996 2140 2410 76 0 527
+model_missing_blocks_321_2_shards_cosine: ordinary 0.989 2243 35044 45 0 729; text 0.992 2148 33993 37 0 640; image 0.982 137810 2544000 810 5 55692
+model_missing_blocks_321_2_shards_dot: ordinary 1.000 2411 38323 46 28 848; text 0.999 2388 37743 51 30 841; image 0.999 93458 2072000 305 35 28072
+model_missing_blocks_321_2_shards_l2: ordinary 0.992 2198 34501 43 0 676; text 0.993 2179 34613 37 0 653; image 0.978 142774 2642872 789 6 57205
+model_sign_bits_255_cosine: ordinary 0.997 6054 53737 0 0 635; float 0.976 6014 53365 0 0 644
+model_sign_bits_255_dot: ordinary 0.999 19559 206233 0 0 1978; float 0.987 17550 181160 0 0 1732
+model_sign_bits_255_l2: ordinary 0.998 7119 64736 0 0 748; float 0.969 200385 890986 0 194 53847
+model_tokens_128_4_shards_cosine: ordinary 0.994 12388 184363 0 0 6011; rare 0.984 18778 292200 0 0 8274; masked 0.989 24225 420896 0 0 11735
+model_tokens_128_4_shards_dot: ordinary 0.985 19258 303557 0 0 8744; rare 0.990 25053 429869 0 0 9345; masked 0.991 25069 437582 0 0 8615
+model_tokens_128_4_shards_l2: ordinary 0.995 13199 196437 0 0 7050; rare 0.986 18791 293788 0 0 9060; masked 0.989 24143 419277 0 0 8670
+model_zero_padded_1025_cosine: ordinary 0.990 4762 39960 21 0 656; affected 0.996 16533 196869 84 0 2076
+model_zero_padded_1025_dot: ordinary 0.992 5956 55927 21 0 860; affected 0.994 17020 203258 83 0 2271
+model_zero_padded_1025_l2: ordinary 0.994 4813 40447 21 0 661; affected 0.996 16419 197001 83 0 1981
 ```

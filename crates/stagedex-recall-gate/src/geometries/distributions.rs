@@ -58,6 +58,25 @@ pub fn create_manifold(sampler: &Sampler, dimension: usize) -> impl Distribution
     }
 }
 
+pub fn draw_unit_vectors(sampler: &Sampler, row_count: usize, dimension: usize) -> Matrix {
+    normalize_rows(sampler.draw_normal(row_count, dimension))
+}
+
+/// The logarithm of an element has a mean of 0 and a standard deviation of `deviation`.
+pub fn draw_log_normal(
+    sampler: &Sampler,
+    row_count: usize,
+    dimension: usize,
+    deviation: f32,
+) -> Matrix {
+    (sampler.draw_normal(row_count, dimension) * deviation).exp()
+}
+
+/// Returns an index below `length`, with a probability about proportional to `1 / (index + 1)`.
+pub fn draw_zipf_index(sampler: &Sampler, length: usize) -> usize {
+    ((length as f32 + 1.0).powf(sampler.draw_fraction()) as usize).min(length) - 1
+}
+
 /// Takes an element's row index, column index and value, and returns its new value.
 pub type ElementMap = fn(usize, usize, f32) -> f32;
 

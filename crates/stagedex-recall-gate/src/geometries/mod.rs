@@ -3,7 +3,9 @@
 mod appends;
 mod distributions;
 mod duplicates;
+mod features;
 mod minorities;
+mod model_outputs;
 mod norms;
 mod ordinary;
 mod unusual_queries;
@@ -18,6 +20,8 @@ pub fn list_generated_cases() -> Vec<Case> {
         appends::list_cases(),
         norms::list_cases(),
         duplicates::list_cases(),
+        model_outputs::list_cases(),
+        features::list_cases(),
     ];
     groups.concat()
 }
