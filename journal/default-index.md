@@ -10,6 +10,8 @@ The commit checks the rule on the latest manifest. A check by the node that gets
 
 Comparing only the two oldest indexes of a type is wrong in both directions. The oldest index of `brand` has queries although one of `title` is older, and a vector index of another dimension takes none. So the check lists the classes of queries that fit the dropped index, by columns, positions, dimension and metric, and compares it with the successor of each class. A build that reuses a name for another type is a drop too.
 
+The first version missed one class. If no other index has all columns of the dropped one, its queries are split among the indexes of each column, which may be older. A comparison of every query's results before and after each of 683 random drops found it.
+
 The successor takes the `creation_version`, so no stored field is new, and restores bring back their defaults. A drop with `next_default` is a separate variant of `Change`, because the stored fingerprint of an idempotency key is a hash of that encoding.
 
 ## The best sums over several indexes

@@ -109,6 +109,26 @@ def test_drop_that_moves_no_query_needs_no_successor(shop):
     assert shop.describe()["indexes"] == []
 
 
+@pytest.mark.parametrize("step", [1, -1], ids=["older", "younger"])
+def test_drop_that_splits_text_columns_among_other_tokenizers_needs_a_successor(shop, step):
+    both = TextIndex(["title", "brand"], name="both", tokenizer="english")
+    build_in_turn(shop, TextIndex("brand", name="brand", tokenizer="english"))
+    build_in_turn(shop, *[both, *define_titles(title="default")][::step])
+    query = shop.search().text("shoe", columns=["title", "brand"])
+    with pytest.raises(ConflictError, match='"title", which has another tokenizer'):
+        shop.drop_index("both")
+    assert list_ids(query) == [1]
+    shop.drop_index("both", next_default="title")
+    assert list_ids(query) == []
+
+
+def test_drop_that_splits_text_columns_among_equal_tokenizers_needs_no_successor(shop):
+    both = TextIndex(["title", "brand"], name="both", tokenizer="english")
+    build_in_turn(shop, *define_titles(a="english", b="ngram3"), both)
+    shop.drop_index("both")
+    assert list_ids(shop.search().text("shoe", columns=["title", "brand"])) == [1]
+
+
 def test_concurrent_drops_leave_an_equivalent_index(shop):
     def try_drop(name):
         with contextlib.suppress(ConflictError):

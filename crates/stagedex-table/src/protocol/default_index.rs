@@ -12,6 +12,8 @@ struct QueryClass<'a> {
     is_fitting: Box<dyn Fn(&IndexKind) -> bool + 'a>,
     /// Whether the queries leave the columns to the index.
     uses_index_columns: bool,
+    /// Whether the queries also name columns that make them prefer the removed index to older ones.
+    has_other_columns: bool,
 }
 
 fn has_same_type(left: &IndexKind, right: &IndexKind) -> bool {
@@ -24,6 +26,29 @@ fn select_oldest<'a>(indexes: impl Iterator<Item = &'a Index>) -> Vec<&'a Index>
     let min_version = indexes.iter().map(|index| index.creation_version).min();
     indexes.retain(|index| Some(index.creation_version) == min_version);
     indexes
+}
+
+/// If none of `kept` has all columns of the text index `kind`, a query of those columns is split among
+/// the indexes of each. Returns one class for each column of such queries.
+fn list_split_classes<'a>(kind: &'a IndexKind, kept: &[&Index]) -> Vec<QueryClass<'a>> {
+    let IndexKind::Text {
+        columns, positions, ..
+    } = kind
+    else {
+        return Vec::new();
+    };
+    let has_all_columns = |index: &&Index| index.spec.kind.can_search_text(columns, false);
+    if kept.iter().any(has_all_columns) {
+        return Vec::new();
+    }
+    let create_classes = |column: &'a [String]| {
+        [false, *positions].map(|is_phrase| QueryClass {
+            is_fitting: Box::new(move |it| it.can_search_text(column, is_phrase)),
+            uses_index_columns: false,
+            has_other_columns: true,
+        })
+    };
+    columns.chunks(1).flat_map(create_classes).collect()
 }
 
 impl QueryClass<'_> {
@@ -98,12 +123,14 @@ impl Manifest {
     /// Fails if a query that uses one of `removed` would then use an index with another meaning.
     fn check_removal(&self, removed: &[&Index], remedy: &str) -> Result<()> {
         let is_kept = |index: &&Index| removed.iter().all(|it| it.spec.name != index.spec.name);
+        let kept = Vec::from_iter(self.indexes.iter().filter(is_kept));
         for old in removed {
-            for class in self.list_query_classes(&old.spec.kind) {
+            let mut classes = self.list_query_classes(&old.spec.kind);
+            classes.extend(list_split_classes(&old.spec.kind, &kept));
+            for class in classes {
                 let is_fitting = |index: &&Index| (class.is_fitting)(&index.spec.kind);
-                let kept = self.indexes.iter().filter(is_kept).filter(is_fitting);
-                for new in select_oldest(kept) {
-                    if old.creation_version <= new.creation_version
+                for new in select_oldest(kept.iter().copied().filter(is_fitting)) {
+                    if (class.has_other_columns || old.creation_version <= new.creation_version)
                         && let Some(setting) = class.find_difference(&old.spec.kind, &new.spec.kind)
                     {
                         return Err(Error::conflict(format!(
@@ -134,6 +161,7 @@ impl Manifest {
                     classes.push(QueryClass {
                         is_fitting: Box::new(is_fitting),
                         uses_index_columns: true,
+                        has_other_columns: false,
                     });
                 }
             }
@@ -150,6 +178,7 @@ impl Manifest {
                         let columns = columns.clone();
                         classes.push(QueryClass {
                             uses_index_columns: columns.is_empty(),
+                            has_other_columns: false,
                             is_fitting: Box::new(move |it| it.can_search_text(&columns, is_phrase)),
                         });
                     }
