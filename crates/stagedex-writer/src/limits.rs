@@ -58,7 +58,7 @@ impl WriterOptions {
         let total_bytes = (memory_bytes - small_write_bytes) / FRAGMENT_COPY_COUNT;
         let parallelism =
             ((total_bytes / MIN_FRAGMENT_BYTES) as usize).clamp(1, defaults.parallelism);
-        let fragment_bytes = FRAGMENT_BYTES.min(total_bytes / parallelism as u64);
+        let fragment_bytes = (total_bytes / parallelism as u64).clamp(1, FRAGMENT_BYTES);
         Self {
             small_write_bytes,
             fragment_bytes,

@@ -579,3 +579,15 @@ def test_key_lookup_that_was_planned_for_a_larger_worker_stays_within_the_limit(
         testbed, lambda: table.create_index(TextIndex("title"))
     )
     assert_job_ends_within_memory_limit(job, worker)
+
+
+@pytest.mark.parametrize("has_disk", [False, True])
+@pytest.mark.parametrize("cache_size", [0, 1, 23])
+def test_query_node_with_a_cache_of_a_few_bytes_writes_and_searches(testbed, cache_size, has_disk):
+    testbed.start_coordinator()
+    testbed.start_worker()
+    flags = [f"--cache-dir={testbed.directory}/cache"] if has_disk else []
+    node = testbed.start_query_node(*flags, cache_size=cache_size)
+    table = node.create_table([{"id": 1, "embedding": [1.0, 0.5]}], VectorIndex("embedding"))
+    table.upsert([{"id": 2, "embedding": [0.5, 1.0]}])
+    assert [row["id"] for row in table.search([0.0, 1.0]).to_list()] == [2, 1]
