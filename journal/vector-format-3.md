@@ -52,3 +52,18 @@ The planted loss is 0.33 for the generated families, 0.064 for mpnet, 0.008 for 
 - A query near a dense append, or in a table half of whose rows are 1,000 times as long, refines the whole cluster: 30 to 140 ms.
 - A lower bound is 2.15 standard deviations below its estimate, so it loses up to 1.6% of the neighbors if all rows are equally near.
 - The minimum scan makes small tables scan more than in format 2, such as 4,700 to 8,000 rows of 100,000 x 64 instead of under 2,000. Tests of the scanned fraction therefore use larger tables.
+
+## Appends to an index of an earlier format
+
+A new segment reused the model of the index's largest segment. That of format 2 is unusable, so every append trained and stored a model until the rebuild. It now takes the largest segment of the newest format.
+
+One run each, on an index of 100,000 rows of 768 dimensions that 0.4.0 built. 0.4.0 is a release build, and the others use the development profile.
+
+| | 0.4.0 | Largest segment | Largest of the newest format |
+| --- | --: | --: | --: |
+| Models after 50 appends of 20 rows | 1 | 51 | 2 |
+| CPU of a query then, in ms | 0.49 | 0.63 | 0.53 |
+| Median of 12 further appends of 5,000 rows, in ms | 101 | 248 | 135 |
+| CPU of a query then, in ms | 0.52 | 1.10 | 1.06 |
+
+The last row hardly changes: the new segments are searched apart from the old ones, and a query then scans over 80,000 codes instead of 8,500.

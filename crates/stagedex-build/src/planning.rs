@@ -69,7 +69,7 @@ impl RoundPlanner<'_> {
         index: &Index,
         shards: &[ShardFragments],
     ) -> Result<Vec<JobPlan>> {
-        let segments = index.segments.iter().map(|entry| &*entry.segment);
+        let segments = index.iterate_base_segments().map(Arc::as_ref);
         let largest = segments.max_by_key(|segment| count_segment_rows(manifest, segment));
         let mut plans = self.plan_segments(&index.spec, shards, largest)?;
         for plan in &mut plans {

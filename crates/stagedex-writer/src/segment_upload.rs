@@ -85,9 +85,7 @@ impl WriteTransaction<'_> {
             rows: RowSpace::new(rows.fragments.to_vec()),
             content: rows.content,
             base_segment: index
-                .segments
-                .iter()
-                .map(|entry| &entry.segment)
+                .iterate_base_segments()
                 .max_by_key(count_bytes)
                 .cloned(),
             thread_count,

@@ -50,6 +50,15 @@ impl Index {
         })
     }
 
+    /// Iterates over the segments whose model a new segment may reuse: those of the newest storage
+    /// format. With a `base_segment` of an earlier one, each new segment would train its own.
+    pub fn iterate_base_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        let get_format = |segment: &Segment| segment.files.first().map(|file| file.format_version);
+        let segments = self.segments.iter().map(|entry| &entry.segment);
+        let newest_format = segments.clone().filter_map(|it| get_format(it)).max();
+        segments.filter(move |segment| get_format(segment) == newest_format)
+    }
+
     /// Iterates over the files of all segments. A file that several share occurs once for each.
     pub fn iterate_files(&self) -> impl Iterator<Item = &FileRef> {
         self.segments.iter().flat_map(|entry| &entry.segment.files)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde_json::{Value, json};
 use stagedex::client::{Client, Rows};
 
-use super::fixture::{post_json, query_rows};
+use super::fixture::{get_json, post_json, query_rows};
 use super::writer::{create_vector, submit_build, wait_for_commit};
 use crate::common::wait::wait_until;
 
@@ -66,10 +66,24 @@ pub fn list_document_queries() -> Vec<Value> {
     requests
 }
 
+async fn count_models(client: &Client, version: u64) -> usize {
+    let listing = get_json(client, &[DOCUMENTS, "files"], Some(version)).await;
+    let is_model = |file: &&Value| file["path"].as_str().unwrap().ends_with("model");
+    let files = listing["files"].as_array().unwrap();
+    files.iter().filter(is_model).count()
+}
+
 /// Appends until `auto_index` merges new segments with the stored ones, and searches for rows of both.
 pub async fn check_merge(client: &Client) {
     for start in (4130..4610).step_by(30) {
-        append_documents(client, start..start + 30).await;
+        let version = append_documents(client, start..start + 30).await;
+        if start < 4220 {
+            let model_count = count_models(client, version).await;
+            assert!(
+                model_count <= 2,
+                "the appends may add one model, but the index has {model_count}"
+            );
+        }
     }
     wait_until("a merge of segments", async || {
         let versions = client.list_versions(DOCUMENTS).await.unwrap().versions;
