@@ -1,5 +1,6 @@
 //! What shuffle and partition tasks tell the last tasks about their files.
 
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Result};
 
@@ -38,6 +39,23 @@ impl Report {
     pub fn merge_inputs(step: Step<'_>) -> Result<Self> {
         let mut merged = Self::default();
         step.visit_input_values(|report| merged.append(report))?;
+        Ok(merged)
+    }
+
+    /// Like [`Self::merge_inputs`], but keeps only the surveyed copies of `neighbors`. Each shard
+    /// surveys its own nearest rows, so the other copies grow with the number of shards.
+    pub fn merge_inputs_for_neighbors(step: Step<'_>, neighbors: &Neighbors) -> Result<Self> {
+        let mut rows = HashSet::default();
+        for (query, index) in neighbors.0.iter().zip(0..) {
+            let neighbors = query.nearest.iter().chain(&query.planted);
+            rows.extend(neighbors.map(|it| (index, it.shard, it.row)));
+        }
+        let mut merged = Self::default();
+        step.visit_input_values(|mut report: Self| {
+            let copies = &mut report.survey.copies;
+            copies.retain(|it| rows.contains(&(it.query, it.shard, it.row)));
+            merged.append(report);
+        })?;
         Ok(merged)
     }
 

@@ -41,7 +41,7 @@ pub fn create_empty_segment(plan: &Plan) -> TaskOutput {
     }
 }
 
-/// Merges the reports of one shard's shuffle tasks. It outputs a [`SurveyPlan`], the [`Neighbors`] and
+/// Merges the reports of one shard's shuffle tasks. It outputs the [`Neighbors`], a [`SurveyPlan`] and
 /// the rest of the report, and the number of vectors as its metadata.
 pub fn collect_rows(step: Step<'_>) -> Result<TaskOutput> {
     let (mut merged, mut neighbors) = (ShuffleReport::default(), Neighbors::default());
@@ -52,13 +52,22 @@ pub fn collect_rows(step: Step<'_>) -> Result<TaskOutput> {
     })?;
     Ok(TaskOutput {
         files: vec![
-            step.write_value("survey-plan", &SurveyPlan::new(step, &neighbors)?)?,
             step.write_value("neighbors", &neighbors)?,
+            step.write_value("survey-plan", &SurveyPlan::new(step, &neighbors)?)?,
             step.write_value("shard-report", &merged)?,
         ],
         metadata: codec::encode(&merged.rows.count_vectors()),
         ..TaskOutput::default()
     })
+}
+
+/// Returns the neighbors of the held-out rows among the rows of all shards.
+fn merge_shard_neighbors(step: Step<'_>) -> Result<Neighbors> {
+    let (mut neighbors, inputs) = (Neighbors::default(), step.side_inputs);
+    if step.plan.held_out_row_count > 0 {
+        Step { inputs, ..step }.visit_input_values(|shard| neighbors.merge(shard))?;
+    }
+    Ok(neighbors)
 }
 
 /// Returns the partition files of one shard, and their lists in order of centroid.
@@ -81,6 +90,7 @@ fn select_shard(report: &Report, range_index: u32) -> (Vec<FileRef>, Vec<List>) 
 fn create_shared_metadata(
     step: Step<'_>,
     report: &Report,
+    neighbors: &Neighbors,
     collected: &TaskOutput,
 ) -> Result<SegmentMetadata> {
     let inherited = step.plan.base.as_ref().map(|base| SegmentMetadata {
@@ -98,16 +108,15 @@ fn create_shared_metadata(
     if step.plan.held_out_row_count == 0 {
         return Ok(metadata);
     }
-    let (mut neighbors, mut vector_count) = (Neighbors::default(), 0);
+    let mut vector_count = 0;
     for shard in step.side_inputs {
-        neighbors.merge(step.read_value(&shard.files[1])?);
         vector_count += codec::decode::<u64>(&shard.metadata)?;
     }
     if inherited.is_none() {
         metadata.model_row_count = vector_count;
     }
-    let plan: SurveyPlan = step.read_value(&collected.files[0])?;
-    if let Some(measured) = calibrate_segment(step, &model, report, &plan.routes, &neighbors)? {
+    let plan: SurveyPlan = step.read_value(&collected.files[1])?;
+    if let Some(measured) = calibrate_segment(step, &model, report, &plan.routes, neighbors)? {
         let has_undecided_queries =
             measured.has_undecided_queries || metadata.calibration.has_undecided_queries;
         metadata.calibration = Calibration {
@@ -126,12 +135,13 @@ pub fn finish_segment(step: Step<'_>) -> Result<TaskOutput> {
     if rows.count_vectors() == 0 {
         return Ok(create_empty_segment(step.plan));
     }
-    let report = Report::merge_inputs(step)?;
+    let neighbors = merge_shard_neighbors(step)?;
+    let report = Report::merge_inputs_for_neighbors(step, &neighbors)?;
     let (partition_files, lists) = select_shard(&report, step.range_index);
     let metadata = SegmentMetadata {
         row_count: rows.count_vectors(),
         copy_count: lists.iter().map(|list| u64::from(list.row_count)).sum(),
-        ..create_shared_metadata(step, &report, collected)?
+        ..create_shared_metadata(step, &report, &neighbors, collected)?
     };
     let directory = step
         .context

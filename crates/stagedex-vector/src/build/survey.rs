@@ -154,7 +154,7 @@ impl<'a> Surveyor<'a> {
             partition_samples: HashMap::default(),
         };
         let plan: SurveyPlan = match step.side_inputs.first() {
-            Some(collected) => step.read_value(&collected.files[0])?,
+            Some(collected) => step.read_value(&collected.files[1])?,
             None => return Ok(surveyor),
         };
         for (row, query) in plan.rows {
