@@ -26,6 +26,9 @@ static INDEXES: LazyLock<Vec<(TestIndex, Vec<f32>)>> = LazyLock::new(|| {
             ..BuildOptions::new(metric)
         };
         let index = TestIndex::build(create_table(&vectors, dimension), options);
+        let metadata = SegmentMetadata::decode(&index.segment).unwrap();
+        assert_eq!(metadata.is_projected, dimension > 256);
+        assert!(index.segment.files.iter().all(|it| it.format_version >= 3));
         (index, vectors.swap_remove(1))
     });
     let [_, (released, dimension), _] = format_1::open_indexes();
@@ -89,16 +92,40 @@ pub fn read_sample(sample: &[u8]) -> Result<()> {
     searched.and(VectorIndex.visit_rows(&segment, &*index.files, &mut |_| {}))
 }
 
+/// A rare filter, whose rows a search finds by their addresses.
+struct ListedRows([RowAddress; 3]);
+
+impl RowFilter for ListedRows {
+    fn contains(&self, address: RowAddress) -> bool {
+        self.0.contains(&address)
+    }
+
+    fn selectivity(&self) -> f64 {
+        0.001
+    }
+
+    fn count_candidates(&self) -> Option<u64> {
+        Some(self.0.len() as u64)
+    }
+
+    fn list_rows(&self) -> Result<Vec<RowAddress>> {
+        Ok(self.0.to_vec())
+    }
+}
+
 fn search_segment(index: &TestIndex, segment: &Segment, vector: &[f32]) -> Result<()> {
     let context = TestContext::new(index.files.clone());
-    let search = |limit| {
+    let listed_rows = ListedRows([0, 1, 299].map(search::get_address));
+    let cases: [(usize, &dyn RowFilter); 3] =
+        [(10, &AllRows), (1000, &AllRows), (10, &listed_rows)];
+    let search = |(limit, filter)| {
         let query = create_query(vector, limit);
         estimate_search_cost(&query, &[SegmentMetadata::decode(segment)?], 1.0);
         index
-            .try_search(segment, &context, &query, &AllRows)
+            .try_search(segment, &context, &query, filter)
             .map(drop)
     };
-    drop([10, 1000].map(search));
+    drop(cases.map(search));
     context.load_segment(segment)?;
-    [10, 1000].into_iter().try_for_each(search)
+    cases.into_iter().try_for_each(search)
 }
