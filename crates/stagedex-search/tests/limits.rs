@@ -199,7 +199,6 @@ fn check_dense_append_memory() {
 }
 
 #[test]
-
 fn query_near_a_large_dense_append_stays_within_its_memory() {
     let _guard = ALLOCATOR_LOCK.lock();
     // An append of over four times the 60,000 indexed rows would get a model of its own.

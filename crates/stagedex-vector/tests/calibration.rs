@@ -133,6 +133,7 @@ fn appended_segments_are_searched_with_their_base() {
                 appended[0].calibration().scanned_fraction,
                 base.calibration().scanned_fraction
             );
+            assert_eq!(appended[0].calibration().recall, None);
         }
         let indexes = [base].into_iter().chain(&appended);
         let rows: Vec<_> = indexes

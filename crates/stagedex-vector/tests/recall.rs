@@ -392,8 +392,15 @@ fn dot_finds_small_topics_outside_the_subspace_of_the_clusters() {
 
 #[test]
 fn queries_of_a_wide_cluster_do_not_scan_all_wide_clusters() {
+    // The minimum scan of 16,384 rows is half of the smaller table's wide clusters. The limit of the
+    // larger table is 4 of those 50 clusters.
+    check_wide_clusters(100_000, 17_000);
+    check_wide_clusters(850_000, 22_000);
+}
+
+fn check_wide_clusters(row_count: usize, max_scanned_count: u64) {
     let centers = generate_isotropic_vectors(150, 64, 1);
-    let noise = generate_isotropic_vectors(100_000, 64, 2);
+    let noise = generate_isotropic_vectors(row_count, 64, 2);
     let vectors = map_values(noise, |row, column, noise| {
         centers[row % 150][column] + noise * if row % 3 == 0 { 0.8 } else { 0.3 }
     });
@@ -407,9 +414,8 @@ fn queries_of_a_wide_cluster_do_not_scan_all_wide_clusters() {
         };
         let row_count: u64 = vectors[..QUERY_COUNT].iter().map(count_scanned_rows).sum();
         let mean_count = row_count / QUERY_COUNT as u64;
-        // The wide clusters have 33,000 rows, and the minimum scan is 16,384.
         assert!(
-            mean_count < 17_000,
+            mean_count < max_scanned_count,
             "{metric:?} scanned {mean_count} rows a query"
         );
     }

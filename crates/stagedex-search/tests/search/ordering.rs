@@ -322,20 +322,20 @@ fn estimate_of_a_filter_does_not_depend_on_the_cache() {
 #[test]
 fn cold_node_reads_only_the_matches_of_a_rare_filter() {
     for fragment_count in [1, 81] {
-        let node = TestNode::create_cold(&create_large_table(fragment_count), 1 << 30);
-        let request =
-            json!({"vector": vec![0.5; SHORT_DIMENSION], "filter": "id = 0", "profile": true});
-        let steps = node.run_query(&request).profile.unwrap().steps;
-        let step = steps
-            .iter()
-            .find(|step| step.name == "vector_index")
-            .unwrap();
-        assert_eq!(step.row_count, 1);
-        assert!(
-            step.read_bytes < 2_000_000,
-            "{} bytes were read",
-            step.read_bytes
-        );
+        let table = create_large_table(fragment_count);
+        for id in [0, 3, 7] {
+            let node = TestNode::create_cold(&table, 1 << 30);
+            let (vector, filter) = (vec![0.5; SHORT_DIMENSION], format!("id = {id}"));
+            let request = json!({"vector": vector, "filter": filter, "profile": true});
+            let steps = node.run_query(&request).profile.unwrap().steps;
+            let step = steps.iter().find(|it| it.name == "vector_index").unwrap();
+            assert_eq!(step.row_count, 1);
+            // The filter reads the 800,000 bytes of keys of each fragment whose key range has `id`.
+            let max_bytes = 1_000_000 * fragment_count.min(id + 1) as u64;
+            let read_bytes = step.read_bytes;
+            println!("{fragment_count} fragments, {filter}: {read_bytes} bytes were read");
+            assert!(read_bytes < max_bytes);
+        }
     }
 }
 

@@ -395,7 +395,7 @@ fn more_undecided_rows_than_a_search_holds_are_all_ranked() {
     append_vectors(&mut table, &draw_vectors(random, BASE_ROW_COUNT, 16));
     build_index(&mut table, Metric::L2, 1);
     let center = scale_vector(&draw_vectors(random, 1, 16)[0], 1e3);
-    let noise = draw_vectors(random, 600_010, 16);
+    let noise = draw_vectors(random, 600_050, 16);
     let mut rows: Vec<_> = noise
         .iter()
         .map(|it| add_scaled(&center, 1.0, it))
@@ -403,8 +403,9 @@ fn more_undecided_rows_than_a_search_holds_are_all_ranked() {
     let queries = rows.split_off(600_000);
     append_vectors(&mut table, &rows);
     table.index_last_fragment(0);
+    // The lower bounds of the codes lose about 1.6% of the neighbors among equally near rows.
     let recall = measure_recall(&create_node(&table), &queries, json!({}));
-    assert!(recall >= 0.95, "recall is {recall}");
+    assert!(recall >= 0.97, "recall is {recall}");
 }
 
 #[test]

@@ -100,10 +100,11 @@ fn two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports() {
             if get_stage_name(task.stage) == "calibrate" {
                 for inputs in task.dependencies.iter().filter(|inputs| inputs.len() > 64) {
                     // Like a partition task, the collection of a shard's rows reads its shuffle.
-                    assert_eq!(
-                        get_stage_name(graph.tasks[inputs.start as usize].stage),
-                        "shuffle"
-                    );
+                    assert!(inputs.len() <= 1024, "{} inputs", inputs.len());
+                    for input in inputs.clone().map(|index| &graph.tasks[index as usize]) {
+                        assert_eq!(get_stage_name(input.stage), "shuffle");
+                        assert_eq!(input.range_index, task.range_index);
+                    }
                 }
             }
         }
