@@ -14,9 +14,10 @@ impl Cancellation {
         Self(Some(Arc::new(check)))
     }
 
-    /// Fails if the job must stop.
+    /// Fails if the job must stop, also for lack of memory.
     #[inline]
     pub fn check(&self) -> Result<()> {
+        crate::memory::check_growth()?;
         self.0.as_ref().map_or(Ok(()), |check| check())
     }
 }

@@ -9,6 +9,7 @@ mod file;
 pub mod format_1;
 mod fragment;
 mod index;
+pub mod memory;
 mod prefetch;
 mod row;
 mod schema;

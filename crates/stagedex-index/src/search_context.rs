@@ -44,6 +44,12 @@ pub trait SearchContext: Sync {
     /// Fails at the deadline, or when the job is cancelled. Call it at least once for each
     /// millisecond of work.
     fn check_cancellation(&self) -> Result<()>;
+
+    /// Reserves `additional_bytes` before a buffer grows by them; see [`stagedex_core::memory`].
+    /// [`Self::check_cancellation`] covers growth in small steps.
+    fn try_grow(&self, additional_bytes: u64) -> Result<()> {
+        stagedex_core::memory::try_grow(additional_bytes)
+    }
 }
 
 impl dyn SearchContext + '_ {

@@ -1,0 +1,266 @@
+//! Decides which job may grow, and restarts the jobs that could not.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+use super::{MemoryAccount, allocator};
+use crate::{Error, ErrorKind, Result};
+
+const MIB: i64 = 1 << 20;
+/// Sums of thousands of such sizes fit an `i64`.
+const MAX_SIZE_BYTES: u64 = 1 << 50;
+/// A job leaves one more unit of headroom free each time that it doubles. So the largest job is
+/// refused first, and smaller ones still have room. A unit is this fraction of the limit.
+const HEADROOM_UNIT_DIVISOR: i64 = 256;
+const MAX_HEADROOM_UNIT_BYTES: i64 = 16 * MIB;
+/// Waiting for other jobs is useless if together they hold less than this fraction of a job's size.
+const NEGLIGIBLE_SIZE_DIVISOR: i64 = 16;
+/// A job below this fraction of the limit, or below this size, is never the cause of a shortage.
+const MIN_OVERSIZED_DIVISOR: i64 = 8;
+const MIN_OVERSIZED_BYTES: i64 = 256 * MIB;
+/// Memory that belongs to no job is freed without a notification.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type Reclaimer = Box<dyn Fn(u64) + Send + Sync>;
+
+#[derive(Default)]
+struct Shared {
+    limit_bytes: i64,
+    /// What all accounts hold or have reserved.
+    job_bytes: AtomicI64,
+    /// What is reserved and not yet allocated.
+    reserved_bytes: AtomicI64,
+    refusal_count: AtomicU64,
+    reclaimers: RwLock<Vec<Reclaimer>>,
+    released: Notify,
+}
+
+/// The limit on all allocations of the process. Clones share it. The default has no limit.
+#[derive(Clone)]
+pub struct MemoryPool(Arc<Shared>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryStatistics {
+    /// What the process has allocated or reserved.
+    pub used_bytes: u64,
+    /// The part of `used_bytes` that belongs to jobs.
+    pub job_bytes: u64,
+    /// The number of times that a job could not grow.
+    pub refusal_count: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Refusal {
+    pub error: Error,
+    /// The size that the job tried to reach.
+    size_bytes: i64,
+}
+
+pub(super) struct Reservation<'a> {
+    pool: &'a MemoryPool,
+    size_bytes: i64,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let reserved_bytes = &self.pool.0.reserved_bytes;
+        reserved_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}
+
+impl Default for MemoryPool {
+    fn default() -> Self {
+        Self::new(u64::MAX)
+    }
+}
+
+impl fmt::Debug for MemoryPool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "MemoryPool({} bytes)", self.0.limit_bytes)
+    }
+}
+
+impl MemoryPool {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self(Arc::new(Shared {
+            limit_bytes: Self::clamp_size(limit_bytes),
+            ..Shared::default()
+        }))
+    }
+
+    pub fn get_limit_bytes(&self) -> u64 {
+        self.0.limit_bytes as u64
+    }
+
+    pub fn get_statistics(&self) -> MemoryStatistics {
+        MemoryStatistics {
+            used_bytes: self.get_used_bytes().max(0) as u64,
+            job_bytes: self.0.job_bytes.load(Relaxed) as u64,
+            refusal_count: self.0.refusal_count.load(Relaxed),
+        }
+    }
+
+    /// Before it refuses a job, the pool passes the missing bytes to each `reclaim_bytes`, in the
+    /// order of these calls, on the job's thread.
+    pub fn add_reclaimer(&self, reclaim_bytes: impl Fn(u64) + Send + Sync + 'static) {
+        self.0.reclaimers.write().push(Box::new(reclaim_bytes));
+    }
+
+    /// Returns the account of a job that starts at once, and that its caller does not restart.
+    pub fn create_account(&self) -> MemoryAccount {
+        MemoryAccount::new(self, 0)
+    }
+
+    /// Waits until `size_bytes` are free, and returns an account that is never refused below that
+    /// size. If no other job's end would free them, it gets what is free.
+    pub async fn reserve_account(&self, size_bytes: u64) -> MemoryAccount {
+        let size_bytes = Self::clamp_size(size_bytes).min(self.0.limit_bytes);
+        loop {
+            let released = self.0.released.notified();
+            if let Some(account) = self.try_reserve_account(size_bytes) {
+                return account;
+            }
+            let _ = tokio::time::timeout(POLL_INTERVAL, released).await;
+        }
+    }
+
+    /// Runs the future of `start_attempt` under a new account. See [`Self::run_reserved_job`].
+    pub fn run_job<T, F: Future<Output = Result<T>>>(
+        &self,
+        wait_timeout: Duration,
+        start_attempt: impl FnMut() -> F,
+    ) -> impl Future<Output = Result<T>> {
+        let reserve_account = move |size_bytes| async move {
+            let reservation = self.reserve_account(size_bytes);
+            tokio::time::timeout(wait_timeout, reservation).await.ok()
+        };
+        Self::run_reserved_job(self.create_account(), reserve_account, start_attempt)
+    }
+
+    /// Runs the future of `start_attempt` under `account`. An attempt that fails because other jobs
+    /// hold the memory frees its own, so waiting cannot deadlock. The next one gets twice its size
+    /// from `reserve_account`. The job fails with `Overloaded` if that returns `None`, and with
+    /// `TooLarge` if it would not fit alone.
+    pub async fn run_reserved_job<T, F, R>(
+        mut account: MemoryAccount,
+        reserve_account: impl Fn(u64) -> R,
+        mut start_attempt: impl FnMut() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+        R: Future<Output = Option<MemoryAccount>>,
+    {
+        loop {
+            let attempt = account.charge_call(&mut start_attempt);
+            let result = account.charge_future(attempt).await;
+            let Some(refusal) = account.finish_job().filter(|_| result.is_err()) else {
+                return result;
+            };
+            drop((account, result));
+            if refusal.error.kind == ErrorKind::TooLarge {
+                return Err(refusal.error);
+            }
+            let reservation = reserve_account(2 * refusal.size_bytes as u64);
+            account = reservation.await.ok_or(refusal.error)?;
+        }
+    }
+
+    pub(super) fn clamp_size(size_bytes: u64) -> i64 {
+        size_bytes.min(MAX_SIZE_BYTES) as i64
+    }
+
+    /// Takes the changes of an account's charged and allocated bytes.
+    pub(super) fn record_change(&self, charged_bytes: i64, allocated_bytes: i64) {
+        if charged_bytes != 0 {
+            self.0.job_bytes.fetch_add(charged_bytes, Relaxed);
+        }
+        if charged_bytes != allocated_bytes {
+            let reserved_bytes = &self.0.reserved_bytes;
+            reserved_bytes.fetch_add(charged_bytes - allocated_bytes, Relaxed);
+        }
+    }
+
+    pub(super) fn create_reservation(&self, size_bytes: i64) -> Reservation<'_> {
+        self.0.reserved_bytes.fetch_add(size_bytes, Relaxed);
+        Reservation {
+            pool: self,
+            size_bytes,
+        }
+    }
+
+    pub(super) fn notify_waiters(&self) {
+        self.0.released.notify_waiters();
+    }
+
+    /// Decides whether a job may have `size_bytes`, of which the pool lacks only `uncharged_bytes`.
+    pub(super) fn check_job(&self, size_bytes: i64, uncharged_bytes: i64) -> Result<(), Refusal> {
+        let missing_bytes = self.reclaim_memory(size_bytes, uncharged_bytes);
+        if missing_bytes <= 0 {
+            return Ok(());
+        }
+        self.0.refusal_count.fetch_add(1, Relaxed);
+        let other_bytes = self.0.job_bytes.load(Relaxed) + uncharged_bytes - size_bytes;
+        let needs_others = other_bytes > missing_bytes.max(size_bytes / NEGLIGIBLE_SIZE_DIVISOR);
+        let (kind, cause) = if needs_others || !self.may_be_oversized(size_bytes) {
+            (ErrorKind::Overloaded, " beside the other work in progress")
+        } else {
+            (ErrorKind::TooLarge, "")
+        };
+        let message = format!(
+            "it needs {} MiB of memory or more, but --memory-limit leaves it {} MiB{cause}",
+            (size_bytes + MIB - 1) / MIB,
+            (size_bytes - missing_bytes).max(0) / MIB
+        );
+        let error = Error::new(kind, message);
+        Err(Refusal { error, size_bytes })
+    }
+
+    fn try_reserve_account(&self, size_bytes: i64) -> Option<MemoryAccount> {
+        // A tentative reservation would cause refusals of running jobs, so this checks first.
+        let missing_bytes = self.reclaim_memory(size_bytes, size_bytes).max(0);
+        let free_bytes = size_bytes - missing_bytes;
+        let is_alone = self.0.job_bytes.load(Relaxed) <= free_bytes / NEGLIGIBLE_SIZE_DIVISOR;
+        if missing_bytes > 0 && !(is_alone && self.may_be_oversized(free_bytes)) {
+            return None;
+        }
+        let account = MemoryAccount::new(self, free_bytes);
+        // Another thread may have reserved the same room.
+        (self.get_used_bytes() <= self.0.limit_bytes).then_some(account)
+    }
+
+    fn may_be_oversized(&self, size_bytes: i64) -> bool {
+        size_bytes >= MIN_OVERSIZED_BYTES.min(self.0.limit_bytes / MIN_OVERSIZED_DIVISOR)
+    }
+
+    fn get_used_bytes(&self) -> i64 {
+        allocator::get_allocated_bytes() + self.0.reserved_bytes.load(Relaxed)
+    }
+
+    /// Tries to free `additional_bytes`, and the headroom of a job of `size_bytes`. Returns the bytes
+    /// that are still missing, if positive.
+    fn reclaim_memory(&self, size_bytes: i64, additional_bytes: i64) -> i64 {
+        let limit_bytes = self.0.limit_bytes;
+        let unit_bytes = MAX_HEADROOM_UNIT_BYTES.min(limit_bytes / HEADROOM_UNIT_DIVISOR);
+        let unit_count = (size_bytes as u64 / allocator::BATCH_BYTES).max(1).ilog2();
+        let max_used_bytes = limit_bytes - i64::from(unit_count) * unit_bytes - additional_bytes;
+        let mut missing_bytes = self.get_used_bytes() - max_used_bytes;
+        if missing_bytes <= 0 || additional_bytes > limit_bytes {
+            return missing_bytes;
+        }
+        for reclaim_bytes in self.0.reclaimers.read().iter() {
+            // The thread's counter may keep one batch of the freed bytes.
+            super::run_uncharged(|| reclaim_bytes(missing_bytes as u64 + MIB as u64));
+            missing_bytes = self.get_used_bytes() - max_used_bytes;
+            if missing_bytes <= 0 {
+                break;
+            }
+        }
+        missing_bytes
+    }
+}
