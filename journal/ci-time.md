@@ -80,10 +80,11 @@ cheaper tests can lower that; `lto = "off"` in the dev profile has not been trie
   versions without one. It now repeats its round of faults until each kind of write has committed.
 - `build_status_is_a_retryable_error_while_the_store_is_unresponsive` got 47 responses of 429. At the
   end of its 15 s outage, the waiting queries enter admission at once, and a node without enough CPU
-  takes that backlog for an overload. The test is unchanged, and runs apart from the other Rust
-  tests. It depends on load until admission tells such a backlog from an overload.
+  took that backlog for an overload. Admission [now tells them apart](query-admission.md#a-backlog-is-an-overload-only-if-it-grows).
 - On 2 cores, `test_healthy_node_answers_while_the_cache_disk_of_the_only_whole_replica_hangs` got one
-  503 among 24 queries, two lease timeouts after its fault. It is unchanged, and the cause is open.
+  503 among 24 queries, two lease timeouts after its fault. It is unchanged. The faulty node was ejected
+  in time. Each query of the other node read 2 MB from the store at low priority, and one that just
+  met its timeout of 2 s had queued for 8 ms and run for 1.9 s. So the likely cause is a lack of CPU time.
 - The slowest Python test took 406 s of the 420 s after which a test counts as hung. That limit is
   now 20 minutes, as in nextest. The time limits that tests assert are unchanged.
 - The test of P50 passed as soon as it was strict. Load was not the cause: a missing head is now read

@@ -20,6 +20,23 @@ median wait of their tasks for a thread, which each shard reports. The rejected 
 
 Shards still refuse a job that would miss its deadline, because queries of several seconds report their wait too late.
 
+### A backlog is an overload only if it grows
+
+The first version refused queries once a node had held over 64 a thread for 2 s. An independent test
+by a model found three false overloads, in the simulation of three nodes with two threads each.
+
+| Case | First version | Now |
+| --- | --- | --- |
+| 900 queries at once beside a load of 40%, as after a store outage | Refused after 2 s, although the backlog was draining | None refused |
+| 256 closed-loop clients for 8 s | About 23,000 refusals | None, and no answer takes 3 s |
+| 96 closed-loop clients, and a spike in the first 5 of 24 s | Refused until the end | Refusals end before 17 s |
+
+Refusals now start only if the backlog exceeds that of its first second by an eighth. In the third
+case each refused client returned at once, waited 50 ms and so renewed the overload. That looks like
+an open-loop overload unless the refusals stop, so they pause every 15 s. Always keeping 64 late
+queries a thread would need no pause. It was not built: by estimate, it delays each refusal by 1.5 s
+at 150%, and those queries would be 8% of the answers of a 10 s spike.
+
 ## Writes
 
 A write of new segments waits while an owner is over 60% busy and a shard has 8 segments more than
@@ -44,6 +61,7 @@ The goodput of 103% shows how much the highest rate varied within one run.
 
 - Goodput is near 90%, and below it in some runs. Refusals cost the one-core nodes CPU time, which was not measured alone.
 - One spike missed a p99 of 250 ms, and one run of writes had a second with a p99 of 1.6 s. The causes are unknown.
+- Closed-loop clients that saturate a node can be refused for up to 15 s after a spike, or after their number has grown.
 - Without workers, queries are protected by nearly stopping the writers. Any number of writes needs merges on the query nodes.
 - Segments that arrive while the tier is idle can overload it later (H4).
 - A tier whose tasks all exceed 20 ms never counts as busy.

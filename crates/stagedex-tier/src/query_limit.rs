@@ -19,6 +19,9 @@ use crate::metrics::{GaugeGuard, TierMetrics, create_labels};
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A few clients that each wait for their answer are not an overload, however slow their queries.
 const MIN_OVERLOAD_QUERIES_PER_THREAD: usize = 64;
+/// Closed-loop clients replace each refused query, so only a pause of the refusals shows whether the
+/// backlog would still grow.
+const OVERLOAD_RECHECK_INTERVAL: Duration = Duration::from_secs(15);
 /// Keeps the threads busy while queries are between their steps.
 const MIN_LIMIT_PER_THREAD: usize = 6;
 
@@ -70,11 +73,35 @@ impl Waiter {
     }
 }
 
-/// While it lasts, new queries go before late ones. Those are refused unless it ends as a burst.
-#[derive(Clone, Copy)]
-struct Overload {
+/// A large number of concurrent queries. It is an overload only if it keeps growing.
+#[derive(Default)]
+struct Backlog {
     start_time: Duration,
+    /// The most queries in the first half of [`MAX_BURST_DURATION`].
+    initial_query_count: usize,
+    is_overload: bool,
     refusal_time: Option<Duration>,
+}
+
+impl Backlog {
+    fn record_query_count(&mut self, query_count: usize, now: Duration) {
+        if self.is_overload && now >= self.start_time + OVERLOAD_RECHECK_INTERVAL {
+            *self = Self {
+                start_time: now,
+                refusal_time: Some(now),
+                ..Self::default()
+            };
+        }
+        if now < self.start_time + MAX_BURST_DURATION / 2 {
+            self.initial_query_count = self.initial_query_count.max(query_count);
+        } else if now >= self.start_time + MAX_BURST_DURATION {
+            self.is_overload |= 8 * query_count > 9 * self.initial_query_count;
+        }
+    }
+
+    fn prefers_new_queries(&self, now: Duration) -> bool {
+        self.is_overload || now < self.start_time + MAX_BURST_DURATION
+    }
 }
 
 #[derive(Default)]
@@ -85,21 +112,25 @@ struct Flow {
     waiters: VecDeque<Waiter>,
     /// Of the queries that have ended since the last change of `limit`.
     task_waits: Vec<Duration>,
-    overload: Option<Overload>,
+    backlog: Option<Backlog>,
 }
 
 impl Flow {
-    fn update_overload(&mut self, max_query_count: usize, now: Duration) {
-        if self.waiters.is_empty() {
-            let has_ended = |it: &mut Overload| {
-                it.refusal_time
-                    .is_none_or(|time| now > time + MAX_BURST_DURATION)
-            };
-            self.overload.take_if(has_ended);
-        } else if self.running_count + self.waiters.len() > max_query_count {
-            self.overload.get_or_insert(Overload {
+    fn update_backlog(&mut self, max_query_count: usize, now: Duration) {
+        let query_count = self.running_count + self.waiters.len();
+        if let Some(backlog) = &mut self.backlog {
+            backlog.record_query_count(query_count, now);
+        }
+        if self.waiters.is_empty() || query_count <= max_query_count {
+            let is_refusing = |it: &Backlog| it.is_overload && !self.waiters.is_empty();
+            let is_old = |time| now > time + MAX_BURST_DURATION;
+            self.backlog
+                .take_if(|it| !is_refusing(it) && it.refusal_time.is_none_or(is_old));
+        } else {
+            self.backlog.get_or_insert(Backlog {
                 start_time: now,
-                refusal_time: None,
+                initial_query_count: query_count,
+                ..Backlog::default()
             });
         }
     }
@@ -108,20 +139,22 @@ impl Flow {
     fn dequeue_waiter(&mut self, now: Duration) -> Option<(Waiter, Option<&'static str>)> {
         let oldest = self.waiters.front()?;
         let wait = now - oldest.arrival_time;
-        let cause = if let Some(overload) = &mut self.overload
-            && now >= overload.start_time + MAX_BURST_DURATION
+        let cause = if let Some(backlog) = &mut self.backlog
+            && backlog.is_overload
             && oldest.is_late(now)
         {
-            overload.refusal_time = Some(now);
+            backlog.refusal_time = Some(now);
             "overload"
         } else if wait > MAX_BURST_DURATION && now + wait > oldest.deadline {
             "deadline"
         } else if self.limit.is_some_and(|limit| self.running_count >= limit) {
             return None;
         } else {
+            let backlog = self.backlog.as_ref();
+            let prefers_new = backlog.is_some_and(|it| it.prefers_new_queries(now));
             let late_count = self
                 .waiters
-                .partition_point(|it| self.overload.is_some() && it.is_late(now));
+                .partition_point(|it| prefers_new && it.is_late(now));
             let index = late_count.min(self.waiters.len() - 1);
             return Some((self.waiters.remove(index)?, None));
         };
@@ -141,7 +174,7 @@ impl Flow {
             self.limit = Some(min_limit.max(count as usize));
         } else if !self.waiters.is_empty() {
             self.limit = Some(limit + limit.div_ceil(8));
-        } else if self.overload.is_none() && 2 * self.running_count < limit {
+        } else if self.backlog.is_none() && 2 * self.running_count < limit {
             self.limit = None;
         }
         wait
@@ -218,7 +251,7 @@ impl QueryLimiter {
                 dequeued.push((waiter, cause));
             }
         }
-        flow.update_overload(MIN_OVERLOAD_QUERIES_PER_THREAD * self.thread_count, now);
+        flow.update_backlog(MIN_OVERLOAD_QUERIES_PER_THREAD * self.thread_count, now);
         if flow.limit.is_none() && flow.running_count == 0 {
             flows.remove(key);
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use stagedex_core::ErrorKind;
 
-use crate::cluster::{Cluster, MILLISECOND, SECOND};
-use crate::load::{run_load, run_load_scenario};
+use crate::cluster::{Cluster, MILLISECOND, SECOND, THREAD_COUNT};
+use crate::load::{CPU_TIME, run_load, run_load_scenario};
 use crate::traffic::run_traffic;
 use crate::writer::{TABLE, run_scenario};
 
@@ -143,5 +143,66 @@ fn spike_that_drains_within_two_seconds_is_not_refused() {
             run_load(cluster, 120, SECOND)
         );
         assert_eq!([base.errors, spike.errors].concat(), []);
+    });
+}
+
+/// Returns the longest latency of `client_count` closed-loop clients of node 0, and when each failure occurred.
+async fn run_closed_loop(
+    cluster: &Cluster,
+    client_count: usize,
+    duration: Duration,
+) -> (Duration, Vec<Duration>) {
+    let (simulation, node) = (&cluster.simulation, cluster.get_node(0));
+    let start_time = simulation.now();
+    let run_client = async |_| {
+        let (mut max_latency, mut failure_times) = (Duration::ZERO, Vec::new());
+        while simulation.now() < start_time + duration {
+            let send_time = simulation.now();
+            match node.run_query(TABLE, CPU_TIME, CPU_TIME).await.unwrap() {
+                Ok(()) => max_latency = max_latency.max(simulation.now() - send_time),
+                Err(_) => failure_times.push(simulation.now() - start_time),
+            }
+        }
+        (max_latency, failure_times)
+    };
+    let clients = join_all((0..client_count).map(run_client)).await;
+    let (latencies, failure_times): (Vec<_>, Vec<_>) = clients.into_iter().unzip();
+    (latencies.into_iter().max().unwrap(), failure_times.concat())
+}
+
+#[test]
+fn refusals_of_closed_loop_clients_end_after_a_spike() {
+    run_load_scenario(async |cluster, _| {
+        let ((_, failure_times), spike) = futures::join!(
+            run_closed_loop(cluster, 48 * THREAD_COUNT, 24 * SECOND),
+            run_load(cluster, 200, 5 * SECOND)
+        );
+        assert!(!spike.errors.is_empty());
+        let last_failure_time = failure_times.into_iter().max().unwrap_or_default();
+        assert!(last_failure_time < 17 * SECOND, "{last_failure_time:?}");
+    });
+}
+
+#[test]
+fn many_closed_loop_clients_are_neither_refused_nor_starved() {
+    run_load_scenario(async |cluster, _| {
+        let (max_latency, failure_times) =
+            run_closed_loop(cluster, 128 * THREAD_COUNT, 8 * SECOND).await;
+        assert_eq!(failure_times.len(), 0);
+        assert!(max_latency < 3 * SECOND, "{max_latency:?}");
+    });
+}
+
+#[test]
+fn backlog_that_drains_for_over_two_seconds_is_not_refused() {
+    run_load_scenario(async |cluster, _| {
+        let node = cluster.get_node(0);
+        let run_query = |_| node.run_query(TABLE, CPU_TIME, CPU_TIME);
+        let (base, backlog) = futures::join!(
+            run_load(cluster, 40, 6 * SECOND),
+            join_all((0..450 * THREAD_COUNT).map(run_query))
+        );
+        assert_eq!(base.errors.first(), None);
+        assert_eq!(backlog.into_iter().flatten().find_map(Result::err), None);
     });
 }
