@@ -24,6 +24,11 @@ The first version let a commit wait half a lease timeout for a slow owner. In th
 commit took 9.7 s, over 6 s more than usual, probably because it also waited for the substitutes that
 were assigned meanwhile. They no longer extend the wait, and the test passes.
 
+The first version also compared one ratio for all of a node's jobs. An independent test by a model sent
+text queries to one of three nearly idle nodes and vector queries to the others. That node left
+`/readyz` within 5 s, because the two estimates have different errors. Nodes now compare only jobs of
+the same table and kind: the operation, the rankings, and whether there are a filter and columns.
+
 A starting node now takes the tables' names from the heads' paths, so one denied head hides no other
 table, and its timeout of 25 s runs only while the store answers (H56).
 
@@ -56,7 +61,8 @@ together, and not each alone.
 - The p99 beside a slow node misses 3 times the usual one in some runs. The substitutes' loading may add to it.
 - A hung disk and a denied store have simulations and process tests, but no benchmark event.
 - Speed, utilization and hedging count only cheap jobs. A node that runs only tasks of over 20 ms is never `slow`.
-- A node that no other replica shares a shard with is never `slow`.
+- A node that shares no shard, or no kind of job, with another is never `slow`.
+- Jobs of one kind can still differ in the error of their estimate, as for common and rare words.
 - If all nodes lack the store, `/readyz` fails 30 to 90 s after they stop serving stale versions.
 - A commit still waits for a substitute that was assigned before the other owners were ready.
 - The fewest shards that fit. It needs `QUERY_NODE_SHARE_BYTES` of the build estimate to follow the nodes' size.

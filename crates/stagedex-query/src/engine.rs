@@ -332,6 +332,7 @@ impl QueryEngine {
                 } => {
                     task_cost = Cost {
                         cpu_time: cost.cpu_time,
+                        kind: task.compute_kind(),
                         memory_bytes: cost.memory_bytes,
                         store_memory_bytes: cost.store_memory_bytes,
                         holds_input: false,

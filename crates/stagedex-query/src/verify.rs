@@ -89,10 +89,9 @@ impl Verifier<'_> {
 
     async fn run_local_task(&self, task: VerifyTask) -> Result<VerifyOutput> {
         let cost = Cost {
-            holds_input: false,
             cpu_time: Duration::from_millis(250),
             memory_bytes: task.memory_bytes,
-            store_memory_bytes: 0,
+            ..Cost::default()
         };
         let run = |permit| {
             let (manifest, task) = (self.session.snapshot().manifest().clone(), task.clone());

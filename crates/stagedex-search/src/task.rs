@@ -23,6 +23,26 @@ pub struct ShardTask {
     pub(crate) reservation: Option<Arc<ResultReservation>>,
 }
 
+impl ShardTask {
+    /// Returns a number that is equal for tasks with the same operation, rankings and use of a filter.
+    pub fn compute_kind(&self) -> u8 {
+        let (operation, plan) = match &self.operation {
+            Operation::ReadColumns { .. } => return 0,
+            Operation::Search(plan) => (1, plan),
+            Operation::Repeat(plan, _) => (2, plan),
+        };
+        let flags = [
+            plan.vector.is_some(),
+            plan.text.is_some(),
+            plan.filter.is_some(),
+            plan.columns.is_empty(),
+        ];
+        flags
+            .into_iter()
+            .fold(operation, |kind, flag| 2 * kind + u8::from(flag))
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Search(Arc<Plan>),

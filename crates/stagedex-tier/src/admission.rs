@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
 use crate::metrics::{TierMetrics, create_labels};
-use crate::usage::{Usage, UsageMeter};
+use crate::usage::{JobTimes, Usage, UsageMeter};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
@@ -36,6 +36,8 @@ pub(crate) fn compute_flow_key(table: &Arc<str>, cost: Cost) -> FlowKey {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cost {
     pub cpu_time: Duration,
+    /// Equal for jobs that run the same code, so that their `cpu_time` has a similar error.
+    pub kind: u8,
     pub memory_bytes: u64,
     /// The further memory of an attempt that may read the store.
     pub store_memory_bytes: u64,
@@ -73,6 +75,8 @@ pub struct Permit {
     queue: Arc<Queue>,
     job: Job,
     start_time: Duration,
+    /// [`UsageMeter::service_time`] at `start_time`.
+    start_service_time: Duration,
 }
 
 impl Permit {
@@ -93,7 +97,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.queue.release_job(&self.job);
+        self.queue.release_job(&self.job, self.start_service_time);
     }
 }
 
@@ -235,23 +239,28 @@ impl Queue {
         state.running_count += 1;
         state
             .meter
-            .set_busy_thread_count(state.running_count.min(self.thread_count), now);
+            .set_running_count(state.running_count, self.thread_count, now);
         *state.running_counts.entry(job.table.clone()).or_default() += 1;
         state.reserved_bytes += job.cost.memory_bytes;
         Permit {
             queue: self.clone(),
             job,
             start_time: now,
+            start_service_time: state.meter.service_time,
         }
     }
 
-    fn release_job(self: &Arc<Self>, job: &Job) {
+    fn release_job(self: &Arc<Self>, job: &Job, start_service_time: Duration) {
         let (mut state, now) = (self.state.lock(), self.environment.now());
         state.running_count -= 1;
         state.reserved_bytes -= job.cost.memory_bytes;
-        let busy_count = state.running_count.min(self.thread_count);
-        state.meter.set_busy_thread_count(busy_count, now);
-        state.meter.record_job(job.estimate_time(), now);
+        let (running_count, meter) = (state.running_count, &mut state.meter);
+        meter.set_running_count(running_count, self.thread_count, now);
+        meter.record_job(now);
+        let time = meter.service_time - start_service_time;
+        meter
+            .job_times
+            .record_job(&job.table, job.cost.kind, time, job.estimate_time());
         match state.running_counts.get_mut(&job.table) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(state.running_counts.remove(&job.table)),
@@ -361,6 +370,11 @@ impl Admission {
             failed_count: self.failed_count.load(Relaxed),
             ..self.cheap.state.lock().meter.total
         }
+    }
+
+    /// Returns the times of the cheap jobs that have ended since the last call.
+    pub(crate) fn take_job_times(&self) -> JobTimes {
+        std::mem::take(&mut self.cheap.state.lock().meter.job_times)
     }
 
     /// Returns how long a new cheap job would wait for a thread.

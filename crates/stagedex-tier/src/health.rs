@@ -13,7 +13,7 @@ use crate::backend::Backend;
 use crate::node::{MIN_HEALTHY_DURATION, Node};
 use crate::peers::POLL_DURATION;
 use crate::protocol::NodeStatus;
-use crate::usage::Usage;
+use crate::usage::{JobTimes, Usage};
 
 /// The longest that a view of a head may be old, or an operation of the local disk may be pending.
 pub(crate) const MAX_IO_DELAY: Duration = Duration::from_secs(3);
@@ -103,14 +103,6 @@ impl Hysteresis {
     }
 }
 
-/// Whether `time_ratio` is over `factor` times that of most other replicas.
-fn is_outlier(time_ratio: f64, replica_ratios: &[f64], factor: f64) -> bool {
-    let faster = replica_ratios
-        .iter()
-        .filter(|&&it| time_ratio > factor * it);
-    2 * faster.count() > replica_ratios.len()
-}
-
 /// Whether the healthy ones of `others` have at least half of the threads that accept queries.
 fn can_eject(own: &NodeStatus, others: &[Arc<NodeStatus>]) -> bool {
     let (mut healthy_count, mut degraded_count) = (0, own.capacity.thread_count);
@@ -186,20 +178,23 @@ impl HealthMonitor {
         if sample.job_count >= MIN_SAMPLE_JOB_COUNT && now >= start_time + POLL_DURATION {
             self.errors
                 .record_sample(2 * sample.failed_count > sample.job_count);
-            let time_ratio = sample.compute_time_ratio();
-            node.own_peer.set_time_ratio(time_ratio);
+            let job_times = node.admission.take_job_times();
+            let slowdowns = list_slowdowns(node, &job_times);
+            node.own_peer.set_job_times(job_times);
             // A node near the limit must not alternate between the two states.
             let factor = if self.slowness.is_active {
                 MAX_SLOWDOWN.sqrt()
             } else {
                 MAX_SLOWDOWN
             };
-            let is_slow = |ratio| is_outlier(ratio, &list_replica_ratios(node), factor);
-            self.slowness.record_sample(time_ratio.is_some_and(is_slow));
+            let faster_count = slowdowns.iter().filter(|&&it| it > factor).count();
+            self.slowness
+                .record_sample(2 * faster_count > slowdowns.len());
         } else if now >= start_time + MIN_HEALTHY_DURATION {
             // An ejected node may get no jobs, and only jobs can show that it has recovered.
             (self.slowness, self.errors) = Default::default();
-            node.own_peer.set_time_ratio(None);
+            node.admission.take_job_times();
+            node.own_peer.set_job_times(JobTimes::default());
         } else {
             return;
         }
@@ -207,8 +202,8 @@ impl HealthMonitor {
     }
 }
 
-/// Returns the [`Usage::compute_time_ratio`] of each other node that shares a shard with `node`.
-fn list_replica_ratios<B: Backend>(node: &Node<B>) -> Vec<f64> {
+/// Returns the slowdown of `job_times` against each other node that shares a shard with `node`.
+fn list_slowdowns<B: Backend>(node: &Node<B>, job_times: &JobTimes) -> Vec<f64> {
     let own_shards = &node.get_status().served_shards;
     let shares_shard = |status: Arc<NodeStatus>| {
         status
@@ -224,6 +219,6 @@ fn list_replica_ratios<B: Backend>(node: &Node<B>) -> Vec<f64> {
     });
     peers
         .iter()
-        .filter_map(|peer| peer.get_time_ratio())
+        .filter_map(|peer| job_times.compute_slowdown(&peer.get_job_times()))
         .collect()
 }

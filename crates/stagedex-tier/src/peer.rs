@@ -14,6 +14,7 @@ use stagedex_core::{Error, Result, SharedEnvironment, codec};
 
 use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
+use crate::usage::JobTimes;
 
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(15);
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,7 +51,7 @@ struct State {
     min_round_trip_time: Option<Duration>,
     /// When the node will have run the cheap jobs that it last reported.
     queue_end_time: Duration,
-    time_ratio: Option<f64>,
+    job_times: JobTimes,
 }
 
 pub(crate) struct Peer {
@@ -171,13 +172,13 @@ impl Peer {
         self.state.lock().queue_end_time = self.environment.now() + delay;
     }
 
-    /// See [`crate::usage::Usage::compute_time_ratio`].
-    pub fn get_time_ratio(&self) -> Option<f64> {
-        self.state.lock().time_ratio
+    /// Returns the node's last sample of cheap jobs.
+    pub fn get_job_times(&self) -> JobTimes {
+        self.state.lock().job_times.clone()
     }
 
-    pub fn set_time_ratio(&self, time_ratio: Option<f64>) {
-        self.state.lock().time_ratio = time_ratio;
+    pub fn set_job_times(&self, job_times: JobTimes) {
+        self.state.lock().job_times = job_times;
     }
 
     /// Records that a request that was sent at `send_time` is still unanswered.

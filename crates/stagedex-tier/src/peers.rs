@@ -243,7 +243,7 @@ impl Peers {
         let poll = peer.send_request::<PollResponse>(&request, false);
         let response = self.environment().timeout(POLL_TIMEOUT, poll).await;
         if let Some(Ok(response)) = &response {
-            peer.set_time_ratio(response.time_ratio);
+            peer.set_job_times(response.job_times.clone());
         }
         match &response {
             Some(Ok(PollResponse {

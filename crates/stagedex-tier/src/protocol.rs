@@ -12,6 +12,7 @@ use twox_hash::XxHash3_64;
 
 use crate::admission::Cost;
 use crate::health::Diagnosis;
+use crate::usage::JobTimes;
 
 /// Identifies a node across its restarts, so that it keeps its shards: a hash of its URL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,8 +128,8 @@ pub(crate) enum Request {
 pub(crate) struct PollResponse {
     /// `None` if the sender has this revision.
     pub status: Option<Arc<NodeStatus>>,
-    /// See [`crate::usage::Usage::compute_time_ratio`]. It changes too often to be in the status.
-    pub time_ratio: Option<f64>,
+    /// The last sample of cheap jobs. It changes too often to be in the status.
+    pub job_times: JobTimes,
 }
 
 /// Announces a change, or renews its announcement, and waits briefly for progress.

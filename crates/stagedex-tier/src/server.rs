@@ -85,7 +85,7 @@ impl<B: Backend> Node<B> {
         }
         PollResponse {
             status: find_new(),
-            time_ratio: self.own_peer.get_time_ratio(),
+            job_times: self.own_peer.get_job_times(),
         }
     }
 

@@ -1,7 +1,11 @@
 //! Measures how busy and how fast a node is, and whether its loads progress.
 
+use std::collections::BTreeMap;
 use std::ops::Sub;
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 /// Slower loading counts as none.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
@@ -11,17 +15,8 @@ const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
 pub(crate) struct Usage {
     /// The time for which threads had a job. Unlike latency, it does not grow with the queue.
     pub busy_time: Duration,
-    pub estimated_time: Duration,
     pub job_count: u64,
     pub failed_count: u64,
-}
-
-impl Usage {
-    /// Returns the time that jobs took, as a multiple of their estimates.
-    pub fn compute_time_ratio(&self) -> Option<f64> {
-        (!self.estimated_time.is_zero())
-            .then(|| self.busy_time.div_duration_f64(self.estimated_time))
-    }
 }
 
 impl Sub for Usage {
@@ -30,10 +25,37 @@ impl Sub for Usage {
     fn sub(self, other: Self) -> Self {
         Self {
             busy_time: self.busy_time - other.busy_time,
-            estimated_time: self.estimated_time - other.estimated_time,
             job_count: self.job_count - other.job_count,
             failed_count: self.failed_count - other.failed_count,
         }
+    }
+}
+
+/// The thread time and the estimated time of jobs, by a hash of their table and kind. The error of an
+/// estimate depends on both, so only jobs with the same key show how fast a node is.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct JobTimes(BTreeMap<u8, (Duration, Duration)>);
+
+impl JobTimes {
+    pub fn record_job(&mut self, table: &str, kind: u8, time: Duration, estimate: Duration) {
+        let key = XxHash3_64::oneshot(table.as_bytes()) as u8 ^ kind;
+        let totals = self.0.entry(key).or_default();
+        *totals = (totals.0 + time, totals.1.saturating_add(estimate));
+    }
+
+    /// Returns how many times as long these jobs took as they would at the speed of `other`, or
+    /// `None` if the two have no key in common.
+    pub fn compute_slowdown(&self, other: &Self) -> Option<f64> {
+        let (mut own_seconds, mut other_seconds) = (0.0, 0.0);
+        for (key, (time, estimate)) in &self.0 {
+            if let Some((other_time, other_estimate)) = other.0.get(key) {
+                // A few jobs on one node must not decide about many on the other.
+                let weight = estimate.min(other_estimate).as_secs_f64();
+                own_seconds += weight * time.div_duration_f64(*estimate);
+                other_seconds += weight * other_time.div_duration_f64(*other_estimate);
+            }
+        }
+        (other_seconds > 0.0).then(|| own_seconds / other_seconds)
     }
 }
 
@@ -41,6 +63,10 @@ impl Sub for Usage {
 #[derive(Default)]
 pub(crate) struct UsageMeter {
     pub total: Usage,
+    pub job_times: JobTimes,
+    /// The thread time of a job that has always been running, if running jobs share the threads equally.
+    pub service_time: Duration,
+    running_count: u32,
     busy_thread_count: u32,
     update_time: Duration,
     /// When a job last ended, or a thread became busy.
@@ -53,16 +79,16 @@ pub(crate) struct UsageMeter {
 }
 
 impl UsageMeter {
-    pub fn set_busy_thread_count(&mut self, count: usize, now: Duration) {
+    pub fn set_running_count(&mut self, running_count: usize, thread_count: usize, now: Duration) {
         self.advance_time(now);
-        if count as u32 > self.busy_thread_count {
+        let busy_thread_count = running_count.min(thread_count) as u32;
+        if busy_thread_count > self.busy_thread_count {
             self.progress_time = now;
         }
-        self.busy_thread_count = count as u32;
+        (self.running_count, self.busy_thread_count) = (running_count as u32, busy_thread_count);
     }
 
-    pub fn record_job(&mut self, estimated_time: Duration, now: Duration) {
-        self.total.estimated_time = self.total.estimated_time.saturating_add(estimated_time);
+    pub fn record_job(&mut self, now: Duration) {
         self.total.job_count += 1;
         self.progress_time = now;
     }
@@ -82,7 +108,9 @@ impl UsageMeter {
     }
 
     fn advance_time(&mut self, now: Duration) {
-        self.total.busy_time += now.saturating_sub(self.update_time) * self.busy_thread_count;
+        let busy_time = now.saturating_sub(self.update_time) * self.busy_thread_count;
+        self.total.busy_time += busy_time;
+        self.service_time += busy_time / self.running_count.max(1);
         self.update_time = now;
         let (start_time, start_usage) = self.interval_start;
         if now >= start_time + Duration::from_secs(1) {

@@ -1,9 +1,11 @@
 """The zone, health and shards of query nodes, and the replica count of a table."""
 
+import time
+
 import pytest
-from harness import create_products, wait_for
+from harness import create_products, run_concurrently, wait_for
 from harness.proxies import create_store_error
-from stagedex import InvalidInputError, ScalarIndex
+from stagedex import InvalidInputError, ScalarIndex, TextIndex, VectorIndex
 
 
 def test_cluster_lists_zones_and_shards_and_degraded_and_dead_nodes(testbed):
@@ -27,6 +29,25 @@ def test_cluster_lists_zones_and_shards_and_degraded_and_dead_nodes(testbed):
     assert list_values("impairments") == [["store"], [], []]
     assert nodes[0].send_request("GET", "/readyz").status == 503
     assert nodes[0].send_query().status == 200
+
+
+def test_node_that_gets_another_kind_of_query_is_not_slow(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    nodes = [testbed.start_query_node() for _ in range(2)]
+    rows = create_products(0, 200_000, 64)
+    coordinator.create_table(rows, VectorIndex("embedding"), TextIndex("title"))
+    queries = [{"text": "word1 word2 word3 word4"}, {"vector": [1] * 64}]
+    deadline = time.monotonic() + 6
+
+    def send_queries(node_index):
+        while time.monotonic() < deadline:
+            nodes[node_index].send_query(**queries[node_index], columns=[]).require_success()
+            time.sleep(0.01)
+
+    run_concurrently(send_queries, range(2))
+    descriptions = coordinator.get_body("/v1/cluster")["query_nodes"]
+    assert ["slow" in node["impairments"] for node in descriptions] == [False, False]
 
 
 def test_replica_count_is_set_by_a_creation_or_a_build(testbed):

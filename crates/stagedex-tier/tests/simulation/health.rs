@@ -151,3 +151,19 @@ fn shards_of_a_node_that_cannot_load_have_substitutes_until_it_recovers() {
         assert_eq!(count_shards(), [2; 3]);
     });
 }
+
+#[test]
+fn some_node_stays_ready_if_all_become_degraded_at_once() {
+    for impairment in [Impairment::Store, Impairment::DiskRead] {
+        run_load_scenario(async |cluster, _| {
+            run_load(cluster, 20, SECOND).await;
+            for node in cluster.list_nodes() {
+                set_fault(&node, impairment, true);
+            }
+            for _ in 0..6000 {
+                cluster.simulation.sleep(MILLISECOND).await;
+                assert_ne!(list_readiness(cluster), [false; 3]);
+            }
+        });
+    }
+}
