@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use stagedex_core::{DeletionFile, Error, ErrorKind, Fragment, FragmentId, Result};
+use stagedex_core::{DeletionFile, Error, ErrorKind, FragmentId, Result};
 use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{CarriedDeletions, Compaction, Manifest, TableLayout};
 
@@ -123,8 +123,11 @@ impl<'a> DeletionTranslator<'a> {
                 if current.deletions == source.deletions {
                     return Ok(RoaringBitmap::new());
                 }
-                let (omitted, deleted) =
-                    try_join(self.read_offsets(source), self.read_offsets(current)).await?;
+                let (omitted, deleted) = try_join(
+                    self.store.read_deleted_offsets(source),
+                    self.store.read_deleted_offsets(current),
+                )
+                .await?;
                 let translate =
                     |offset: u32| positions.start + offset - omitted.rank(offset) as u32;
                 Result::Ok((deleted - &omitted).iter().map(translate).collect())
@@ -132,15 +135,6 @@ impl<'a> DeletionTranslator<'a> {
         });
         let positions = try_join_all(Vec::from_iter(reads)).await?;
         Ok(positions.into_iter().flatten().collect())
-    }
-
-    async fn read_offsets(&self, fragment: &Fragment) -> Result<RoaringBitmap> {
-        match &fragment.deletions {
-            Some(deletions) => {
-                deletions.decode_offsets(&self.store.read_file(&deletions.file).await?)
-            }
-            None => Ok(RoaringBitmap::new()),
-        }
     }
 
     async fn write_files(

@@ -157,7 +157,7 @@ mod tests {
             let (file, rows) = (fragment.file.clone(), RowChecksum::default());
             fragment
                 .deletions
-                .get_or_insert(DeletionFile { file, rows })
+                .get_or_insert(DeletionFile::new(file, rows))
                 .rows
                 .row_count += row_count;
         }

@@ -56,10 +56,9 @@ pub struct Fragment {
 
 impl From<Fragment> for Arc<crate::Fragment> {
     fn from(fragment: Fragment) -> Self {
-        let deletions = fragment.deletions.map(|(file, rows)| crate::DeletionFile {
-            file: file.into(),
-            rows,
-        });
+        let deletions = fragment
+            .deletions
+            .map(|(file, rows)| crate::DeletionFile::new(file.into(), rows));
         Self::new(crate::Fragment {
             id: fragment.id,
             file: fragment.file.into(),

@@ -7,20 +7,33 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnType, Error, FileRef, Key, Result, RowAddress, RowChecksum, Schema};
+use crate::{ColumnType, Error, FileRef, FileSource, Key, Result, RowAddress, RowChecksum, Schema};
 
 /// Unique within a table, and never reused.
 pub type FragmentId = u32;
 
-/// A file with the offsets of all deleted rows of one fragment, as a portable Roaring bitmap.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The offsets of all deleted rows of one fragment: those in `file`, and `inline_offsets`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DeletionFile {
-    pub file: FileRef,
+    /// A portable Roaring bitmap.
+    pub file: Option<FileRef>,
+    /// The offsets that were deleted after `file` was written, in ascending order.
+    #[serde(default)]
+    pub inline_offsets: Arc<[u32]>,
     /// The checksum of the deleted rows.
     pub rows: RowChecksum,
 }
 
 impl DeletionFile {
+    /// `file` holds all of `rows`.
+    pub fn new(file: FileRef, rows: RowChecksum) -> Self {
+        Self {
+            file: Some(file),
+            inline_offsets: Arc::default(),
+            rows,
+        }
+    }
+
     pub fn encode_offsets(offsets: &RoaringBitmap) -> Bytes {
         let mut content = Vec::with_capacity(offsets.serialized_size());
         offsets
@@ -29,9 +42,32 @@ impl DeletionFile {
         content.into()
     }
 
+    /// Returns all offsets. `content` is that of `file`, and is ignored if there is none.
     pub fn decode_offsets(&self, content: &[u8]) -> Result<RoaringBitmap> {
-        RoaringBitmap::deserialize_from(content)
-            .map_err(|error| Error::damaged_file(&self.file.path, error))
+        let mut offsets = RoaringBitmap::from_iter(&*self.inline_offsets);
+        if let Some(file) = &self.file {
+            offsets |= RoaringBitmap::deserialize_from(content)
+                .map_err(|error| Error::damaged_file(&file.path, error))?;
+        }
+        Ok(offsets)
+    }
+
+    /// Returns all offsets of each of `deletions`, with one round of requests.
+    pub fn read_offsets(deletions: &[&Self], files: &dyn FileSource) -> Result<Vec<RoaringBitmap>> {
+        let stored_files = deletions.iter().flat_map(|it| &it.file);
+        let requests = Vec::from_iter(stored_files.map(|file| (file, 0..file.content_length)));
+        let mut contents = files.read_ranges(&requests)?.into_iter();
+        let decode = |it: &&Self| {
+            let content = it.file.as_ref().and_then(|_| contents.next());
+            it.decode_offsets(&content.unwrap_or_default())
+        };
+        deletions.iter().map(decode).collect()
+    }
+
+    /// Estimates the memory of the result of [`Self::decode_offsets`].
+    pub fn estimate_decoded_bytes(&self) -> u64 {
+        let file_bytes = self.file.as_ref().map_or(0, |file| file.content_length);
+        file_bytes + size_of_val(&*self.inline_offsets) as u64
     }
 }
 
@@ -73,7 +109,7 @@ impl Fragment {
 
     /// Iterates over the data file, the deletion file and the derived files.
     pub fn iterate_files(&self) -> impl Iterator<Item = &FileRef> {
-        let deletion_file = self.deletions.iter().map(|deletions| &deletions.file);
+        let deletion_file = self.deletions.iter().flat_map(|deletions| &deletions.file);
         let derived_files = self.derived_files.iter().map(|derived| &derived.file);
         deletion_file.chain([&self.file]).chain(derived_files)
     }

@@ -34,5 +34,5 @@ pub use row_source::{RowBatch, RowSource, get_arrow_type};
 pub use search::{AllRows, Hit, Prefilter, RowFilter};
 pub use search_context::{
     CreateObject, FileAccess, MemoryContext, SearchContext, SharedObject, compute_object_key,
-    get_file_key,
+    get_deletion_key, get_file_key,
 };

@@ -46,10 +46,10 @@ impl MemoryTable {
         let fragments = (0..).zip(&self.batches).map(|(id, batch)| {
             let file = MemoryFiles::default().insert(&format!("unused-{id}"), &[]);
             let addresses = RowAddress::new(id, 0)..RowAddress::new(id + 1, 0);
-            let deletions = DeletionFile {
-                file: file.clone(),
-                rows: self.deleted_rows.range(addresses).copied().collect(),
-            };
+            let deletions = DeletionFile::new(
+                file.clone(),
+                self.deleted_rows.range(addresses).copied().collect(),
+            );
             let columns = batch.columns().iter();
             Arc::new(Fragment {
                 id,

@@ -5,8 +5,9 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use arrow_buffer::ToByteSlice;
 use parking_lot::Mutex;
-use stagedex_core::{Error, FileRef, FileSource, Result, Segment};
+use stagedex_core::{DeletionFile, Error, FileRef, FileSource, Result, Segment};
 use twox_hash::XxHash3_128;
 
 use crate::IndexType;
@@ -114,6 +115,12 @@ pub fn compute_object_key(description: impl Hash) -> u128 {
 /// Returns the key under which the result of [`IndexType::open_file`] is cached.
 pub fn get_file_key(file: &FileRef) -> u128 {
     XxHash3_128::oneshot_with_seed(file.checksum, file.path.as_bytes())
+}
+
+/// Returns the key of the decoded offsets of `deletions`.
+pub fn get_deletion_key(deletions: &DeletionFile) -> u128 {
+    let bytes = deletions.inline_offsets.to_byte_slice();
+    deletions.file.as_ref().map_or(0, get_file_key) ^ XxHash3_128::oneshot(bytes)
 }
 
 /// A context that keeps every object and is never cancelled, for tests and builds.

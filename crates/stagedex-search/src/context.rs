@@ -13,7 +13,7 @@ use stagedex_core::{
     Schema,
 };
 use stagedex_index::{
-    CreateObject, RowBatch, RowSource, SearchContext, SharedObject, get_file_key,
+    CreateObject, RowBatch, RowSource, SearchContext, SharedObject, get_deletion_key, get_file_key,
 };
 use stagedex_rows::{FragmentFooter, FragmentMetadata, RowReader};
 
@@ -151,8 +151,9 @@ impl FragmentMetadata for CacheContext<'_> {
         deletions: &[&DeletionFile],
         files: &dyn FileSource,
     ) -> Result<Vec<Arc<RoaringBitmap>>> {
-        let get_key = |deletions: &DeletionFile| get_file_key(&deletions.file);
-        self.get_objects(deletions, get_key, |missing| read_deletions(missing, files))
+        self.get_objects(deletions, get_deletion_key, |missing| {
+            read_deletions(missing, files)
+        })
     }
 }
 
@@ -176,14 +177,9 @@ pub(crate) fn read_deletions(
     deletions: &[&DeletionFile],
     files: &dyn FileSource,
 ) -> Result<Vec<(RoaringBitmap, u64)>> {
-    let requests: Vec<_> = deletions
-        .iter()
-        .map(|it| (&it.file, 0..it.file.content_length))
-        .collect();
-    let contents = deletions.iter().zip(files.read_ranges(&requests)?);
-    contents
-        .map(|(deletions, content)| Ok((deletions.decode_offsets(&content)?, content.len() as u64)))
-        .collect()
+    let sizes = deletions.iter().map(|it| it.estimate_decoded_bytes());
+    let offsets = DeletionFile::read_offsets(deletions, files)?;
+    Ok(offsets.into_iter().zip(sizes).collect())
 }
 
 impl<'a> CachedRows<'a> {

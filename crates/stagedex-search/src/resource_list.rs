@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use stagedex_core::{Column, ColumnType, FileRef, Fragment, IndexKind};
-use stagedex_index::{FileAccess, IndexType, compute_object_key, get_file_key};
+use stagedex_index::{FileAccess, IndexType, compute_object_key, get_deletion_key, get_file_key};
 use stagedex_rows::FragmentFooter;
 use stagedex_scalar::{KeyOrder, RowBuckets};
 use stagedex_table::Index;
@@ -198,13 +198,16 @@ impl ResourceList<'_> {
 
     fn add_fragment(&mut self, position: usize, fragment: &Arc<Fragment>, is_partial: bool) {
         if let Some(deletions) = &fragment.deletions {
-            let (file, content) = (&deletions.file, Content::Deletions(deletions.clone()));
             self.add_object(
-                get_file_key(file),
+                get_deletion_key(deletions),
                 ResourceKind::Rows,
-                file.content_length,
-                content,
+                deletions.estimate_decoded_bytes(),
+                Content::Deletions(deletions.clone()),
             );
+            // Each change of `inline_offsets` decodes the file again.
+            if let Some(file) = &deletions.file {
+                self.add_whole_file(ResourceKind::Rows, file);
+            }
         }
         // `KeyOrder` takes the place of a key lookup, which may span all shards.
         for derived in fragment

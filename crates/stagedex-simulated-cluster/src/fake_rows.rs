@@ -46,10 +46,8 @@ pub async fn list_live_rows(store: &Store, slice: &FragmentSlice) -> Result<Vec<
     let fragment = &slice.fragment;
     store.read_file(&fragment.file).await?;
     let mut offsets: Vec<u32> = slice.offsets.clone().collect();
-    if let Some(deletions) = &fragment.deletions {
-        let deleted = deletions.decode_offsets(&store.read_file(&deletions.file).await?)?;
-        offsets.retain(|&offset| !deleted.contains(offset));
-    }
+    let deleted = store.read_deleted_offsets(fragment).await?;
+    offsets.retain(|&offset| !deleted.contains(offset));
     let create_address = |offset| RowAddress::new(fragment.id, offset);
     Ok(offsets.into_iter().map(create_address).collect())
 }

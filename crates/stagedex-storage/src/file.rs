@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
-use stagedex_core::{AlignedBuffer, Error, FileRef, FileSource, RangeRequest, Result};
+use roaring::RoaringBitmap;
+use stagedex_core::{AlignedBuffer, Error, FileRef, FileSource, Fragment, RangeRequest, Result};
 use tokio::runtime::Handle;
 
 use crate::checksum::check_object_size;
@@ -114,6 +115,15 @@ impl Store {
     /// Returns the verified content of `file`, with one request.
     pub async fn read_file(&self, file: &FileRef) -> Result<Bytes> {
         self.read_range(file, 0..file.content_length).await
+    }
+
+    /// Returns the offsets of the deleted rows of `fragment`.
+    pub async fn read_deleted_offsets(&self, fragment: &Fragment) -> Result<RoaringBitmap> {
+        let deletions = fragment.deletions.clone().unwrap_or_default();
+        match &deletions.file {
+            Some(file) => deletions.decode_offsets(&self.read_file(file).await?),
+            None => deletions.decode_offsets(&[]),
+        }
     }
 
     pub async fn read_range(&self, file: &FileRef, range: Range<u64>) -> Result<Bytes> {

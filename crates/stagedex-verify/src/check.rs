@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use roaring::RoaringBitmap;
 use stagedex_core::{
-    Error, ErrorKind, FileRef, FileSource, Fragment, FragmentId, IndexKind, Result, RowAddress,
-    RowChecksum,
+    DeletionFile, Error, ErrorKind, FileRef, FileSource, Fragment, FragmentId, IndexKind, Result,
+    RowAddress, RowChecksum,
 };
 use stagedex_index::RowSource;
 use stagedex_rows::{FragmentCache, RowReader};
@@ -141,15 +141,11 @@ impl Checker<'_> {
             let deletions = position
                 .iterate_fragments(manifest)
                 .flat_map(|fragment| &fragment.deletions);
-            let requests: Vec<_> = deletions
-                .map(|deletions| (&deletions.file, 0..deletions.file.content_length))
-                .collect();
-            let mut contents = files.read_ranges(&requests)?.into_iter();
+            let mut bitmaps =
+                DeletionFile::read_offsets(&Vec::from_iter(deletions), files)?.into_iter();
             for fragment in position.iterate_fragments(manifest) {
                 let offsets = match &fragment.deletions {
-                    Some(deletions) => {
-                        deletions.decode_offsets(&contents.next().unwrap_or_default())?
-                    }
+                    Some(_) => bitmaps.next().unwrap_or_default(),
                     None => RoaringBitmap::new(),
                 };
                 rows.insert(fragment.id, (fragment.row_count, offsets));

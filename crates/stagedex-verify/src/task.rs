@@ -103,7 +103,7 @@ pub(crate) fn plan_tasks(
         let deletions = position
             .iterate_fragments(manifest)
             .flat_map(|fragment| &fragment.deletions);
-        let deletion_files: Vec<_> = deletions.map(|deletions| &deletions.file).collect();
+        let deletion_files: Vec<_> = deletions.flat_map(|deletions| &deletions.file).collect();
         let deletion_bytes: u64 = deletion_files.iter().map(|file| file.size_bytes).sum();
         // Each task reads all deletion files of its segment, which must not dominate its time.
         let task_bytes = TASK_BYTES.max(deletion_files.into_iter().map(estimate_read_cost).sum());

@@ -1,32 +1,35 @@
 //! Unites the rows that a transaction deletes with each fragment's earlier deletions.
+//!
+//! A commit writes few files, however many fragments it changes. The other offsets stay inline in the
+//! manifest, until a later commit writes their fragment's file. See `journal/inline-deletions.md`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use stagedex_core::{DeletionFile, FileRef, Fragment, FragmentId, Result, RowAddress};
+use stagedex_core::{DeletionFile, FragmentId, Result, RowAddress, RowChecksum};
+use stagedex_rows::FragmentMetadata;
 use stagedex_storage::EncodedFile;
 use stagedex_table::Manifest;
 
 use crate::key_set::KeyMatch;
 use crate::transaction::WriteTransaction;
 
-const CONCURRENT_DELETION_FILE_COUNT: usize = 32;
+/// A commit writes this many files, at once.
+const DELETION_FILE_COUNT: usize = 32;
+/// A fragment with more inline offsets gets a file in any case.
+const MAX_INLINE_OFFSET_COUNT: u64 = 256;
 
 pub(crate) type RowOffsets = BTreeMap<FragmentId, RoaringBitmap>;
 pub(crate) type DeletionFiles = BTreeMap<FragmentId, DeletionFile>;
 
-/// `file` holds `offsets`.
-pub(crate) fn describe_deletions(
-    file: FileRef,
-    id: FragmentId,
-    offsets: &RoaringBitmap,
-) -> DeletionFile {
-    let addresses = offsets.iter().map(|offset| RowAddress::new(id, offset));
-    DeletionFile {
-        file,
-        rows: addresses.collect(),
-    }
+pub(crate) fn compute_checksum(id: FragmentId, offsets: &RoaringBitmap) -> RowChecksum {
+    offsets
+        .iter()
+        .map(|offset| RowAddress::new(id, offset))
+        .collect()
 }
 
 pub(crate) fn insert_row(rows: &mut RowOffsets, address: RowAddress) {
@@ -51,22 +54,40 @@ pub(crate) struct MatchedRows(BTreeMap<FragmentId, FragmentMatch>);
 struct FragmentMatch {
     /// Those that no other transaction is known to have deleted.
     offsets: RoaringBitmap,
-    /// The union of `offsets` with the fragment's deletions, and those deletions.
-    union: Option<(DeletionFile, Option<DeletionFile>)>,
+    /// The fragment's deletions that `offsets` are known to exclude.
+    base: Option<DeletionFile>,
+    /// The union of `offsets` and `base`.
+    union: Option<DeletionFile>,
+}
+
+impl FragmentMatch {
+    fn count_inline_offsets(&self) -> u64 {
+        let base_count = self.base.as_ref().map_or(0, |it| it.inline_offsets.len());
+        self.offsets.len() + base_count as u64
+    }
+
+    fn unite_inline(&self, id: FragmentId) -> DeletionFile {
+        let mut union = self.base.clone().unwrap_or_default();
+        let offsets = RoaringBitmap::from_iter(&*union.inline_offsets) | &self.offsets;
+        union.inline_offsets = offsets.iter().collect();
+        union.rows += compute_checksum(id, &self.offsets);
+        union
+    }
 }
 
 impl MatchedRows {
-    /// `rows` are live, and of fragments that have no matches yet.
-    pub fn add_rows(&mut self, rows: RowOffsets) {
-        self.0.extend(rows.into_iter().map(|(id, offsets)| {
-            (
-                id,
-                FragmentMatch {
-                    offsets,
-                    union: None,
-                },
-            )
-        }));
+    /// `rows` are live in `manifest`, and of fragments that have no matches yet.
+    pub fn add_rows(&mut self, rows: RowOffsets, manifest: &Manifest) {
+        for (id, offsets) in rows {
+            let found = FragmentMatch {
+                offsets,
+                base: manifest
+                    .find_fragment(id)
+                    .and_then(|it| it.deletions.clone()),
+                union: None,
+            };
+            self.0.insert(id, found);
+        }
     }
 
     pub fn contains(&self, address: RowAddress) -> bool {
@@ -81,62 +102,89 @@ impl MatchedRows {
 }
 
 impl WriteTransaction<'_> {
-    /// Removes the rows that are not live in `manifest` from `matches`, and returns the deletion files
-    /// that delete the others.
-    pub async fn unite_deletions(
+    /// Removes the rows that are not live in `manifest` from `matches`.
+    pub async fn retain_live_rows(
         &self,
-        manifest: &Manifest,
+        manifest: &Arc<Manifest>,
         matches: &mut MatchedRows,
-    ) -> Result<Vec<(FragmentId, DeletionFile)>> {
+    ) -> Result<()> {
         matches
             .0
             .retain(|&id, _| manifest.find_fragment(id).is_some());
-        let mut writes = Vec::new();
+        let mut changed = Vec::new();
         for (&id, found) in &mut matches.0 {
-            writes.extend(
-                manifest
-                    .find_fragment(id)
-                    .map(|fragment| self.unite_fragment_deletions(fragment, found)),
-            );
-        }
-        let files: Vec<_> = stream::iter(writes)
-            .buffered(CONCURRENT_DELETION_FILE_COUNT)
-            .try_collect()
-            .await?;
-        Ok(files.into_iter().flatten().collect())
-    }
-
-    async fn unite_fragment_deletions(
-        &self,
-        fragment: &Fragment,
-        found: &mut FragmentMatch,
-    ) -> Result<Option<(FragmentId, DeletionFile)>> {
-        if found
-            .union
-            .as_ref()
-            .is_none_or(|(_, base)| *base != fragment.deletions)
-        {
-            let deleted_offsets = self.read_deleted_offsets(fragment).await?;
-            found.offsets -= &deleted_offsets;
-            found.union = None;
-            if !found.offsets.is_empty() {
-                let union = self
-                    .write_deletions(fragment.id, &(deleted_offsets | &found.offsets))
-                    .await?;
-                found.union = Some((union, fragment.deletions.clone()));
+            let deletions = manifest
+                .find_fragment(id)
+                .and_then(|it| it.deletions.as_ref());
+            if found.base.as_ref() != deletions {
+                (found.base, found.union) = (deletions.cloned(), None);
+                changed.push((id, found));
             }
         }
-        Ok(found
-            .union
-            .as_ref()
-            .map(|(union, _)| (fragment.id, union.clone())))
+        let base_offsets = self.read_base_offsets(manifest, &changed).await?;
+        for ((_, found), offsets) in changed.into_iter().zip(base_offsets) {
+            found.offsets -= &*offsets;
+        }
+        matches.0.retain(|_, found| !found.offsets.is_empty());
+        Ok(())
     }
 
-    pub async fn read_deleted_offsets(&self, fragment: &Fragment) -> Result<RoaringBitmap> {
-        let Some(deletions) = &fragment.deletions else {
-            return Ok(RoaringBitmap::new());
-        };
-        deletions.decode_offsets(&self.writer.store.read_file(&deletions.file).await?)
+    /// Removes the rows that are not live in `manifest` from `matches`, and returns the deletions
+    /// that delete the others.
+    pub async fn unite_deletions(
+        &self,
+        manifest: &Arc<Manifest>,
+        matches: &mut MatchedRows,
+    ) -> Result<Vec<(FragmentId, DeletionFile)>> {
+        self.retain_live_rows(manifest, matches).await?;
+        let pending = matches
+            .0
+            .iter_mut()
+            .filter(|(_, found)| found.union.is_none());
+        let mut pending = Vec::from_iter(pending.map(|(&id, found)| (id, found)));
+        pending.sort_by_key(|(_, found)| Reverse(found.count_inline_offsets()));
+        let file_count = pending
+            .partition_point(|(_, found)| found.count_inline_offsets() > MAX_INLINE_OFFSET_COUNT)
+            .max(DELETION_FILE_COUNT.min(pending.len()));
+        for (id, found) in pending.drain(file_count..) {
+            found.union = Some(found.unite_inline(id));
+        }
+        let base_offsets = self.read_base_offsets(manifest, &pending).await?;
+        let mut writes = Vec::new();
+        for ((id, found), offsets) in pending.into_iter().zip(base_offsets) {
+            writes.push(async move {
+                found.union = Some(
+                    self.write_deletions(id, &(&*offsets | &found.offsets))
+                        .await?,
+                );
+                Result::<()>::Ok(())
+            });
+        }
+        stream::iter(writes)
+            .buffer_unordered(DELETION_FILE_COUNT)
+            .try_collect::<()>()
+            .await?;
+        let unions = matches.0.iter();
+        Ok(unions
+            .filter_map(|(&id, found)| Some((id, found.union.clone()?)))
+            .collect())
+    }
+
+    async fn read_base_offsets(
+        &self,
+        manifest: &Arc<Manifest>,
+        matches: &[(FragmentId, &mut FragmentMatch)],
+    ) -> Result<Vec<Arc<RoaringBitmap>>> {
+        let bases = Vec::from_iter(
+            matches
+                .iter()
+                .map(|(_, found)| found.base.clone().unwrap_or_default()),
+        );
+        let cache = self.writer.cache.clone();
+        self.search_rows(manifest, 0, move |search| {
+            cache.load_deletions(&Vec::from_iter(&bases), search.files)
+        })
+        .await
     }
 
     pub async fn write_deletions(
@@ -149,6 +197,6 @@ impl WriteTransaction<'_> {
         let file = self
             .upload_file(EncodedFile::encode(&path, content, 0))
             .await?;
-        Ok(describe_deletions(file, id, offsets))
+        Ok(DeletionFile::new(file, compute_checksum(id, offsets)))
     }
 }

@@ -118,9 +118,9 @@ impl WriteTransaction<'_> {
                     let Some(earlier) = earlier else {
                         return Ok(Some(fragment.id));
                     };
-                    let earlier_offsets = self.read_deleted_offsets(earlier).await?;
-                    let is_revived =
-                        !earlier_offsets.is_subset(&self.read_deleted_offsets(fragment).await?);
+                    let earlier_offsets = self.writer.store.read_deleted_offsets(earlier).await?;
+                    let is_revived = !earlier_offsets
+                        .is_subset(&self.writer.store.read_deleted_offsets(fragment).await?);
                     Ok::<_, Error>(is_revived.then_some(fragment.id))
                 }
                 .boxed()

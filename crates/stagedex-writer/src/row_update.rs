@@ -17,14 +17,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, FragmentId, Result, RowAddress, Schema};
+use stagedex_core::{DeletionFile, Error, FragmentId, Result, RowAddress, Schema};
 use stagedex_rows::Input;
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Manifest, NewRows, Outcome, RowUpdate,
 };
 
 use crate::deletion_files::{
-    DeletionFiles, MatchedRows, RowOffsets, collect_stored_rows, describe_deletions, insert_row,
+    DeletionFiles, MatchedRows, RowOffsets, collect_stored_rows, compute_checksum, insert_row,
 };
 use crate::fragment_upload::UploadedRows;
 use crate::key_budget::KeyBudget;
@@ -177,13 +177,17 @@ impl WriteTransaction<'_> {
 
     /// Whether `effect` is that of a small update with a merged row that `latest` makes obsolete.
     /// Starting over avoids storing that row.
-    async fn should_restart_update(&self, effect: &mut Effect, latest: &Manifest) -> Result<bool> {
+    async fn should_restart_update(
+        &self,
+        effect: &mut Effect,
+        latest: &Arc<Manifest>,
+    ) -> Result<bool> {
         let fragments = effect.new_rows.iter().flat_map(|rows| &rows.fragments);
         let merged_bytes: u64 = fragments.flat_map(|fragment| &fragment.column_bytes).sum();
         if effect.source_rows.is_empty() || merged_bytes > MAX_RESTART_BYTES {
             return Ok(false);
         }
-        self.unite_deletions(latest, &mut effect.matches).await?;
+        self.retain_live_rows(latest, &mut effect.matches).await?;
         Ok(effect.matches.count_rows() < effect.source_rows.len() as u64)
     }
 
@@ -251,7 +255,7 @@ impl WriteTransaction<'_> {
                 rows
             }
         };
-        effect.matches.add_rows(rows);
+        effect.matches.add_rows(rows, manifest);
         Ok(())
     }
 
@@ -285,8 +289,14 @@ impl WriteTransaction<'_> {
                     remove_text_segments(rows, manifest, position);
                 }
                 let id = manifest.next_fragment_id + position;
-                let file = files[&position].file.clone();
-                deletions.push((id, describe_deletions(file, id, offsets)));
+                let rows = compute_checksum(id, offsets);
+                deletions.push((
+                    id,
+                    DeletionFile {
+                        rows,
+                        ..files[&position].clone()
+                    },
+                ));
             }
             self.complete_segments(rows, files, manifest).await?;
         }

@@ -54,11 +54,17 @@ class VersionDescription(TypedDict):
     timestamp: str
 
 
+class InlineDeletions(TypedDict):
+    offsets: list[int]
+    deletion_path: str | None
+
+
 class FileDescription(TypedDict):
     path: str
     kind: Literal["data", "index", "deletion", "manifest"]
     size_bytes: int
     deletion_path: NotRequired[str]
+    inline_deletions: NotRequired[InlineDeletions]
 
 
 class StageStatus(TypedDict):

@@ -40,7 +40,7 @@ async fn damage_in_any_file_is_reported_with_its_path() {
         .iter()
         .flat_map(|index| index.iterate_files())
         .chain(manifest.fragments.iter().map(|fragment| &fragment.file))
-        .chain(deletions.map(|deletions| &deletions.file));
+        .chain(deletions.flat_map(|deletions| &deletions.file));
     let mut failure_count = 0;
     for file in files {
         for offset in [file.checksum_offset / 2, file.checksum_offset] {

@@ -334,13 +334,7 @@ impl Fixture {
             if !offsets.is_empty() {
                 let content = DeletionFile::encode_offsets(&offsets);
                 let file = self.write_file(transaction, &id.to_string(), content).await;
-                deletions.push((
-                    id,
-                    DeletionFile {
-                        file,
-                        rows: addresses.copied().collect(),
-                    },
-                ));
+                deletions.push((id, DeletionFile::new(file, addresses.copied().collect())));
             }
         }
         let evaluated_version = manifest.version.number;

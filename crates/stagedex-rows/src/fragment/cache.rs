@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use moka::sync::Cache;
 use roaring::RoaringBitmap;
-use stagedex_core::{DeletionFile, FileSource, Fragment, Result};
+use stagedex_core::{DeletionFile, FileRef, FileSource, Fragment, Result, RowChecksum};
 
 use super::FragmentFooter;
 
@@ -67,15 +67,27 @@ impl FragmentMetadata for FragmentCache {
         deletions: &[&DeletionFile],
         files: &dyn FileSource,
     ) -> Result<Vec<Arc<RoaringBitmap>>> {
-        let load = |missing: &[&DeletionFile]| {
-            let requests = missing.iter().map(|d| (&d.file, 0..d.file.content_length));
-            let contents = files.read_ranges(&requests.collect::<Vec<_>>())?;
-            let pairs = missing.iter().zip(contents);
-            pairs
-                .map(|(file, content)| file.decode_offsets(&content))
-                .collect()
+        let load = |missing: &[&FileRef]| {
+            let describe =
+                |file: &&FileRef| DeletionFile::new((*file).clone(), RowChecksum::default());
+            let stored = Vec::from_iter(missing.iter().map(describe));
+            DeletionFile::read_offsets(&Vec::from_iter(&stored), files)
         };
-        load_cached(&self.deletions, deletions, |d| &d.file.path, load)
+        let stored_files = Vec::from_iter(deletions.iter().flat_map(|it| &it.file));
+        let mut stored =
+            load_cached(&self.deletions, &stored_files, |it| &it.path, load)?.into_iter();
+        let add_inline_offsets = |it: &&DeletionFile| {
+            let mut offsets = it
+                .file
+                .as_ref()
+                .and_then(|_| stored.next())
+                .unwrap_or_default();
+            if !it.inline_offsets.is_empty() {
+                offsets = Arc::new(RoaringBitmap::from_iter(&*it.inline_offsets) | &*offsets);
+            }
+            offsets
+        };
+        Ok(deletions.iter().map(add_inline_offsets).collect())
     }
 }
 

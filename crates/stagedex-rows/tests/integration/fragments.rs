@@ -53,12 +53,14 @@ impl TestTable {
             let offsets: RoaringBitmap = (0..fragment.row_count).filter(|_| is_deleted()).collect();
             let addresses = offsets.iter().map(|offset| RowAddress::new(id, offset));
             oracle.deleted_rows.extend(addresses.clone());
-            fragment.deletions = (!offsets.is_empty()).then(|| DeletionFile {
-                file: files.insert(
-                    &format!("deletions/{id}"),
-                    &[DeletionFile::encode_offsets(&offsets)],
-                ),
-                rows: addresses.collect(),
+            fragment.deletions = (!offsets.is_empty()).then(|| {
+                DeletionFile::new(
+                    files.insert(
+                        &format!("deletions/{id}"),
+                        &[DeletionFile::encode_offsets(&offsets)],
+                    ),
+                    addresses.collect(),
+                )
             });
             fragments.push(Arc::new(fragment));
         }

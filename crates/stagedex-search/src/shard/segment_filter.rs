@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use roaring::RoaringBitmap;
 use stagedex_core::{DerivedFile, Fragment, FragmentIdMap, Result, RowAddress};
 use stagedex_index::{
-    Coverage, Prefilter, RowBatch, RowFilter, RowSource, compute_object_key, get_file_key,
+    Coverage, Prefilter, RowBatch, RowFilter, RowSource, compute_object_key, get_deletion_key,
 };
 use stagedex_scalar::{BucketFilter, create_slices};
 use stagedex_text::DeletedRows;
@@ -65,7 +65,7 @@ impl SegmentShard<'_> {
                 .as_ref();
             Some(FragmentState {
                 ordinal: segment.fragment_id_map.find_ordinal(id)?,
-                deletion_key: deletions.map(|deletions| get_file_key(&deletions.file)),
+                deletion_key: deletions.map(get_deletion_key),
             })
         };
         let list_states = || segment.fragment_ids.iter().filter_map(find_state).collect();

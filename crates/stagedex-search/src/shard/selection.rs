@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, FragmentId, FragmentSlice, Result, RowAddress};
-use stagedex_index::{RowFilter, SearchContext, get_file_key};
+use stagedex_index::{RowFilter, SearchContext, get_deletion_key};
 use stagedex_rows::FragmentMetadata;
 use stagedex_scalar::{
     Filter, FilterSources, MatchEstimate, Matcher, RowSet, TEST_BATCH_LENGTH, create_slices,
@@ -226,7 +226,7 @@ impl<'a> ShardSelection<'a> {
         if let Some(offsets) = self
             .cache
             .as_dyn()
-            .find_typed_object(get_file_key(&deletions.file))
+            .find_typed_object(get_deletion_key(deletions))
         {
             return Ok(Some(offsets));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, IndexKind, Result, RowAddress, split_by_bytes};
-use stagedex_index::{RowFilter, get_file_key, scan_in_parallel};
+use stagedex_index::{RowFilter, get_deletion_key, scan_in_parallel};
 use stagedex_text::{
     DeletedRows, TextRequest, TextResult, TextScope, TextSegment, find_best_sums, search_text,
 };
@@ -50,7 +50,7 @@ impl RowFilter for UncoveredRows<'_> {
 
 impl DeletedRows for UncoveredRows<'_> {
     fn compute_key(&self, _: &RangeInclusive<u32>) -> Option<u128> {
-        Some(self.segment_key ^ get_file_key(&self.fragment.deletions.as_ref()?.file))
+        Some(self.segment_key ^ get_deletion_key(self.fragment.deletions.as_ref()?))
     }
 
     fn load_offsets(&self, _: u32) -> Result<Option<Arc<RoaringBitmap>>> {

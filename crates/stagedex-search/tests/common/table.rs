@@ -150,15 +150,14 @@ impl TestTable {
         for fragment in &mut self.manifest.fragments {
             if let Some(offsets) = self.deleted_offsets.get(&fragment.id) {
                 let path = format!("{transaction}/{}.deletions", fragment.id);
-                Arc::make_mut(fragment).deletions = Some(DeletionFile {
-                    file: self
-                        .files
+                Arc::make_mut(fragment).deletions = Some(DeletionFile::new(
+                    self.files
                         .insert(&path, &[DeletionFile::encode_offsets(offsets)]),
-                    rows: offsets
+                    offsets
                         .iter()
                         .map(|offset| RowAddress::new(fragment.id, offset))
                         .collect(),
-                });
+                ));
             }
         }
         self.manifest

@@ -28,10 +28,7 @@ impl Compaction {
         let mut deletions = Vec::new();
         for carried in &self.deletions {
             let id = first_id.saturating_add(carried.fragment_index);
-            let mut file = DeletionFile {
-                file: carried.file.clone(),
-                rows: RowChecksum::default(),
-            };
+            let mut file = DeletionFile::new(carried.file.clone(), RowChecksum::default());
             let offsets = file.decode_offsets(&carried.content)?;
             file.rows = offsets
                 .iter()

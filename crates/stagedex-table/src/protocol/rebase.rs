@@ -126,7 +126,15 @@ impl<'a> Rebase<'a> {
         }
         self.attach_derived_files(&update.derived_files)?;
         for (id, deletions) in &update.deletions {
-            self.check_ownership(&deletions.file)?;
+            let current = self.latest.find_fragment(*id);
+            let current_file = current.and_then(|it| it.deletions.as_ref()?.file.as_ref());
+            if let Some(file) = deletions
+                .file
+                .as_ref()
+                .filter(|&it| Some(it) != current_file)
+            {
+                self.check_ownership(file)?;
+            }
             let fragments = &mut self.next.fragments;
             let index = fragments
                 .binary_search_by_key(id, |fragment| fragment.id)

@@ -39,8 +39,11 @@ pub struct VersionFile {
     /// The key in the bucket.
     pub path: String,
     pub size_bytes: u64,
-    /// For a data file with deleted rows, the key of the file that lists them.
+    /// For a data file with deleted rows, the key of the file that lists them. With `inline_deletions`
+    /// that is the manifest, so a reader that knows only bitmaps fails instead of reviving rows.
     pub deletion_path: Option<String>,
+    /// The deleted offsets that the manifest holds, and the key of the bitmap of all others.
+    pub inline_deletions: Option<(Vec<u32>, Option<String>)>,
 }
 
 /// A version whose files exist for at least `pin_ttl` after it was resolved.
@@ -133,40 +136,46 @@ impl VersionLease {
         // A missing object is damage only if the version is still retained.
         let objects = self.protect(std::future::ready(result)).await?;
         let mut files = BTreeSet::new();
-        let mut add_file = |kind, path, size_bytes, deletion_path| {
-            files.insert(VersionFile {
-                kind,
-                path,
-                size_bytes,
-                deletion_path,
-            })
+        let create_file = |kind, path, size_bytes| VersionFile {
+            kind,
+            path,
+            size_bytes,
+            deletion_path: None,
+            inline_deletions: None,
         };
         for (path, size_bytes) in objects {
-            add_file(FileKind::Manifest, path, size_bytes, None);
+            files.insert(create_file(FileKind::Manifest, path, size_bytes));
         }
         let Manifest {
             fragments, indexes, ..
         } = &**self.manifest();
         let get_key = |file: &FileRef| metadata.store.get_bucket_key(&file.path);
+        let describe = |kind, file: &FileRef| create_file(kind, get_key(file), file.size_bytes);
+        let manifest_path = metadata.layout.get_metadata_path(self.record.manifest);
         for fragment in fragments.iter() {
-            let deletions = fragment.deletions.as_ref().map(|deletions| &deletions.file);
-            let (data, deletion_path) = (&fragment.file, deletions.map(get_key));
-            add_file(
-                FileKind::Data,
-                get_key(data),
-                data.size_bytes,
-                deletion_path,
-            );
-            if let Some(file) = deletions {
-                add_file(FileKind::Deletion, get_key(file), file.size_bytes, None);
+            let mut data = describe(FileKind::Data, &fragment.file);
+            if let Some(deletions) = &fragment.deletions {
+                files.extend(
+                    deletions
+                        .file
+                        .iter()
+                        .map(|it| describe(FileKind::Deletion, it)),
+                );
+                data.deletion_path = deletions.file.as_ref().map(get_key);
+                if !deletions.inline_offsets.is_empty() {
+                    let manifest_key = metadata.store.get_bucket_key(&manifest_path);
+                    let bitmap_key = data.deletion_path.replace(manifest_key);
+                    data.inline_deletions = Some((deletions.inline_offsets.to_vec(), bitmap_key));
+                }
             }
+            files.insert(data);
         }
         let derived_files = fragments
             .iter()
             .flat_map(|fragment| &fragment.derived_files);
         let index_files = indexes.iter().flat_map(Index::iterate_files);
         for file in index_files.chain(derived_files.map(|derived| &derived.file)) {
-            add_file(FileKind::Index, get_key(file), file.size_bytes, None);
+            files.insert(describe(FileKind::Index, file));
         }
         Ok(files.into_iter().collect())
     }

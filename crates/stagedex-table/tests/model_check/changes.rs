@@ -97,7 +97,7 @@ pub fn create_change(
                 || (operation == Operation::Update && !evaluated?.fragments.is_empty());
             let deletions = evaluated?.fragments.iter().map(|fragment| {
                 let (file, rows) = (file.clone(), RowAddress::new(fragment.id, 0).into());
-                (fragment.id, DeletionFile { file, rows })
+                (fragment.id, DeletionFile::new(file, rows))
             });
             Change::Update(RowUpdate {
                 evaluated_version: evaluated?.version.number,

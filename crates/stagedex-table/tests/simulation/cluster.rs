@@ -345,7 +345,7 @@ impl Cluster {
         let deletions = manifest.fragments.iter().map(|fragment| {
             let rows = (0..fragment.row_count).map(|row| RowAddress::new(fragment.id, row));
             let (file, rows) = (file.clone(), rows.collect());
-            (fragment.id, DeletionFile { file, rows })
+            (fragment.id, DeletionFile::new(file, rows))
         });
         let update = RowUpdate {
             evaluated_version: version.id.number,

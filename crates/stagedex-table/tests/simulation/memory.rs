@@ -53,10 +53,7 @@ async fn measure_takeover(cluster: &Cluster) -> (isize, isize) {
 async fn delete_one_row(cluster: &Cluster, fragment_id: u32, deleted_count: u32) {
     let transaction = cluster.open_transaction(Operation::Delete).await;
     let rows = (0..deleted_count).map(|offset| RowAddress::new(fragment_id, offset));
-    let deletions = DeletionFile {
-        file: cluster.write_file(transaction.id).await,
-        rows: rows.collect(),
-    };
+    let deletions = DeletionFile::new(cluster.write_file(transaction.id).await, rows.collect());
     let change = Change::Update(RowUpdate {
         evaluated_version: transaction.base.unwrap().id.number,
         new_rows: None,

@@ -374,3 +374,40 @@ async fn an_aborted_creation_returns_the_result_of_its_committed_repeat() {
     let (result, expected) = run_after_open(&cluster, run_attempt, run_repeat).await;
     assert_eq!(result, Ok(expected));
 }
+
+#[tokio::test]
+async fn scattered_deletions_write_few_files_and_survive_a_rebase() {
+    const FRAGMENT_COUNT: usize = 50;
+    let cluster = Cluster::new().await;
+    let writer = cluster.create_writer();
+    for id in 0..FRAGMENT_COUNT {
+        let rows = Vec::from_iter((0..304).map(|value| (id, value)));
+        writer
+            .append(TABLE, create_body(json!(rows)), None)
+            .await
+            .unwrap();
+    }
+    let count_inline_fragments = async || {
+        let manifest = cluster.read_manifest(Strong).await;
+        let deletions = manifest.fragments.iter().flat_map(|it| &it.deletions);
+        deletions.filter(|it| !it.inline_offsets.is_empty()).count()
+    };
+    let held = cluster
+        .hold_commit(async |w| w.delete(TABLE, "value <= 2", None).await)
+        .await;
+    for filter in ["value = 0", "value = 1"] {
+        writer.delete(TABLE, filter, None).await.unwrap();
+        assert_eq!(count_inline_fragments().await, FRAGMENT_COUNT - 32);
+    }
+    assert_eq!(held.await.unwrap().row_count, FRAGMENT_COUNT as u64);
+    let expected = (0..FRAGMENT_COUNT).flat_map(|id| (3..304).map(move |value| (id, value)));
+    assert_eq!(
+        cluster.read_rows(Strong).await,
+        json!(Vec::from_iter(expected))
+    );
+
+    writer.delete(TABLE, "value < 303", None).await.unwrap();
+    assert_eq!(count_inline_fragments().await, 0);
+    let expected = Vec::from_iter((0..FRAGMENT_COUNT).map(|id| (id, 303)));
+    assert_eq!(cluster.read_rows(Strong).await, json!(expected));
+}

@@ -33,8 +33,8 @@ pub use self::query_history::{QueryHistory, QueryInterval};
 pub use self::repair::{ManifestCandidate, RepairRequest, RepairResponse};
 pub use self::rows::{CommitTransactionRequest, DeleteRequest, TransactionResponse};
 pub use self::tables::{
-    AddColumnResponse, CreateTableRequest, DamagedTable, FileDescription, FileList, RestoreRequest,
-    RestoreResponse, TableList, VersionDescription, VersionList,
+    AddColumnResponse, CreateTableRequest, DamagedTable, FileDescription, FileList,
+    InlineDeletions, RestoreRequest, RestoreResponse, TableList, VersionDescription, VersionList,
 };
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

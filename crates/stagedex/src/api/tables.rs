@@ -87,8 +87,19 @@ pub struct FileDescription {
     /// `data`, `index`, `deletion` or `manifest`.
     pub kind: String,
     pub size_bytes: u64,
-    /// For a data file with deleted rows, the `path` of the Roaring bitmap of their offsets.
+    /// For a data file with deleted rows, the `path` of the Roaring bitmap of their offsets, or
+    /// that of the manifest if the file has `inline_deletions`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub deletion_path: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inline_deletions: Option<InlineDeletions>,
+}
+
+/// The deleted rows of a data file, if no bitmap holds them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InlineDeletions {
+    pub offsets: Vec<u32>,
+    /// The `path` of the Roaring bitmap of the other offsets, if there are any.
     pub deletion_path: Option<String>,
 }
 

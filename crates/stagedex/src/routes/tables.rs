@@ -17,8 +17,8 @@ use super::creation_keys::claim_key;
 use super::{ApiNode, NodeRouter, NodeState};
 use crate::api::{
     AddColumnResponse, ColumnDescription, CreateTableRequest, DamagedTable, FileDescription,
-    FileList, RestoreRequest, RestoreResponse, TableDescription, TableList, VersionDescription,
-    VersionList,
+    FileList, InlineDeletions, RestoreRequest, RestoreResponse, TableDescription, TableList,
+    VersionDescription, VersionList,
 };
 use crate::http::{ApiResult, IdempotencyHeader, JsonBody, Path, Query};
 
@@ -224,6 +224,12 @@ async fn list_files(
         kind: file.kind.as_str().into(),
         size_bytes: file.size_bytes,
         deletion_path: file.deletion_path,
+        inline_deletions: file
+            .inline_deletions
+            .map(|(offsets, deletion_path)| InlineDeletions {
+                offsets,
+                deletion_path,
+            }),
     });
     Ok(Json(FileList {
         version: version.manifest().version.number,

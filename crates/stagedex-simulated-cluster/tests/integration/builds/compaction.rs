@@ -34,16 +34,16 @@ async fn delete_rows(cluster: &Fixture, fragment_id: u32, offsets: Range<u32>) {
     deleted -= RoaringBitmap::from_iter(live_rows.iter().map(|(offset, _)| offset));
     deleted.insert_range(offsets);
     let path = TableLayout::new(TABLE).get_file_path(open.transaction.id, "deletions");
-    let deletions = DeletionFile {
-        file: store
+    let deletions = DeletionFile::new(
+        store
             .write_file(&path, vec![DeletionFile::encode_offsets(&deleted)])
             .await
             .unwrap(),
-        rows: deleted
+        deleted
             .iter()
             .map(|offset| RowAddress::new(fragment_id, offset))
             .collect(),
-    };
+    );
     let change = Change::Update(RowUpdate {
         evaluated_version: manifest.version.number,
         new_rows: None,

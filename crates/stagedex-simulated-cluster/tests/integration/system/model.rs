@@ -516,7 +516,12 @@ impl Model {
                 "compaction rebased on an append",
             ),
             (
-                deletions.any(|deletions| deletions.file.path.contains("/deletions-")),
+                deletions.any(|deletions| {
+                    deletions
+                        .file
+                        .iter()
+                        .any(|file| file.path.contains("/deletions-"))
+                }),
                 "compaction carried deletions over",
             ),
         ] {

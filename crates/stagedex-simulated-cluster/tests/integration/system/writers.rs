@@ -334,7 +334,7 @@ impl Writer {
                 .map(|offset| RowAddress::new(fragment.id, offset))
                 .collect();
             Result::Ok(Some((
-                (fragment.id, DeletionFile { file, rows }),
+                (fragment.id, DeletionFile::new(file, rows)),
                 live_rows,
             )))
         });
