@@ -1,4 +1,4 @@
-//! Immutable copies of the head, which cleanup writes before it sweeps.
+//! Immutable copies of the head, written before a sweep and before the reply to a drop.
 //!
 //! A checkpoint is written after its head, so its timestamp is a safe start for the retention of the
 //! versions that this head had superseded. The newest one is also the start of a repair.

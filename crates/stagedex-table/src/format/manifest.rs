@@ -46,7 +46,7 @@ pub(crate) struct ManifestRecord {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CommitRecord {
     pub version: VersionRecord,
-    /// The manifest that was the latest. A creation and a repair have none.
+    /// The manifest that was the latest, or that a repair copied. A creation has none.
     pub parent: Option<ObjectId>,
     /// A repair has none.
     pub transaction: Option<TransactionId>,

@@ -13,7 +13,9 @@ use super::ages::ObjectAges;
 use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::committer::Command;
 use super::references::ReferenceCache;
-use crate::format::{Checkpoint, list_obsolete_checkpoints, map_concurrently};
+use crate::format::{
+    Checkpoint, is_damage, list_obsolete_checkpoints, map_concurrently, read_listed_head,
+};
 use crate::protocol::MAX_BUILD_OUTCOME_BYTES;
 use crate::{ArchivedOutcomes, Head, ObjectId, Observation, TableObject, TransactionId, VersionId};
 
@@ -178,15 +180,21 @@ pub(super) async fn run_pass(
     Ok(report)
 }
 
-/// Ensures that `head` has a checkpoint, and deletes the obsolete ones of the listed `checkpoints`.
-async fn update_checkpoints(
+/// Ensures that no repair starts from an older head than `head`. It writes a checkpoint unless the
+/// listed `checkpoints` include an intact one.
+pub(super) async fn ensure_checkpoint(
     table: &TableHandle,
     checkpoints: &[Checkpoint],
     head: &Head,
 ) -> Result<()> {
     let metadata = &table.metadata;
-    match checkpoints.iter().find(|it| it.sequence == head.sequence) {
-        Some(listed) if metadata.has_object(&listed.object.path).await? => {}
+    let copy = match checkpoints.iter().rfind(|it| it.sequence == head.sequence) {
+        Some(listed) => read_listed_head(&metadata.store, &listed.object.path).await,
+        None => Ok(None),
+    };
+    match copy {
+        Ok(Some(_)) => {}
+        Err(error) if !is_damage(&error) => return Err(error),
         _ => metadata.write_checkpoint(head).await?,
     }
     // A repair that began before the checkpoint was written may keep objects that `head` does not.
@@ -194,11 +202,22 @@ async fn update_checkpoints(
     let stored = metadata.read_head(None).await?;
     if stored.version.is_none() || stored.head.repair_id != head.repair_id {
         let message = format!(
-            "the head of table {:?} was lost or repaired during the pass",
+            "the head of table {:?} was lost or repaired before its checkpoint was confirmed",
             head.name
         );
         return Err(Error::unavailable(message));
     }
+    Ok(())
+}
+
+/// Ensures that `head` has a checkpoint, and deletes the obsolete ones of the listed `checkpoints`.
+async fn update_checkpoints(
+    table: &TableHandle,
+    checkpoints: &[Checkpoint],
+    head: &Head,
+) -> Result<()> {
+    let metadata = &table.metadata;
+    ensure_checkpoint(table, checkpoints, head).await?;
     // The next pass repeats a deletion that the store refuses.
     let obsolete_paths = list_obsolete_checkpoints(checkpoints, head);
     if let Err(error) = metadata.store.delete(&obsolete_paths).await {

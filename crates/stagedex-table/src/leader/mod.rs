@@ -29,9 +29,9 @@ pub use self::repair::{LeaseCheck, RepairCandidate, RepairOptions, RepairReport,
 pub use self::reservation::MAX_RESERVATION_DURATION;
 use crate::format::{MetadataStore, is_damage, list_head_paths, read_listed_head};
 use crate::{
-    Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher, Operation, Publisher,
-    Settings, TableClient, TableCommand, TableRequest, TableResponse, TransactionId,
-    TransactionState, TransactionStatus, validate_table_name,
+    CommitResponse, Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher,
+    Operation, Publisher, Settings, TableClient, TableCommand, TableRequest, TableResponse,
+    TransactionId, TransactionState, TransactionStatus, validate_table_name,
 };
 
 /// A head that this leader has fenced, and its latest manifest.
@@ -128,9 +128,19 @@ impl TableHandle {
 
     async fn execute_request(&self, command: TableCommand) -> Result<TableResponse> {
         let reply = self.execute(Command::Request(command)).await?;
-        reply
+        let response = reply
             .response
-            .ok_or_else(|| Error::internal("the committer gave no response"))
+            .ok_or_else(|| Error::internal("the committer gave no response"))?;
+        // A drop has no manifest, so only a checkpoint shows it to a repair.
+        if let TableResponse::Commit(CommitResponse::Closed(outcome))
+        | TableResponse::Status(TransactionStatus::Closed(outcome)) = &response
+            && outcome.transaction.operation == Operation::Drop
+            && outcome.result.is_ok()
+        {
+            let checkpoints = self.metadata.list_checkpoints().await?;
+            cleanup::ensure_checkpoint(self, &checkpoints, &reply.snapshot.stored.head).await?;
+        }
+        Ok(response)
     }
 
     async fn read_snapshot(&self) -> Result<Snapshot> {

@@ -12,6 +12,7 @@ mod publication;
 mod random_faults;
 mod reads;
 mod repair;
+mod repair_checkpoints;
 mod repair_faults;
 mod scale;
 mod slow_store;

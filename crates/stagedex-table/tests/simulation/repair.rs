@@ -32,7 +32,7 @@ impl Cluster {
         })
     }
 
-    async fn repair_table(&self, manifest: Option<ObjectId>) -> RepairReport {
+    pub async fn repair_table(&self, manifest: Option<ObjectId>) -> RepairReport {
         let report = self.spawn_repair(false, manifest).await.unwrap().unwrap();
         assert_eq!(report.state, RepairState::Repaired);
         assert_eq!(self.plan_repair().await, RepairReport::default());
@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     /// Checks that the dry run changes nothing.
-    async fn plan_repair(&self) -> RepairReport {
+    pub async fn plan_repair(&self) -> RepairReport {
         let objects = self.simulation.object_store();
         let get_state = || {
             (
@@ -55,7 +55,7 @@ impl Cluster {
     }
 
     /// Starts a leader without a cache too. Returns the lost head.
-    fn damage_head(&self) -> Head {
+    pub fn damage_head(&self) -> Head {
         let head = self.get_head();
         self.simulation
             .object_store()
@@ -72,14 +72,14 @@ impl Cluster {
         );
     }
 
-    async fn append_keys(&self, keys: std::ops::Range<u32>) {
+    pub async fn append_keys(&self, keys: std::ops::Range<u32>) {
         for key in keys {
             self.try_append(&key.to_string()).await.unwrap();
         }
     }
 
     /// Repeats the appends `0..key_count`, adds one, and checks the table before and after its expiry.
-    async fn check_recovery(&self, key_count: u32) {
+    pub async fn check_recovery(&self, key_count: u32) {
         assert_eq!(self.verify_archive().await, []);
         self.append_keys(0..key_count + 1).await;
         self.run_cleanup().await;

@@ -127,9 +127,12 @@ impl Inventory {
         std::iter::successors(Some(manifest), |&id| self.find_commit(id)?.parent)
     }
 
-    /// Iterates over each manifest that has a parent, with that parent.
+    /// Iterates over each manifest that has a parent, with that parent. It omits repairs, whose
+    /// parent is only a choice until a later commit proves them.
     pub fn iterate_parents(&self) -> impl Iterator<Item = (ObjectId, ObjectId)> {
-        (self.manifests.keys()).filter_map(|&id| Some((id, self.find_commit(id)?.parent?)))
+        (self.manifests.keys())
+            .filter(|&&id| !self.is_repair(id))
+            .filter_map(|&id| Some((id, self.find_commit(id)?.parent?)))
     }
 
     /// Returns the manifests whose commit a descendant proves. The parent of the first manifest of a

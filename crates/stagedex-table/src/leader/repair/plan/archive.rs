@@ -41,9 +41,13 @@ impl Planner<'_> {
                 "up to {lost_count} earlier versions, which count as expired"
             ));
         }
-        if self.diagnosis.archive.is_none() || self.diagnosis.base_kind == BaseKind::Empty {
-            let loss = "possibly the records of failed builds, and the idempotency keys and build records of \
-                versions that have expired or that release 0.4.0 or earlier committed";
+        let has_base = matches!(
+            self.diagnosis.base_kind,
+            BaseKind::Current | BaseKind::Checkpoint
+        );
+        if self.diagnosis.archive.is_none() || !has_base {
+            let loss = "possibly the records of failed builds, the idempotency keys of drops, and the keys and \
+                build records of versions that have expired or that release 0.4.0 or earlier committed";
             self.report.losses.push(loss.into());
         }
         let archive = Archive::from_entries(&versions, self.collect_outcomes(), &mut self.objects);

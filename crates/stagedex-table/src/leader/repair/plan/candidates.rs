@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stagedex_core::{Error, Result};
 
-use super::Planner;
+use super::{BaseKind, Planner};
 use crate::format::{StoredManifest, is_damage};
 use crate::{Manifest, ObjectId, RepairCandidate, RepairOptions};
 
@@ -24,9 +24,12 @@ impl Planner<'_> {
     pub(super) async fn load_candidates(&mut self) -> Result<Vec<StoredManifest>> {
         let (inventory, decided_sequence) = (self.inventory, self.get_decided_sequence());
         let parents = BTreeSet::from_iter(inventory.iterate_parents().map(|(_, parent)| parent));
-        // The manifest of a repair only copies another candidate.
-        let undecided = inventory.manifests.iter().filter(|(id, _)| {
-            id.sequence > decided_sequence && !parents.contains(id) && !inventory.is_repair(**id)
+        let undecided = inventory.manifests.iter().filter(|(id, summary)| {
+            // The manifest of a repair only copies another candidate, unless that may have been swept.
+            let current_serial = summary.version.serial();
+            let is_redundant = inventory.is_repair(**id)
+                && self.diagnosis.base_kind != BaseKind::Outdated { current_serial };
+            id.sequence > decided_sequence && !parents.contains(id) && !is_redundant
         });
         let undecided = Vec::from_iter(undecided.map(|(id, summary)| (*id, summary.version)));
         let incarnations = self.committed.values().map(|version| version.incarnation);

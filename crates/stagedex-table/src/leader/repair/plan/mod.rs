@@ -232,7 +232,7 @@ impl<'a> Planner<'a> {
             })?;
         let commit = CommitRecord {
             version,
-            parent: None,
+            parent: Some(source.id),
             transaction: None,
             outcome: None,
         };
@@ -274,8 +274,7 @@ impl<'a> Planner<'a> {
         head.compacted_fragments.clear();
         self.report.losses.extend([
             "the builds, imports and writes that were running".into(),
-            "a drop of the table, and the records of failed builds, since the last cleanup pass"
-                .into(),
+            "the records of failed builds since the last cleanup pass".into(),
         ]);
     }
 }
