@@ -26,6 +26,14 @@ SPELLINGS = [
     "2024-01-31T04:00-08:00[America/Los_Angeles]",
     "2024-01-31T12:00:00Z[UTC]",
     "2024-01-31 13:00:00 +0100 CET",
+    "2024-01-31 16:00:00 +0400 +04",
+    "2024-01-31 17:45:00 +0545 +0545",
+    "2024-01-31 09:00:00 -0300 -03 m=+0.001",
+    "2024-01-31 12:00:00.0 +0000 UTC m=+0.001",
+    "2024-01-31T12:00:00,000000000+00:00",
+    "2024-01-31 4:00:00 -08:00",
+    "2024-01-31 1:00:00 PM +01:00",
+    "2024-01-31 7:00 AM America/New_York",
 ]
 SPARK_VERSION = "org.apache.spark.version"
 LEGACY_FOOTERS = [
@@ -69,6 +77,24 @@ def test_exported_timestamp_keeps_its_instant(table, append_rows, text):
     assert read_column(table, "times") == [[NOON], [NOON]]
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("2024-01-31-12.00.00.000001", "12:00:00.000001"),
+        ("2024-01-31 12:00:00,123", "12:00:00.123"),
+        ("2024-01-31 9:00:00", "09:00"),
+        ("2024-01-31 12:30:00 AM", "00:30"),
+        ("2024-01-31 12:30:00 PM", "12:30"),
+        ("2024-01-31 1:30 PM", "13:30"),
+    ],
+)
+def test_exported_local_time_has_no_zone(table, append_rows, text, expected):
+    append_rows([{"id": 1, "time": text}])
+    table.add(pa.table({"id": [2], "time": [text]}))
+    expected = datetime.fromisoformat(f"2024-01-31T{expected}")
+    assert read_column(table, "time", f"time = '{text}'") == [expected, expected]
+
+
 def test_string_column_compares_exported_timestamps_as_times(table):
     table.add(pa.table({"id": range(len(SPELLINGS)), "time": SPELLINGS}))
     for _ in ("scan", "index"):
@@ -103,6 +129,17 @@ def test_column_without_a_zone_takes_utc_and_refuses_an_offset(table, append_row
         "2016-12-31 23:59:60.000 Z",
         "2024-11-03 01:30:00.000 America/New_York",
         "2024-03-10 02:30 America/New_York",
+        "2024-11-03 1:30:00 AM America/New_York",
+        "2024-01-31 13:00:00 PM",
+        "2024-01-31 04:00 PST",
+        "2024-01-31 20:00:00 GMT+8",
+        "2024-01-31 13:00:00 UTC+01:00",
+        "2024-01-31T13:00+01:00[UTC+01:00]",
+        "2024-01-31 04:00:00 -8:00",
+        "2024-01-31 12:00:00 utc",
+        "2024-01-31 12:00:00.000 Z ",
+        "2024-01-31-12.00.00.123456789012",
+        "2016-12-31-23.59.60",
     ],
 )
 def test_timestamp_without_one_instant_is_refused(table, append_rows, text):

@@ -92,7 +92,7 @@ fn parse_local_time(text: &str, default_zone: &str) -> Option<AmbiguousTimestamp
     if default_zone == "UTC" && spelling::has_plain_suffix(text) {
         return None;
     }
-    let text = text.trim();
+    let text = &normalize_spelling(text.trim());
     let text_zone = get_zone(text);
     let zone = if text_zone.is_empty() {
         default_zone

@@ -36,9 +36,60 @@ pub fn get_zone(text: &str) -> &str {
 /// | `12:00:00.000 Z` | Snowflake |
 /// | `12:00:00+05:21:10` | PostgreSQL and DuckDB, for times before a zone's standard time |
 /// | `12:00:00+01:00[Europe/Paris]` | Java |
-/// | `12:00:00 +0100 CET` | Go |
+/// | `12:00:00 +0100 CET`, `12:00:00 +0400 +04`, and either with `m=+0.1` | Go |
+/// | `2024-01-31-12.00.00.000000` | Db2 |
+/// | `12:00:00,123` | Python's `logging`, Log4j |
+/// | `9:00:00`, `1:00:00 PM` | Spreadsheets, .NET |
 pub fn normalize_spelling(text: &str) -> Cow<'_, str> {
-    rewrite_spelling(text).map_or(text.into(), Cow::Owned)
+    let text = strip_go_suffixes(text).unwrap_or(text);
+    let text = rewrite_time_of_day(text).map_or(text.into(), Cow::Owned);
+    rewrite_zone(&text).map_or(text, Cow::Owned)
+}
+
+/// Removes Go's monotonic clock reading, and the offset that it repeats for a zone without a name.
+fn strip_go_suffixes(text: &str) -> Option<&str> {
+    const MIN_LENGTH: usize = "2024-01-31 12:00:00 +0400 +04".len();
+    (text.len() >= MIN_LENGTH && text.as_bytes()[10] == b' ').then_some(())?;
+    matches_template(&text[..10], "0000-00-00").then_some(())?;
+    let (rest, last_word) = text.rsplit_once(' ')?;
+    let clock_reading = last_word.strip_prefix("m=");
+    let has_clock_reading = clock_reading.is_some_and(|it| it.parse::<f64>().is_ok());
+    let text = if has_clock_reading { rest } else { text };
+    let (rest, name) = text.rsplit_once(' ')?;
+    let offset = get_zone(rest);
+    let is_repeated =
+        name.starts_with(['+', '-']) && matches!(offset.strip_prefix(name), Some("" | "00"));
+    Some(if is_repeated { rest } else { text })
+}
+
+/// Returns `text` with a 24-hour time of the form `09:00:00.123`, if it has another form.
+fn rewrite_time_of_day(text: &str) -> Option<String> {
+    let bytes = text.as_bytes();
+    (bytes.get(4) == Some(&b'-')).then_some(())?;
+    if *bytes.get(13)? == b':' && bytes.get(19) != Some(&b',') && !bytes[13..].contains(&b'M') {
+        return None;
+    }
+    let (date, rest) = (text.get(..10)?, text.get(11..)?);
+    matches_template(date, "0000-00-00").then_some(())?;
+    match bytes[10] {
+        b'-' if matches_template(rest.get(..8)?, "00.00.00") => {
+            return Some(format!("{date} {}", rest.replacen('.', ":", 2)));
+        }
+        b' ' | b'T' => {}
+        _ => return None,
+    }
+    let (hour, rest) = rest.split_once(':')?;
+    (matches_template(hour, "0") || matches_template(hour, "00")).then_some(())?;
+    let mut hour: u8 = hour.parse().ok()?;
+    let mut zone = rest.trim_start_matches(|c: char| c.is_ascii_digit() || ":.,".contains(c));
+    let minutes = rest[..rest.len() - zone.len()].replacen(',', ".", 1);
+    if let Some((period @ ("AM" | "PM"), rest)) = zone.trim_start().split_at_checked(2)
+        && (rest.is_empty() || rest.starts_with(' '))
+        && (1..=12).contains(&hour)
+    {
+        (hour, zone) = (hour % 12 + if period == "PM" { 12 } else { 0 }, rest);
+    }
+    Some(format!("{}{hour:02}:{minutes}{zone}", &text[..11]))
 }
 
 /// Whether the last bytes of `text` show that it has no zone, a directly appended `Z`, or an offset of
@@ -51,7 +102,7 @@ pub(super) fn has_plain_suffix(text: &str) -> bool {
     }
 }
 
-fn rewrite_spelling(text: &str) -> Option<String> {
+fn rewrite_zone(text: &str) -> Option<String> {
     if has_plain_suffix(text) {
         return None;
     }

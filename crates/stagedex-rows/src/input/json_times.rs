@@ -9,8 +9,8 @@ use regex::bytes::Regex;
 use serde_json::Value;
 use stagedex_core::{Error, Result};
 use stagedex_index::time_text::{
-    DATE_LENGTH, get_zone, is_skipped_time, is_zone_abbreviation, parse_instant,
-    parse_standard_instant,
+    DATE_LENGTH, get_zone, is_skipped_time, is_zone_abbreviation, normalize_spelling,
+    parse_instant, parse_standard_instant,
 };
 
 use crate::column_type::is_instant_type;
@@ -61,6 +61,7 @@ impl TimeParts {
             self.has_empty_text |= text.is_empty();
             return Some(self);
         }
+        let text = &normalize_spelling(text);
         (parse_standard_instant(text).is_some() || has_timestamp_syntax(text)).then_some(())?;
         Some(Self {
             has_time: self.has_time || text.len() > DATE_LENGTH,
@@ -97,12 +98,20 @@ impl TimeParts {
 }
 
 /// Whether `text` is spelled as a timestamp, even with an era, a year after 9999, a field that is out
-/// of range, or the abbreviation of a zone.
+/// of range, padding, or a zone that is ambiguous, such as `PST` or `GMT+8`, whose sign POSIX inverts.
 fn has_timestamp_syntax(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let (date, era) = (r"[-+]?\d{4,6}-\d\d-\d\d", r"(?: BC| \(BC\))");
-        let time = r"[T ]\d\d:\d\d:\d\d(?:\.\d+)?(?: ?(?:Z|[-+]\d\d(?::?[0-5]\d){0,2}))?";
-        let pattern = format!("(?-u)^{date}(?:{era}|{era}?{time}{era}?)$");
+        let offset = r"(?:[-+]\d\d?(?::?[0-5]\d){0,2})";
+        let named_offset = format!("(?:(?i:UTC|GMT){offset}?)");
+        let zone = format!(r"(?: ?(?:Z|{offset}))?(?: ?(?i:[AP]M))?(?: ?{named_offset})?");
+        // Without seconds, an offset alone may end a range of hours.
+        let minute_zone = format!(r"(?: ?(?i:[AP]M))?(?: ?{named_offset})?");
+        let seconds = r"(?::\d\d(?:\.\d*)?)";
+        let time = format!(
+            r"[T ]\d\d:\d\d(?:{seconds}{zone}|{minute_zone}|{seconds}?{offset}\[{named_offset}\])"
+        );
+        let pattern = format!("(?-u)^ *{date}(?:{era}|{era}?{time}{era}?) *$");
         Regex::new(&pattern).expect("the pattern is valid")
     });
     let with_abbreviation = text
@@ -140,6 +149,7 @@ pub(super) fn exceeds_nanosecond_range(text: &str) -> bool {
 
 /// Whether the timestamp `text` has a zone that differs from UTC.
 pub(super) fn has_offset(text: &str) -> bool {
+    let text = &normalize_spelling(text);
     let zone = get_zone(text);
     !zone.is_empty()
         && parse_instant(text[..text.len() - zone.len()].trim_end()) != parse_instant(text)
@@ -152,6 +162,7 @@ pub(super) fn is_nonexistent_time(text: &str, data_type: &DataType) -> bool {
         let seconds = text.split(':').nth(2);
         return seconds.is_some_and(|seconds| seconds.starts_with("60"));
     }
+    let text = &normalize_spelling(text);
     let local_text = text[..text.len() - get_zone(text).len()].trim_end();
     let zone = match data_type {
         DataType::Timestamp(_, Some(zone)) => zone,
@@ -165,7 +176,7 @@ pub(super) fn is_nonexistent_time(text: &str, data_type: &DataType) -> bool {
 
 /// Whether `text` has a fraction of a nanosecond, which the parsers would drop.
 pub(super) fn exceeds_nanoseconds(text: &str) -> bool {
-    get_fraction(text).len() > NANOSECOND_DIGIT_COUNT
+    get_fraction(&normalize_spelling(text)).len() > NANOSECOND_DIGIT_COUNT
 }
 
 /// Returns the digits after the decimal point, without trailing zeros.
