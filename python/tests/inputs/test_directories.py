@@ -16,6 +16,7 @@ UUID = "b83340f3-b98a-4207-a257-a6225a19cd02"
 TABLE_MARKERS = {
     "_delta_log/0.json": "Delta Lake",
     ".hoodie/hoodie.properties": "Hudi",
+    ".hoodie_partition_metadata": "Hudi",
     "_spark_metadata/0": "Structured Streaming",
     f"metadata/00002-{UUID}.metadata.json": "Iceberg",
     "metadata/v3.gz.metadata.json": "Iceberg",
@@ -27,6 +28,8 @@ JOB_MARKERS = {
     "__magic/job-1/task_1.pendingset": "magic committer",
     f"__magic_job-{UUID}/task_1.pendingset": "magic committer",
     ".hive-staging_hive_2024-01-31_12-00-00_1-1/-ext-10000/000001_0": "job of Hive",
+    "_SCRATCH0.5127/day=1/part-m-00001": "HCatalog",
+    ".distcp.tmp.attempt_1_0001_m_000001_0": "DistCp",
 }
 
 
@@ -208,6 +211,20 @@ def test_integer_partition_is_compared_as_a_number(source, table):
     write_partitions(source, "month", ["2", "9", "10"])
     source.append_path("sales")
     assert read_column(table, "month", "month >= 9") == [9, 10]
+
+
+@pytest.mark.parametrize("name", ["m", "hr", "eventHour", "event-day"])
+def test_later_calendar_partition_may_be_padded(source, table, name):
+    for key, value in enumerate(["10", "09"]):
+        source.write_row(f"{key}/{name}={value}/part-0.parquet", key)
+        source.append_path(f"{key}/")
+    assert read_column(table, name) == [10, 9]
+
+
+@pytest.mark.parametrize("name", ["base_10000002", "delete_delta_10000001_10000001_0000"])
+def test_directory_of_a_converted_hive_acid_table_is_refused(source, name):
+    source.write_row(f"sales/{name}/part-0.parquet", 1)
+    source.assert_refused("sales/", "Hive ACID")
 
 
 def test_later_partition_loses_no_leading_zero(source, table):

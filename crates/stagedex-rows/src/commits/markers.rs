@@ -23,7 +23,7 @@ struct Marker {
     prefix: Option<&'static str>,
 }
 
-const MARKERS: [Marker; 9] = [
+const MARKERS: [Marker; 12] = [
     Marker {
         kind: MarkerKind::TableFormat,
         writer: "Delta Lake",
@@ -35,6 +35,13 @@ const MARKERS: [Marker; 9] = [
         writer: "Hudi",
         pattern: r"\.hoodie",
         prefix: Some(".hoodie/"),
+    },
+    // Each partition has this file, also one that was copied or whose parents cannot be listed.
+    Marker {
+        kind: MarkerKind::TableFormat,
+        writer: "Hudi",
+        pattern: r"\.hoodie_partition_metadata(?:\.\w+)?",
+        prefix: Some(".hoodie_partition_metadata"),
     },
     Marker {
         kind: MarkerKind::TableFormat,
@@ -52,11 +59,15 @@ const MARKERS: [Marker; 9] = [
         ),
         prefix: Some("metadata/"),
     },
-    // Write ids are padded to 7 digits. A name with 8, such as `base_20240131`, has a date.
+    // Write ids are padded to 7 digits, and those of a converted table start at 10000001. Any other
+    // name with 8, such as `base_20240131`, has a date.
     Marker {
         kind: MarkerKind::TableFormat,
         writer: "Hive ACID",
-        pattern: r"(?:base|(?:delete_)?delta_\d{7})_\d{7}(?:_\d+)?(?:_v\d+)?|_orc_acid_version",
+        pattern: concat!(
+            r"(?:base|(?:delete_)?delta_(?:\d|1[0-7])\d{6})_(?:\d|1[0-7])\d{6}",
+            r"(?:_\d+)?(?:_v\d+)?|_orc_acid_version"
+        ),
         prefix: None,
     },
     Marker {
@@ -82,6 +93,18 @@ const MARKERS: [Marker; 9] = [
         writer: "Hive",
         pattern: r"\.hive-staging[^/]*",
         prefix: Some(".hive-staging"),
+    },
+    Marker {
+        kind: MarkerKind::JobStaging,
+        writer: "Hive's HCatalog",
+        pattern: r"_SCRATCH\d[^/]*",
+        prefix: Some("_SCRATCH"),
+    },
+    Marker {
+        kind: MarkerKind::JobStaging,
+        writer: "Hadoop's DistCp",
+        pattern: r"\.distcp\.tmp\.[^/]+",
+        prefix: Some(".distcp.tmp."),
     },
 ];
 

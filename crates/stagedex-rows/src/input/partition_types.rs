@@ -9,8 +9,9 @@ use stagedex_index::time_text::{DATE_LENGTH, parse_standard_instant};
 use super::partition_paths::{NULL_PARTITION, parse_partitions};
 
 /// Writers pad these to two digits, and a first append in October has no month that shows it.
-const CALENDAR_FIELDS: [&str; 9] = [
-    "month", "week", "day", "hour", "minute", "second", "mm", "dd", "hh",
+const CALENDAR_FIELDS: [&str; 18] = [
+    "month", "week", "day", "hour", "minute", "second", "mm", "dd", "hh", "m", "d", "h", "mo",
+    "mon", "wk", "hr", "min", "sec",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,14 +88,17 @@ impl PartitionTypes {
     }
 }
 
+/// Returns the last word of `name`, which may be in snake case, kebab case or camel case.
+fn get_last_word(name: &str) -> &str {
+    let mut pairs = name.as_bytes().windows(2);
+    let boundary =
+        pairs.rposition(|pair| matches!(pair, [b'_' | b'-', _] | [b'a'..=b'z', b'A'..=b'Z']));
+    &name[boundary.map_or(0, |index| index + 1)..]
+}
+
 /// Fails if `column` was inferred as integers and would not keep `text`, such as the postal code `01234`.
 pub(super) fn check_inferred_integer(column: &Column, text: &str) -> Result<()> {
-    let last_word = column
-        .name
-        .rsplit('_')
-        .next()
-        .unwrap_or_default()
-        .to_lowercase();
+    let last_word = get_last_word(&column.name).to_lowercase();
     if column.is_inferred_partition
         && column.column_type == PartitionType::Int64.to_column_type()
         && PartitionType::from_value(text) != PartitionType::Int64
