@@ -21,11 +21,9 @@ def select_index(
         return rows
     if index is not None and not index:
         return rows.reset_index(drop=True)
-    level_names = [
-        f"{_LEVEL_PREFIX}{position}__"
-        for position, name in enumerate(rows.index.names)
-        if name is None
-    ]
+    # Named levels become columns first, so they have no position.
+    unnamed_count = sum(name is None for name in rows.index.names)
+    level_names = [f"{_LEVEL_PREFIX}{position}__" for position in range(unnamed_count)]
     is_range = is_instance(rows.index, "pandas", "RangeIndex")
     is_default = is_range and (rows.index.start, rows.index.step) == (0, 1)
     if not level_names or (index is None and is_default):

@@ -155,3 +155,11 @@ def test_object_level_after_a_range_level_keeps_the_next_level(table):
     rows = table.search().select("__index_level_1__", "__index_level_2__").to_list()
     assert [row["__index_level_1__"] for row in rows] == dates
     assert [row["__index_level_2__"] for row in rows] == [7, 3, 9]
+
+
+def test_unnamed_level_after_a_named_one_is_stored_by_later_writes(table):
+    for key in range(2):
+        index = pd.MultiIndex.from_tuples([("a", key + 5)], names=["category", None])
+        table.add(pd.DataFrame({"id": [key]}, index=index), index=True)
+    rows = table.search().select("__index_level_0__").to_list()
+    assert [row["__index_level_0__"] for row in rows] == [5, 6]
