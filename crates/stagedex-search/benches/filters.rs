@@ -2,6 +2,12 @@
 //! recall.
 //!
 //! `cargo bench -p stagedex-search -- [ROW_COUNT [FRAGMENT_ROW_COUNT [SHARD_COUNT [DIMENSION]]]]`
+//!
+//! | Option | Effect |
+//! | --- | --- |
+//! | `--text-key` | The key is the string column `sku`, in random order, instead of `id`. |
+//! | `--filter=TEXT` | Measures only the filters that contain TEXT. It may be repeated. |
+//! | `--no-recall` | Omits the exhaustive queries. |
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -10,7 +16,7 @@ use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float32Type, Int32Type};
-use arrow_array::{ArrayRef, Float64Array, ListArray, RecordBatch};
+use arrow_array::{ArrayRef, Float64Array, Int32Array, ListArray, RecordBatch, StringViewArray};
 use common::*;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -22,6 +28,8 @@ use stagedex_rows::create_arrow_schema;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const QUERY_COUNT: u64 = 100;
+/// A filter gets no more queries once they have taken this long.
+const MAX_FILTER_MICROSECONDS: f64 = 500_000.0;
 /// The number of queries of each filter that are also run exhaustively.
 const RECALL_QUERY_COUNT: u64 = 20;
 const SMALL_SEGMENT_COUNT: u64 = 40;
@@ -30,8 +38,8 @@ const SMALL_SEGMENT_ROW_COUNT: u64 = 500;
 const REGION_BIT_COUNT: usize = 12;
 
 /// A placeholder `{n}` stands for a random range that has the fraction `n` of the rows, and `{a..b}` for a
-/// random integer. All columns but `weight` have an index, or are the key.
-const FILTERS: [&str; 48] = [
+/// random integer. `sku IN {n}` lists `n` stored values. `weight`, `stock` and `brand` have no index.
+const FILTERS: [&str; 67] = [
     "",
     "category = {0..2}",
     "category = {3..6}",
@@ -80,6 +88,25 @@ const FILTERS: [&str; 48] = [
     "weight {0.01}",
     "weight {0.0001}",
     "category = {3..6} AND weight {0.5}",
+    "stock > 0",
+    "stock > category",
+    "section = 'name {3..9}'",
+    "section LIKE 'name {3..9}%'",
+    "section LIKE '%e {30..90}'",
+    "brand = 'name {3..9}'",
+    "brand = 'name {300..900}'",
+    "brand <> 'name {3..9}'",
+    "brand LIKE '%e {30..90}'",
+    "brand IS NULL",
+    "section = 'name {3..9}' AND stock > 0",
+    "section = 'name {300..900}' AND stock > 0",
+    "section = 'name {3..9}' AND brand = 'name {3..9}'",
+    "section = 'name {30..90}' OR stock = {0..99}",
+    "section = 'name {3..9}' AND id {0.02}",
+    "array_has(tags, {10..20}) AND stock > 50",
+    "sku IN {1}",
+    "sku IN {20}",
+    "sku IN {100} AND stock > 50",
 ];
 const QUERY_KINDS: [&str; 4] = ["Vector", "Text", "Hybrid", "List"];
 
@@ -89,6 +116,26 @@ fn measure_microseconds<T>(run: impl FnOnce() -> T) -> (T, f64) {
         result,
         (get_thread_cpu_time() - start_time).as_secs_f64() * 1e6,
     )
+}
+
+/// Many values share a long prefix.
+fn format_sku(id: u64) -> String {
+    let hash = id.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    format!("{}-product-{hash:016x}", hash >> 57)
+}
+
+fn has_option(name: &str) -> bool {
+    std::env::args().any(|argument| argument == name)
+}
+
+/// The first one is empty.
+fn list_filters() -> Vec<&'static str> {
+    let get_text = |argument: String| Some(argument.strip_prefix("--filter=")?.to_owned());
+    let texts: Vec<_> = std::env::args().filter_map(get_text).collect();
+    let is_selected = |filter: &&str| {
+        filter.is_empty() || texts.is_empty() || texts.iter().any(|text| filter.contains(text))
+    };
+    FILTERS.into_iter().filter(is_selected).collect()
 }
 
 fn append_rows(table: &mut TestTable, generator: &Generator, row_count: u64) {
@@ -118,6 +165,14 @@ fn append_rows(table: &mut TestTable, generator: &Generator, row_count: u64) {
     columns.push(Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(
         tags,
     )));
+    let stocks = (0..row_count).map(|_| random.random_range(0..100));
+    columns.push(Arc::new(Int32Array::from_iter_values(stocks)));
+    columns.extend([(); 2].map(|()| -> ArrayRef {
+        let draw_name = |_| format!("name {}", 1000_f64.powf(random.random()) as i32);
+        Arc::new(StringViewArray::from_iter_values((0..row_count).map(draw_name)))
+    }));
+    let skus = (start..start + row_count).map(format_sku);
+    columns.push(Arc::new(StringViewArray::from_iter_values(skus)));
     let schema = create_arrow_schema(&table.manifest.schema).unwrap();
     table.append_batch(&RecordBatch::try_new(schema, columns).unwrap());
 }
@@ -130,6 +185,10 @@ fn fill_placeholders(template: &str, row_count: u64, random: &mut StdRng) -> Str
         } else if let Some((start, end)) = piece.split_once("..") {
             let range = start.parse::<u64>().unwrap()..end.parse().unwrap();
             random.random_range(range).to_string()
+        } else if filter.ends_with("sku IN ") {
+            let draw_sku = |_| format_sku(random.random_range(0..row_count));
+            let skus: Vec<_> = (0..piece.parse().unwrap()).map(draw_sku).collect();
+            format!("('{}')", skus.join("', '"))
         } else {
             let scale = if filter.ends_with("id ") {
                 row_count as f64
@@ -196,26 +255,32 @@ fn measure_filters(table: &TestTable, generator: &Generator) {
     let (row_count, random) = (manifest.count_live_rows(), &mut StdRng::seed_from_u64(1));
     // The filters alternate, so that other load on the machine affects them alike. Every ratio depends on
     // the unfiltered queries, so there are more of those.
-    let mut times = [[0.0; QUERY_KINDS.len()]; FILTERS.len()];
+    let filters = list_filters();
+    let mut totals = vec![([0.0; QUERY_KINDS.len()], 0.0); filters.len()];
     let store_bytes = node.cache.get_statistics().store_read_bytes;
     for _ in 0..QUERY_COUNT {
-        for filter_index in 1..FILTERS.len() {
-            for (index, repeat_count) in [(0, FILTERS.len() as u64 - 1), (filter_index, 1)] {
-                let requests = create_requests(FILTERS[index], row_count, generator, random);
-                for (request, time) in requests.iter().zip(&mut times[index]) {
-                    *time += measure_microseconds(|| node.run_query(request)).1
-                        / (repeat_count * QUERY_COUNT) as f64;
+        for filter_index in 1..filters.len() {
+            if totals[filter_index].0.iter().sum::<f64>() > MAX_FILTER_MICROSECONDS {
+                continue;
+            }
+            for index in [0, filter_index] {
+                let requests = create_requests(filters[index], row_count, generator, random);
+                let (times, query_count) = &mut totals[index];
+                for (request, time) in requests.iter().zip(times) {
+                    *time += measure_microseconds(|| node.run_query(request)).1;
                 }
+                *query_count += 1.0;
             }
         }
     }
+    let times = Vec::from_iter(totals.iter().map(|(times, count)| times.map(|time| time / count)));
     let store_bytes = node.cache.get_statistics().store_read_bytes - store_bytes;
     println!("The queries read {store_bytes} bytes from the store.\n");
     node.thread_count = std::thread::available_parallelism().unwrap().get();
     let headers = QUERY_KINDS.map(|kind| format!("{kind}, us | Ratio"));
     println!("| Filter | {} | Recall |", headers.join(" | "));
     println!("| --- |{}", " --: |".repeat(2 * QUERY_KINDS.len() + 1));
-    for (filter, filter_times) in FILTERS.iter().zip(times) {
+    for (filter, filter_times) in filters.iter().zip(&times) {
         let format_cell =
             |(time, unfiltered): (&f64, f64)| format!("{time:.0} | {:.1}", time / unfiltered);
         let cells: Vec<_> = filter_times.iter().zip(times[0]).map(format_cell).collect();
@@ -223,11 +288,8 @@ fn measure_filters(table: &TestTable, generator: &Generator) {
             let [request, ..] = create_requests(filter, row_count, generator, random);
             measure_recall(&node, request) / RECALL_QUERY_COUNT as f64
         });
-        println!(
-            "| {filter} | {} | {:.3} |",
-            cells.join(" | "),
-            recalls.sum::<f64>()
-        );
+        let recall = (!has_option("--no-recall")).then(|| format!("{:.3}", recalls.sum::<f64>()));
+        println!("| {filter} | {} | {} |", cells.join(" | "), recall.unwrap_or_default());
     }
 }
 
@@ -246,9 +308,16 @@ fn main() {
         ("weight", "Float64"),
         ("region", "Float64"),
         ("tags", "List(Int32)"),
+        ("stock", "Int32"),
     ]
     .map(|(name, column_type)| (name, ColumnType::Arrow(column_type.into())));
-    let mut table = TestTable::new(generator.schema().as_ref().clone().with_columns(columns));
+    let text_columns = ["section", "brand", "sku"].map(|name| (name, ColumnType::Text));
+    let schema = generator.schema().as_ref().clone();
+    let mut schema = schema.with_columns(columns).with_columns(text_columns);
+    if has_option("--text-key") {
+        schema.key = "sku".into();
+    }
+    let mut table = TestTable::new(schema);
     for _ in 0..row_count / fragment_row_count {
         append_rows(&mut table, &generator, fragment_row_count);
     }
@@ -260,6 +329,7 @@ fn main() {
         create_scalar_spec("rating"),
         create_scalar_spec("region"),
         create_scalar_spec("tags"),
+        create_scalar_spec("section"),
     ];
     (table.task_row_count, table.parallelism) = (None, 6);
     table.build_indexes(&specs, shard_count as usize);
