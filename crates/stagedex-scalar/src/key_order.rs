@@ -50,18 +50,22 @@ impl KeyOrder {
         !get_file_key(&fragment.file)
     }
 
-    /// Estimates [`Self::count_bytes`]. It assumes that only nearly consecutive integers are sorted.
+    /// Assumes that only nearly consecutive integers are sorted.
+    pub(crate) fn is_likely_sorted(fragment: &Fragment) -> bool {
+        let distance = match fragment.key_range {
+            Some((Key::Signed(min), Key::Signed(max))) => max.abs_diff(min),
+            Some((Key::Unsigned(min), Key::Unsigned(max))) => max.abs_diff(min),
+            _ => return false,
+        };
+        distance < 2 * u64::from(fragment.row_count)
+    }
+
+    /// Estimates [`Self::count_bytes`].
     pub fn estimate_bytes(fragment: &Fragment) -> u64 {
-        let (encoder, row_count) = (create_encoder(fragment), u64::from(fragment.row_count));
-        let encode = |key| encoder.encode_value(&Value::from_key(key));
-        match &fragment.key_range {
-            Some((min @ (Key::Signed(_) | Key::Unsigned(_)), max))
-                if encode(max) - encode(min) < 2 * row_count =>
-            {
-                8 * row_count.div_ceil(SORTED_STRIDE.into())
-            }
-            _ => Self::count_unsorted_bytes(fragment),
+        if Self::is_likely_sorted(fragment) {
+            return 8 * u64::from(fragment.row_count.div_ceil(SORTED_STRIDE));
         }
+        Self::count_unsorted_bytes(fragment)
     }
 
     /// Returns [`Self::count_bytes`] for the case that the keys of `fragment` are not sorted.

@@ -1,10 +1,13 @@
 //! SQL filters and the scalar index.
 //!
 //! [`Filter::parse`] checks a predicate against a schema. A [`Matcher`] tests, counts and lists its
-//! rows, through the segments of [`ScalarIndex`], the fragments' key ranges, and reads of whatever
-//! those do not decide. [`RowBuckets`] let a search skip most other rows of its own index files.
+//! rows, through the segments of [`ScalarIndex`], the fragments' key ranges, loaded [`ColumnValues`],
+//! and reads of whatever those do not decide. [`RowBuckets`] let a search skip most other rows of
+//! its own index files.
 
+mod blocks;
 mod buckets;
+mod dictionary;
 mod filter;
 mod index;
 mod key_order;
@@ -14,6 +17,7 @@ mod row_set;
 mod select;
 mod value;
 
+pub use blocks::{ColumnValues, KeyHashes, LoadedColumn, NULL_CODE, RowBlock, RowBlocks};
 pub use buckets::{BucketFilter, RowBuckets, SegmentColumn};
 pub use filter::Filter;
 pub use index::ScalarIndex;
@@ -23,3 +27,4 @@ pub use matcher::{
 };
 pub use row_set::{RowSet, create_slices};
 pub use select::{ColumnIndex, select_rows};
+pub use value::Value;

@@ -13,7 +13,7 @@ use stagedex_core::{Error, Key, Result};
 
 /// Values of one column all have the same variant, and compare as they do in SQL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Value<'a> {
+pub enum Value<'a> {
     /// An integer, a boolean, a count of decimal or time units, or the rank of a float.
     Number(i128),
     /// UTF-8, or the result of [`Value::from_wide_units`].
@@ -96,6 +96,11 @@ pub(crate) enum Domain {
 }
 
 impl Domain {
+    /// Whether its values are [`Value::Text`].
+    pub fn has_text_values(&self) -> bool {
+        matches!(self, Self::Text | Self::WideExact { .. })
+    }
+
     /// Returns `None` for a type that has no order, such as a list.
     pub fn from_type(data_type: &DataType) -> Option<Self> {
         let get_nanoseconds = |unit: &TimeUnit| match unit {
@@ -148,9 +153,14 @@ pub(crate) fn cast_lists(array: &ArrayRef) -> Result<ListArray> {
     Ok(lists.as_list().clone())
 }
 
-/// Returns the numbers that [`visit_values`] gives, if they fit 64 bits. That of a null is arbitrary,
+/// Whether [`convert_to_numbers`] accepts `data_type`, which has an order.
+pub(crate) fn fits_64_bits(data_type: &DataType) -> bool {
+    !matches!(data_type, DataType::Utf8View | DataType::UInt64) && !data_type.is_decimal()
+}
+
+/// Returns the numbers that [`visit_values`] gives. That of a null is arbitrary,
 /// and that of NaN is `i64::MAX`, which also exceeds those of all other floats.
-pub(crate) fn convert_to_numbers(array: &ArrayRef) -> Result<Option<ScalarBuffer<i64>>> {
+pub(crate) fn convert_to_numbers(array: &ArrayRef) -> Result<ScalarBuffer<i64>> {
     let data_type = array.data_type();
     let cast = |target| arrow_cast::cast(array, &target).map_err(Error::internal);
     if data_type.is_floating() {
@@ -160,24 +170,11 @@ pub(crate) fn convert_to_numbers(array: &ArrayRef) -> Result<Option<ScalarBuffer
             if value.is_nan() { i64::MAX } else { rank }
         };
         let floats = cast(DataType::Float64)?;
-        return Ok(Some(
-            floats
-                .as_primitive::<Float64Type>()
-                .values()
-                .iter()
-                .map(convert)
-                .collect(),
-        ));
+        let floats = floats.as_primitive::<Float64Type>().values();
+        return Ok(floats.iter().map(convert).collect());
     }
-    if matches!(data_type, DataType::Utf8View | DataType::UInt64) || data_type.is_decimal() {
-        return Ok(None);
-    }
-    Ok(Some(
-        cast(DataType::Int64)?
-            .as_primitive::<Int64Type>()
-            .values()
-            .clone(),
-    ))
+    let integers = cast(DataType::Int64)?;
+    Ok(integers.as_primitive::<Int64Type>().values().clone())
 }
 
 /// Calls `visit` with the value of each row in order; `None` is null.

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `--text-key` | The key is the string column `sku`, in random order, instead of `id`. |
 //! | `--filter=TEXT` | Measures only the filters that contain TEXT. It may be repeated. |
+//! | `--small-parts` | Gives `category` a part for each 32,768 rows, like a table 64 times as large. |
 //! | `--no-recall` | Omits the exhaustive queries. |
 
 #[path = "../tests/common/mod.rs"]
@@ -169,7 +170,9 @@ fn append_rows(table: &mut TestTable, generator: &Generator, row_count: u64) {
     columns.push(Arc::new(Int32Array::from_iter_values(stocks)));
     columns.extend([(); 2].map(|()| -> ArrayRef {
         let draw_name = |_| format!("name {}", 1000_f64.powf(random.random()) as i32);
-        Arc::new(StringViewArray::from_iter_values((0..row_count).map(draw_name)))
+        Arc::new(StringViewArray::from_iter_values(
+            (0..row_count).map(draw_name),
+        ))
     }));
     let skus = (start..start + row_count).map(format_sku);
     columns.push(Arc::new(StringViewArray::from_iter_values(skus)));
@@ -273,7 +276,11 @@ fn measure_filters(table: &TestTable, generator: &Generator) {
             }
         }
     }
-    let times = Vec::from_iter(totals.iter().map(|(times, count)| times.map(|time| time / count)));
+    let times = Vec::from_iter(
+        totals
+            .iter()
+            .map(|(times, count)| times.map(|time| time / count)),
+    );
     let store_bytes = node.cache.get_statistics().store_read_bytes - store_bytes;
     println!("The queries read {store_bytes} bytes from the store.\n");
     node.thread_count = std::thread::available_parallelism().unwrap().get();
@@ -289,7 +296,11 @@ fn measure_filters(table: &TestTable, generator: &Generator) {
             measure_recall(&node, request) / RECALL_QUERY_COUNT as f64
         });
         let recall = (!has_option("--no-recall")).then(|| format!("{:.3}", recalls.sum::<f64>()));
-        println!("| {filter} | {} | {} |", cells.join(" | "), recall.unwrap_or_default());
+        println!(
+            "| {filter} | {} | {} |",
+            cells.join(" | "),
+            recall.unwrap_or_default()
+        );
     }
 }
 
@@ -333,6 +344,11 @@ fn main() {
     ];
     (table.task_row_count, table.parallelism) = (None, 6);
     table.build_indexes(&specs, shard_count as usize);
+    if has_option("--small-parts") {
+        table.task_row_count = Some(128);
+        table.build_indexes(&[create_scalar_spec("category")], shard_count as usize);
+        table.task_row_count = None;
+    }
     measure_filters(&table, &generator);
 
     println!("\nWith {SMALL_SEGMENT_COUNT} small segments, and 1% of the rows deleted:");

@@ -10,6 +10,7 @@
 //! | Merge the shards' results and encode the response | `query`, `ranking`, `text_ranking`, `pages`, `output` |
 
 pub mod api;
+mod block_deletions;
 mod context;
 mod cost;
 mod describe;

@@ -12,9 +12,10 @@ use stagedex_index::{
     CreateObject, IndexType, RowBatch, RowSource, SearchContext, compute_object_key, get_file_key,
 };
 use stagedex_rows::FragmentMetadata;
-use stagedex_scalar::{KeyOrder, RowBuckets, SegmentColumn};
+use stagedex_scalar::{ColumnValues, KeyHashes, KeyOrder, RowBlock, RowBuckets, SegmentColumn};
 use stagedex_vector::RowPositions;
 
+use crate::block_deletions::BlockDeletions;
 use crate::context::{CachedRows, JobState, read_deletions, read_footers};
 use crate::key_budget::KeyBudget;
 use crate::local_segment::LocalSegment;
@@ -63,6 +64,10 @@ pub(crate) enum Content {
     LocalSegment(Arc<IndexSpec>, Arc<Schema>, Arc<Fragment>),
     RowPositions(Arc<Segment>),
     RowBuckets(Arc<BucketSource>),
+    /// With the index of one of the schema's columns.
+    ColumnValues(RowBlock, Arc<Schema>, usize),
+    KeyHashes(RowBlock, Arc<Schema>),
+    BlockDeletions(RowBlock),
 }
 
 pub(crate) struct BucketSource {
@@ -93,11 +98,15 @@ impl Resource {
         }
     }
 
-    /// Whether it is computed from the open files of a segment, and only speeds up filters.
+    /// Whether it is computed from other resources, and only speeds up filters and collectors.
     pub fn is_derived(&self) -> bool {
         matches!(
             self.content,
-            Content::RowPositions(_) | Content::RowBuckets(_)
+            Content::RowPositions(_)
+                | Content::RowBuckets(_)
+                | Content::ColumnValues(..)
+                | Content::KeyHashes(..)
+                | Content::BlockDeletions(_)
         )
     }
 
@@ -202,6 +211,22 @@ impl Resource {
                 let positions = RowPositions::create(segment, &context)?;
                 let size_bytes = positions.heap_bytes();
                 Ok((Arc::new(positions), size_bytes))
+            }),
+            Content::ColumnValues(block, schema, index) => pin_object(&mut |_| {
+                let rows = self.limit_window(CachedRows { context, schema });
+                let values =
+                    ColumnValues::compute(&schema.columns[*index], &block.create_slices(), &rows)?;
+                let size_bytes = values.count_bytes();
+                Ok((Arc::new(values), size_bytes))
+            }),
+            Content::KeyHashes(block, schema) => pin_object(&mut |_| {
+                let rows = self.limit_window(CachedRows { context, schema });
+                let hashes = KeyHashes::compute(block, &schema.key, &rows)?;
+                Ok((Arc::new(hashes), KeyHashes::count_bytes(block)))
+            }),
+            Content::BlockDeletions(block) => pin_object(&mut |_| {
+                let deletions = BlockDeletions::compute(block, &context)?;
+                Ok((Arc::new(deletions), BlockDeletions::count_bytes(block)))
             }),
             Content::RowBuckets(source) => pin_object(&mut |_| {
                 let schema = &source.schema;

@@ -6,10 +6,11 @@ use foldhash::HashSet;
 use stagedex_core::{Column, ColumnType, FileRef, Fragment, IndexKind};
 use stagedex_index::{FileAccess, IndexType, compute_object_key, get_deletion_key, get_file_key};
 use stagedex_rows::FragmentFooter;
-use stagedex_scalar::{KeyOrder, RowBuckets};
+use stagedex_scalar::{ColumnValues, KeyHashes, KeyOrder, RowBlock, RowBuckets};
 use stagedex_table::Index;
 use stagedex_vector::RowPositions;
 
+use crate::block_deletions::BlockDeletions;
 use crate::describe::get_indexed_columns;
 use crate::local_segment::LocalSegment;
 use crate::resource::{BucketSource, Content, Resource, ResourceKind, get_buckets_key};
@@ -19,9 +20,13 @@ use crate::snapshot::{SegmentView, ShardView, Snapshot, get_index_type};
 const MAX_WHOLE_FRAGMENT_BYTES: u64 = 128 << 10;
 /// Testing every row of a smaller segment costs less than preparing the test of its buckets.
 const MIN_BUCKETED_ROW_COUNT: u64 = 256;
+/// The rows of a smaller block are read as fast as its values are looked up.
+const MIN_BLOCK_ROW_COUNT: u64 = 64;
 /// A column without an index has codes if its mean value is at most this long. Longer ones are seldom
 /// compared, and take long to decode.
 const MAX_SHORT_VALUE_BYTES: u64 = 24;
+/// The same for the values of a column with an index.
+const MAX_LOADED_VALUE_BYTES: u64 = 128;
 /// Bounds the time to load a wide table.
 const MAX_SHORT_COLUMN_COUNT: usize = 16;
 
@@ -30,6 +35,8 @@ struct ResourceList<'a> {
     view: &'a ShardView,
     /// The key, and the columns with a scalar index.
     indexed_columns: Vec<&'a str>,
+    /// The columns whose values or list elements have an order, with their indexes.
+    ordered_columns: Vec<(usize, &'a Column)>,
     /// By position in the schema. A commit may renumber the ids of new columns, but not their names.
     column_keys: Vec<u128>,
     resources: Vec<Resource>,
@@ -45,7 +52,11 @@ pub(crate) fn list_resources(
         IndexKind::Scalar { column } => Some(column.as_str()),
         _ => None,
     });
+    let columns = snapshot.schema().columns.iter().enumerate();
     let mut list = ResourceList {
+        ordered_columns: columns
+            .filter(|(_, it)| RowBuckets::estimate_bytes(it, 0).is_some())
+            .collect(),
         snapshot,
         view: &snapshot.views[shard_index as usize],
         indexed_columns: scalar_columns
@@ -70,6 +81,11 @@ pub(crate) fn list_resources(
     for (position, fragment) in list.view.fragments.fragments().iter().enumerate() {
         list.add_fragment(position, fragment, is_partial);
     }
+    if !is_partial {
+        for block in list.view.filter_scope.get_blocks().blocks() {
+            list.add_block(block);
+        }
+    }
     let (mut resources, mut ids) = (list.resources, HashSet::default());
     resources.retain(|resource| ids.insert(resource.id));
     resources.sort_by_key(|resource| {
@@ -93,7 +109,7 @@ pub(crate) fn list_resources(
     resources
 }
 
-impl ResourceList<'_> {
+impl<'a> ResourceList<'a> {
     fn add_index(&mut self, position: usize, index: &Index, is_partial: bool) {
         let (kind, schema) = (&index.spec.kind, self.snapshot.schema());
         let segments = &self.view.indexes[position].segments;
@@ -167,22 +183,14 @@ impl ResourceList<'_> {
             .flatten()
             .map_or(0, |it| it.copy_count)
             .max(row_count);
-        let mut short_column_count = 0;
-        for (index, column) in manifest.schema.columns.iter().enumerate() {
+        for (_, column, _) in self.list_coded_columns(&fragments, row_count) {
             let Some(memory_bytes) = RowBuckets::estimate_bytes(column, position_count) else {
                 continue;
             };
-            let column_bytes = fragments.iter().filter_map(|it| it.column_bytes.get(index));
             let resource_kind = if self.is_indexed(column) {
                 ResourceKind::Index
-            } else if short_column_count < MAX_SHORT_COLUMN_COUNT
-                && !self.is_searched(column)
-                && column_bytes.sum::<u64>() <= MAX_SHORT_VALUE_BYTES * row_count
-            {
-                short_column_count += 1;
-                ResourceKind::Column
             } else {
-                continue;
+                ResourceKind::Column
             };
             let content = Content::RowBuckets(Arc::new(BucketSource {
                 index_type: get_index_type(kind),
@@ -193,6 +201,62 @@ impl ResourceList<'_> {
             }));
             let key = get_buckets_key(view.content_key, column);
             self.add_object(key, resource_kind, memory_bytes, content);
+        }
+    }
+
+    /// Returns the index, the definition and the decoded size of each column that has codes in `fragments`.
+    fn list_coded_columns(
+        &self,
+        fragments: &[Arc<Fragment>],
+        row_count: u64,
+    ) -> Vec<(usize, &'a Column, u64)> {
+        let (mut columns, mut short_column_count) = (Vec::new(), 0);
+        for &(index, column) in &self.ordered_columns {
+            let column_bytes = fragments
+                .iter()
+                .filter_map(|it| it.column_bytes.get(index))
+                .sum();
+            let is_short = !self.is_indexed(column)
+                && short_column_count < MAX_SHORT_COLUMN_COUNT
+                && !self.is_searched(column)
+                && column_bytes <= MAX_SHORT_VALUE_BYTES * row_count;
+            short_column_count += usize::from(is_short);
+            if is_short || self.is_indexed(column) {
+                columns.push((index, column, column_bytes));
+            }
+        }
+        columns
+    }
+
+    fn add_block(&mut self, block: &RowBlock) {
+        let schema = self.snapshot.schema();
+        if block.row_count < MIN_BLOCK_ROW_COUNT {
+            return;
+        }
+        if let Some(id) = BlockDeletions::find_key(block) {
+            let content = Content::BlockDeletions(block.clone());
+            self.add_object(
+                id,
+                ResourceKind::Column,
+                BlockDeletions::count_bytes(block),
+                content,
+            );
+        }
+        if block.has_scattered_keys {
+            let (id, memory_bytes) = (KeyHashes::get_key(block), KeyHashes::count_bytes(block));
+            let content = Content::KeyHashes(block.clone(), schema.clone());
+            self.add_object(id, ResourceKind::Column, memory_bytes, content);
+        }
+        for (index, column, column_bytes) in
+            self.list_coded_columns(&block.fragments, block.row_count)
+        {
+            if column.name != schema.key && column_bytes <= MAX_LOADED_VALUE_BYTES * block.row_count
+            {
+                let id = ColumnValues::get_key(ColumnValues::compute_column_key(column), block);
+                let content = Content::ColumnValues(block.clone(), schema.clone(), index);
+                let memory_bytes = ColumnValues::estimate_bytes(block, column_bytes);
+                self.add_object(id, ResourceKind::Column, memory_bytes, content);
+            }
         }
     }
 

@@ -1,86 +1,81 @@
-//! Evaluates a [`Predicate`] on a batch of rows.
+//! Evaluates the tests of a [`Predicate`] on Arrow arrays and on single values.
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef};
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
-use stagedex_core::Result;
-use stagedex_index::RowBatch;
+use stagedex_core::{Error, Result};
 
 use super::time_text::compare_values;
-use super::{CheckCancellation, Filter, Predicate, Test};
-use crate::value::{Value, ValueSet, cast_lists, convert_to_numbers, visit_values};
+use super::{CheckCancellation, Predicate, Test};
+use crate::value::{Value, ValueSet, cast_lists, convert_to_numbers, fits_64_bits, visit_values};
 
 /// With more ranges than this, a binary search for each row is faster than a pass for each range.
-const MAX_COMPARED_RANGE_COUNT: usize = 8;
-
-impl Filter {
-    /// Returns the rows for which the filter is true. `batch` starts with [`Self::columns`].
-    pub(crate) fn evaluate_batch(
-        &self,
-        batch: &RowBatch,
-        check_cancellation: CheckCancellation<'_>,
-    ) -> Result<BooleanBuffer> {
-        let rows = BooleanBuffer::new_set(batch.addresses.len());
-        self.root
-            .select_rows(&batch.columns, &rows, check_cancellation)
-    }
-}
+pub(crate) const MAX_COMPARED_RANGE_COUNT: usize = 8;
 
 impl Predicate {
-    /// Returns those of `rows` for which the predicate is true.
-    fn select_rows(
+    /// Evaluates a predicate without operands. `arrays` has [`Self::get_own_columns`], and the result is
+    /// arbitrary outside `rows`.
+    pub fn test_arrays(
         &self,
-        arrays: &[ArrayRef],
+        arrays: &[&ArrayRef],
         rows: &BooleanBuffer,
         check_cancellation: CheckCancellation<'_>,
     ) -> Result<BooleanBuffer> {
-        if rows.count_set_bits() == 0 {
-            return Ok(rows.clone());
-        }
-        check_cancellation()?;
-        let select =
-            |operand: &Self, rows: &_| operand.select_rows(arrays, rows, check_cancellation);
-        let matches = match self {
-            Self::All(operands) => {
-                let mut operands = operands.iter();
-                operands.try_fold(rows.clone(), |rows, operand| select(operand, &rows))?
-            }
-            Self::Any(operands) => {
-                let mut rejected = rows.clone();
-                for operand in operands {
-                    rejected = &rejected ^ &select(operand, &rejected)?;
-                }
-                !&rejected
-            }
-            Self::Column(column, test) => {
-                test.evaluate(&arrays[*column], rows, check_cancellation)?
-            }
+        match self {
+            Self::Column(_, test) => test.evaluate(arrays[0], rows, check_cancellation),
             Self::Compare {
-                columns,
-                results,
-                has_key,
+                results, has_key, ..
             } => {
                 let [mut left, mut right] = [(); 2].map(|()| Vec::with_capacity(rows.len()));
-                visit_values(&arrays[columns[0]], |value| left.push(value))?;
-                visit_values(&arrays[columns[1]], |value| right.push(value))?;
-                BooleanBuffer::collect_bool(rows.len(), |row| {
-                    let pair = left[row].as_ref().zip(right[row].as_ref());
-                    pair.is_some_and(|(left, right)| {
-                        let ordering = if *has_key {
-                            left.cmp(right)
-                        } else {
-                            compare_values(left, right)
-                        };
-                        results[(ordering as i8 + 1) as usize]
-                    })
-                })
+                visit_values(arrays[0], |value| left.push(value))?;
+                visit_values(arrays[1], |value| right.push(value))?;
+                Ok(BooleanBuffer::collect_bool(rows.len(), |row| {
+                    compare_columns(
+                        [left[row].as_ref(), right[row].as_ref()],
+                        *results,
+                        *has_key,
+                    )
+                }))
             }
-        };
-        Ok(rows & &matches)
+            Self::All(_) | Self::Any(_) => Err(Error::internal("the predicate has operands")),
+        }
     }
 }
 
+/// Evaluates a [`Predicate::Compare`] on the `values` of one row.
+#[inline]
+pub(crate) fn compare_columns(
+    values: [Option<&Value<'_>>; 2],
+    results: [bool; 3],
+    has_key: bool,
+) -> bool {
+    let [Some(left), Some(right)] = values else {
+        return false;
+    };
+    let ordering = if has_key {
+        left.cmp(right)
+    } else {
+        compare_values(left, right)
+    };
+    results[(ordering as i8 + 1) as usize]
+}
+
 impl Test {
+    /// Whether `value` passes or, if it is a list's element, is among those that the test names. A pattern
+    /// requires [`super::Pattern::is_match_quick`].
+    #[inline]
+    pub fn accepts_value(&self, value: &Value<'_>) -> bool {
+        match self {
+            Self::IsNull => false,
+            Self::IsNotNull => true,
+            Self::In(values) | Self::HasAny { values, .. } => values.contains(value),
+            Self::Like(pattern) => {
+                matches!(value, Value::Text(text) if pattern.match_short_text(text))
+            }
+            Self::TimeText(test) => test.contains(value),
+        }
+    }
+
     /// The result is arbitrary outside `rows`.
     fn evaluate(
         &self,
@@ -116,9 +111,9 @@ fn find_members(array: &ArrayRef, values: &ValueSet) -> Result<BooleanBuffer> {
         .iterate_ranges()
         .nth(MAX_COMPARED_RANGE_COUNT)
         .is_none()
-        && let Some(numbers) = convert_to_numbers(array)?
+        && fits_64_bits(array.data_type())
     {
-        return Ok(&compare_numbers(&numbers, values) & &get_validity(array));
+        return Ok(&compare_numbers(&convert_to_numbers(array)?, values) & &get_validity(array));
     }
     select_values(array, |value| values.contains(value))
 }

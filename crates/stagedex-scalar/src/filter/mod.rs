@@ -13,6 +13,7 @@ mod tokens;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Key, Result, Schema};
 
+pub(crate) use self::evaluate::{MAX_COMPARED_RANGE_COUNT, compare_columns};
 pub(crate) use self::pattern::Pattern;
 pub(crate) use self::time_text::{TimeTextTest, convert_to_instant};
 use crate::value::ValueSet;
@@ -127,6 +128,15 @@ impl Filter {
 }
 
 impl Predicate {
+    /// Returns the columns that the predicate tests, without those of its operands.
+    pub fn get_own_columns(&self) -> &[usize] {
+        match self {
+            Self::Column(column, _) => std::slice::from_ref(column),
+            Self::Compare { columns, .. } => columns,
+            Self::All(_) | Self::Any(_) => &[],
+        }
+    }
+
     /// Passes each predicate without operands to `visit`, from left to right.
     pub fn visit_leaves<'a>(&'a self, visit: &mut dyn FnMut(&'a Self)) {
         match self {

@@ -17,6 +17,8 @@ const BYTES_PER_CHECK: usize = 64 << 10;
 const MATCH_OVERHEAD_BYTES: usize = 32;
 /// A match can take a step for each byte and token. Above this many steps, it runs in windows.
 const MAX_UNCHECKED_STEP_COUNT: usize = 32 << 20;
+/// Matches of at most this many steps may run by the thousand without a check for cancellation.
+const MAX_QUICK_STEP_COUNT: usize = 8 << 10;
 const WINDOW_BYTES: usize = MAX_UNCHECKED_STEP_COUNT / MAX_PATTERN_BYTES;
 const MAX_CHARACTER_BYTES: usize = 4;
 
@@ -82,6 +84,20 @@ impl Pattern {
         Test::In(ValueSet::from_ranges(vec![(start, end)]).complement_if(self.is_negated))
     }
 
+    fn get_regex(&self) -> &Result<Regex> {
+        self.regex.get_or_init(|| self.compile_regex())
+    }
+
+    /// Whether [`Self::match_short_text`] may get texts of up to `max_length` bytes.
+    pub fn is_match_quick(&self, max_length: usize) -> bool {
+        max_length * self.tokens.len() <= MAX_QUICK_STEP_COUNT && self.get_regex().is_ok()
+    }
+
+    pub fn match_short_text(&self, text: &[u8]) -> bool {
+        let regex = self.get_regex().as_ref();
+        regex.is_ok_and(|regex| regex.is_match(text) != self.is_negated)
+    }
+
     /// Returns which of `count` texts pass. A text that is `None` never does.
     pub fn match_texts<'a>(
         &self,
@@ -90,8 +106,7 @@ impl Pattern {
         check_cancellation: CheckCancellation<'_>,
     ) -> Result<BooleanBuffer> {
         check_cancellation()?;
-        let regex = self.regex.get_or_init(|| self.compile_regex());
-        let regex = regex.as_ref().map_err(Error::clone)?;
+        let regex = self.get_regex().as_ref().map_err(Error::clone)?;
         let (mut matches, mut unchecked_bytes) = (BooleanBufferBuilder::new(count), 0);
         for index in 0..count {
             let text = get_text(index)?;

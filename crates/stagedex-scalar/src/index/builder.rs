@@ -1,20 +1,18 @@
 //! Groups rows by value and encodes a part.
 
 use std::cmp::Ordering;
-use std::hash::BuildHasher;
 
-use arrow_array::{Array, ArrayRef};
+use arrow_array::Array;
 use bytes::Bytes;
-use hashbrown::HashTable;
-use stagedex_core::{Error, Result, RowAddress, RowChecksum};
+use stagedex_core::{Result, RowAddress, RowChecksum};
 use stagedex_index::RowBatch;
 
-use super::part::{Header, Part, Span, decode_value, encode_number};
-use crate::value::{Value, cast_lists, visit_values};
+use super::part::{Header, Part, Span};
+use crate::dictionary::{DictionaryBuilder, NULL_ID};
+use crate::value::cast_lists;
 
 /// Marks a row number that a span includes but that holds no live row.
 const NO_ROW: u32 = u32::MAX;
-const NULL_VALUE: u32 = u32::MAX - 1;
 /// Marks a row whose list is not null.
 const LIST_VALUE: u32 = u32::MAX - 2;
 
@@ -27,7 +25,7 @@ pub(super) struct PartBuilder {
     value_ids: Vec<u32>,
     /// The value id and the row number of each list element. The rows of one value are ascending.
     elements: Vec<(u32, u32)>,
-    dictionary: Dictionary,
+    dictionary: DictionaryBuilder,
 }
 
 impl PartBuilder {
@@ -49,12 +47,12 @@ impl PartBuilder {
         }
         for (row, list) in rows.zip(cast_lists(column)?.iter()) {
             let Some(list) = list else {
-                self.value_ids[row] = NULL_VALUE;
+                self.value_ids[row] = NULL_ID;
                 continue;
             };
             self.value_ids[row] = LIST_VALUE;
             let mut ids = self.dictionary.intern_values(&list)?;
-            ids.retain(|&id| id != NULL_VALUE);
+            ids.retain(|&id| id != NULL_ID);
             ids.sort_unstable();
             ids.dedup();
             self.elements.extend(ids.iter().map(|&id| (id, row as u32)));
@@ -71,7 +69,7 @@ impl PartBuilder {
         for group in 0..part.header.count_groups() {
             let value_id = match group.cmp(&part.header.value_count) {
                 Ordering::Less => self.dictionary.intern(part.get_value(group)?),
-                Ordering::Equal => NULL_VALUE,
+                Ordering::Equal => NULL_ID,
                 Ordering::Greater => LIST_VALUE,
             };
             for &row in part.get_rows(group..group + 1)? {
@@ -91,7 +89,7 @@ impl PartBuilder {
     pub fn measure_size(&self) -> (u64, u64) {
         (
             (self.value_ids.len() + self.elements.len()) as u64,
-            self.dictionary.bytes.len() as u64,
+            self.dictionary.count_value_bytes() as u64,
         )
     }
 
@@ -105,23 +103,16 @@ impl PartBuilder {
     }
 
     pub fn encode(self) -> Result<Vec<Bytes>> {
-        let dictionary = &self.dictionary;
-        let value_count = dictionary.ends.len();
-        let mut order: Vec<u32> = (0..value_count as u32).collect();
-        let is_text = self.flags & Header::TEXT_FLAG != 0;
-        order.sort_unstable_by_key(|&id| decode_value(dictionary.get(id), is_text));
-        let mut groups = vec![0; value_count];
-        let (mut values, mut value_starts) = (Vec::with_capacity(dictionary.bytes.len()), vec![0]);
-        for (group, &id) in order.iter().enumerate() {
-            groups[id as usize] = group as u32;
-            values.extend_from_slice(dictionary.get(id));
-            value_starts.push(u32::try_from(values.len()).map_err(Error::internal)?);
-        }
+        let (dictionary, groups) = self
+            .dictionary
+            .sort_values(self.flags & Header::TEXT_FLAG != 0)?;
+        let (values, value_starts, value_count) =
+            (dictionary.bytes, dictionary.starts, groups.len());
         let entries = self.value_ids.iter().copied().zip(0u32..);
         let entries = entries.chain(self.elements.iter().copied());
         let grouped_rows = entries.filter_map(|(id, row)| match id {
             NO_ROW => None,
-            NULL_VALUE => Some((value_count, row)),
+            NULL_ID => Some((value_count, row)),
             LIST_VALUE => Some((value_count + 1, row)),
             _ => Some((groups[id as usize] as usize, row)),
         });
@@ -175,57 +166,5 @@ impl PartBuilder {
         span.length = distance + length;
         self.value_ids.resize(span.end_row() as usize, NO_ROW);
         (span.first_row + distance) as usize
-    }
-}
-
-/// Distinct byte strings, numbered in order of first occurrence.
-#[derive(Default)]
-struct Dictionary {
-    bytes: Vec<u8>,
-    ends: Vec<usize>,
-    /// The low hash bits and the id of each string.
-    table: HashTable<(u32, u32)>,
-    hasher: foldhash::fast::RandomState,
-}
-
-impl Dictionary {
-    fn get(&self, id: u32) -> &[u8] {
-        let start = id.checked_sub(1).map_or(0, |id| self.ends[id as usize]);
-        &self.bytes[start..self.ends[id as usize]]
-    }
-
-    /// Returns the id of each of `values`, or `NULL_VALUE`.
-    fn intern_values(&mut self, values: &ArrayRef) -> Result<Vec<u32>> {
-        let mut ids = Vec::with_capacity(values.len());
-        visit_values(values, |value| {
-            ids.push(match value {
-                None => NULL_VALUE,
-                Some(Value::Text(text)) => self.intern(&text),
-                Some(Value::Number(number)) => {
-                    let (bytes, length) = encode_number(number);
-                    self.intern(&bytes[..length])
-                }
-            });
-        })?;
-        Ok(ids)
-    }
-
-    #[inline]
-    fn intern(&mut self, value: &[u8]) -> u32 {
-        // The table takes its bucket from the low bits and its tag from the high bits.
-        let widen = |hash: u32| u64::from(hash) << 32 | u64::from(hash);
-        let hash = self.hasher.hash_one(value) as u32;
-        if let Some(&(_, id)) = self
-            .table
-            .find(widen(hash), |&(_, id)| self.get(id) == value)
-        {
-            return id;
-        }
-        let id = self.ends.len() as u32;
-        self.bytes.extend_from_slice(value);
-        self.ends.push(self.bytes.len());
-        self.table
-            .insert_unique(widen(hash), (hash, id), |&(hash, _)| widen(hash));
-        id
     }
 }

@@ -13,6 +13,7 @@ use stagedex_index::time_text::{DATE_LENGTH, parse_standard_instant};
 
 use super::MAX_PART_ROW_COUNT;
 use super::time_groups::{TextDictionary, find_partition_point};
+use crate::dictionary::decode_value;
 use crate::filter::{CheckCancellation, Test, TimeTextTest};
 use crate::value::{Domain, Value, ValueSet, find_element_type};
 
@@ -46,11 +47,7 @@ impl Header {
     pub fn get_flags(data_type: &DataType) -> u32 {
         match find_element_type(data_type) {
             Some(element_type) => Self::LIST_FLAG | Self::get_flags(&element_type),
-            None if matches!(
-                Domain::from_type(data_type),
-                Some(Domain::Text | Domain::WideExact { .. })
-            ) =>
-            {
+            None if Domain::from_type(data_type).is_some_and(|it| it.has_text_values()) => {
                 Self::TEXT_FLAG
             }
             None if data_type.is_floating() => Self::FLOAT_FLAG,
@@ -140,28 +137,6 @@ impl Span {
     pub fn get_address(&self, row: u32) -> RowAddress {
         RowAddress::new(self.fragment_id, row - self.first_row + self.first_offset)
     }
-}
-
-/// Returns the zigzag encoding of `number` and the count of its significant bytes.
-#[inline]
-pub(super) fn encode_number(number: i128) -> ([u8; 16], usize) {
-    let zigzag = (number << 1 ^ number >> 127) as u128;
-    (
-        zigzag.to_le_bytes(),
-        16 - zigzag.leading_zeros() as usize / 8,
-    )
-}
-
-#[inline]
-pub(super) fn decode_value(bytes: &[u8], is_text: bool) -> Value<'_> {
-    if is_text {
-        return Value::Text(bytes.into());
-    }
-    let zigzag = bytes
-        .iter()
-        .rev()
-        .fold(0, |sum, &byte| sum << 8 | u128::from(byte));
-    Value::Number((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
 }
 
 /// Group `i` holds the rows with the `i`-th smallest value, and the next group the null rows. A part

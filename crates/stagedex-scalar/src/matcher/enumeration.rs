@@ -6,7 +6,7 @@ use stagedex_index::scan_in_parallel;
 
 use super::indexed_test::IndexedTest;
 use super::key_test::KeyTest;
-use super::node::Node;
+use super::node::{Lookup, Node};
 use super::{Matcher, TEST_BATCH_LENGTH};
 use crate::row_set::RowSet;
 use crate::value::Truth;
@@ -69,6 +69,9 @@ impl Matcher<'_> {
     /// Passes the matches that tests list to `visit`, some of them repeatedly, and returns those of
     /// the other fragments.
     fn find_matches(&self, visit: &mut dyn FnMut(&[RowAddress])) -> Result<RowSet> {
+        if self.is_scan_faster_than_lookups() {
+            return self.scan_fragments(0..self.scope.fragments.fragments().len());
+        }
         let mut candidates = Candidates::default();
         self.collect_candidates(&self.root, Vec::new(), &mut candidates);
         for (test, conditions) in &candidates.tests {
@@ -82,8 +85,8 @@ impl Matcher<'_> {
                 visit,
             };
             match test {
-                Node::Indexed(test) => queue.add_indexed_rows(test)?,
-                Node::Key(test) => queue.add_ordered_rows(test)?,
+                Node::Test(Lookup::Index(test), _) => queue.add_indexed_rows(test)?,
+                Node::Test(Lookup::Key(test), _) => queue.add_ordered_rows(test)?,
                 _ => {}
             }
             queue.test_candidates()?;
@@ -113,21 +116,21 @@ impl Matcher<'_> {
                     self.collect_candidates(operand, conditions.clone(), candidates);
                 }
             }
-            Node::Indexed(test) => {
+            Node::Test(Lookup::Index(test), _) => {
                 candidates.tests.push((node, conditions));
                 let positions = test.coverage.uncovered_positions().iter();
                 candidates
                     .positions
                     .extend(positions.map(|&position| position as u32));
             }
-            Node::Key(test) => {
+            Node::Test(Lookup::Key(test), _) => {
                 candidates.tests.push((node, conditions));
                 let positions = test.iterate_whole_fragments();
                 candidates
                     .positions
                     .extend(positions.map(|position| position as u32));
             }
-            Node::All(_) | Node::Unindexed => {
+            Node::All(_) | Node::Test(Lookup::None, _) => {
                 let fragment_count = self.scope.fragments.fragments().len() as u32;
                 candidates.positions.insert_range(0..fragment_count);
             }
@@ -153,7 +156,7 @@ impl Matcher<'_> {
         }
         let scan_chunk = |slices: &[FragmentSlice]| self.scan_slices(slices, self.sources.rows);
         let estimate_nanoseconds =
-            |slice: &FragmentSlice| slice.offsets.len() as f64 * self.scanned_row_nanoseconds;
+            |slice: &FragmentSlice| slice.offsets.len() as f64 * self.costs.scanned_nanoseconds;
         let thread_count = self.sources.thread_count;
         for chunk_matches in
             scan_in_parallel(&slices, thread_count, estimate_nanoseconds, scan_chunk)?
@@ -220,7 +223,7 @@ impl CandidateQueue<'_, '_> {
             if offsets.is_empty() {
                 return Ok(());
             }
-            if let Node::Indexed(test) = condition {
+            if let Node::Test(Lookup::Index(test), _) = condition {
                 is_decided &= test.retain_offsets(position, id, offsets);
                 continue;
             }

@@ -1,5 +1,5 @@
-//! A test of the key, decided by the fragments' key ranges, their key orders where those are loaded,
-//! and else their stored key lookups.
+//! A test of the key, decided by the fragments' key ranges, their key hashes or key orders where those
+//! are loaded, and else their stored key lookups.
 
 use std::sync::Arc;
 
@@ -10,8 +10,9 @@ use stagedex_index::{SearchContext, get_arrow_type, narrow_key_search};
 use super::key_ranges::{KeyRange, KeyRanges};
 use super::row_counts::RowCounts;
 use super::scope::FilterScope;
+use crate::blocks::KeyHashes;
 use crate::key_order::{KeyOrder, RankRange};
-use crate::value::{Truth, ValueSet};
+use crate::value::{Truth, Value, ValueSet};
 
 /// The number of ranges that are looked up between checks for cancellation.
 const RANGES_PER_CHECK: usize = 256;
@@ -21,6 +22,9 @@ pub(super) struct KeyTest<'a> {
     ranges: &'a KeyRanges,
     /// The rows of the fragments whose key ranges match wholly, and of those that they do not decide.
     range_counts: (u64, u64),
+    row_count: u64,
+    /// For a list of scattered keys, the ascending positions of all fragments that may have a match.
+    pub listed_positions: Option<Vec<usize>>,
     /// By position, the fragments that their key range does not decide, and whose candidates are known.
     pub ordered_matches: HashMap<usize, OrderedMatch>,
 }
@@ -55,15 +59,21 @@ impl<'a> KeyTest<'a> {
         let mut test = Self {
             values,
             ranges,
-            range_counts: (0, 0),
+            range_counts: (0, scope.fragments.row_count()),
+            row_count: scope.fragments.row_count(),
+            listed_positions: None,
             ordered_matches: HashMap::default(),
         };
-        let (true_count, undecided_positions) =
-            ranges.classify_fragments(|it| test.classify_keys(it));
-        let undecided_counts = undecided_positions
-            .iter()
-            .map(|&it| ranges.get_range(it).row_count);
-        test.range_counts = (true_count, undecided_counts.sum());
+        let has_scattered_keys = scope.get_blocks().has_scattered_keys();
+        let keys = has_scattered_keys.then(|| values.list_values()).flatten();
+        let (true_count, undecided_positions) = if let Some(keys) = keys {
+            test.look_up_hashes(&keys, scope, context)?
+        } else {
+            let (true_count, positions) = ranges.classify_fragments(|it| test.classify_keys(it));
+            let undecided_counts = positions.iter().map(|&it| ranges.get_range(it).row_count);
+            test.range_counts = (true_count, undecided_counts.sum());
+            (true_count, positions)
+        };
         let (mut counts, mut lookup_count) = (RowCounts::for_fragments(true_count, true_count), 0);
         let mut unordered_positions = Vec::new();
         for position in undecided_positions {
@@ -95,6 +105,51 @@ impl<'a> KeyTest<'a> {
             counts.listed_count += range.possible.len() as u64;
         }
         Ok((test, counts))
+    }
+
+    /// Adds the candidates of the blocks whose [`KeyHashes`] are loaded to `ordered_matches`. For the other
+    /// fragments, it returns what [`KeyRanges::classify_fragments`] does.
+    fn look_up_hashes(
+        &mut self,
+        keys: &[Value<'_>],
+        scope: &FilterScope,
+        context: &dyn SearchContext,
+    ) -> Result<(u64, Vec<usize>)> {
+        let (mut true_count, mut undecided_positions, mut listed_positions) =
+            (0, Vec::new(), Vec::new());
+        let blocks = scope.get_blocks();
+        for block in blocks.blocks() {
+            context.check_cancellation()?;
+            let Some(hashes) = context.find_typed_object::<KeyHashes>(KeyHashes::get_key(block))
+            else {
+                for position in block.positions.clone() {
+                    let range = self.ranges.get_range(position);
+                    match self.classify_keys(range) {
+                        Truth::False => continue,
+                        Truth::Undecided => undecided_positions.push(position),
+                        Truth::True => true_count += range.row_count,
+                    }
+                    listed_positions.push(position);
+                }
+                continue;
+            };
+            let mut rows: Vec<_> = keys.iter().flat_map(|key| hashes.find_rows(key)).collect();
+            rows.sort_unstable();
+            for row in rows {
+                let (position, offset) = blocks.locate_row(block, row);
+                let ordered = self.ordered_matches.entry(position).or_insert_with(|| {
+                    listed_positions.push(position);
+                    OrderedMatch {
+                        order: None,
+                        ranks: Vec::new(),
+                    }
+                });
+                let (possible, certain) = (offset..offset + 1, 0..0);
+                append_ranks(&mut ordered.ranks, RankRange { possible, certain });
+            }
+        }
+        self.listed_positions = Some(listed_positions);
+        Ok((true_count, undecided_positions))
     }
 
     /// Adds the fragments at ascending `positions` to `ordered_matches`, if the test is a list of keys and they
@@ -158,9 +213,23 @@ impl<'a> KeyTest<'a> {
         self.values.classify_range(&range.min, &range.max)
     }
 
+    /// Whether key ranges decide the test for most rows.
+    pub fn are_ranges_decisive(&self) -> bool {
+        2 * self.range_counts.1 < self.row_count
+    }
+
+    /// Returns what holds for all rows of the fragment at `position`.
+    #[inline]
+    pub fn classify_fragment(&self, position: usize) -> Truth {
+        match &self.listed_positions {
+            Some(positions) if positions.binary_search(&position).is_err() => Truth::False,
+            _ => self.classify_keys(self.ranges.get_range(position)),
+        }
+    }
+
     pub fn classify_row(&self, position: usize, offset: u32) -> Truth {
         match self.ordered_matches.get(&position) {
-            None => self.classify_keys(self.ranges.get_range(position)),
+            None => self.classify_fragment(position),
             Some(OrderedMatch { order, ranks })
                 if order.as_deref().is_none_or(KeyOrder::is_sorted) || ranks.is_empty() =>
             {
@@ -173,9 +242,13 @@ impl<'a> KeyTest<'a> {
 
     /// Iterates over the positions of the fragments whose rows are all candidates.
     pub fn iterate_whole_fragments(&self) -> impl Iterator<Item = usize> {
-        let positions = self
-            .ranges
-            .iterate_positions(|range| self.classify_keys(range));
+        let classify = |range: &_| self.classify_keys(range);
+        let others = self
+            .listed_positions
+            .is_none()
+            .then(|| self.ranges.iterate_positions(classify));
+        let listed = self.listed_positions.iter().flatten().copied();
+        let positions = listed.chain(others.into_iter().flatten());
         positions.filter(|position| !self.ordered_matches.contains_key(position))
     }
 }

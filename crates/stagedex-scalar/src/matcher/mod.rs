@@ -1,8 +1,8 @@
 //! Evaluates a filter on the rows of some fragments.
 //!
 //! Creating a [`Matcher`] costs a dictionary lookup for each test and part, however many rows match.
-//! A caller then either tests the rows that it visits, or lists the matches. Indexes and key ranges
-//! decide what they can, and the remaining rows are read. See `journal/query-filters.md`.
+//! A caller then either tests the rows that it visits, or lists the matches. Indexes, key ranges
+//! and loaded values decide what they can, and the remaining rows are read. See `journal/query-filters.md`.
 
 mod enumeration;
 mod first_matches;
@@ -11,13 +11,14 @@ mod key_ranges;
 mod key_test;
 mod node;
 mod row_counts;
+mod scan;
 mod scope;
+mod value_test;
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use roaring::RoaringBitmap;
 use stagedex_core::{ColumnType, ErrorKind, FragmentSlice, Result, RowAddress};
 use stagedex_index::{RowSource, SearchContext};
 
@@ -34,6 +35,9 @@ const LISTED_ROW_NANOSECONDS: f64 = 15.0;
 /// The time to read one scattered value of a cached fragment, and one of text, whose page is compressed.
 const POINT_READ_NANOSECONDS: f64 = 700.0;
 const TEXT_READ_NANOSECONDS: f64 = 10_000.0;
+/// The time of one test of loaded values: for a row of a scan, and for a scattered row.
+const LOADED_SCAN_NANOSECONDS: f64 = 0.3;
+const LOADED_TEST_NANOSECONDS: f64 = 50.0;
 /// The time to start one test on a batch of rows.
 const TEST_START_NANOSECONDS: f64 = 300.0;
 /// About the number of rows that a search tests if half of them match.
@@ -60,6 +64,48 @@ pub struct MatchEstimate {
     pub max_test_count: usize,
 }
 
+/// The time to evaluate the tests that no lookup decides.
+#[derive(Clone, Copy)]
+struct RowCosts {
+    scanned_nanoseconds: f64,
+    /// The further time of a row that is tested alone.
+    point_nanoseconds: f64,
+}
+
+impl RowCosts {
+    fn for_loaded_values(filter: &Filter) -> Self {
+        let test_count = filter.count_tests().max(1) as f64;
+        Self {
+            scanned_nanoseconds: test_count * LOADED_SCAN_NANOSECONDS,
+            point_nanoseconds: test_count * LOADED_TEST_NANOSECONDS,
+        }
+    }
+
+    fn for_reads(filter: &Filter, scope: &FilterScope) -> Self {
+        let reads = filter
+            .columns()
+            .into_iter()
+            .map(|name| estimate_point_read(scope, name));
+        Self {
+            scanned_nanoseconds: filter.estimate_row_nanoseconds(),
+            point_nanoseconds: reads.sum::<f64>()
+                + filter.count_tests() as f64 * TEST_START_NANOSECONDS,
+        }
+    }
+
+    fn estimate_point_tests(self, row_count: usize) -> f64 {
+        row_count as f64 * (self.point_nanoseconds + self.scanned_nanoseconds)
+    }
+}
+
+/// Returns the nanoseconds to read one value of `column_name`.
+fn estimate_point_read(scope: &FilterScope, column_name: &str) -> f64 {
+    match scope.schema.find_column(column_name) {
+        Ok((_, column)) if column.column_type == ColumnType::Text => TEXT_READ_NANOSECONDS,
+        _ => POINT_READ_NANOSECONDS,
+    }
+}
+
 /// A deleted row may or may not count as a match; the caller masks it.
 pub struct Matcher<'a> {
     filter: &'a Filter,
@@ -67,9 +113,9 @@ pub struct Matcher<'a> {
     sources: FilterSources<'a>,
     root: Node<'a>,
     counts: RowCounts,
-    scanned_row_nanoseconds: f64,
-    /// The further time of a row that is read alone.
-    point_read_nanoseconds: f64,
+    costs: RowCosts,
+    /// Whether most scans read no column.
+    is_loaded: bool,
     /// The estimated time of the reads that listing all matches would have saved.
     spent_nanoseconds: AtomicU64,
     /// All matches, once they have been needed.
@@ -83,20 +129,23 @@ impl<'a> Matcher<'a> {
         sources: FilterSources<'a>,
     ) -> Result<Self> {
         let (root, counts) = Node::new(filter, scope, sources.context)?;
-        let estimate_read = |name| match scope.schema.find_column(name) {
-            Ok((_, column)) if column.column_type == ColumnType::Text => TEXT_READ_NANOSECONDS,
-            _ => POINT_READ_NANOSECONDS,
+        let position = scope.find_typical_position();
+        let loaded_scan = position.and_then(|position| root.estimate_loaded_scan(position));
+        let costs = match loaded_scan {
+            Some(nanoseconds) => RowCosts {
+                scanned_nanoseconds: nanoseconds.max(LOADED_SCAN_NANOSECONDS),
+                ..RowCosts::for_loaded_values(filter)
+            },
+            None => RowCosts::for_reads(filter, scope),
         };
-        let read_nanoseconds: f64 = filter.columns().into_iter().map(estimate_read).sum();
         Ok(Self {
             filter,
             scope,
             sources,
             root,
             counts,
-            scanned_row_nanoseconds: filter.estimate_row_nanoseconds(),
-            point_read_nanoseconds: read_nanoseconds
-                + filter.count_tests() as f64 * TEST_START_NANOSECONDS,
+            costs,
+            is_loaded: loaded_scan.is_some(),
             spent_nanoseconds: AtomicU64::new(0),
             matches: OnceLock::new(),
         })
@@ -106,7 +155,7 @@ impl<'a> Matcher<'a> {
     pub fn refine_estimate(&self) -> Result<()> {
         if self.counts.get_undecided_fraction() > 0.5
             && self.estimate_listing_nanoseconds()
-                < self.estimate_read_nanoseconds(TYPICAL_TEST_COUNT)
+                < self.costs.estimate_point_tests(TYPICAL_TEST_COUNT)
         {
             self.get_matches()?;
         }
@@ -162,10 +211,10 @@ impl<'a> Matcher<'a> {
         }
         if self.matches.get().is_none() {
             let slices = self.create_slices(&addresses);
-            let row_nanoseconds = addresses.len() as f64 * self.scanned_row_nanoseconds;
-            if self
-                .try_spend_time(slices.len() as f64 * self.point_read_nanoseconds + row_nanoseconds)
-            {
+            let row_nanoseconds = addresses.len() as f64 * self.costs.scanned_nanoseconds;
+            if self.try_spend_time(
+                slices.len() as f64 * self.costs.point_nanoseconds + row_nanoseconds,
+            ) {
                 match self.scan_slices(&slices, self.sources.cached_rows) {
                     Err(error) if error.kind == ErrorKind::NotCached => {}
                     result => return Ok(result?.iter_addresses().collect()),
@@ -182,8 +231,9 @@ impl<'a> Matcher<'a> {
         let counts = self
             .root
             .count_rows_repeatably(self.scope.fragments.row_count());
-        let nanoseconds = self.estimate_listing_from_counts(&counts);
-        let test_count = (nanoseconds / self.estimate_read_nanoseconds(1)) as usize;
+        let costs = RowCosts::for_loaded_values(self.filter);
+        let nanoseconds = self.estimate_listing_from_counts(&counts, costs);
+        let test_count = (nanoseconds / costs.estimate_point_tests(1)) as usize;
         MatchEstimate {
             match_count: counts.min_match_count.midpoint(counts.max_match_count),
             candidate_count: counts
@@ -199,24 +249,29 @@ impl<'a> Matcher<'a> {
 
     /// Estimates the time to find all matches.
     pub fn estimate_listing_nanoseconds(&self) -> f64 {
-        self.estimate_listing_from_counts(&self.counts)
+        self.estimate_listing_from_counts(&self.counts, self.costs)
     }
 
-    fn estimate_listing_from_counts(&self, counts: &RowCounts) -> f64 {
+    fn estimate_listing_from_counts(&self, counts: &RowCounts, costs: RowCosts) -> f64 {
         let listed_count = counts.listed_count as f64;
         let read_count = (listed_count * counts.get_undecided_fraction()) as usize;
-        let estimate_scan = |row_count: u64| row_count as f64 * self.scanned_row_nanoseconds;
+        let estimate_scan = |row_count: u64| row_count as f64 * costs.scanned_nanoseconds;
         // Rows that are read together share their pages.
         let max_read_nanoseconds = estimate_scan(self.scope.fragments.row_count());
         listed_count * LISTED_ROW_NANOSECONDS
-            + self
-                .estimate_read_nanoseconds(read_count)
+            + costs
+                .estimate_point_tests(read_count)
                 .min(max_read_nanoseconds)
             + estimate_scan(counts.scanned_count)
     }
 
-    fn estimate_read_nanoseconds(&self, row_count: usize) -> f64 {
-        row_count as f64 * (self.point_read_nanoseconds + self.scanned_row_nanoseconds)
+    /// Whether comparing all loaded values takes less time than listing the candidates of the indexes.
+    fn is_scan_faster_than_lookups(&self) -> bool {
+        let scan_nanoseconds =
+            self.scope.fragments.row_count() as f64 * self.costs.scanned_nanoseconds;
+        // About half of the time of a listed row goes into the result, as it does in a scan.
+        self.is_loaded
+            && scan_nanoseconds < self.counts.listed_count as f64 * LISTED_ROW_NANOSECONDS / 2.0
     }
 
     /// Returns false once the reads so far, and one more of `nanoseconds`, cost more than listing all
@@ -240,33 +295,5 @@ impl<'a> Matcher<'a> {
             }
         }
         slices
-    }
-
-    fn scan_slices(&self, slices: &[FragmentSlice], rows: &dyn RowSource) -> Result<RowSet> {
-        let mut matches = RowSet::default();
-        if slices.is_empty() {
-            return Ok(matches);
-        }
-        let check_cancellation = || self.sources.context.check_cancellation();
-        rows.scan_rows(slices, &self.filter.columns(), &mut |batch| {
-            let bits = self.filter.evaluate_batch(&batch, &check_cancellation)?;
-            match batch.addresses[..] {
-                [first, .., last]
-                    if last.0 - first.0 < bits.len() as u64 && bits.len() % 8 == 0 =>
-                {
-                    let offsets = RoaringBitmap::from_lsb0_bytes(
-                        first.offset(),
-                        &bits.sliced()[..bits.len() / 8],
-                    );
-                    matches.insert_offsets(first.fragment_id(), offsets);
-                }
-                _ => {
-                    let addresses = bits.set_indices().map(|row| batch.addresses[row]);
-                    matches.insert_addresses(&addresses.collect::<Vec<_>>());
-                }
-            }
-            Ok(())
-        })?;
-        Ok(matches)
     }
 }

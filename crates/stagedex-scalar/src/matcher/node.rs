@@ -1,13 +1,18 @@
 //! A predicate whose tests have been looked up in the indexes and key ranges of a scope.
 
+use std::sync::Arc;
+
 use stagedex_core::{Result, RowAddress};
 use stagedex_index::SearchContext;
 
+use super::LISTED_ROW_NANOSECONDS;
 use super::indexed_test::IndexedTest;
 use super::key_ranges::KeyRange;
 use super::key_test::KeyTest;
 use super::row_counts::RowCounts;
 use super::scope::FilterScope;
+use super::value_test::ValueTest;
+use crate::blocks::LoadedColumn;
 use crate::filter::{Filter, Predicate, Test};
 use crate::value::Truth;
 
@@ -18,22 +23,45 @@ pub(super) enum Node<'a> {
     /// The first operand has the fewest candidates.
     All(Vec<Node<'a>>),
     Any(Vec<Node<'a>>),
-    Indexed(IndexedTest<'a>),
+    /// The values decide what the lookup does not, and the remaining rows are read.
+    Test(Lookup<'a>, ValueTest<'a>),
+}
+
+/// What can list the candidates of a test.
+pub(super) enum Lookup<'a> {
+    Index(IndexedTest<'a>),
     Key(KeyTest<'a>),
-    /// Only the rows themselves decide it.
-    Unindexed,
+    None,
+}
+
+impl Lookup<'_> {
+    /// Returns what holds for all rows of the fragment at `position`.
+    pub fn classify_fragment(&self, position: usize) -> Truth {
+        match self {
+            Self::Key(test) => test.classify_fragment(position),
+            _ => Truth::Undecided,
+        }
+    }
 }
 
 impl<'a> Node<'a> {
     pub fn new(
         filter: &'a Filter,
         scope: &'a FilterScope,
-        context: &dyn SearchContext,
+        context: &'a dyn SearchContext,
     ) -> Result<(Self, RowCounts)> {
         let columns = filter.columns();
         let look_up = |column| IndexedTest::look_up_column(filter, column, scope, context);
         let tests = columns.iter().copied().enumerate().map(look_up);
+        let open_column = |name: &&str| {
+            Ok(LoadedColumn::new(
+                scope.schema.find_column(name)?.1,
+                scope.get_blocks(),
+                context,
+            ))
+        };
         let mut builder = NodeBuilder {
+            columns: columns.iter().map(open_column).collect::<Result<_>>()?,
             scope,
             context,
             key_index: columns.iter().position(|&name| name == scope.schema.key),
@@ -63,19 +91,42 @@ impl<'a> Node<'a> {
                 RowCounts::intersect_operands(&count_operands(operands), row_count)
             }
             Self::Any(operands) => RowCounts::unite_operands(&count_operands(operands), row_count),
-            Self::Indexed(test) => test.count_rows(),
-            Self::Key(test) => test.count_rows_repeatably(),
-            Self::Unindexed => RowCounts::for_fragments(0, row_count),
+            Self::Test(Lookup::Index(test), _) => test.count_rows(),
+            Self::Test(Lookup::Key(test), _) => test.count_rows_repeatably(),
+            Self::Test(Lookup::None, _) => RowCounts::for_fragments(0, row_count),
         }
     }
 
     /// `position` is that of the row's fragment.
     #[inline]
     pub fn classify_row(&self, position: usize, address: RowAddress) -> Truth {
+        let Self::Test(lookup, value_test) = self else {
+            return self.combine_operands(|operand| operand.classify_row(position, address));
+        };
+        let truth = match lookup {
+            Lookup::Index(test) => test.classify_row(position, address),
+            Lookup::Key(test) => test.classify_row(position, address.offset()),
+            Lookup::None => Truth::Undecided,
+        };
+        if truth == Truth::Undecided {
+            return value_test.classify_row(position, address.offset());
+        }
+        truth
+    }
+
+    /// Estimates the time to scan one row of the fragment at `position`. Returns `None` if most scans
+    /// would read a column.
+    pub fn estimate_loaded_scan(&self, position: usize) -> Option<f64> {
         match self {
-            Self::Indexed(test) => test.classify_row(position, address),
-            Self::Key(test) => test.classify_row(position, address.offset()),
-            _ => self.combine_operands(|operand| operand.classify_row(position, address)),
+            Self::All(operands) | Self::Any(operands) => operands
+                .iter()
+                .map(|it| it.estimate_loaded_scan(position))
+                .sum(),
+            Self::Test(Lookup::Key(test), _) => test.are_ranges_decisive().then_some(0.0),
+            Self::Test(Lookup::Index(_), test) => test
+                .estimate_scan(position)
+                .or(Some(LISTED_ROW_NANOSECONDS)),
+            Self::Test(Lookup::None, test) => test.estimate_scan(position),
         }
     }
 
@@ -83,20 +134,21 @@ impl<'a> Node<'a> {
     #[inline]
     pub fn prefetch_row(&self, position: usize, address: RowAddress) {
         match self {
-            Self::Indexed(test) => test.prefetch_row(position, address),
+            Self::Test(Lookup::Index(test), _) => test.prefetch_row(position, address),
             Self::All(operands) | Self::Any(operands) => {
                 for operand in operands.iter().take(PREFETCHED_OPERAND_COUNT) {
                     operand.prefetch_row(position, address);
                 }
             }
-            Self::Key(_) | Self::Unindexed => {}
+            Self::Test(Lookup::None, test) => test.prefetch_row(position, address.offset()),
+            Self::Test(Lookup::Key(_), _) => {}
         }
     }
 
     /// Returns what holds for all rows whose keys are in `range`.
     pub fn classify_keys(&self, range: &KeyRange) -> Truth {
         match self {
-            Self::Key(test) => test.classify_keys(range),
+            Self::Test(Lookup::Key(test), _) => test.classify_keys(range),
             _ => self.combine_operands(|operand| operand.classify_keys(range)),
         }
     }
@@ -123,6 +175,7 @@ impl<'a> Node<'a> {
 struct NodeBuilder<'a, 'c> {
     scope: &'a FilterScope,
     context: &'c dyn SearchContext,
+    columns: Arc<[LoadedColumn<'a>]>,
     key_index: Option<usize>,
     /// The remaining tests of each column of the filter. A column without an index has none.
     tests: Vec<std::vec::IntoIter<IndexedTest<'a>>>,
@@ -134,7 +187,7 @@ impl<'a> NodeBuilder<'a, '_> {
             && let Some(test) = self.tests[*index].next()
         {
             let counts = test.count_rows();
-            return Ok((Node::Indexed(test), counts));
+            return Ok((self.create_test(Lookup::Index(test), predicate), counts));
         }
         let row_count = self.scope.fragments.row_count();
         Ok(match predicate {
@@ -150,10 +203,18 @@ impl<'a> NodeBuilder<'a, '_> {
             }
             Predicate::Column(index, Test::In(values)) if Some(*index) == self.key_index => {
                 let (test, counts) = KeyTest::new(values, self.scope, self.context)?;
-                (Node::Key(test), counts)
+                (self.create_test(Lookup::Key(test), predicate), counts)
             }
-            _ => (Node::Unindexed, RowCounts::for_fragments(0, row_count)),
+            _ => (
+                self.create_test(Lookup::None, predicate),
+                RowCounts::for_fragments(0, row_count),
+            ),
         })
+    }
+
+    fn create_test(&self, lookup: Lookup<'a>, predicate: &'a Predicate) -> Node<'a> {
+        let columns = self.columns.clone();
+        Node::Test(lookup, ValueTest { predicate, columns })
     }
 
     /// Returns the operands in ascending order of their candidates.

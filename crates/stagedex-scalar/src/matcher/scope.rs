@@ -6,12 +6,15 @@ use stagedex_core::Schema;
 use stagedex_index::{Coverage, FragmentSet};
 
 use super::key_ranges::KeyRanges;
+use crate::blocks::RowBlocks;
 
 pub struct FilterScope {
     pub(super) schema: Arc<Schema>,
     pub(super) fragments: Arc<FragmentSet>,
     indexes: Vec<(String, Arc<Coverage>)>,
     key_ranges: OnceLock<KeyRanges>,
+    blocks: OnceLock<RowBlocks>,
+    typical_position: OnceLock<Option<usize>>,
 }
 
 impl FilterScope {
@@ -26,6 +29,8 @@ impl FilterScope {
             fragments,
             indexes,
             key_ranges: OnceLock::new(),
+            blocks: OnceLock::new(),
+            typical_position: OnceLock::new(),
         }
     }
 
@@ -34,6 +39,18 @@ impl FilterScope {
         let indexes = self.indexes.iter().filter(|(name, _)| name == column);
         let coverages = indexes.map(|(_, coverage)| &**coverage);
         coverages.min_by_key(|coverage| coverage.uncovered_row_count())
+    }
+
+    pub fn get_blocks(&self) -> &RowBlocks {
+        self.blocks.get_or_init(|| RowBlocks::new(&self.fragments))
+    }
+
+    /// Returns the position of a fragment of the largest block, which gets memory last.
+    pub(super) fn find_typical_position(&self) -> Option<usize> {
+        *self.typical_position.get_or_init(|| {
+            let blocks = self.get_blocks().blocks().iter();
+            Some(blocks.max_by_key(|block| block.row_count)?.positions.start)
+        })
     }
 
     pub(super) fn get_key_ranges(&self) -> &KeyRanges {

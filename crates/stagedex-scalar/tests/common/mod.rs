@@ -39,8 +39,9 @@ pub fn build_index(
     build_segment_locally(&ScalarIndex, &request, table, &files, column)
 }
 
-/// Returns the live rows that match `filter`, once for each way of finding them. With
-/// `is_loaded`, the indexes are in memory, and so is the order of a column named `key`.
+/// Returns the live rows that match `filter`, once for each way of finding them. With `is_loaded`, the
+/// indexes are in memory, and so is the order of a column named `key`. Each way then runs with the
+/// values and key hashes of no block, of some blocks and of all.
 pub fn match_rows(
     table: &MemoryTable,
     rows: &RowSpace,
@@ -48,7 +49,7 @@ pub fn match_rows(
     indexes: &[(&str, &Segment)],
     files: &MemoryFiles,
     is_loaded: bool,
-) -> Result<[Vec<RowAddress>; 4]> {
+) -> Result<Vec<Vec<RowAddress>>> {
     let fragments = Arc::new(FragmentSet::new(rows.fragments().to_vec()));
     let (context, mut coverages) = (MemoryContext::new(files), Vec::new());
     for &(column, segment) in indexes {
@@ -65,13 +66,69 @@ pub fn match_rows(
         }
     }
     let scope = FilterScope::new(Arc::new(table.schema.clone()), fragments, coverages);
+    let mut results = Vec::from(run_matchers(table, rows, filter, &scope, &context)?);
+    if is_loaded {
+        for stride in [2, 1] {
+            load_blocks(table, filter, &scope, &context, stride)?;
+            results.extend(run_matchers(table, rows, filter, &scope, &context)?);
+        }
+    }
+    Ok(results)
+}
+
+/// Loads every `stride`-th block of each column of `filter`.
+fn load_blocks(
+    table: &MemoryTable,
+    filter: &Filter,
+    scope: &FilterScope,
+    context: &dyn SearchContext,
+    stride: usize,
+) -> Result<()> {
+    let table = MemoryTable {
+        schema: table.schema.clone(),
+        ..MemoryTable::new("", table.batches.clone())
+    };
+    for (index, name) in filter.columns().into_iter().enumerate() {
+        let (_, column) = table.schema.find_column(name)?;
+        for block in scope
+            .get_blocks()
+            .blocks()
+            .iter()
+            .skip(index % stride)
+            .step_by(stride)
+        {
+            if name == "key" {
+                context.get_typed_object(KeyHashes::get_key(block), |_| {
+                    Ok((KeyHashes::compute(block, name, &table)?, 0))
+                })?;
+            } else if RowBuckets::estimate_bytes(column, 0).is_some() {
+                let key = ColumnValues::get_key(ColumnValues::compute_column_key(column), block);
+                context.get_typed_object(key, |_| {
+                    Ok((
+                        ColumnValues::compute(column, &block.create_slices(), &table)?,
+                        0,
+                    ))
+                })?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn run_matchers(
+    table: &MemoryTable,
+    rows: &RowSpace,
+    filter: &Filter,
+    scope: &FilterScope,
+    context: &dyn SearchContext,
+) -> Result<[Vec<RowAddress>; 4]> {
     let sources = FilterSources {
-        context: &context,
+        context,
         rows: table,
         cached_rows: table,
         thread_count: 1,
     };
-    let create_matcher = || Matcher::new(filter, &scope, sources);
+    let create_matcher = || Matcher::new(filter, scope, sources);
     let (matcher, mut tested) = (create_matcher()?, Vec::new());
     for (position, fragment) in rows.fragments().iter().enumerate() {
         for address in (0..fragment.row_count).map(|offset| RowAddress::new(fragment.id, offset)) {

@@ -197,6 +197,9 @@ impl RowFilter for SegmentFilter<'_> {
         let mut addresses = Vec::new();
         for shard in &self.shards {
             let rows = shard.selection.get_listed_rows()?;
+            let ids = &shard.view.segment.fragment_ids;
+            let rows = &rows[rows.partition_point(|row| Some(row.fragment_id()) < ids.min())..];
+            let rows = &rows[..rows.partition_point(|row| Some(row.fragment_id()) <= ids.max())];
             for group in rows.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
                 if shard.find_position(group[0]).is_some() {
                     addresses.extend(

@@ -14,6 +14,7 @@ use stagedex_scalar::{
 };
 
 use super::task_context::TaskContext;
+use crate::block_deletions::BlockDeletions;
 use crate::context::CacheContext;
 use crate::snapshot::ShardView;
 
@@ -31,6 +32,8 @@ pub(super) struct ShardSelection<'a> {
     cache: CacheContext<'a>,
     /// Searches space their checks for cancellation on the assumption that a test is cheap.
     is_test_expensive: bool,
+    /// By the index of the block. It is empty if the shard has no deleted row.
+    block_deletions: Vec<OnceLock<Option<Arc<BlockDeletions>>>>,
     deletion_miss_count: AtomicUsize,
     /// The deleted offsets of all fragments, once those of several were not in the cache.
     all_deletions: OnceLock<Result<HashMap<FragmentId, Arc<RoaringBitmap>>>>,
@@ -56,6 +59,12 @@ impl<'a> ShardSelection<'a> {
             cached_rows: &context.local_rows,
             thread_count: context.thread_count,
         };
+        let has_deletions = view.live_row_count < view.fragments.row_count();
+        let block_count = if has_deletions {
+            view.filter_scope.get_blocks().blocks().len()
+        } else {
+            0
+        };
         Ok(Self {
             shard_index,
             view,
@@ -64,6 +73,7 @@ impl<'a> ShardSelection<'a> {
             cache: context.cache,
             is_test_expensive: filter
                 .is_some_and(|filter| filter.count_tests() > MAX_CHEAP_TEST_COUNT),
+            block_deletions: vec![OnceLock::new(); block_count],
             deletion_miss_count: AtomicUsize::new(0),
             all_deletions: OnceLock::new(),
             listed_rows: OnceLock::new(),
@@ -107,6 +117,9 @@ impl<'a> ShardSelection<'a> {
         for batch in rows.chunks(TEST_BATCH_LENGTH) {
             for &(_, position, address) in batch {
                 self.matcher.prefetch_row(position, address);
+                if let Some((deletions, first_row)) = self.find_block_deletions(position) {
+                    deletions.prefetch_row(first_row.wrapping_add(address.offset()));
+                }
             }
             for &(index, position, address) in batch {
                 match self.decide_row(position, address) {
@@ -149,9 +162,19 @@ impl<'a> ShardSelection<'a> {
                 return Ok(matches);
             }
             for group in matches.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
-                let position = self.view.fragments.find_position(group[0].fragment_id());
-                let deleted =
-                    position.map_or(Ok(None), |position| self.find_deletions(position))?;
+                let Some(position) = self.view.fragments.find_position(group[0].fragment_id())
+                else {
+                    continue;
+                };
+                if let Some((deletions, first_row)) = self.find_block_deletions(position) {
+                    live_rows.extend(
+                        group
+                            .iter()
+                            .filter(|row| !deletions.contains(first_row + row.offset())),
+                    );
+                    continue;
+                }
+                let deleted = self.find_deletions(position)?;
                 let is_deleted =
                     |row: &RowAddress| deleted.as_ref().is_some_and(|it| it.contains(row.offset()));
                 live_rows.extend(group.iter().filter(|row| !is_deleted(row)));
@@ -206,7 +229,26 @@ impl<'a> ShardSelection<'a> {
         Ok(offsets.unwrap_or_default())
     }
 
+    /// Returns the deletions of the block of the fragment at `position`, if they are loaded, and the
+    /// number of the fragment's first row in them.
+    #[inline]
+    fn find_block_deletions(&self, position: usize) -> Option<(&BlockDeletions, u32)> {
+        if !self.view.has_deletions[position] {
+            return None;
+        }
+        let blocks = self.view.filter_scope.get_blocks();
+        let (index, first_row) = blocks.locate_fragment(position);
+        let deletions = self.block_deletions.get(index)?.get_or_init(|| {
+            let key = BlockDeletions::find_key(&blocks.blocks()[index])?;
+            self.cache.as_dyn().find_typed_object(key)
+        });
+        Some((deletions.as_deref()?, first_row))
+    }
+
     fn is_deleted(&self, position: usize, address: RowAddress) -> bool {
+        if let Some((deletions, first_row)) = self.find_block_deletions(position) {
+            return deletions.contains(first_row.wrapping_add(address.offset()));
+        }
         match self.find_deletions(position) {
             Ok(offsets) => offsets.is_some_and(|offsets| offsets.contains(address.offset())),
             Err(error) => {

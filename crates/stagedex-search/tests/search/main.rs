@@ -2,6 +2,7 @@
 mod common;
 
 mod brute_force;
+mod filters;
 mod fixture;
 mod ordering;
 mod pages;

@@ -99,16 +99,21 @@ fn unfinished_segments_list_a_subset_and_a_rebuild_replaces_only_index_resources
         .table
         .build_indexes(&create_all_specs(Metric::L2), 2);
     let rebuilt_ids = list_ids(&node, &fixture.table.create_snapshot(), false).remove(0);
+    let mut kept_derived_count = 0;
     for resource in node.searcher.list_resources(&node.snapshot, 0, false) {
-        assert_eq!(
-            rebuilt_ids.contains(&resource.id),
-            resource.kind != ResourceKind::Index && !resource.is_derived()
-        );
+        let is_kept = rebuilt_ids.contains(&resource.id);
+        if resource.is_derived() && resource.kind == ResourceKind::Column {
+            kept_derived_count += usize::from(is_kept);
+        } else {
+            assert_eq!(is_kept, resource.kind != ResourceKind::Index);
+        }
         assert!(
             !resource.is_derived() || resource.range_bytes == 0,
             "a stored column is marked as derived"
         );
     }
+    // The values of three columns in two fragments, and none of the codes in the order of an index.
+    assert_eq!(kept_derived_count, 6);
     for entry in fixture
         .table
         .manifest
