@@ -14,6 +14,7 @@ use common::oracle::Oracle;
 use common::*;
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
+use stagedex_index::MemoryTable;
 use stagedex_text::{MatchMode, TextQuery};
 
 #[global_allocator]
@@ -30,6 +31,9 @@ struct Arguments {
     part_row_count: usize,
     #[arg(long)]
     task_row_count: Option<u64>,
+    /// The number of parts that are built at once.
+    #[arg(long, default_value_t = 1)]
+    build_threads: usize,
     /// Also time the queries on one tantivy segment.
     #[arg(long)]
     tantivy: bool,
@@ -80,7 +84,14 @@ fn time_queries(engine: &str, workload: &str, search: impl Fn(MatchMode, &str) -
             MatchMode::Phrase,
             2..3,
             1..VOCABULARY_SIZE,
-            200,
+            500,
+        ),
+        (
+            "phrase of 3 words",
+            MatchMode::Phrase,
+            3..4,
+            1..VOCABULARY_SIZE,
+            500,
         ),
     ];
     for (name, mode, word_counts, ranks, query_count) in workloads {
@@ -104,17 +115,30 @@ fn time_queries(engine: &str, workload: &str, search: impl Fn(MatchMode, &str) -
 fn main() {
     let arguments = Arguments::parse();
     let (mut parts, mut build_time) = (Segments::default(), 0.0);
-    // One part at a time, so that the table's text is never in memory as a whole.
-    for start in (0..arguments.rows).step_by(arguments.part_row_count) {
+    let build_part = |start: usize| {
         let indexes = (start..arguments.rows).take(arguments.part_row_count);
-        let rows: Vec<Row> = indexes.map(generate_row).collect();
-        let table = create_table(&rows, 62_500);
+        let indexes = Vec::from_iter(indexes);
+        let batches = indexes.chunks(62_500).map(|indexes| {
+            let rows = Vec::from_iter(indexes.iter().copied().map(generate_row));
+            create_batch(indexes[0] as i64.., &rows)
+        });
+        let table = MemoryTable::new("id", batches.collect());
         let mut build = Build::new(&table);
-        build.task_row_count = arguments.task_row_count;
+        (build.task_row_count, build.task_memory_bytes) = (arguments.task_row_count, 3 << 30);
         (build.files, build.path_prefix) = (parts.files.clone(), start.to_string());
-        let (segment, time) = measure_cpu_time(|| build.build_segment().unwrap());
-        parts.segments.push(segment);
-        build_time += time;
+        measure_cpu_time(|| build.build_segment().unwrap())
+    };
+    // A few parts at a time, so that the table's text is never in memory as a whole.
+    let starts = Vec::from_iter((0..arguments.rows).step_by(arguments.part_row_count));
+    for starts in starts.chunks(arguments.build_threads) {
+        std::thread::scope(|scope| {
+            let threads = starts.iter().map(|&it| scope.spawn(move || build_part(it)));
+            for thread in Vec::from_iter(threads) {
+                let (segment, time) = thread.join().unwrap();
+                parts.segments.push(segment);
+                build_time += time;
+            }
+        });
     }
     let parts = parts.load_files().unwrap();
     let files = parts.segments.iter().flat_map(|segment| &segment.files);
