@@ -21,6 +21,9 @@ pub const MAX_TEXT_BYTES: usize = 16 * 1024;
 /// The largest `timeout_ms` of a query: one day.
 pub const MAX_TIMEOUT_MS: u64 = 86_400_000;
 
+/// Keeps every score positive and finite as an `f32`.
+const TEXT_WEIGHT_RANGE: std::ops::RangeInclusive<f64> = 1e-6..=1e6;
+
 const DEFAULT_LIMIT: u32 = 10;
 const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 
@@ -32,6 +35,27 @@ pub enum Consistency {
     Bounded,
     /// A version that includes every commit acknowledged before the query.
     Strong,
+}
+
+/// Which of the words of `text` a row must contain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum TextOperator {
+    /// Any of them.
+    #[default]
+    Or,
+    /// All of them, each in any searched column.
+    And,
+}
+
+/// How the scores of one word or phrase in several columns are joined.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum TextCombination {
+    #[default]
+    Sum,
+    /// The score of the best column.
+    Max,
 }
 
 /// A search of one version of a table. Without `vector`, `text` and `phrase`, it returns the rows
@@ -87,6 +111,15 @@ pub struct QueryRequest {
     /// The default is the index's columns, or all string columns but the key without an index.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text_columns: Option<Vec<String>>,
+    /// The default is `or`. It needs `text`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operator: Option<TextOperator>,
+    /// Multiplies the scores of searched columns. A weight is 1 by default, and from 0.000001 to 1,000,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_weights: Option<BTreeMap<String, f64>>,
+    /// The default is `sum`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub combine: Option<TextCombination>,
     /// The default is 30,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
@@ -143,6 +176,7 @@ impl QueryRequest {
         if self.text_columns.as_ref().is_some_and(Vec::is_empty) {
             return Err(Error::invalid_input("text_columns must not be empty"));
         }
+        self.validate_text_scoring()?;
         match (self.version, self.min_version) {
             (Some(version), Some(min_version)) if version < min_version => {
                 Err(Error::invalid_input(format!(
@@ -150,6 +184,29 @@ impl QueryRequest {
                 )))
             }
             _ => Ok(()),
+        }
+    }
+
+    fn validate_text_scoring(&self) -> Result<()> {
+        if self.operator.is_some() && self.text.is_none() {
+            return Err(Error::invalid_input("operator needs text"));
+        }
+        for (name, is_set) in [
+            ("text_weights", self.text_weights.is_some()),
+            ("combine", self.combine.is_some()),
+        ] {
+            if is_set && self.text.is_none() && self.phrase.is_none() {
+                return Err(Error::invalid_input(format!("{name} needs text or phrase")));
+            }
+        }
+        let mut weights = self.text_weights.iter().flatten();
+        match weights.find(|(_, weight)| !TEXT_WEIGHT_RANGE.contains(weight)) {
+            Some((column, weight)) => Err(Error::invalid_input(format!(
+                "text_weights[{column:?}] is {weight:?}; it must be between {} and {}",
+                TEXT_WEIGHT_RANGE.start(),
+                TEXT_WEIGHT_RANGE.end()
+            ))),
+            None => Ok(()),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! | Step | Module |
 //! | --- | --- |
 //! | Prepare what all queries of a version share | `snapshot` |
-//! | List and load what a shard's queries need | `resource_list`, `resource` |
+//! | List and load what a shard's queries need | `resource_list`, `resource`, `deleted_terms` |
 //! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `text_plan`, `cost` |
 //! | Search some shards, or read their rows | `task`, `shard` |
 //! | Merge the shards' results and encode the response | `query`, `ranking`, `text_ranking`, `pages`, `output` |
@@ -13,6 +13,7 @@ pub mod api;
 mod block_deletions;
 mod context;
 mod cost;
+mod deleted_terms;
 mod describe;
 mod key_budget;
 mod local_segment;

@@ -17,6 +17,7 @@ use stagedex_vector::RowPositions;
 
 use crate::block_deletions::BlockDeletions;
 use crate::context::{CachedRows, JobState, read_deletions, read_footers};
+use crate::deleted_terms::DeletedTermSource;
 use crate::key_budget::KeyBudget;
 use crate::local_segment::LocalSegment;
 use crate::snapshot::sum_column_bytes;
@@ -62,6 +63,7 @@ pub(crate) enum Content {
     /// With the table's name.
     KeyOrder(Arc<Schema>, Arc<Fragment>, Arc<str>),
     LocalSegment(Arc<IndexSpec>, Arc<Schema>, Arc<Fragment>),
+    DeletedTerms(Arc<DeletedTermSource>),
     RowPositions(Arc<Segment>),
     RowBuckets(Arc<BucketSource>),
     /// With the index of one of the schema's columns.
@@ -98,7 +100,7 @@ impl Resource {
         }
     }
 
-    /// Whether it is computed from other resources, and only speeds up filters and collectors.
+    /// Whether it is computed from other resources, and only speeds up queries.
     pub fn is_derived(&self) -> bool {
         matches!(
             self.content,
@@ -107,6 +109,7 @@ impl Resource {
                 | Content::ColumnValues(..)
                 | Content::KeyHashes(..)
                 | Content::BlockDeletions(_)
+                | Content::DeletedTerms(_)
         )
     }
 
@@ -207,6 +210,7 @@ impl Resource {
                 let (segment, size_bytes) = LocalSegment::build(&spec.kind, fragment, &rows)?;
                 Ok((Arc::new(segment), size_bytes))
             }),
+            Content::DeletedTerms(source) => return source.pin_terms(cache, cancellation),
             Content::RowPositions(segment) => pin_object(&mut |_| {
                 let positions = RowPositions::create(segment, &context)?;
                 let size_bytes = positions.heap_bytes();

@@ -11,6 +11,7 @@ use stagedex_table::Index;
 use stagedex_vector::RowPositions;
 
 use crate::block_deletions::BlockDeletions;
+use crate::deleted_terms::{DeletedTermSource, omits_deleted_rows};
 use crate::describe::get_indexed_columns;
 use crate::local_segment::LocalSegment;
 use crate::resource::{BucketSource, Content, Resource, ResourceKind, get_buckets_key};
@@ -126,6 +127,9 @@ impl<'a> ResourceList<'a> {
         for segment in segments {
             self.add_filter_structures(kind, segment);
         }
+        if omits_deleted_rows(kind) {
+            self.add_deleted_terms(position, index);
+        }
         if let IndexKind::Text { .. } = kind {
             let definition_key = LocalSegment::compute_definition_key(kind, schema);
             for fragment in self.view.list_uncovered_fragments(Some(position)) {
@@ -134,6 +138,29 @@ impl<'a> ResourceList<'a> {
                     ResourceKind::Rows,
                     LocalSegment::estimate_bytes(kind, schema, fragment),
                     Content::LocalSegment(index.spec.clone(), schema.clone(), fragment.clone()),
+                );
+            }
+        }
+    }
+
+    fn add_deleted_terms(&mut self, position: usize, index: &Index) {
+        for (segment_index, view) in self.view.indexes[position].segments.iter().enumerate() {
+            if view.live_fraction < 1.0 {
+                let source = Arc::new(DeletedTermSource {
+                    spec: index.spec.clone(),
+                    schema: self.snapshot.schema().clone(),
+                    segment: view.segment.clone(),
+                    fragments: self
+                        .view
+                        .get_segment_fragments(position, segment_index)
+                        .clone(),
+                });
+                let (key, memory_bytes) = (source.fragments.key, source.estimate_bytes());
+                self.add_object(
+                    key,
+                    ResourceKind::Index,
+                    memory_bytes,
+                    Content::DeletedTerms(source),
                 );
             }
         }

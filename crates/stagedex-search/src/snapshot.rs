@@ -13,6 +13,8 @@ use stagedex_table::{Index, IndexSegment, Manifest, SegmentId, Shard};
 use stagedex_text::TextIndex;
 use stagedex_vector::{SegmentMetadata, VectorIndex};
 
+use crate::deleted_terms::SegmentFragments;
+
 /// One version of a table, or a preview of one.
 pub struct Snapshot {
     pub(crate) table: Arc<str>,
@@ -55,17 +57,8 @@ pub(crate) struct SegmentView {
     pub live_fraction: f64,
     /// The fraction of this shard's rows that the segment covers.
     pub shard_fraction: f64,
-    /// Those of a text segment in this shard, in ascending order. The first query sets it.
-    pub fragment_states: OnceLock<Vec<FragmentState>>,
+    fragments: OnceLock<Arc<SegmentFragments>>,
     vector_metadata: OnceLock<Result<SegmentMetadata>>,
-}
-
-/// A fragment that a segment covers.
-#[derive(Clone, Copy, Hash)]
-pub(crate) struct FragmentState {
-    pub ordinal: u32,
-    /// The key of its deletion file.
-    pub deletion_key: Option<u128>,
 }
 
 impl SegmentView {
@@ -208,6 +201,30 @@ impl ShardView {
         }
     }
 
+    /// Returns the fragments that one segment of the index at `index_position` covers in this shard.
+    pub fn get_segment_fragments(
+        &self,
+        index_position: usize,
+        segment_index: usize,
+    ) -> &Arc<SegmentFragments> {
+        let IndexView {
+            coverage, segments, ..
+        } = &self.indexes[index_position];
+        let view = &segments[segment_index];
+        view.fragments.get_or_init(|| {
+            let ids = view.segment.fragment_ids.iter();
+            let positions = ids.filter_map(|id| self.fragments.find_position(id));
+            let covered =
+                positions.filter(|&it| coverage.find_segment_index(it) == Some(segment_index));
+            let fragments = covered.map(|position| &self.fragments.fragments()[position]);
+            Arc::new(SegmentFragments::new(
+                &view.segment,
+                view.content_key,
+                fragments,
+            ))
+        })
+    }
+
     /// Returns the fragments that the index at `index_position` does not cover, or all fragments.
     pub fn list_uncovered_fragments(&self, index_position: Option<usize>) -> Vec<&Arc<Fragment>> {
         let fragments = self.fragments.fragments();
@@ -240,7 +257,7 @@ impl IndexView {
             SegmentView {
                 id: entry.id,
                 segment: entry.segment.clone(),
-                fragment_states: OnceLock::new(),
+                fragments: OnceLock::new(),
                 vector_metadata: OnceLock::new(),
                 content_key: compute_object_key(file_keys),
                 shard_fraction: row_count / fragments.row_count().max(1) as f64,

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use stagedex_core::{ColumnType, Error, IndexKind, Result, Schema, TOKENIZER_VERSION};
 use stagedex_table::{Index, Manifest};
-use stagedex_text::{MatchMode, TextQuery, TextRequest, check_column_list};
+use stagedex_text::{ColumnCombination, MatchMode, TextQuery, TextRequest, check_column_list};
 
-use crate::api::QueryRequest;
+use crate::api::{QueryRequest, TextCombination, TextOperator};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TextPlan {
@@ -42,6 +42,15 @@ impl TextPlan {
             }
             None => assign_columns(manifest, requested, mode == MatchMode::Phrase)?,
         };
+        let mode = match request.operator {
+            Some(TextOperator::And) if mode == MatchMode::Words => MatchMode::AllWords,
+            _ => mode,
+        };
+        let combination = match request.combine.unwrap_or_default() {
+            TextCombination::Sum => ColumnCombination::Sum,
+            TextCombination::Max => ColumnCombination::Max,
+        };
+        check_scoring_fields(request, &groups)?;
         let limit = if groups.len() == 1 {
             candidate_count
         } else {
@@ -52,7 +61,12 @@ impl TextPlan {
                 Some(position) => manifest.indexes[position].spec.kind.clone(),
                 None => define_scan(&manifest.schema, &columns),
             };
-            let query = TextQuery::new(&kind, mode, text, Some(&columns))?;
+            let get_weight = |index: usize| {
+                let weight = request.text_weights.as_ref()?.get(&kind.columns()[index])?;
+                Some(*weight as f32)
+            };
+            let query = TextQuery::new(&kind, mode, text, Some(&columns))?
+                .with_column_scoring(combination, |index| get_weight(index).unwrap_or(1.0));
             Ok(TextSource {
                 index_position,
                 kind,
@@ -65,6 +79,29 @@ impl TextPlan {
             .collect::<Result<_>>()?;
         Ok(Self { sources })
     }
+}
+
+fn check_scoring_fields(request: &QueryRequest, groups: &[ColumnGroup]) -> Result<()> {
+    let list_columns = || Vec::from_iter(groups.iter().flat_map(|(_, columns)| columns));
+    let mut weights = request.text_weights.iter().flatten();
+    if let Some((name, _)) = weights.find(|(name, _)| !list_columns().contains(name)) {
+        return Err(Error::invalid_input(format!(
+            "text_weights names {name:?}, but the searched columns are {:?}",
+            list_columns()
+        )));
+    }
+    // The tokens of two indexes need not correspond.
+    let field = match (request.operator, request.combine) {
+        _ if groups.len() == 1 => return Ok(()),
+        (Some(TextOperator::And), _) => "operator \"and\"",
+        (_, Some(TextCombination::Max)) => "combine \"max\"",
+        _ => return Ok(()),
+    };
+    Err(Error::invalid_input(format!(
+        "{field} needs one text index with all of the columns {:?}; build one, or set text_index or \
+         text_columns",
+        list_columns()
+    )))
 }
 
 fn find_named_index(manifest: &Manifest, name: &str) -> Result<usize> {

@@ -16,7 +16,8 @@ mod tokenizer;
 pub use definition::{check_column_list, is_text_type};
 pub use index_type::TextIndex;
 pub use search::{
-    DeletedRows, MatchMode, TextCost, TextOutcome, TextQuery, TextRequest, TextResult, TextScope,
-    TextSegment, estimate_sum_cost, estimate_text_cost, find_best_sums, keep_best_hits,
-    merge_text_results, search_text,
+    ColumnCombination, DeletedRows, FragmentRows, MatchMode, PartMatches, TermCounter, TermCounts,
+    TextCost, TextOutcome, TextQuery, TextRequest, TextResult, TextScope, TextSegment,
+    estimate_sum_cost, estimate_text_cost, find_best_sums, keep_best_hits, merge_text_results,
+    search_text, visit_text_matches,
 };

@@ -81,17 +81,40 @@ class Query:
         return self._replace_fields(vector=components, vector_index=index, vector_column=column)
 
     def text(
-        self, text: str, *, index: str | None = None, columns: str | Sequence[str] | None = None
+        self,
+        text: str,
+        *,
+        index: str | None = None,
+        columns: str | Sequence[str] | None = None,
+        operator: Literal["or", "and"] | None = None,
+        weights: Mapping[str, float] | None = None,
+        combine: Literal["sum", "max"] | None = None,
     ) -> "Query":
-        """Rank the rows that contain any word of `text` by `_score`. It has no query syntax."""
-        names = None if columns is None else list_names(columns)
-        return self._replace_fields(text=text, text_index=index, text_columns=names)
+        """Rank the rows that contain any word of `text` by `_score`. It has no query syntax.
+
+        `operator="and"` requires every word, each in any column. `weights` multiplies the scores of
+        the columns that it names. `combine="max"` scores each word by its best column only.
+        """
+        return self._replace_fields(
+            text=text,
+            text_index=index,
+            text_columns=None if columns is None else list_names(columns),
+            operator=operator,
+            text_weights=None if weights is None else _convert_weights(weights),
+            combine=combine,
+        )
 
     def phrase(
-        self, phrase: str, *, index: str | None = None, columns: str | Sequence[str] | None = None
+        self,
+        phrase: str,
+        *,
+        index: str | None = None,
+        columns: str | Sequence[str] | None = None,
+        weights: Mapping[str, float] | None = None,
+        combine: Literal["sum", "max"] | None = None,
     ) -> "Query":
         """Like `text`, for consecutive words."""
-        query = self.text(phrase, index=index, columns=columns)
+        query = self.text(phrase, index=index, columns=columns, weights=weights, combine=combine)
         return query._replace_fields(phrase=phrase, text=self._fields.get("text"))
 
     def where(self, predicate: str, *values: object) -> "Query":
@@ -216,3 +239,10 @@ class Query:
             summary["flat_scan_row_count"],
             summary.get("profile"),
         )
+
+
+def _convert_weights(weights: Mapping[str, float]) -> dict[str, float]:
+    try:
+        return {column: float(weight) for column, weight in weights.items()}
+    except (AttributeError, TypeError, ValueError) as error:
+        raise InvalidInputError(f"weights must map column names to numbers: {error}") from error

@@ -6,7 +6,7 @@ import shutil
 import pyarrow as pa
 import pytest
 from harness import REPOSITORY, wait_for
-from stagedex import ScalarIndex, TextIndex
+from stagedex import InvalidInputError, ScalarIndex, TextIndex
 
 
 def create_rows(row_count):
@@ -258,3 +258,25 @@ def test_rebuilt_index_of_an_earlier_release_counts_only_live_rows(testbed):
     score = get_best_score(table, "red shoes")
     table.rebuild_indexes().wait()
     assert score == get_best_score(table, "red shoes")
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_operator_weights_and_combine_change_matches_and_order(node, is_indexed):
+    texts = [("firefox", "a browser"), ("firefox locale", "firefox firefox"), ("web", "browser")]
+    rows = [{"id": key, "title": title, "body": body} for key, (title, body) in enumerate(texts)]
+    table = node.create_table(pa.Table.from_pylist(rows))
+    if is_indexed:
+        table.create_index(TextIndex(["title", "body"])).wait()
+    query = table.search()
+
+    def list_ranked_keys(query):
+        return [row["id"] for row in query.to_list()]
+
+    assert list_keys(query.text("firefox browser")) == [0, 1, 2]
+    assert list_keys(query.text("firefox browser", operator="and")) == [0]
+    assert list_ranked_keys(query.text("firefox", weights={"title": 3})) == [1, 0]
+    assert list_ranked_keys(query.text("firefox", weights={"title": 3}, combine="max")) == [0, 1]
+    assert list_ranked_keys(query.phrase("firefox", weights={"body": 0.01})) == [0, 1]
+    for weights in [{"title": -1}, {"name": 2}, {"title": "high"}, ["title"]]:
+        with pytest.raises(InvalidInputError, match="weights"):
+            query.text("firefox", weights=weights).to_list()

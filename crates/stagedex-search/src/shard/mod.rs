@@ -6,6 +6,7 @@ mod segment_filter;
 mod selection;
 mod task_context;
 mod text;
+mod text_deletions;
 mod vector;
 
 use std::sync::Arc;

@@ -1,25 +1,20 @@
 //! The selected rows as one segment sees them: by fragment ordinal, and only of its own fragments.
 
-use std::borrow::Cow;
-use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use roaring::RoaringBitmap;
-use stagedex_core::{DerivedFile, Fragment, FragmentIdMap, Result, RowAddress};
-use stagedex_index::{
-    Coverage, Prefilter, RowBatch, RowFilter, RowSource, compute_object_key, get_deletion_key,
-};
+use stagedex_core::{DerivedFile, FragmentIdMap, Result, RowAddress};
+use stagedex_index::{Coverage, Prefilter, RowBatch, RowFilter, RowSource};
 use stagedex_scalar::{BucketFilter, create_slices};
-use stagedex_text::DeletedRows;
 use stagedex_vector::SegmentRows;
 
 use super::selection::ShardSelection;
 use super::task_context::TaskContext;
+use crate::deleted_terms::SegmentFragments;
 use crate::describe::get_indexed_columns;
 use crate::resource::get_buckets_key;
-use crate::snapshot::{FragmentState, SegmentView};
+use crate::snapshot::SegmentView;
 
 pub(super) struct SegmentFilter<'a> {
     pub view: &'a SegmentView,
@@ -49,29 +44,6 @@ impl SegmentShard<'_> {
             .fragments
             .find_position(address.fragment_id())?;
         (self.coverage.find_segment_index(position) == Some(self.segment_index)).then_some(position)
-    }
-
-    fn find_fragment(&self, address: RowAddress) -> Option<&Fragment> {
-        Some(&self.selection.view.fragments.fragments()[self.find_position(address)?])
-    }
-
-    /// Returns the fragments with `ordinals` that the segment covers in this shard.
-    fn list_fragment_states(&self, ordinals: &RangeInclusive<u32>) -> &[FragmentState] {
-        let segment = &self.view.segment;
-        let find_state = |id| {
-            let deletions = self
-                .find_fragment(RowAddress::new(id, 0))?
-                .deletions
-                .as_ref();
-            Some(FragmentState {
-                ordinal: segment.fragment_id_map.find_ordinal(id)?,
-                deletion_key: deletions.map(get_deletion_key),
-            })
-        };
-        let list_states = || segment.fragment_ids.iter().filter_map(find_state).collect();
-        let states = self.view.fragment_states.get_or_init(list_states);
-        let start = states.partition_point(|state| state.ordinal < *ordinals.start());
-        &states[start..states.partition_point(|state| state.ordinal <= *ordinals.end())]
     }
 }
 
@@ -123,6 +95,28 @@ impl<'a> SegmentFilter<'a> {
         self.shards
             .iter()
             .any(|shard| Some(&shard.selection.shard_index) == first_shard)
+    }
+
+    /// Returns the segment's fragments in this task's shards.
+    pub fn get_fragments(&self) -> Arc<SegmentFragments> {
+        let get_fragments = |shard: &SegmentShard<'a>| {
+            shard
+                .selection
+                .view
+                .get_segment_fragments(self.index_position, shard.segment_index)
+        };
+        if let [shard] = &self.shards[..] {
+            return get_fragments(shard).clone();
+        }
+        let fragments = self
+            .shards
+            .iter()
+            .flat_map(|it| get_fragments(it).iterate_fragments());
+        Arc::new(SegmentFragments::new(
+            &self.view.segment,
+            self.view.content_key,
+            fragments,
+        ))
     }
 
     fn create_bucket_filter(&self) -> Option<BucketFilter> {
@@ -218,32 +212,6 @@ impl RowFilter for SegmentFilter<'_> {
             .bucket_filter
             .get_or_init(|| self.create_bucket_filter());
         Some(filter.as_ref()?.open_prefilter(file_index))
-    }
-}
-
-/// Omits the rows that are not live in this task's shards, so that the tasks of a step count each live
-/// row once, and none needs the deletion files of another.
-impl DeletedRows for SegmentFilter<'_> {
-    fn compute_key(&self, ordinals: &RangeInclusive<u32>) -> Option<u128> {
-        let mut states = Cow::from(self.shards[0].list_fragment_states(ordinals));
-        for shard in &self.shards[1..] {
-            states.to_mut().extend(shard.list_fragment_states(ordinals));
-        }
-        let lacks_fragment = states.len() <= (ordinals.end() - ordinals.start()) as usize;
-        (lacks_fragment || states.iter().any(|state| state.deletion_key.is_some()))
-            .then(|| compute_object_key(states))
-    }
-
-    fn load_offsets(&self, ordinal: u32) -> Result<Option<Arc<RoaringBitmap>>> {
-        let address = self.get_table_address(RowAddress::new(ordinal, 0));
-        let offsets = self.shards.iter().find_map(|shard| {
-            Some(
-                shard
-                    .selection
-                    .load_deleted_offsets(shard.find_fragment(address)?),
-            )
-        });
-        offsets.transpose()
     }
 }
 

@@ -1,18 +1,22 @@
 //! Text search through an index's segments, and through local segments of the other rows.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use stagedex_core::{Fragment, IndexKind, Result, RowAddress, split_by_bytes};
+use stagedex_core::{Fragment, FragmentId, Result, RowAddress, split_by_bytes};
 use stagedex_index::{RowFilter, get_deletion_key, scan_in_parallel};
 use stagedex_text::{
-    DeletedRows, TextRequest, TextResult, TextScope, TextSegment, find_best_sums, search_text,
+    DeletedRows, PartMatches, TextRequest, TextResult, TextScope, TextSegment, find_best_sums,
+    search_text, visit_text_matches,
 };
 
 use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
+use super::text_deletions::SegmentDeletions;
+use crate::deleted_terms::omits_deleted_rows;
 use crate::local_segment::{LocalContext, LocalSegment};
 use crate::ranking::RepeatedRequest;
 use crate::text_plan::{TextPlan, TextSource};
@@ -21,9 +25,6 @@ use crate::text_ranking::TextCandidates;
 /// Bounds the text whose segments a task builds and holds at once, beyond one fragment.
 const MAX_GROUP_BYTES: u64 = 64 << 20;
 const BUILD_NANOSECONDS_PER_BYTE: f64 = 10.0;
-/// The first `tokenizer_version` whose parts all have exact lengths. The statistics of an earlier index
-/// include its deleted rows.
-const MIN_EXACT_LENGTH_VERSION: u32 = 3;
 
 /// The selected rows of a fragment that no index covers. Addresses hold the ordinal 0.
 #[derive(Clone, Copy)]
@@ -82,16 +83,104 @@ pub(super) fn search_sources<'a>(
     Ok(candidates)
 }
 
+/// Passes each selected row that matches `plan` to `visit` once. The addresses of a batch ascend.
+pub(super) fn visit_matches<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    plan: &TextPlan,
+    visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>,
+) -> Result<()> {
+    if let [source] = &plan.sources[..] {
+        return visit_parts(context, shards, source, &mut |part| part.visit_rows(visit));
+    }
+    let mut matches = BTreeMap::<FragmentId, RoaringBitmap>::new();
+    let mut add_rows = |rows: &[RowAddress]| {
+        for group in rows.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
+            let offsets = RoaringBitmap::from_iter(group.iter().map(|row| row.offset()));
+            *matches.entry(group[0].fragment_id()).or_default() |= offsets;
+        }
+        Ok(())
+    };
+    for source in &plan.sources {
+        visit_parts(context, shards, source, &mut |part| {
+            part.visit_rows(&mut add_rows)
+        })?;
+    }
+    matches.into_iter().try_for_each(|(id, offsets)| {
+        visit(&Vec::from_iter(
+            offsets.iter().map(|offset| RowAddress::new(id, offset)),
+        ))
+    })
+}
+
+/// Counts the rows of [`visit_matches`].
+#[expect(dead_code, reason = "the collectors of all matches are its callers")]
+pub(super) fn count_matches<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    plan: &TextPlan,
+) -> Result<u64> {
+    let mut row_count = 0;
+    if let [source] = &plan.sources[..] {
+        let has_filter = shards.iter().any(|shard| shard.filter.is_some());
+        visit_parts(context, shards, source, &mut |part| {
+            row_count += part.count_rows(has_filter, &context.cache)?;
+            Ok(())
+        })?;
+    } else {
+        visit_matches(context, shards, plan, &mut |rows| {
+            row_count += rows.len() as u64;
+            Ok(())
+        })?;
+    }
+    Ok(row_count)
+}
+
+fn visit_parts<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &TextSource,
+    visit: &mut dyn FnMut(PartMatches<'_>) -> Result<()>,
+) -> Result<()> {
+    visit_segments(context, shards, source, &source.request, |segments, _| {
+        visit_text_matches(source.request.query(), segments, visit)
+    })
+}
+
 fn search_shards<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
     source: &TextSource,
     request: &TextRequest,
 ) -> Result<Vec<TextResult>> {
+    let mut results = Vec::new();
+    visit_segments(context, shards, source, request, |segments, scope| {
+        let step = context.start_step();
+        let mut result = search_text(request, segments, scope, &context.cache)?;
+        let hit_count = result.iterate_hits_mut().count();
+        context.finish_step(step, "text_index", || StepCounts::from_rows(hit_count));
+        results.push(result);
+        Ok(())
+    })?;
+    Ok(results)
+}
+
+/// Passes groups of segments to `visit`. Together they have each row of `shards` that `request` needs.
+fn visit_segments<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &TextSource,
+    request: &TextRequest,
+    mut visit: impl FnMut(&[TextSegment<'_>], TextScope<'_>) -> Result<()>,
+) -> Result<()> {
     let (snapshot, cache) = (context.snapshot, context.cache.as_dyn());
-    let (mut filters, mut replicated_files) = (Vec::new(), &[][..]);
+    let (mut committed, mut replicated_files) = (Vec::new(), &[][..]);
     if let Some(position) = source.index_position {
-        filters = SegmentFilter::create_all(context, shards, position)?;
+        for filter in SegmentFilter::create_all(context, shards, position)? {
+            let deletions = omits_deleted_rows(&source.kind)
+                .then(|| SegmentDeletions::new(context, shards, &source.kind, &filter));
+            committed.push((filter, deletions.transpose()?));
+        }
         replicated_files = &snapshot.replicated_files[position];
     }
     let definition_key = LocalSegment::compute_definition_key(&source.kind, snapshot.schema());
@@ -123,7 +212,6 @@ fn search_shards<'a>(
         Ok((rows, segment?))
     };
     let groups: Vec<_> = split_by_bytes(&missing, MAX_GROUP_BYTES, count_bytes).collect();
-    let mut results = Vec::new();
     for index in 0..groups.len().max(1) {
         if let Some(group) = groups.get(index) {
             let step = context.start_step();
@@ -148,52 +236,33 @@ fn search_shards<'a>(
         } else {
             TextScope::Partial { replicated_files }
         };
-        results.push(search_segments(
-            context, source, request, scope, &filters, &built,
-        )?);
-        filters.clear();
+        let local_contexts = built
+            .iter()
+            .map(|(_, local): &(_, Arc<_>)| LocalContext { local, job: cache });
+        let local_contexts = Vec::from_iter(local_contexts);
+        let local_segments = built
+            .iter()
+            .zip(&local_contexts)
+            .map(|((filter, _), context)| TextSegment {
+                segment: &context.local.segment,
+                filter,
+                context,
+                is_counted: true,
+                deleted_rows: Some(filter),
+            });
+        let committed_segments = committed.iter().map(|(filter, deletions)| TextSegment {
+            segment: &filter.view.segment,
+            filter,
+            context: cache,
+            is_counted: deletions.is_some() || filter.has_first_shard(),
+            deleted_rows: deletions.as_ref().map(|it| it as &dyn DeletedRows),
+        });
+        visit(
+            &Vec::from_iter(committed_segments.chain(local_segments)),
+            scope,
+        )?;
+        committed.clear();
         built.clear();
     }
-    Ok(results)
-}
-
-fn search_segments(
-    context: &TaskContext<'_>,
-    source: &TextSource,
-    request: &TextRequest,
-    scope: TextScope<'_>,
-    filters: &[SegmentFilter<'_>],
-    local_segments: &[(UncoveredRows<'_>, Arc<LocalSegment>)],
-) -> Result<TextResult> {
-    let (step, job) = (context.start_step(), context.cache.as_dyn());
-    let has_exact_lengths = matches!(source.kind, IndexKind::Text { tokenizer_version, .. }
-        if tokenizer_version >= MIN_EXACT_LENGTH_VERSION);
-    let committed = filters.iter().map(|filter| TextSegment {
-        segment: &filter.view.segment,
-        filter,
-        context: job,
-        is_counted: has_exact_lengths || filter.has_first_shard(),
-        deleted_rows: has_exact_lengths.then_some(filter),
-    });
-    let local_contexts: Vec<_> = local_segments
-        .iter()
-        .map(|(_, local)| LocalContext { local, job })
-        .collect();
-    let local = local_segments.iter().zip(&local_contexts);
-    let local = local.map(|((filter, local), context)| TextSegment {
-        segment: &local.segment,
-        filter,
-        context,
-        is_counted: true,
-        deleted_rows: Some(filter),
-    });
-    let mut result = search_text(
-        request,
-        &committed.chain(local).collect::<Vec<_>>(),
-        scope,
-        job,
-    )?;
-    let hit_count = result.iterate_hits_mut().count();
-    context.finish_step(step, "text_index", || StepCounts::from_rows(hit_count));
-    Ok(result)
+    Ok(())
 }

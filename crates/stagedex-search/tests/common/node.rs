@@ -50,19 +50,21 @@ impl TestNode {
     pub fn create_warm(table: &TestTable) -> Self {
         // Without spare memory, the cache keeps nothing that no resource pins.
         let mut node = Self::create_cold(table, 0);
-        for shard_index in 0..node.snapshot.shard_count() {
-            for resource in node
-                .searcher
-                .list_resources(&node.snapshot, shard_index, false)
-            {
-                let pins =
-                    node.searcher
-                        .load_resource(&resource, Medium::Memory, &node.cancellation);
-                node.pins.extend(pins.unwrap());
-            }
-        }
+        node.load_snapshot(node.snapshot.clone());
         node.may_read_store = false;
         node
+    }
+
+    /// Loads the resources of `snapshot`, and then releases those of the previous one.
+    pub fn load_snapshot(&mut self, snapshot: Arc<Snapshot>) {
+        let (searcher, mut pins) = (&self.searcher, Vec::new());
+        for shard_index in 0..snapshot.shard_count() {
+            for resource in searcher.list_resources(&snapshot, shard_index, false) {
+                let result = searcher.load_resource(&resource, Medium::Memory, &self.cancellation);
+                pins.extend(result.unwrap());
+            }
+        }
+        (self.snapshot, self.pins) = (snapshot, pins);
     }
 
     pub fn run_query(&self, request: &Value) -> QueryResponse {

@@ -10,5 +10,6 @@ mod requests;
 mod resources;
 mod results;
 mod routing;
+mod text_scoring;
 mod text_sources;
 mod vector_recall;

@@ -12,5 +12,6 @@ mod task;
 mod token_stream;
 mod vocabulary;
 
+pub use self::document_buffer::TextColumn;
 pub use self::plan::plan_segment;
 pub use self::task::run_task;

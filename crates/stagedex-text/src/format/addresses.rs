@@ -49,6 +49,17 @@ impl AddressMap {
         )
     }
 
+    /// Returns the address of each of `rows`, which ascend.
+    pub fn iterate_addresses(&self, rows: &[u32]) -> impl Iterator<Item = RowAddress> {
+        let mut index = rows.first().map_or(0, |&row| self.find_range(row).0);
+        rows.iter().map(move |&row| {
+            while self.ranges[index].0 <= row {
+                index += 1;
+            }
+            RowAddress(self.ranges[index].1.wrapping_add(row.into()))
+        })
+    }
+
     /// Returns the index of the range of `row`, and the row's offset in that range.
     #[inline]
     fn find_range(&self, row: u32) -> (usize, u32) {

@@ -22,6 +22,12 @@ impl ColumnTotals {
         counts.map(create_totals).collect()
     }
 
+    /// Adds a value of `length` tokens.
+    pub fn add_length(&mut self, length: u32) {
+        self.row_count += u64::from(length > 0);
+        self.token_count += u64::from(length);
+    }
+
     /// It is positive, because a column without counted tokens may have postings of deleted rows, whose
     /// scores divide by it.
     pub fn compute_average_length(&self) -> f32 {

@@ -338,7 +338,13 @@ fn search_bucket(lower: &[u8], width: u8, ranks: Range<u32>, expected: u32) -> (
 #[derive(Clone, Copy)]
 pub struct Bitmap<'a>(&'a [u8]);
 
-impl Bitmap<'_> {
+impl<'a> Bitmap<'a> {
+    /// Returns the bits, and any bytes after them.
+    #[inline(always)]
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
     #[inline(always)]
     pub fn contains(self, document: u32) -> bool {
         self.0.get(document as usize / 8).unwrap_or(&0) >> (document % 8) & 1 == 1

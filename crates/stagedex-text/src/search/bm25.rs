@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use stagedex_core::{Error, Result};
 use tantivy::fieldnorm::FieldNormReader;
 
-use super::query::{PhraseToken, TextQuery};
+use super::query::{ColumnCombination, PhraseToken, TextQuery};
 use super::statistics::TextStatistics;
 use crate::format::column_totals::ColumnTotals;
 
@@ -42,6 +42,7 @@ pub struct Weights {
     /// The two columns with the most tokens, which mostly decide the order of a part's documents.
     pub largest_columns: [usize; 2],
     pub clauses: Vec<ClauseWeight>,
+    combination: ColumnCombination,
 }
 
 impl Weights {
@@ -80,7 +81,7 @@ impl Weights {
                     .map_or_else(|| compute_inverse_frequency(index), sum_tokens);
                 ClauseWeight {
                     column,
-                    weight: inverse_frequency * (1.0 + K1),
+                    weight: inverse_frequency * (1.0 + K1) * query.column_weights[column],
                 }
             }));
         }
@@ -93,6 +94,7 @@ impl Weights {
                 .map(ColumnTotals::compute_average_length)
                 .collect(),
             clauses,
+            combination: query.combination,
         })
     }
 
@@ -107,8 +109,20 @@ impl Weights {
 
     #[inline(always)]
     pub fn score_row(&self, matches: impl Iterator<Item = ClauseMatch>) -> f32 {
-        matches
-            .map(|clause_match| self.score_match(clause_match))
-            .sum::<f64>() as f32
+        match self.combination {
+            ColumnCombination::Sum => matches.map(|it| self.score_match(it)).sum::<f64>() as f32,
+            ColumnCombination::Max => self.sum_best_columns(matches),
+        }
+    }
+
+    fn sum_best_columns(&self, matches: impl Iterator<Item = ClauseMatch>) -> f32 {
+        let column_clause_count = (self.clauses.len() / self.average_lengths.len()) as u32;
+        let scores =
+            matches.map(|it| (it.clause_index % column_clause_count, self.score_match(it)));
+        let mut scores: SmallVec<[_; 8]> = scores.collect();
+        scores.sort_unstable_by_key(|&(index, _)| index);
+        let groups = scores.chunk_by(|left, right| left.0 == right.0);
+        let maxima = groups.map(|group| group.iter().map(|it| it.1).fold(0.0, f64::max));
+        maxima.sum::<f64>() as f32
     }
 }

@@ -5,14 +5,18 @@ mod bound_units;
 mod bounds;
 mod candidates;
 mod clause;
+mod clause_matching;
 mod collector;
 mod deleted_rows;
+mod document_set;
 mod factors;
 mod index_sums;
 mod kernels;
+mod matches;
 mod merge;
 mod open_part;
 mod part_search;
+mod part_set;
 mod phrase;
 mod query;
 mod request;
@@ -24,14 +28,19 @@ mod source;
 mod statistics;
 mod step;
 mod stored_part;
+mod term_counter;
+mod term_counts;
 mod window_sums;
 
 pub use self::deleted_rows::DeletedRows;
 pub use self::index_sums::find_best_sums;
+pub use self::matches::{PartMatches, visit_text_matches};
 pub use self::merge::{TextOutcome, merge_text_results};
-pub use self::query::{MatchMode, TextQuery};
+pub use self::query::{ColumnCombination, MatchMode, TextQuery};
 pub use self::request::{
     TextCost, TextRequest, TextResult, TextScope, TextSegment, estimate_sum_cost,
     estimate_text_cost, keep_best_hits,
 };
 pub use self::segment_search::search_text;
+pub use self::term_counter::{FragmentRows, TermCounter};
+pub use self::term_counts::TermCounts;

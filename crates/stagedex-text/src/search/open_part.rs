@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
+use stagedex_index::Prefilter;
 
 use super::deleted_rows::DeletedRows;
 use super::request::TextSegment;
@@ -84,6 +85,15 @@ pub struct OpenPart<'a> {
 }
 
 impl<'a> OpenPart<'a> {
+    pub fn open_prefilter(&self) -> Option<Box<dyn Prefilter + 'a>> {
+        let PartLocation {
+            segment,
+            file_index,
+            ..
+        } = self.location;
+        (!self.is_excerpt).then(|| segment.filter.open_prefilter(file_index))?
+    }
+
     /// Returns the positions of a term if they need no read.
     pub fn find_positions(&self, term_index: usize) -> Option<&'a PositionBytes> {
         self.term_positions

@@ -4,11 +4,12 @@ use std::cell::Cell;
 
 use foldhash::HashSet;
 use stagedex_core::{Result, RowAddress};
-use stagedex_index::SearchContext;
+use stagedex_index::{Prefilter, SearchContext};
 
 use super::bm25::{RowMatches, Weights};
 use super::bounds::{BoundBuffers, BoundSearch};
 use super::clause::PartClauses;
+use super::clause_matching::ClauseMatcher;
 use super::collector::{HitCollector, ScoredDocument};
 use super::open_part::OpenPart;
 use super::request::{TextHit, TextRequest};
@@ -45,6 +46,7 @@ pub struct PartSearch<'a> {
 #[derive(Default)]
 struct ScoreBuffers {
     scorer: BatchScorer,
+    clause_matcher: ClauseMatcher,
     /// The bound and the document of each candidate that has no exact score yet.
     candidates: Vec<(u32, u32)>,
     /// The documents of the current part that have been scored.
@@ -116,19 +118,12 @@ impl<'a> PartSearch<'a> {
         part_index: usize,
         clauses: &PartClauses<'_>,
     ) -> Result<()> {
-        let OpenPart {
-            header,
-            location,
-            is_excerpt,
-            ..
-        } = parts[part_index];
-        let filter = location.segment.filter;
+        let part = &parts[part_index];
+        let (header, filter) = (part.header, part.location.segment.filter);
         if filter.count_candidates() == Some(0) {
             return Ok(());
         }
-        let prefilter = (!is_excerpt)
-            .then(|| filter.open_prefilter(location.file_index))
-            .flatten();
+        let prefilter = part.open_prefilter();
         let max_selectivity = prefilter
             .as_ref()
             .map_or(1.0, |it| it.compute_max_selectivity());
@@ -137,10 +132,27 @@ impl<'a> PartSearch<'a> {
         }
         let selectivity = filter.selectivity().min(max_selectivity);
         let prefilter = prefilter.filter(|_| selectivity < MAX_PREFILTER_SELECTIVITY);
-        let filter = prefilter.as_deref().map(|prefilter| SelectiveFilter {
+        let mut filter = prefilter.as_deref().map(|prefilter| SelectiveFilter {
             prefilter,
             selectivity,
         });
+        let mut matches;
+        if !self.request.query.required_tokens.is_empty() {
+            let matcher = &mut self.buffers.clause_matcher;
+            matches = matcher.find_documents(&self.request.query, part, clauses)?;
+            if let Some(prefilter) = prefilter.as_deref() {
+                matches.apply_prefilter(prefilter);
+            }
+            let selectivity = matches.compute_max_selectivity();
+            if selectivity == 0.0 {
+                return Ok(());
+            }
+            // Every candidate passes this filter, so scoring need not test for the required tokens.
+            filter = Some(SelectiveFilter {
+                prefilter: &matches,
+                selectivity,
+            });
+        }
         self.bounds
             .start_part(header, clauses, self.collector.get_min_score());
         self.buffers.scored_documents.clear();

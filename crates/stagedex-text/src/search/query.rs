@@ -1,4 +1,9 @@
-//! A tokenized and validated text query.
+//! A tokenized and validated text query. It is a tree with three levels:
+//!
+//! 1. The root matches any of its **tokens**, or all of them, and sums their scores.
+//! 2. A token is one term or phrase, and its alternative stems and spellings. It sums their scores.
+//! 3. A term or phrase has a **clause** in each column, and takes the sum or the maximum of their
+//!    weighted scores.
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, IndexKind, Result};
@@ -16,8 +21,17 @@ const MAX_COMBINED_TOKEN_COUNT: usize = 2 * MAX_QUERY_TOKEN_COUNT;
 pub enum MatchMode {
     /// A row matches if it has any of the words. A repeated word counts once.
     Words,
+    /// A row matches if it has all of the words, each in any column.
+    AllWords,
     /// A row matches if one column has the words consecutively.
     Phrase,
+}
+
+/// How the scores of one term or phrase in several columns are joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnCombination {
+    Sum,
+    Max,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +45,7 @@ pub(crate) struct PhraseToken {
 /// A term, its position, and a second term that may stand there instead.
 type QueryToken = (String, u32, Option<String>);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TextQuery {
     /// The index of each searched column among those of the text index.
     pub(crate) columns: Vec<usize>,
@@ -40,6 +54,11 @@ pub struct TextQuery {
     pub(crate) terms: Vec<String>,
     /// Empty if any term matches. Otherwise the phrase, and its alternative stems and spellings.
     pub(crate) phrases: Vec<Vec<PhraseToken>>,
+    /// The term indexes of each token, if there are several tokens and a row must match all.
+    pub(crate) required_tokens: Vec<Vec<usize>>,
+    /// For each of `columns`.
+    pub(crate) column_weights: Vec<f32>,
+    pub(crate) combination: ColumnCombination,
 }
 
 impl TextQuery {
@@ -87,7 +106,7 @@ impl TextQuery {
             ));
         }
         let (parameter, role) = match mode {
-            MatchMode::Words => ("text", TextRole::Words),
+            MatchMode::Words | MatchMode::AllWords => ("text", TextRole::Words),
             MatchMode::Phrase => ("phrase", TextRole::Phrase),
         };
         let mut tokenizer = definition.tokenizer;
@@ -135,7 +154,14 @@ impl TextQuery {
             alternative_index: alternative.as_ref().map(find_term_index),
         };
         let phrases = variants.iter().filter(|_| is_phrase);
+        let mut required_tokens = Vec::new();
+        if mode == MatchMode::AllWords {
+            required_tokens = list_required_tokens(&mut tokenizer, text, &terms);
+        }
         Ok(Self {
+            required_tokens,
+            column_weights: vec![1.0; columns.len()],
+            combination: ColumnCombination::Sum,
             columns: (0..indexed.len())
                 .filter(|&index| columns.contains(&indexed[index]))
                 .collect(),
@@ -146,6 +172,42 @@ impl TextQuery {
             terms,
         })
     }
+
+    /// `get_weight` returns the positive weight of the text index's column at an index.
+    #[must_use]
+    pub fn with_column_scoring(
+        self,
+        combination: ColumnCombination,
+        get_weight: impl Fn(usize) -> f32,
+    ) -> Self {
+        Self {
+            column_weights: self.columns.iter().copied().map(get_weight).collect(),
+            combination,
+            ..self
+        }
+    }
+}
+
+/// Returns [`TextQuery::required_tokens`] for `text`, which has the sorted `terms`.
+fn list_required_tokens(
+    tokenizer: &mut Tokenizer,
+    text: &str,
+    terms: &[String],
+) -> Vec<Vec<usize>> {
+    let (mut tokens, mut position) = (Vec::<Vec<usize>>::new(), None);
+    tokenizer.visit_tokens(text, TextRole::Words, &mut |token| {
+        let Ok(term_index) = terms.binary_search_by_key(&token.term, String::as_str) else {
+            return;
+        };
+        let has_same_position = position.replace(token.position) == Some(token.position);
+        match tokens.last_mut() {
+            Some(last) if token.is_alternative && has_same_position => last.push(term_index),
+            _ => tokens.push(vec![term_index]),
+        }
+    });
+    tokens.sort_unstable();
+    tokens.dedup();
+    if tokens.len() > 1 { tokens } else { Vec::new() }
 }
 
 /// Returns the terms and positions of `text`, and further lists if it has alternative stems.

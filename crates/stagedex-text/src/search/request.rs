@@ -13,6 +13,7 @@ use super::index_sums::MAX_LISTED_COUNT;
 use super::query::TextQuery;
 use super::row_subset::RowSubset;
 use super::statistics::TextStatistics;
+use super::term_counts::TermCounts;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TextRequest {
@@ -38,6 +39,10 @@ impl TextRequest {
             min_score: 0.0,
             rows: None,
         }
+    }
+
+    pub fn query(&self) -> &TextQuery {
+        &self.query
     }
 
     /// Returns a request with exact statistics. `results` must together cover every segment of the
@@ -80,6 +85,12 @@ pub struct TextSegment<'a> {
     /// Rows that the statistics omit. `filter` must reject them. It must be `None` for a segment of
     /// format 1, and unless `is_counted`.
     pub deleted_rows: Option<&'a dyn DeletedRows>,
+}
+
+impl<'a> TextSegment<'a> {
+    pub(super) fn get_deleted_terms(&self) -> Option<&'a [Arc<TermCounts>]> {
+        self.deleted_rows?.get_term_counts()
+    }
 }
 
 /// The relation of a call's segments to the table version.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use stagedex_core::{FileRef, FragmentId, RowAddress};
 use stagedex_index::{Prefilter, RowFilter, SearchContext, compute_object_key, get_file_key};
 
+use super::document_set::DocumentSet;
 use super::request::TextSegment;
 use crate::format::bit_packing::unpack_value;
 use crate::format::part::TextPart;
@@ -72,17 +73,13 @@ impl RowFilter for SubsetFilter<'_> {
         if row_count == document_count {
             return self.segment.filter.open_prefilter(file_index);
         }
-        let mut prefilter = SubsetPrefilter {
-            document_bits: Vec::new(),
-            selectivity: row_count as f64 / document_count as f64,
-        };
+        let mut prefilter = DocumentSet::default();
         if row_count > 0 {
             let documents = load_row_documents(&part, file, self.segment.context);
-            prefilter.document_bits = vec![0; document_count.div_ceil(64)];
-            for row in row_ranges.into_iter().flatten() {
-                let document = unpack_value(&documents, part.header.get_row_width(), row as u32);
-                prefilter.document_bits[document as usize / 64] |= 1 << (document % 64);
-            }
+            let get_document =
+                |row| unpack_value(&documents, part.header.get_row_width(), row as u32);
+            prefilter = DocumentSet::new(part.header.document_count);
+            prefilter.insert_documents(row_ranges.into_iter().flatten().map(get_document));
         }
         Some(Box::new(prefilter))
     }
@@ -100,28 +97,4 @@ fn load_row_documents(part: &TextPart, file: &FileRef, cache: &dyn SearchContext
         cache.insert_object(key, packed.clone(), packed.capacity() as u64);
         packed
     })
-}
-
-struct SubsetPrefilter {
-    /// A bit for each document. It is empty if `selectivity` is 0.
-    document_bits: Vec<u64>,
-    selectivity: f64,
-}
-
-impl Prefilter for SubsetPrefilter {
-    fn select_positions(&self, positions: Range<usize>, words: &mut [u64]) {
-        let get_word = |index: usize| {
-            self.document_bits
-                .get(index)
-                .map_or(0, |&it| u128::from(it))
-        };
-        for (word, start) in words.iter_mut().zip(positions.clone().step_by(64)) {
-            let bits = (get_word(start / 64 + 1) << 64 | get_word(start / 64)) >> (start % 64);
-            *word = (bits & ((1 << (positions.end - start).min(64)) - 1)) as u64;
-        }
-    }
-
-    fn compute_max_selectivity(&self) -> f64 {
-        self.selectivity
-    }
 }

@@ -77,6 +77,16 @@ impl Selection {
         output.count = self.count;
     }
 
+    /// Returns the documents of `window` that have all `terms`.
+    #[inline(never)]
+    pub fn intersect_lists(&mut self, terms: &[ClauseTerm<'_>], window: &Range<u32>) -> &[u32] {
+        run_kernel(
+            #[inline(always)]
+            || self.decode_window(terms, ListKind::Documents, window),
+        );
+        &self.documents[..self.count]
+    }
+
     /// Returns those of `documents`, which ascend and are at least one, that the lists of all
     /// `terms` contain, and their indexes.
     #[inline(always)]

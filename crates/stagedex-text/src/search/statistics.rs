@@ -5,6 +5,7 @@ use std::ops::{AddAssign, SubAssign};
 use serde::{Deserialize, Serialize};
 
 use super::query::{PhraseToken, TextQuery};
+use super::term_counts::TermCounts;
 use crate::format::column_totals::ColumnTotals;
 use crate::format::dictionary::find_payloads;
 use crate::format::format_1_excerpt::Excerpt;
@@ -66,6 +67,20 @@ impl TextStatistics {
             }
         }
         Some(())
+    }
+
+    /// `counts` must be those of rows of the index of `query`.
+    pub fn add_counts(&mut self, query: &TextQuery, counts: &TermCounts) {
+        self.document_count += counts.row_count;
+        let frequencies = self.document_frequencies.chunks_mut(query.terms.len());
+        for ((totals, sums), &index) in self.columns.iter_mut().zip(frequencies).zip(&query.columns)
+        {
+            let column = &counts.columns[index];
+            *totals += column.totals;
+            for (sum, term) in sums.iter_mut().zip(&query.terms) {
+                *sum += u64::from(column.get_frequency(term.as_bytes()));
+            }
+        }
     }
 
     /// Adds the whole part of `excerpt`, which has `columns`. Returns `None` if it is invalid.

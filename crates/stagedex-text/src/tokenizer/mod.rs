@@ -95,6 +95,27 @@ impl Tokenizer {
         sink.position
     }
 
+    /// Passes the terms that a build indexes for `text` to `visit`.
+    pub fn visit_document_terms(&mut self, text: &str, visit: &mut dyn FnMut(&[u8])) {
+        let visit_text = |tokenizer: &mut Self, text: &str, visit: &mut dyn FnMut(&[u8])| {
+            tokenizer.visit_tokens(text, TextRole::Document, &mut |it| {
+                visit(it.term.as_bytes())
+            });
+        };
+        if !self.keeps_ascii_words() {
+            return visit_text(self, text, visit);
+        }
+        visit_spans(text, &mut Default::default(), |span| match span {
+            Span::Tokens(terms) => {
+                for term in terms {
+                    let (bytes, length) = term.to_bytes();
+                    visit(&bytes[..length]);
+                }
+            }
+            Span::Text(text) => visit_text(self, text, visit),
+        });
+    }
+
     /// Returns the other phrases whose tokens a document has if it contains `phrase`.
     pub fn list_other_spellings(&self, phrase: &str) -> Vec<String> {
         if self.rules.has_version_3_rules && !matches!(self.base, BaseTokenizer::Whitespace) {

@@ -118,7 +118,9 @@ fn results_equal_those_of_tantivy_for_every_split() {
             .choose(random)
             .unwrap();
         let (word_count, max_rank) = match mode {
-            MatchMode::Words => (*[1, 2, 3, 12, 400].choose(random).unwrap(), 4000),
+            MatchMode::Words | MatchMode::AllWords => {
+                (*[1, 2, 3, 12, 400].choose(random).unwrap(), 4000)
+            }
             MatchMode::Phrase => (random.random_range(1..5), 60),
         };
         let text = generate_text(random, word_count, 1..max_rank);

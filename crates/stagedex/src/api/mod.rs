@@ -16,7 +16,7 @@ pub use stagedex_build::{
 pub use stagedex_rows::InputFormat as RowFormat;
 pub use stagedex_search::{
     ColumnDescription, Consistency, IndexDescription, QueryProfile, QueryRequest, QueryResponse,
-    TableDescription, VerifyRequest, VerifyResponse,
+    TableDescription, TextCombination, TextOperator, VerifyRequest, VerifyResponse,
 };
 pub use stagedex_writer::{PartResult, WriteResult};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -10,7 +10,7 @@ use stagedex_core::Metric;
 
 use super::ClientArgs;
 use super::output::{format_row_count, format_table, print_line};
-use crate::api::{Consistency, QueryProfile, QueryRequest};
+use crate::api::{Consistency, QueryProfile, QueryRequest, TextCombination, TextOperator};
 
 /// The longest value that the table of results shows in full.
 const MAX_CELL_CHARACTERS: usize = 80;
@@ -63,6 +63,15 @@ pub(crate) struct QueryArgs {
     /// The text columns to search
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     text_columns: Option<Vec<String>>,
+    /// or, which matches any word of --text, or and, which requires all [default: or]
+    #[arg(long, value_parser = parse_variant::<TextOperator>)]
+    operator: Option<TextOperator>,
+    /// Factors for the scores of text columns, such as title=3,body=0.5
+    #[arg(long, value_name = "COLUMN=WEIGHT", value_delimiter = ',', value_parser = parse_weight)]
+    text_weights: Option<Vec<(String, f64)>>,
+    /// sum or max: how a word's scores in several columns are joined [default: sum]
+    #[arg(long, value_parser = parse_variant::<TextCombination>)]
+    combine: Option<TextCombination>,
     /// The time after which the query fails [default: 30000]
     #[arg(long)]
     timeout_ms: Option<u64>,
@@ -109,6 +118,9 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         vector_column: args.vector_column,
         text_index: args.text_index,
         text_columns: args.text_columns,
+        operator: args.operator,
+        text_weights: args.text_weights.map(BTreeMap::from_iter),
+        combine: args.combine,
         timeout_ms: args.timeout_ms,
         version: args.version,
         min_version: args.min_version,
@@ -144,6 +156,13 @@ pub(crate) async fn run_verify(args: VerifyArgs) -> Result<()> {
     })?;
     ensure!(response.ok, "{subject} failed verification");
     Ok(())
+}
+
+fn parse_weight(text: &str) -> Result<(String, f64)> {
+    let (column, weight) = text.rsplit_once('=').context("expected COLUMN=WEIGHT")?;
+    let weight: f64 = weight.parse()?;
+    ensure!(weight.is_finite(), "the weight must be a finite number");
+    Ok((column.into(), weight))
 }
 
 /// Parses the JSON name of an enum's variant.

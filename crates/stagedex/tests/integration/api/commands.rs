@@ -102,6 +102,12 @@ async fn flags_of_builds_and_queries_take_effect() {
         ),
         ("--phrase red+hat --text-index words", vec![1]),
         ("--text red --text-columns b --version 2", vec![2]),
+        ("--text hat+wool --operator and --version 2", vec![1]),
+        ("--text red --version 2", vec![2, 1]),
+        (
+            "--text red --text-weights a=2,b=0.1 --combine max --version 2",
+            vec![1, 2],
+        ),
     ] {
         let response = run_command(&format!("query t --json {flags}")).unwrap();
         let rows = response["rows"].as_array().unwrap();

@@ -1,0 +1,150 @@
+//! Finds all documents of one part that match a query, without scores.
+
+use stagedex_core::Result;
+
+use super::clause::{Clause, PartClauses};
+use super::document_set::{DocumentSet, split_windows};
+use super::open_part::OpenPart;
+use super::phrase::PhraseMatcher;
+use super::query::TextQuery;
+use super::selection::Selection;
+use super::step::ListKind;
+use crate::instruction_set::run_kernel;
+
+/// The documents of a token that at most one in this many has are looked up in the other tokens' lists.
+const MIN_LOOKUP_DIVISOR: u32 = 32;
+
+/// A batch of phrase tests makes at most about this many lookups.
+const MAX_BATCH_LOOKUP_COUNT: usize = 8192;
+
+/// Holds scratch space.
+#[derive(Default)]
+pub struct ClauseMatcher {
+    selection: Selection,
+    phrase_matcher: PhraseMatcher,
+    buffer: Vec<u32>,
+}
+
+impl ClauseMatcher {
+    pub fn find_documents(
+        &mut self,
+        query: &TextQuery,
+        part: &OpenPart<'_>,
+        clauses: &PartClauses<'_>,
+    ) -> Result<DocumentSet> {
+        let count_postings = |group: &Vec<&Clause>| -> u64 {
+            let terms = group.iter().map(|clause| &clauses.get_terms(clause)[0]);
+            terms
+                .map(|it| u64::from(it.postings.documents.length()))
+                .sum()
+        };
+        let mut groups = group_clauses(query, clauses);
+        groups.sort_by_cached_key(count_postings);
+        let mut matches = self.unite_clauses(query, part, clauses, &groups[0])?;
+        let max_lookup_count = part.header.document_count / MIN_LOOKUP_DIVISOR;
+        let mut other_groups = &groups[1..];
+        while let [group, rest @ ..] = other_groups
+            && count_postings(&groups[0]) > max_lookup_count.into()
+            && matches.count_documents() > max_lookup_count
+        {
+            let documents = self.unite_clauses(query, part, clauses, group)?;
+            matches.intersect_words(documents.as_words().iter().copied());
+            other_groups = rest;
+        }
+        if !other_groups.is_empty() {
+            let mut documents = matches.list_documents();
+            for group in other_groups {
+                part.location.segment.context.check_cancellation()?;
+                self.retain_matches(clauses, group, &mut documents);
+            }
+            matches.clear();
+            matches.insert_documents(documents);
+        }
+        Ok(matches)
+    }
+
+    fn unite_clauses(
+        &mut self,
+        query: &TextQuery,
+        part: &OpenPart<'_>,
+        clauses: &PartClauses<'_>,
+        group: &[&Clause],
+    ) -> Result<DocumentSet> {
+        let (context, document_count) = (part.location.segment.context, part.header.document_count);
+        let mut matches = DocumentSet::new(document_count);
+        for clause in group {
+            context.check_cancellation()?;
+            let terms = clauses.get_terms(clause);
+            if let ([term], []) = (terms, clauses.get_alternatives(clause)) {
+                matches.insert_list(&term.postings.documents, &mut self.buffer);
+                continue;
+            }
+            let batch_length = MAX_BATCH_LOOKUP_COUNT.div_ceil(query.phrases[0].len());
+            for window in split_windows(document_count, terms[0].postings.documents.length()) {
+                let mut candidates = self.selection.intersect_lists(terms, &window).to_vec();
+                // Only an invalid list provides documents outside the part.
+                candidates.retain(|&document| document < document_count);
+                for batch in candidates.chunks(batch_length) {
+                    context.check_cancellation()?;
+                    let insert_match = |index: usize, frequency: u32| {
+                        matches.insert_documents((frequency > 0).then_some(batch[index]));
+                    };
+                    run_kernel(
+                        #[inline(always)]
+                        || {
+                            self.phrase_matcher.count_matches(
+                                part,
+                                terms,
+                                clauses.get_alternatives(clause),
+                                clauses.get_skip_terms(clause),
+                                batch,
+                                insert_match,
+                            )
+                        },
+                    )?;
+                }
+            }
+        }
+        Ok(matches)
+    }
+
+    /// Keeps those of the ascending `documents` that one of `group`, whose clauses are terms, has.
+    fn retain_matches(
+        &mut self,
+        clauses: &PartClauses<'_>,
+        group: &[&Clause],
+        documents: &mut Vec<u32>,
+    ) {
+        let mut is_match = vec![false; documents.len()];
+        let batches = documents.chunks(MAX_BATCH_LOOKUP_COUNT);
+        for (batch, is_match) in batches.zip(is_match.chunks_mut(MAX_BATCH_LOOKUP_COUNT)) {
+            for clause in group {
+                let terms = clauses.get_terms(clause);
+                let (_, indexes) = self
+                    .selection
+                    .select_matches(terms, ListKind::Documents, batch);
+                for &index in indexes {
+                    is_match[index as usize] = true;
+                }
+            }
+        }
+        let mut is_match = is_match.into_iter();
+        documents.retain(|_| is_match.next() == Some(true));
+    }
+}
+
+/// Returns at least one group. A document matches if it matches a clause of every group.
+fn group_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec<Vec<&'a Clause>> {
+    if query.required_tokens.is_empty() {
+        return vec![clauses.clauses.iter().collect()];
+    }
+    let mut term_clauses = vec![Vec::new(); query.terms.len()];
+    for clause in &clauses.clauses {
+        term_clauses[clause.clause_index % query.terms.len()].push(clause);
+    }
+    let list_clauses = |term_indexes: &Vec<usize>| {
+        let clauses = term_indexes.iter().flat_map(|&index| &term_clauses[index]);
+        clauses.copied().collect()
+    };
+    query.required_tokens.iter().map(list_clauses).collect()
+}

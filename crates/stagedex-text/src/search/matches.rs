@@ -1,0 +1,169 @@
+//! Enumerates and counts all rows that match a query, without scores.
+
+use stagedex_core::{Result, RowAddress};
+use stagedex_index::SearchContext;
+
+use super::clause::PartClauses;
+use super::clause_matching::ClauseMatcher;
+use super::deleted_rows::DeletedDocuments;
+use super::document_set::DocumentSet;
+use super::open_part::OpenPart;
+use super::part_set::PartSet;
+use super::query::TextQuery;
+use super::request::TextSegment;
+use crate::format::bit_packing::unpack_value;
+
+/// The most rows of one call of a visitor.
+const BATCH_LENGTH: usize = 4096;
+
+/// Rows are sorted if at most one in this many matches, and otherwise inserted into a bitmap.
+const MIN_SORT_DIVISOR: u32 = 1024;
+
+/// The documents of one part that match a query, and pass the prefilter of its segment.
+pub struct PartMatches<'a> {
+    part: &'a OpenPart<'a>,
+    documents: DocumentSet,
+}
+
+/// Passes the matches of each part of `segments` that may have any to `visit`, in no particular order.
+pub fn visit_text_matches(
+    query: &TextQuery,
+    segments: &[TextSegment<'_>],
+    visit: &mut dyn FnMut(PartMatches<'_>) -> Result<()>,
+) -> Result<()> {
+    if query.terms.is_empty() {
+        return Ok(());
+    }
+    let (parts, mut matcher) = (PartSet::open(query, segments)?, ClauseMatcher::default());
+    let payloads = parts.find_loaded_payloads();
+    parts.visit_parts(&parts.open_loaded_parts(&payloads), |parts| {
+        let mut clauses = PartClauses::new(query);
+        for part in parts {
+            let result = clauses.load_part(query, part);
+            result.ok_or_else(|| part.location.create_error())?;
+            if clauses.clauses.is_empty() {
+                continue;
+            }
+            let mut documents = matcher.find_documents(query, part, &clauses)?;
+            if let Some(prefilter) = part.open_prefilter() {
+                documents.apply_prefilter(&*prefilter);
+            }
+            visit(PartMatches { part, documents })?;
+        }
+        Ok(())
+    })
+}
+
+impl PartMatches<'_> {
+    /// Returns the index of the part's segment, and that of its file in the segment.
+    pub fn get_location(&self) -> (usize, usize) {
+        let location = self.part.location;
+        (location.segment_index, location.file_index)
+    }
+
+    /// Removes the segment's deleted rows, and returns a bit for each position of the part's file.
+    /// Returns `None` if only the segment's filter knows the deleted rows. `cache` keeps them.
+    pub fn select_live_positions(&mut self, cache: &dyn SearchContext) -> Result<Option<&[u64]>> {
+        let part = self.part;
+        if part.is_excerpt || part.location.segment.deleted_rows.is_none() {
+            return Ok(None);
+        }
+        let source = (part.location, part.header, part.loaded);
+        if let [Some(deleted)] = &DeletedDocuments::load_all(&[source], cache)?[..] {
+            let words = deleted.documents.as_words().iter();
+            self.documents.intersect_words(words.map(|word| !word));
+        }
+        Ok(Some(self.documents.as_words()))
+    }
+
+    /// Counts the matches that pass the segment's filter. Unless `has_filter`, that must reject only
+    /// deleted rows, and no address is computed.
+    pub fn count_rows(mut self, has_filter: bool, cache: &dyn SearchContext) -> Result<u64> {
+        if !has_filter && self.select_live_positions(cache)?.is_some() {
+            return Ok(self.documents.count_documents().into());
+        }
+        let mut row_count = 0;
+        self.visit_rows(&mut |rows| {
+            row_count += rows.len() as u64;
+            Ok(())
+        })?;
+        Ok(row_count)
+    }
+
+    /// Passes the matches that pass the segment's filter to `visit`, in ascending order. Their
+    /// addresses hold fragment ids.
+    pub fn visit_rows(&self, visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>) -> Result<()> {
+        let (segment, mut results) = (self.part.location.segment, Vec::new());
+        self.visit_segment_rows(
+            |addresses| {
+                results.resize(addresses.len(), false);
+                segment.filter.test_rows(addresses, &mut results);
+                let mut results = results.iter();
+                addresses.retain(|_| results.next() == Some(&true));
+            },
+            visit,
+        )
+    }
+
+    /// Like [`Self::visit_rows`], but without the exact test of the filter and of deletion.
+    pub fn visit_untested_rows(
+        &self,
+        visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_segment_rows(|_| {}, visit)
+    }
+
+    /// `retain_rows` gets each batch first, with addresses that hold fragment ordinals.
+    fn visit_segment_rows(
+        &self,
+        mut retain_rows: impl FnMut(&mut Vec<RowAddress>),
+        visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>,
+    ) -> Result<()> {
+        let (segment, mut addresses) = (self.part.location.segment, Vec::new());
+        for rows in self.list_rows()?.chunks(BATCH_LENGTH) {
+            addresses.clear();
+            addresses.extend(self.part.header.addresses.iterate_addresses(rows));
+            retain_rows(&mut addresses);
+            // This also reports a failed test of the filter.
+            segment.context.check_cancellation()?;
+            for group in addresses.chunk_by_mut(|a, b| a.fragment_id() == b.fragment_id()) {
+                let id = segment.filter.get_table_address(group[0]).fragment_id();
+                for address in group {
+                    *address = RowAddress::new(id, address.offset());
+                }
+            }
+            visit(&addresses)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the part's row of each match, in ascending order.
+    fn list_rows(&self) -> Result<Vec<u32>> {
+        let (
+            OpenPart {
+                location,
+                header,
+                loaded,
+                ..
+            },
+            mut rows,
+        ) = (self.part, self.documents.list_documents());
+        let packed_rows = match loaded {
+            _ if rows.is_empty() => return Ok(rows),
+            Some(part) => part.rows.clone(),
+            None => {
+                let request = (location.file(), header.sections.rows.clone());
+                location.files().read_ranges(&[request])?.remove(0)
+            }
+        };
+        let (width, document_count) = (header.get_row_width(), header.document_count);
+        for row in &mut rows {
+            *row = unpack_value(&packed_rows, width, *row).min(document_count - 1);
+        }
+        if rows.len() as u32 <= document_count / MIN_SORT_DIVISOR {
+            rows.sort_unstable();
+            return Ok(rows);
+        }
+        Ok(DocumentSet::from_documents(document_count, rows).list_documents())
+    }
+}
