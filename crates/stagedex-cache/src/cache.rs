@@ -115,7 +115,8 @@ impl Cache {
     /// `None` if pins leave no room for it.
     pub fn pin_content(&self, file: &FileRef, content: Bytes) -> Option<Pin> {
         let (length, memory) = (file.content_length, &self.0.memory);
-        if !self.make_room(length) {
+        drop(memory.reserve_bytes(length));
+        if !memory.has_room(length) {
             return None;
         }
         let is_in_memory = |content: &_| matches!(content, LoadedContent::Memory(_));
@@ -131,10 +132,10 @@ impl Cache {
         })
     }
 
-    /// Evicts unpinned content until `size_bytes` are free. Returns whether they are.
-    pub fn make_room(&self, size_bytes: u64) -> bool {
-        drop(self.0.memory.reserve_bytes(size_bytes));
-        self.0.memory.has_room(size_bytes)
+    /// Evicts `size_bytes` of unpinned content, or all that there is.
+    pub fn evict_bytes(&self, size_bytes: u64) {
+        let memory = &self.0.memory;
+        memory.shrink_to(memory.get_used_bytes().saturating_sub(size_bytes));
     }
 
     /// Returns the ages of the oldest pending read and of the oldest pending write of the disk.

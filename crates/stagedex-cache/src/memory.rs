@@ -1,4 +1,4 @@
-//! The memory budget, and second-chance eviction of the entries that nothing pins.
+//! The capacity of the cache, and second-chance eviction of the entries that nothing pins.
 //!
 //! An entry lives as long as a pin, the eviction queue or a running read refers to it, and is
 //! charged for exactly that long. The maps that find entries hold only weak references.
@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use stagedex_core::{Cancellation, Result};
+use stagedex_core::{Cancellation, Result, memory};
 
 /// The bookkeeping of one entry.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -46,6 +46,15 @@ impl<T> Default for Entry<T> {
             value: OnceLock::new(),
             creation_lock: Mutex::default(),
             usage: Usage::default(),
+        }
+    }
+}
+
+impl<T> Drop for Entry<T> {
+    /// The job on this thread is about to free the value, which it has not allocated.
+    fn drop(&mut self) {
+        if let Some((_, charge)) = self.value.get() {
+            memory::adopt_bytes(charge.size_bytes);
         }
     }
 }
@@ -119,14 +128,16 @@ impl Memory {
 
     /// Sets the value of `entry`, whose creation the caller has started.
     pub fn fill_entry<T>(&self, entry: &Entry<T>, value: T, size_bytes: u64) {
-        let charge = self.reserve_bytes(size_bytes + ENTRY_OVERHEAD_BYTES);
+        let size_bytes = size_bytes + ENTRY_OVERHEAD_BYTES;
+        memory::disown_bytes(size_bytes);
+        let charge = self.reserve_bytes(size_bytes);
         entry.value.get_or_init(|| (value, charge));
     }
 
     /// Evicts entries until `size_bytes` fit, and keeps that room until the result is dropped.
     pub fn reserve_bytes(&self, size_bytes: u64) -> Charge {
         self.used_bytes.fetch_add(size_bytes, Relaxed);
-        self.enforce_capacity();
+        self.shrink_to(self.capacity_bytes);
         Charge {
             size_bytes,
             used_bytes: self.used_bytes.clone(),
@@ -137,15 +148,16 @@ impl Memory {
     pub fn retain_entry(&self, entry: Arc<dyn Evictable>) {
         if !entry.usage().is_queued.swap(true, Relaxed) {
             self.queue.lock().push_back(entry);
-            self.enforce_capacity();
+            self.shrink_to(self.capacity_bytes);
         }
     }
 
-    /// Evicts entries until the rest fits, or only pinned ones are left.
-    fn enforce_capacity(&self) {
+    /// Evicts entries until the rest fits in `max_bytes`, or only pinned ones are left.
+    pub fn shrink_to(&self, max_bytes: u64) {
         // After one pass, references no longer count. Otherwise hot entries could prevent an end.
         let mut second_chance_count = self.queue.lock().len();
-        while !self.has_room(0) && self.visit_oldest_entry(second_chance_count > 0) {
+        while self.get_used_bytes() > max_bytes && self.visit_oldest_entry(second_chance_count > 0)
+        {
             second_chance_count = second_chance_count.saturating_sub(1);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use stagedex_core::{
-    Cancellation, Error, ErrorKind, FileSource, RangeRequest, Result, copy_aligned,
+    Cancellation, Error, ErrorKind, FileSource, RangeRequest, Result, copy_aligned, memory,
 };
 
 use crate::disk_extent::DiskExtent;
@@ -106,6 +106,7 @@ impl<'a> CacheReader<'a> {
             let buffer = match extent.entry.find_value() {
                 Some(LoadedContent::Memory(content)) => Some(content.slice(relative_range)),
                 Some(LoadedContent::Disk(content)) => {
+                    memory::try_grow(range.end - range.start)?;
                     disk_read_bytes += range.end - range.start;
                     content.start_read(relative_range)
                 }
@@ -136,6 +137,7 @@ impl<'a> CacheReader<'a> {
         extent: &Extent<LoadedContent>,
         content: &DiskExtent,
     ) -> Result<Option<Bytes>> {
+        memory::try_grow(range.end - range.start)?;
         let range = extent.intersect_range(range);
         if let Some(buffer) = content.read_range(range.clone()) {
             return Ok(Some(buffer));
@@ -166,7 +168,7 @@ impl<'a> CacheReader<'a> {
         }
         let buffers = std::iter::zip(requests, &covers);
         let buffers = buffers.map(|((_, range), cover)| join_extents(cover, range));
-        Ok(buffers.collect())
+        buffers.collect()
     }
 
     /// Fetches those of `extents` that no other thread is fetching.
@@ -247,15 +249,16 @@ pub(crate) fn create_object(
 }
 
 /// Returns the content of `range`, without a copy if one extent holds it.
-fn join_extents(extents: &[Extent<Bytes>], range: &Range<u64>) -> Bytes {
+fn join_extents(extents: &[Extent<Bytes>], range: &Range<u64>) -> Result<Bytes> {
     let slice = |extent: &Extent<Bytes>, range| {
         let content = extent.entry.find_value().expect("the extent was fetched");
         content.slice(extent.intersect_range(range))
     };
     if let [extent] = extents {
-        return slice(extent, range);
+        return Ok(slice(extent, range));
     }
+    memory::try_grow(range.end - range.start)?;
     let aligned = align_range(range);
     let chunks: Vec<_> = extents.iter().map(|it| slice(it, &aligned)).collect();
-    copy_aligned(&chunks).slice((range.start - aligned.start) as usize..)
+    Ok(copy_aligned(&chunks).slice((range.start - aligned.start) as usize..))
 }

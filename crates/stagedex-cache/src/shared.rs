@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use memmap2::MmapMut;
+use stagedex_core::memory::{self, ExternalAllocation};
 use stagedex_core::{
-    AlignedBuffer, BUFFER_ALIGNMENT, Cancellation, Error, FileRef, FileSource, RangeRequest, Result,
+    AlignedBuffer, BUFFER_ALIGNMENT, Cancellation, Error, FileRef, FileSource, RangeRequest,
+    Result, count_requested_bytes,
 };
 
 use crate::disk::Disk;
@@ -25,6 +27,17 @@ pub(crate) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 pub enum Medium {
     Memory,
     Disk,
+}
+
+struct Mapping {
+    memory: MmapMut,
+    _allocation: ExternalAllocation,
+}
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        &self.memory
+    }
 }
 
 pub(crate) struct Shared {
@@ -48,9 +61,9 @@ impl Shared {
         if self.memory.is_pruning_due() {
             self.remove_evicted_entries();
         }
-        let buffers = self.store.read_ranges(requests)?;
-        let length: usize = buffers.iter().map(Bytes::len).sum();
-        self.store_read_bytes.fetch_add(length as u64, Relaxed);
+        let length = count_requested_bytes(requests);
+        let buffers = memory::receive_bytes(length, || self.store.read_ranges(requests))?;
+        self.store_read_bytes.fetch_add(length, Relaxed);
         Ok(buffers)
     }
 
@@ -98,6 +111,7 @@ impl Shared {
         cancellation: &Cancellation,
     ) -> Result<Bytes> {
         let length = request.1.end - request.1.start;
+        memory::try_grow(length)?;
         if length < HUGE_PAGE_BYTES {
             let mut buffer = AlignedBuffer::with_capacity(length as usize);
             self.stream_range(request, copy, cancellation, &mut |chunk| {
@@ -109,6 +123,7 @@ impl Shared {
         // The kernel aligns a mapping to huge pages only if its length is a multiple of them.
         let mut memory = MmapMut::map_anon(length.next_multiple_of(HUGE_PAGE_BYTES) as usize)
             .map_err(|error| Error::unavailable(format!("cannot map {length} bytes: {error}")))?;
+        let _allocation = ExternalAllocation::new(length);
         // A kernel without huge pages refuses the advice, which costs only speed.
         #[cfg(target_os = "linux")]
         {
@@ -122,7 +137,11 @@ impl Shared {
             offset += chunk.len();
             Ok(())
         })?;
-        Ok(Bytes::from_owner(memory).slice(..length as usize))
+        Ok(Bytes::from_owner(Mapping {
+            memory,
+            _allocation,
+        })
+        .slice(..length as usize))
     }
 
     pub fn load_extent(

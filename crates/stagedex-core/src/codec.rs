@@ -14,6 +14,9 @@ use serde::de::DeserializeOwned;
 
 use crate::{Error, Result};
 
+/// A transport can append a checksum of this size without a copy of the message.
+const TRAILER_BYTES: usize = 8;
+
 /// Encodes a message.
 ///
 /// # Panics
@@ -22,6 +25,17 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_stdvec(value)
         .expect("the type supports the binary encoding")
         .into()
+}
+
+/// Like [`encode`], for a message that may be large. It first reserves the memory.
+pub fn try_encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes> {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let size_bytes: usize = size.map_err(Error::internal)?;
+    crate::memory::try_grow(size_bytes as u64)?;
+    let mut message = vec![0; size_bytes + TRAILER_BYTES];
+    message.truncate(size_bytes);
+    postcard::to_slice(value, &mut message).map_err(Error::internal)?;
+    Ok(message.into())
 }
 
 /// Decodes the result of [`encode`].

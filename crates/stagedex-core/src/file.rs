@@ -48,6 +48,14 @@ impl FileRef {
 /// A byte range of a file's content.
 pub type RangeRequest<'a> = (&'a FileRef, Range<u64>);
 
+pub fn count_requested_bytes(requests: &[RangeRequest<'_>]) -> u64 {
+    // A range beyond its file's end is damage, which must not look like a lack of memory.
+    let get_length = |(file, range): &RangeRequest<'_>| {
+        (range.end.min(file.content_length)).saturating_sub(range.start)
+    };
+    requests.iter().map(get_length).sum()
+}
+
 /// Blocking, verified reads for compute threads. Never call it on an async runtime's thread.
 ///
 /// A missing file or a checksum mismatch is [`crate::ErrorKind::DamagedFile`]. For a range that

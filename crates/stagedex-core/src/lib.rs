@@ -21,7 +21,7 @@ pub use environment::{Environment, SharedEnvironment, SystemEnvironment};
 pub use error::{Error, ErrorKind, Result, escape_controls};
 pub use file::{
     BUFFER_ALIGNMENT, FORMAT_VERSION, FileRef, FileSource, MemoryFiles, RangeRequest,
-    split_by_bytes,
+    count_requested_bytes, split_by_bytes,
 };
 pub use fragment::{DeletionFile, DerivedFile, Fragment, FragmentId, FragmentSlice, RowSpace};
 pub use index::{

@@ -259,6 +259,7 @@ pub fn read_stored_keys(
         words.push((header.tag, word));
     }
     let texts = files.read_ranges(&text_requests)?;
+    stagedex_core::memory::try_grow(stagedex_core::count_requested_bytes(&text_requests))?;
     let mut texts = texts.iter().map(|text| &text[..]);
     let decode = |(tag, word)| decode_key(tag, word, || texts.next().unwrap_or_default());
     Ok(words.into_iter().map(decode).collect())

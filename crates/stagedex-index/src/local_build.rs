@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use stagedex_core::{
     DerivedFile, FileRef, FileSource, FragmentId, MemoryFiles, PlanRequest, RangeRequest, Result,
-    RowChecksum, Segment, TaskOutput,
+    RowChecksum, Segment, TaskOutput, memory,
 };
 
 use crate::{IndexType, RowSource, TaskContext};
@@ -48,7 +48,7 @@ impl TaskContext for LocalContext<'_> {
     }
 
     fn report_progress(&self) -> Result<()> {
-        Ok(())
+        memory::check_growth()
     }
 }
 
@@ -101,10 +101,15 @@ pub fn build_segments_locally(
             };
             index_type.run_task(&task, &context).map(Arc::new)
         };
-        let ready = start..=start + ready_count;
+        let run_task = &run_task;
+        let ready = (start..=start + ready_count)
+            .map(|index| memory::inherit_account(move || run_task(index)));
         let results: Result<Vec<_>> = match request.parallelism {
-            1 => ready.map(run_task).collect(),
-            _ => ready.into_par_iter().map(run_task).collect(),
+            1 => ready.map(|run| run()).collect(),
+            _ => Vec::from_iter(ready)
+                .into_par_iter()
+                .map(|run| run())
+                .collect(),
         };
         outputs.extend(results?);
     }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stagedex_cache::{Cache, Medium, Pin};
-use stagedex_core::{FileRef, Result};
+use stagedex_core::memory::MemoryPool;
+use stagedex_core::{Cancellation, FileRef, Result};
 use stagedex_search::{Job, Resource, ResourceKind, Searcher, ShardResult, ShardTask, Snapshot};
 use stagedex_storage::verify_object;
 use stagedex_table::Manifest;
@@ -19,7 +21,8 @@ use crate::thread_pools::ThreadPools;
 pub(crate) struct SearchBackend {
     pub cache: Cache,
     pub searcher: Searcher,
-    pub pools: ThreadPools,
+    pub pools: Arc<ThreadPools>,
+    pub memory: MemoryPool,
     /// The further threads over which expensive jobs may spread their scans.
     scan_threads: Arc<Semaphore>,
     /// The last snapshot of each table, whose unchanged parts the next one shares.
@@ -31,18 +34,26 @@ impl SearchBackend {
         cache: Cache,
         pools: ThreadPools,
         scan_thread_count: usize,
-        max_result_memory_bytes: u64,
-        load_memory_bytes: u64,
+        memory: MemoryPool,
     ) -> Self {
         Self {
-            searcher: Searcher::new(cache.clone())
-                .with_result_memory(max_result_memory_bytes)
-                .with_key_memory(load_memory_bytes),
+            searcher: Searcher::new(cache.clone()),
+            memory,
             cache,
-            pools,
+            pools: Arc::new(pools),
             scan_threads: Arc::new(Semaphore::new(scan_thread_count)),
             last_snapshots: Mutex::default(),
         }
+    }
+
+    /// Runs `load` on a thread for loads, and again if it lacked memory.
+    fn run_load<T: Send + 'static>(
+        &self,
+        load: impl FnOnce(&Cancellation) -> Result<T> + Clone + Send + 'static,
+    ) -> BoxFuture<'static, Result<T>> {
+        let (memory, pools) = (self.memory.clone(), self.pools.clone());
+        let start_attempt = move || pools.run_load(load.clone());
+        Box::pin(async move { memory.run_job(Duration::MAX, start_attempt).await })
     }
 }
 
@@ -99,8 +110,7 @@ impl Backend for SearchBackend {
     fn measure_resource(&self, resource: &Resource) -> Option<BoxFuture<'static, Result<u64>>> {
         resource.needs_measurement().then(|| {
             let (searcher, resource) = (self.searcher.clone(), resource.clone());
-            self.pools
-                .run_load(move |cancellation| searcher.measure_resource(&resource, cancellation))
+            self.run_load(move |cancellation| searcher.measure_resource(&resource, cancellation))
         })
     }
 
@@ -111,7 +121,7 @@ impl Backend for SearchBackend {
     ) -> BoxFuture<'static, Result<(Vec<Pin>, u64)>> {
         let (cache, searcher) = (self.cache.clone(), self.searcher.clone());
         let resource = resource.clone();
-        self.pools.run_load(move |cancellation| {
+        self.run_load(move |cancellation| {
             let pins = match (placement, resource.resident_file()) {
                 (Placement::Spilled, Some(file)) => {
                     let range = 0..file.content_length;

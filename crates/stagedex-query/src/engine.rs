@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stagedex_cache::{Cache, CacheStatistics};
+use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_search::{
-    Consistency, OutputFormat, Query, QueryOutput, QueryRequest, ResultReservation, SharedProfile,
-    Step, VerifyRequest, VerifyResponse,
+    Consistency, OutputFormat, Query, QueryOutput, QueryRequest, SharedProfile, Step,
+    VerifyRequest, VerifyResponse,
 };
 use stagedex_storage::Store;
 use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
@@ -27,10 +28,6 @@ const RESOLVE_TIMEOUT: Duration = Duration::from_secs(30);
 const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Content that no shard needs is freed after one to two times this long without use.
 const EVICTION_INTERVAL: Duration = Duration::from_mins(5);
-/// What each further thread of a scan may hold.
-const SCAN_THREAD_BYTES: u64 = 16 << 20;
-
-type ReservedOutput = (QueryOutput, Arc<ResultReservation>);
 
 /// Answers queries. Clones share caches and threads.
 #[derive(Clone)]
@@ -60,15 +57,14 @@ impl QueryEngine {
         // A cheap query may wait for the local disk.
         let threads_per_core = if options.cache.disk.is_some() { 2 } else { 1 };
         let pools = ThreadPools::new(threads_per_core * thread_count)?;
-        let max_scan_thread_count = options.query_memory_bytes / 4 / SCAN_THREAD_BYTES;
-        let scan_thread_count = (thread_count - 1).min(max_scan_thread_count as usize);
-        let backend = Arc::new(SearchBackend::new(
-            cache,
-            pools,
-            scan_thread_count,
-            options.max_result_memory_bytes,
-            options.load_memory_bytes,
-        ));
+        let memory = options.memory.clone();
+        let backend = Arc::new(SearchBackend::new(cache, pools, thread_count - 1, memory));
+        let weak_backend = Arc::downgrade(&backend);
+        options.memory.add_reclaimer(move |missing_bytes| {
+            if let Some(backend) = weak_backend.upgrade() {
+                backend.cache.evict_bytes(missing_bytes);
+            }
+        });
         tokio::spawn(run_evictions(Arc::downgrade(&backend)));
         let reader = TableReader::new(store.clone());
         let tier = Tier::join(
@@ -86,14 +82,13 @@ impl QueryEngine {
         })))
     }
 
-    /// Runs `request` on one version of `table`. Dropping the future stops the work. Hold the
-    /// reservation until the output is sent.
+    /// Runs `request` on one version of `table`. Dropping the future stops the work.
     pub async fn run_query(
         &self,
         table: &str,
         request: QueryRequest,
         format: OutputFormat,
-    ) -> Result<ReservedOutput, QueryError> {
+    ) -> Result<QueryOutput, QueryError> {
         self.run_profiled_query(table, request, format, SharedProfile::default())
             .await
     }
@@ -105,7 +100,7 @@ impl QueryEngine {
         request: QueryRequest,
         format: OutputFormat,
         profile: SharedProfile,
-    ) -> Result<ReservedOutput, QueryError> {
+    ) -> Result<QueryOutput, QueryError> {
         request.validate()?;
         let environment = self.0.store.environment();
         let (arrival_time, timeout) = (environment.now(), request.get_timeout());
@@ -119,11 +114,15 @@ impl QueryEngine {
         };
         let session = self.0.tier.start_session(table, &lease, deadline);
         session.record_query();
-        let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());
-        let mut query = searcher.start_query(snapshot, request, format, lease.staleness());
-        query.start_profile(profile, environment.now() - arrival_time);
-        let kind = query.get_kind();
-        let work = lease.protect(self.run_steps(&session, query));
+        let (kind, version_time) = (request.get_kind(), environment.now() - arrival_time);
+        let start_attempt = || {
+            let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());
+            let mut query =
+                searcher.start_query(snapshot, request.clone(), format, lease.staleness());
+            query.start_profile(profile.clone(), version_time);
+            self.run_steps(&session, query)
+        };
+        let work = lease.protect(self.memory().run_job(timeout / 2, start_attempt));
         let remaining_time = deadline.saturating_sub(environment.now());
         let result = environment.timeout(remaining_time, work).await;
         // On a busy machine, the work can end after the deadline but before its timer fires.
@@ -239,9 +238,8 @@ impl QueryEngine {
         self.0.tier.peers()
     }
 
-    /// See [`stagedex_search::Searcher::set_memory_reclaimer`].
-    pub fn set_memory_reclaimer(&self, reclaim_memory: impl Fn() + Send + Sync + 'static) {
-        self.0.backend.searcher.set_memory_reclaimer(reclaim_memory);
+    pub fn memory(&self) -> &MemoryPool {
+        &self.0.backend.memory
     }
 
     /// See [`Tier::is_ready`].
@@ -296,14 +294,13 @@ impl QueryEngine {
         &self,
         session: &Session<SearchBackend>,
         query: Query,
-    ) -> Result<ReservedOutput> {
-        let reservation = query.get_reservation();
+    ) -> Result<QueryOutput> {
         let state = Arc::new(Mutex::new((query, Vec::new())));
         let advance_query = |state: &Mutex<(Query, _)>| {
             let (query, results) = &mut *state.lock();
             query.advance_query(std::mem::take(results))
         };
-        let (mut task_cost, mut result_permit) = (Cost::default(), None);
+        let mut task_cost = Cost::default();
         loop {
             let is_cheap = {
                 let (query, results) = &*state.lock();
@@ -324,7 +321,7 @@ impl QueryEngine {
                 job.await?
             };
             match step {
-                Step::Done(output) => return Ok((output, reservation)),
+                Step::Done(output) => return Ok(output),
                 Step::Run {
                     task,
                     shard_indexes,
@@ -333,14 +330,9 @@ impl QueryEngine {
                     task_cost = Cost {
                         cpu_time: cost.cpu_time,
                         kind: task.compute_kind(),
-                        memory_bytes: cost.memory_bytes,
-                        store_memory_bytes: cost.store_memory_bytes,
+                        result_bytes: cost.result_bytes,
                         holds_input: false,
                     };
-                    if result_permit.is_none() {
-                        let permit = session.reserve_result_memory(task_cost, cost.result_bytes);
-                        result_permit = permit.await?;
-                    }
                     let results = session.run_task(task, &shard_indexes, task_cost).await?;
                     state.lock().1 = results;
                 }
@@ -350,7 +342,7 @@ impl QueryEngine {
 }
 
 /// `result` is `None` after a timeout.
-fn find_failure_cause(result: Option<&Result<ReservedOutput>>) -> Option<&'static str> {
+fn find_failure_cause(result: Option<&Result<QueryOutput>>) -> Option<&'static str> {
     match result {
         Some(Ok(_)) => None,
         Some(Err(error)) if error.kind == ErrorKind::Overloaded => Some("overloaded"),

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use stagedex_cache::CacheOptions;
+use stagedex_core::memory::MemoryPool;
 use stagedex_storage::Store;
-use stagedex_tier::{Capacity, MAX_LOAD_STEP_BYTES, TierOptions, Transport};
+use stagedex_tier::{Capacity, TierOptions, Transport};
 
 #[derive(Clone)]
 pub struct QueryEngineOptions {
@@ -13,12 +14,8 @@ pub struct QueryEngineOptions {
     pub cache: CacheOptions,
     /// The same store with other connections, for the cache's reads, which have a low priority.
     pub file_store: Option<Store>,
-    /// The memory that running queries may hold together, outside the cache.
-    pub query_memory_bytes: u64,
-    /// The same for the buffers of running loads.
-    pub load_memory_bytes: u64,
-    /// The most that the copies of one result may take outside the cache, if nothing else runs.
-    pub max_result_memory_bytes: u64,
+    /// It evicts unpinned content of the cache before it refuses a query or a load.
+    pub memory: MemoryPool,
     /// Nodes with the same directory in the store form one tier.
     pub tier_directory: String,
     /// The URL at which other processes reach this node.
@@ -46,8 +43,7 @@ impl QueryEngineOptions {
                 disk_bytes: disk_bytes / 64 * 63,
                 thread_count: self.thread_count,
             },
-            query_memory_bytes: self.query_memory_bytes,
-            max_large_load_count: (self.load_memory_bytes / MAX_LOAD_STEP_BYTES).max(1) as usize,
+            memory: self.memory.clone(),
         }
     }
 }

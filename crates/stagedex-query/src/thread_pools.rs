@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use stagedex_core::{Cancellation, Error, ErrorKind, Result};
+use stagedex_core::{Cancellation, Error, ErrorKind, Result, memory};
 use stagedex_tier::{COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, Permit};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -136,7 +136,7 @@ fn spawn_job<T: Send + 'static>(
 ) -> BoxFuture<'static, Result<T>> {
     let interest = Arc::new(());
     let weak_interest = Arc::downgrade(&interest);
-    let job = pool.handle.spawn_blocking(move || {
+    let job = pool.handle.spawn_blocking(memory::inherit_account(move || {
         let (start_time, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
         let cancellation = Cancellation::new(move || {
             // The wall clock is cheaper to read, but also counts the time without a core.
@@ -149,7 +149,7 @@ fn spawn_job<T: Send + 'static>(
         });
         cancellation.check()?;
         work(&cancellation)
-    });
+    }));
     Box::pin(async move {
         let _interest = interest;
         job.await.map_err(Error::internal)?
@@ -192,7 +192,7 @@ mod tests {
         fn new(cpu_time: Duration) -> Self {
             let environment: SharedEnvironment = Arc::new(SystemEnvironment);
             Self {
-                admission: Admission::new(&environment, &TierMetrics::default(), 1, 1 << 20),
+                admission: Admission::new(&environment, &TierMetrics::default(), 1),
                 pools: ThreadPools::new(1).unwrap(),
                 cost: Cost {
                     cpu_time,
@@ -232,7 +232,6 @@ mod tests {
         let result_count = std::cell::Cell::new(0);
         let run_step = async |holds_input| {
             let cost = Cost {
-                memory_bytes: 1 << 30,
                 holds_input,
                 ..Cost::default()
             };

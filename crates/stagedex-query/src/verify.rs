@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stagedex_core::Result;
+use stagedex_core::{FileRef, Result, memory};
 use stagedex_storage::Store;
 use stagedex_table::VersionRecord;
 use stagedex_tier::{Cost, Session};
@@ -90,16 +90,18 @@ impl Verifier<'_> {
     async fn run_local_task(&self, task: VerifyTask) -> Result<VerifyOutput> {
         let cost = Cost {
             cpu_time: Duration::from_millis(250),
-            memory_bytes: task.memory_bytes,
             ..Cost::default()
         };
         let run = |permit| {
             let (manifest, task) = (self.session.snapshot().manifest().clone(), task.clone());
             let (store, runtime) = (self.store.clone(), Handle::current());
             self.backend.pools.run_job(permit, move |cancellation| {
-                let read_object = |file: &_| {
+                memory::try_grow(task.memory_bytes)?;
+                let read_object = |file: &FileRef| {
                     cancellation.check()?;
-                    runtime.block_on(store.read_unverified_object(file))
+                    memory::receive_bytes(file.size_bytes, || {
+                        runtime.block_on(store.read_unverified_object(file))
+                    })
                 };
                 run_task(
                     &manifest,
@@ -109,6 +111,10 @@ impl Verifier<'_> {
                 )
             })
         };
-        self.session.run_job(cost, run).await
+        let start_attempt = || self.session.run_job(cost, run);
+        self.backend
+            .memory
+            .run_job(Duration::MAX, start_attempt)
+            .await
     }
 }

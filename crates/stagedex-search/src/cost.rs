@@ -6,23 +6,13 @@ use stagedex_core::{Result, RowAddress};
 use stagedex_text::{estimate_sum_cost, estimate_text_cost};
 use stagedex_vector::{estimate_exact_nanoseconds, estimate_search_cost};
 
-use crate::describe::get_indexed_columns;
-use crate::local_segment::BUILD_MEMORY_BYTES;
 use crate::plan::{Plan, VectorPlan};
 use crate::result_limit::{MAX_COLUMN_BYTES, check_column_bytes};
 use crate::snapshot::{ShardView, Snapshot, sum_column_bytes};
 use crate::text_plan::TextPlan;
 
-/// The most that a scan of fragments or of scalar parts reads at once.
-const SCAN_BUFFER_BYTES: u64 = 24 << 20;
-/// A search of index files that are not loaded reads up to about this much for each row of the shard,
-/// and for each hit.
-const RANGE_BYTES_PER_ROW: u64 = 16;
-const RANGE_BYTES_PER_HIT: u64 = 16 << 10;
-/// Reads from the store are whole blocks of about this size.
-const STORE_BLOCK_BYTES: u64 = 64 << 10;
-/// A hit with its key, in the lists that a merge holds.
-const HIT_BYTES: u64 = 256;
+/// A hit without the text of its key.
+const HIT_BYTES: u64 = 64;
 const HIT_NANOSECONDS: f64 = 300.0;
 /// About the rows that a search tests against a filter, and the time of each of the filter's tests.
 const TESTED_ROWS_PER_HIT: u64 = 100;
@@ -30,17 +20,10 @@ const TEST_NANOSECONDS: f64 = 10.0;
 const POINT_READ_NANOSECONDS: f64 = 2000.0;
 /// A returned value is held as read, assembled, and encoded as JSON, which is longer.
 const COLUMN_COPY_COUNT: u64 = 6;
-/// Building a text segment holds about this many times the size of the text.
-const TEXT_COPY_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cost {
     pub cpu_time: Duration,
-    /// The memory of a task whose shard is loaded.
-    pub memory_bytes: u64,
-    /// The further memory of a task that reads the store.
-    pub store_memory_bytes: u64,
-    /// The results of all shards together, those of later steps included.
     pub result_bytes: u64,
 }
 
@@ -58,23 +41,13 @@ impl Cost {
         let schema = snapshot.schema();
         let key_bytes = sum_column_bytes(schema, &view.column_bytes, &[&schema.key]);
         let mean_key_bytes = key_bytes / view.fragments.row_count().max(1);
-        // `HIT_BYTES` covers a short key in its hit and in the response.
-        cost.memory_bytes += hit_count * (2 * mean_key_bytes).saturating_sub(HIT_BYTES);
-        cost.result_bytes = cost.memory_bytes * u64::from(snapshot.shard_count());
-        // This bounds the deleted offsets, at one bit a row.
-        cost.store_memory_bytes += view.fragments.row_count() / 8;
-        cost.store_memory_bytes += SCAN_BUFFER_BYTES.min(
-            view.fragments.row_count() * RANGE_BYTES_PER_ROW
-                + plan.candidate_count as u64 * RANGE_BYTES_PER_HIT,
-        );
+        cost.result_bytes = hit_count * (HIT_BYTES + mean_key_bytes);
+        cost.add_nanoseconds((hit_count * mean_key_bytes) as f64);
         if let Some(vector) = &plan.vector {
             cost.add_vector_search(view, vector)?;
         }
         if let Some(text) = &plan.text {
-            cost.add_text_search(snapshot, view, text);
-        }
-        if plan.vector.is_none() && plan.text.is_none() {
-            cost.store_memory_bytes += SCAN_BUFFER_BYTES.min(key_bytes);
+            cost.add_text_search(view, text);
         }
         cost.add_filter(snapshot, view, plan);
         // A task that has all shards also reads the columns.
@@ -114,19 +87,16 @@ impl Cost {
             let index = &view.indexes[position];
             let segments = index.segments.iter();
             let segments = segments.map(|view| view.get_vector_metadata());
-            let cost =
+            self.cpu_time +=
                 estimate_search_cost(&plan.query, &segments.collect::<Result<Vec<_>>>()?, 1.0);
-            self.cpu_time += cost.cpu_time;
-            self.memory_bytes += cost.memory_bytes;
             scanned_row_count = index.coverage.uncovered_row_count();
         }
-        let vector = &plan.query.vector[..];
-        self.add_nanoseconds(estimate_exact_nanoseconds(vector.len(), scanned_row_count));
-        self.memory_bytes += SCAN_BUFFER_BYTES.min(scanned_row_count * size_of_val(vector) as u64);
+        let dimension = plan.query.vector.len();
+        self.add_nanoseconds(estimate_exact_nanoseconds(dimension, scanned_row_count));
         Ok(())
     }
 
-    fn add_text_search(&mut self, snapshot: &Snapshot, view: &ShardView, plan: &TextPlan) {
+    fn add_text_search(&mut self, view: &ShardView, plan: &TextPlan) {
         let row_count = view.fragments.row_count();
         for source in &plan.sources {
             let cost = match plan.sources.len() {
@@ -134,15 +104,6 @@ impl Cost {
                 _ => estimate_sum_cost(&source.request, row_count),
             };
             self.cpu_time += cost.cpu_time;
-            self.memory_bytes += cost.memory_bytes;
-            let count_uncovered =
-                |position: usize| view.indexes[position].coverage.uncovered_row_count();
-            let columns = get_indexed_columns(&source.kind);
-            let row_bytes =
-                sum_column_bytes(snapshot.schema(), &view.column_bytes, columns) / row_count.max(1);
-            let uncovered_bytes =
-                row_bytes * source.index_position.map_or(row_count, count_uncovered);
-            self.store_memory_bytes += BUILD_MEMORY_BYTES.min(TEXT_COPY_COUNT * uncovered_bytes);
         }
     }
 
@@ -151,21 +112,15 @@ impl Cost {
     fn add_filter(&mut self, snapshot: &Snapshot, view: &ShardView, plan: &Plan) {
         let Some(filter) = &plan.filter else { return };
         let (schema, row_count) = (snapshot.schema(), view.fragments.row_count());
-        self.memory_bytes += filter.estimate_memory_bytes();
         let tested_row_count = row_count.min(TESTED_ROWS_PER_HIT * plan.candidate_count as u64);
         self.add_nanoseconds(
             (tested_row_count * filter.count_tests() as u64) as f64 * TEST_NANOSECONDS,
         );
         let columns = plan.list_filter_indexes(snapshot.manifest());
-        // The matches of a test in a part that is not loaded take one bit a row.
-        let column_bytes = sum_column_bytes(schema, &view.column_bytes, &filter.columns());
-        self.store_memory_bytes +=
-            filter.count_tests() as u64 * row_count / 8 + SCAN_BUFFER_BYTES.min(column_bytes);
         let is_unindexed =
             |(name, indexes): &(&str, Vec<_>)| indexes.is_empty() && *name != schema.key;
         if !columns.is_empty() && columns.iter().all(is_unindexed) {
             self.add_nanoseconds(row_count as f64 * filter.estimate_row_nanoseconds());
-            self.memory_bytes += SCAN_BUFFER_BYTES.min(column_bytes) + row_count / 8;
         }
     }
 
@@ -173,13 +128,10 @@ impl Cost {
         self.result_bytes += column_bytes;
         self.add_rows(value_count, POINT_READ_NANOSECONDS);
         self.add_nanoseconds((COLUMN_COPY_COUNT * column_bytes) as f64);
-        self.memory_bytes += COLUMN_COPY_COUNT * column_bytes
-            + SCAN_BUFFER_BYTES.min(value_count * STORE_BLOCK_BYTES);
     }
 
     fn add_rows(&mut self, row_count: u64, row_nanoseconds: f64) {
         self.add_nanoseconds(row_count as f64 * row_nanoseconds);
-        self.memory_bytes += row_count * HIT_BYTES;
     }
 
     fn add_nanoseconds(&mut self, nanoseconds: f64) {

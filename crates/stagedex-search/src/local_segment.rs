@@ -21,7 +21,7 @@ use crate::describe::get_indexed_columns;
 use crate::snapshot::sum_column_bytes;
 
 /// The memory of one task of a build. A larger fragment gives several parts.
-pub(crate) const BUILD_MEMORY_BYTES: u64 = 256 << 20;
+const BUILD_MEMORY_BYTES: u64 = 256 << 20;
 
 pub(crate) struct LocalSegment {
     /// Its only fragment has the ordinal 0.

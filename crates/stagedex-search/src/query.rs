@@ -10,14 +10,12 @@ use stagedex_index::Hit;
 
 use crate::api::QueryRequest;
 use crate::cost::Cost;
-use crate::output::{
-    EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary, count_escape_bytes,
-};
+use crate::output::{EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary};
 use crate::pages::PageWindows;
 use crate::plan::Plan;
 use crate::profile::{PlanProfile, SharedProfile, StepProfile};
 use crate::ranking::{Ranking, list_sorted_addresses};
-use crate::result_limit::{ResultReservation, check_column_bytes, count_key_bytes};
+use crate::result_limit::check_column_bytes;
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
 use crate::task::{Operation, ShardOutput, ShardResult, ShardTask};
@@ -39,7 +37,6 @@ pub enum Step {
 
 pub struct Query {
     cache: Cache,
-    reservation: Arc<ResultReservation>,
     snapshot: Arc<Snapshot>,
     request: QueryRequest,
     format: OutputFormat,
@@ -56,10 +53,22 @@ pub struct Query {
     step_start_time: Instant,
 }
 
+impl QueryRequest {
+    /// Returns `vector`, `text`, `phrase`, `hybrid` or `list`.
+    pub fn get_kind(&self) -> &'static str {
+        match (&self.vector, &self.text, &self.phrase) {
+            (Some(_), None, None) => "vector",
+            (Some(_), ..) => "hybrid",
+            (None, Some(_), _) => "text",
+            (None, _, Some(_)) => "phrase",
+            (None, None, None) => "list",
+        }
+    }
+}
+
 impl Query {
     pub(crate) fn new(
         cache: Cache,
-        reservation: Arc<ResultReservation>,
         snapshot: Arc<Snapshot>,
         request: QueryRequest,
         format: OutputFormat,
@@ -69,7 +78,6 @@ impl Query {
             profile: SharedProfile::default(),
             step_start_time: Instant::now(),
             cache,
-            reservation,
             snapshot,
             request,
             format,
@@ -79,25 +87,6 @@ impl Query {
             windows: None,
             ranking: Ranking::default(),
             hits: None,
-        }
-    }
-
-    pub fn get_reservation(&self) -> Arc<ResultReservation> {
-        self.reservation.clone()
-    }
-
-    /// Returns `vector`, `text`, `phrase`, `hybrid` or `list`.
-    pub fn get_kind(&self) -> &'static str {
-        match (
-            &self.request.vector,
-            &self.request.text,
-            &self.request.phrase,
-        ) {
-            (Some(_), None, None) => "vector",
-            (Some(_), ..) => "hybrid",
-            (None, Some(_), _) => "text",
-            (None, _, Some(_)) => "phrase",
-            (None, None, None) => "list",
         }
     }
 
@@ -207,11 +196,8 @@ impl Query {
     }
 
     fn create_column_step(&mut self, hits: Vec<Hit>) -> Result<Step> {
-        let key_bytes = count_key_bytes(&hits);
         let addresses = list_sorted_addresses(self.hits.insert(hits));
         let cost = Cost::for_columns(&self.snapshot, &self.columns, &addresses)?;
-        self.reservation
-            .reserve_copies(self.format, cost.result_bytes, key_bytes)?;
         let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
         let shard_indexes: BTreeSet<_> = groups
             .filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()))
@@ -227,7 +213,6 @@ impl Query {
         let task = ShardTask {
             operation,
             format: self.format,
-            reservation: Some(self.get_reservation()),
         };
         Step::Run {
             task,
@@ -238,13 +223,6 @@ impl Query {
 
     fn finish_query(&mut self, plan: &Plan, hits: &[Hit], parts: &[EncodedRows]) -> Result<Step> {
         check_column_bytes(parts.iter().map(|part| part.column_bytes).sum(), hits.len())?;
-        let encoded_bytes = parts.iter().map(|part| part.content.len() as u64).sum();
-        let mut key_bytes = count_key_bytes(hits);
-        if self.format == OutputFormat::Json {
-            key_bytes += count_escape_bytes(hits);
-        }
-        self.reservation
-            .reserve_copies(self.format, encoded_bytes, key_bytes)?;
         let columns = std::mem::take(&mut self.columns);
         self.encode_response(&ResponseRows {
             hits,
@@ -300,7 +278,7 @@ impl Query {
 
     fn describe_plan(&self) -> PlanProfile {
         let mut profile = PlanProfile {
-            kind: self.get_kind().into(),
+            kind: self.request.get_kind().into(),
             shard_count: self.snapshot.shard_count(),
             ..PlanProfile::default()
         };

@@ -18,14 +18,8 @@ use stagedex_vector::RowPositions;
 use crate::block_deletions::BlockDeletions;
 use crate::context::{CachedRows, JobState, read_deletions, read_footers};
 use crate::deleted_terms::DeletedTermSource;
-use crate::key_budget::KeyBudget;
 use crate::local_segment::LocalSegment;
-use crate::snapshot::sum_column_bytes;
 
-/// Computing a [`KeyOrder`] holds a batch and a fraction of the key column. One that exceeds both this
-/// mean size of a key and this total size is computed under a permit of the [`KeyBudget`].
-const MAX_SHORT_KEY_BYTES: u64 = 256;
-const MAX_CONCURRENT_KEY_COLUMN_BYTES: u64 = 8 << 20;
 /// A resource that may exceed its estimate by more than this is measured before it is loaded.
 const MAX_UNMEASURED_BYTES: u64 = 1 << 20;
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
@@ -60,8 +54,7 @@ pub(crate) enum Content {
     Deletions(DeletionFile),
     /// A fragment's footer and one of the schema's columns, or all of its file.
     Fragment(Arc<Fragment>, Option<(Arc<Schema>, usize)>),
-    /// With the table's name.
-    KeyOrder(Arc<Schema>, Arc<Fragment>, Arc<str>),
+    KeyOrder(Arc<Schema>, Arc<Fragment>),
     LocalSegment(Arc<IndexSpec>, Arc<Schema>, Arc<Fragment>),
     DeletedTerms(Arc<DeletedTermSource>),
     RowPositions(Arc<Segment>),
@@ -120,14 +113,14 @@ impl Resource {
 
     /// Whether it may need far more than `memory_bytes`, which assumes that its keys are sorted.
     pub fn needs_measurement(&self) -> bool {
-        matches!(&self.content, Content::KeyOrder(_, fragment, _)
+        matches!(&self.content, Content::KeyOrder(_, fragment)
             if KeyOrder::count_unsorted_bytes(fragment) > self.memory_bytes + MAX_UNMEASURED_BYTES)
     }
 
     /// Returns the memory that the loaded resource takes. It caches the order of sorted keys, so that
     /// the load need not read them again.
     pub(crate) fn measure_memory(&self, cache: &Cache, cancellation: &Cancellation) -> Result<u64> {
-        let Content::KeyOrder(schema, fragment, _) = &self.content else {
+        let Content::KeyOrder(schema, fragment) = &self.content else {
             return Ok(self.memory_bytes);
         };
         let state = JobState::new(cache, cancellation);
@@ -155,7 +148,6 @@ impl Resource {
     pub(crate) fn pin_content(
         &self,
         cache: &Cache,
-        key_budget: &KeyBudget,
         medium: Medium,
         cancellation: &Cancellation,
     ) -> Result<Vec<Pin>> {
@@ -193,13 +185,7 @@ impl Resource {
                 }
                 return Ok(pins);
             }
-            Content::KeyOrder(schema, fragment, table) => pin_object(&mut |_| {
-                let key_bytes = sum_column_bytes(schema, &fragment.column_bytes, &[&schema.key]);
-                let has_long_keys = key_bytes > MAX_CONCURRENT_KEY_COLUMN_BYTES
-                    && key_bytes > MAX_SHORT_KEY_BYTES * u64::from(fragment.row_count);
-                let _permit = has_long_keys
-                    .then(|| key_budget.acquire_permit(table, key_bytes, cancellation))
-                    .transpose()?;
+            Content::KeyOrder(schema, fragment) => pin_object(&mut |_| {
                 let rows = self.limit_window(CachedRows { context, schema });
                 let order = KeyOrder::compute(fragment, &schema.key, &rows)?;
                 let size_bytes = order.count_bytes();

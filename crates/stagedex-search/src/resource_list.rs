@@ -309,11 +309,7 @@ impl<'a> ResourceList<'a> {
             self.add_whole_file(ResourceKind::Rows, &derived.file);
         }
         let schema = self.snapshot.schema();
-        let content = Content::KeyOrder(
-            schema.clone(),
-            fragment.clone(),
-            self.snapshot.table.clone(),
-        );
+        let content = Content::KeyOrder(schema.clone(), fragment.clone());
         self.add_object(
             KeyOrder::get_key(fragment),
             ResourceKind::Rows,

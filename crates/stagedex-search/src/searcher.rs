@@ -8,11 +8,9 @@ use stagedex_core::{Cancellation, Result};
 
 use crate::api::QueryRequest;
 use crate::context::JobState;
-use crate::key_budget::KeyBudget;
 use crate::output::OutputFormat;
 use crate::query::Query;
 use crate::resource::Resource;
-use crate::result_limit::ResultLimit;
 use crate::snapshot::Snapshot;
 use crate::task::{Job, ShardResult, ShardTask};
 use crate::{resource_list, shard};
@@ -21,43 +19,11 @@ use crate::{resource_list, shard};
 #[derive(Clone)]
 pub struct Searcher {
     cache: Cache,
-    result_limit: ResultLimit,
-    key_budget: Arc<KeyBudget>,
 }
 
 impl Searcher {
     pub fn new(cache: Cache) -> Self {
-        let result_limit = ResultLimit {
-            cache: cache.clone(),
-            memory_bytes: u64::MAX,
-            reserved_bytes: Arc::default(),
-            reclaim_memory: Arc::default(),
-        };
-        Self {
-            cache,
-            result_limit,
-            key_budget: Arc::default(),
-        }
-    }
-
-    /// Refuses results whose copies fit neither in `memory_bytes` nor in the cache's spare room.
-    #[must_use]
-    pub fn with_result_memory(mut self, memory_bytes: u64) -> Self {
-        self.result_limit.memory_bytes = memory_bytes;
-        self
-    }
-
-    /// Lets loads hold `memory_bytes` of long keys, besides the largest column of such keys.
-    #[must_use]
-    pub fn with_key_memory(mut self, memory_bytes: u64) -> Self {
-        self.key_budget = Arc::new(KeyBudget::new(memory_bytes));
-        self
-    }
-
-    /// Calls `reclaim_memory` before a result is refused because of others. Only the first call counts.
-    pub fn set_memory_reclaimer(&self, reclaim_memory: impl Fn() + Send + Sync + 'static) {
-        let reclaimer = &self.result_limit.reclaim_memory;
-        reclaimer.get_or_init(|| Box::new(reclaim_memory));
+        Self { cache }
     }
 
     /// Returns all that a warm query of the shard needs, in the order in which to start loading it.
@@ -87,7 +53,7 @@ impl Searcher {
         medium: Medium,
         cancellation: &Cancellation,
     ) -> Result<Vec<Pin>> {
-        resource.pin_content(&self.cache, &self.key_budget, medium, cancellation)
+        resource.pin_content(&self.cache, medium, cancellation)
     }
 
     pub fn start_query(
@@ -97,14 +63,7 @@ impl Searcher {
         format: OutputFormat,
         staleness: Duration,
     ) -> Query {
-        Query::new(
-            self.cache.clone(),
-            self.result_limit.create_reservation(),
-            snapshot,
-            request,
-            format,
-            staleness,
-        )
+        Query::new(self.cache.clone(), snapshot, request, format, staleness)
     }
 
     /// Runs `task` on the distinct shards `shard_indexes`. It may be repeated after any failure.
@@ -116,8 +75,6 @@ impl Searcher {
         job: &Job<'_>,
     ) -> Result<ShardResult> {
         let state = JobState::new(&self.cache, job.cancellation);
-        let reservation = task.reservation.clone();
-        let reservation = reservation.unwrap_or_else(|| self.result_limit.create_reservation());
-        shard::run_task(snapshot, task, shard_indexes, job, &state, reservation)
+        shard::run_task(snapshot, task, shard_indexes, job, &state)
     }
 }

@@ -11,16 +11,12 @@ use crate::output::{EncodedRows, OutputFormat};
 use crate::plan::Plan;
 use crate::profile::StepProfile;
 use crate::ranking::{Candidates, RepeatedRequest};
-use crate::result_limit::ResultReservation;
 
 /// One step of a query, the same for all shards. It is valid only for the version that planned it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ShardTask {
     pub(crate) operation: Operation,
     pub(crate) format: OutputFormat,
-    /// That of the query, on the node that received it.
-    #[serde(skip)]
-    pub(crate) reservation: Option<Arc<ResultReservation>>,
 }
 
 impl ShardTask {
@@ -59,8 +55,6 @@ pub(crate) enum Operation {
 pub struct ShardResult {
     pub(crate) output: ShardOutput,
     pub(crate) steps: Vec<StepProfile>,
-    #[serde(skip)]
-    pub(crate) _reservation: Option<Arc<ResultReservation>>,
 }
 
 impl ShardResult {

@@ -21,15 +21,16 @@ use parking_lot::Mutex;
 use peak_alloc::PeakAlloc;
 use rand::prelude::*;
 use serde_json::{Value, json};
+use stagedex_core::memory::{CountingAllocator, MemoryPool};
 use stagedex_core::{Cancellation, ColumnType, Error, ErrorKind, Metric, Schema};
-use stagedex_search::OutputFormat;
+use stagedex_search::{OutputFormat, QueryOutput};
 
 #[global_allocator]
-static ALLOCATOR: PeakAlloc = PeakAlloc;
+static ALLOCATOR: CountingAllocator<PeakAlloc> = CountingAllocator(PeakAlloc);
 static ALLOCATOR_LOCK: Mutex<()> = Mutex::new(());
 
-/// Memory that no estimate includes: small lists, and the encoded messages of the test itself.
-const SLACK_BYTES: u64 = 1 << 20;
+/// What a task may allocate between two checks. A node keeps far more than this outside its pool.
+const SLACK_BYTES: u64 = 3 << 20;
 
 #[derive(Default)]
 struct CheckLog {
@@ -97,7 +98,7 @@ fn list_requests() -> Vec<(&'static str, Value)> {
 }
 
 /// Returns the number of the task's checks for cancellation.
-fn check_memory(node: &mut TestNode, name: &str, request: &Value) -> u64 {
+fn count_checks(node: &mut TestNode, name: &str, request: &Value) -> u64 {
     let log = Arc::new(CheckLog::default());
     let shared_log = log.clone();
     node.cancellation = Cancellation::new(move || {
@@ -105,26 +106,49 @@ fn check_memory(node: &mut TestNode, name: &str, request: &Value) -> u64 {
         Ok(())
     });
     let output = node.run_steps(request, OutputFormat::Json, &mut |cost, run_task| {
-        ALLOCATOR.reset_peak_usage();
-        let (start_bytes, start_time) = (ALLOCATOR.current_usage(), get_thread_cpu_time());
+        let start_time = get_thread_cpu_time();
         log.record_check();
         let result = run_task();
         log.record_check();
-        let used_bytes = (ALLOCATOR.peak_usage() - start_bytes) as u64;
-        let max_bytes = cost.memory_bytes + u64::from(node.may_read_store) * cost.store_memory_bytes;
         println!(
-            "{name}, may_read_store = {}: {used_bytes} of {max_bytes} bytes, {:.1?} of {:.1?}, {:?} us \
-             without a check",
+            "{name}, may_read_store = {}: {:.1?} of {:.1?}, {:?} us without a check",
             node.may_read_store,
             get_thread_cpu_time() - start_time,
             cost.cpu_time,
             log.max_gap_microseconds,
         );
-        assert!(used_bytes <= max_bytes + SLACK_BYTES, "{name} exceeds {cost:?}");
         result
     });
     output.unwrap();
     log.count.load(Relaxed) - 2
+}
+
+/// Doubles the free memory until the query succeeds. Each run must stay within it, and the first
+/// result must be whole. Returns the peak of that run.
+fn measure_limited_peak(node: &TestNode, name: &str, request: &Value) -> u64 {
+    let expected_rows = json!(node.run_query(request).rows);
+    let mut free_bytes = 1 << 19;
+    loop {
+        let mut peak_bytes = 0;
+        let output = node.run_steps(request, OutputFormat::Json, &mut |_, run_task| {
+            PeakAlloc.reset_peak_usage();
+            let start_bytes = PeakAlloc.current_usage() as u64;
+            let account = MemoryPool::new(start_bytes + free_bytes).create_account();
+            let result = account.charge_call(run_task);
+            peak_bytes = peak_bytes.max(PeakAlloc.peak_usage() as u64 - start_bytes);
+            result
+        });
+        println!("{name}: {peak_bytes} of {free_bytes} bytes");
+        assert!(peak_bytes <= free_bytes + SLACK_BYTES, "{name}");
+        match output {
+            Ok(QueryOutput::Json(response)) => {
+                assert_eq!(json!(response.rows), expected_rows, "{name}");
+                return peak_bytes;
+            }
+            output => assert!(output.unwrap_err().message.contains("--memory-limit")),
+        }
+        free_bytes *= 2;
+    }
 }
 
 /// A task that is cancelled at any check must fail, and never return a partial result.
@@ -190,10 +214,10 @@ fn check_dense_append_memory() {
     const KEY_BYTES: usize = 1000;
     const DENSE_ROW_COUNT: usize = 50_000;
     let (node, request) = create_dense_append(DENSE_ROW_COUNT, KEY_BYTES);
-    ALLOCATOR.reset_peak_usage();
-    let start_bytes = ALLOCATOR.current_usage();
+    PeakAlloc.reset_peak_usage();
+    let start_bytes = PeakAlloc.current_usage();
     node.run_query(&request);
-    let used_bytes = ALLOCATOR.peak_usage() - start_bytes;
+    let used_bytes = PeakAlloc.peak_usage() - start_bytes;
     println!("dense append: {used_bytes} bytes");
     assert!(used_bytes < DENSE_ROW_COUNT * KEY_BYTES / 2);
 }
@@ -202,12 +226,11 @@ fn check_dense_append_memory() {
 fn query_near_a_large_dense_append_stays_within_its_memory() {
     let _guard = ALLOCATOR_LOCK.lock();
     // An append of over four times the 60,000 indexed rows would get a model of its own.
-    let (mut node, request) = create_dense_append(70_000, 6);
+    let (node, request) = create_dense_append(70_000, 6);
     let distant_request = json!({"vector": vec![0.5; 16]});
-    check_memory(&mut node, "a query far from the append", &distant_request);
-    // The first run fills the cache, which has its own budget.
-    node.run_query(&request);
-    check_memory(&mut node, "M10: a query near the append", &request);
+    for (name, request) in [("far", distant_request), ("near", request)] {
+        assert!(measure_limited_peak(&node, name, &request) <= 4 << 20);
+    }
 }
 
 #[test]
@@ -226,7 +249,8 @@ fn expensive_tasks_stay_within_their_memory_and_stop_when_cancelled() {
         TestNode::create_cold(&fixture.table, 0),
     ] {
         for (name, request) in list_requests() {
-            let check_count = check_memory(&mut node, name, &request);
+            let check_count = count_checks(&mut node, name, &request);
+            measure_limited_peak(&node, name, &request);
             check_cancellation(&mut node, name, &request, check_count);
         }
     }

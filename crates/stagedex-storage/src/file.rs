@@ -8,7 +8,10 @@ use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use roaring::RoaringBitmap;
-use stagedex_core::{AlignedBuffer, Error, FileRef, FileSource, Fragment, RangeRequest, Result};
+use stagedex_core::{
+    AlignedBuffer, Error, FileRef, FileSource, Fragment, RangeRequest, Result,
+    count_requested_bytes, memory,
+};
 use tokio::runtime::Handle;
 
 use crate::checksum::check_object_size;
@@ -267,6 +270,7 @@ pub struct StoreFileSource {
 
 impl FileSource for StoreFileSource {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        self.runtime.block_on(self.store.read_ranges(requests))
+        let read = || self.runtime.block_on(self.store.read_ranges(requests));
+        memory::receive_bytes(count_requested_bytes(requests), read)
     }
 }

@@ -38,9 +38,8 @@ pub struct Cost {
     pub cpu_time: Duration,
     /// Equal for jobs that run the same code, so that their `cpu_time` has a similar error.
     pub kind: u8,
-    pub memory_bytes: u64,
-    /// The further memory of an attempt that may read the store.
-    pub store_memory_bytes: u64,
+    /// The size of the result, which decides the connection that carries it.
+    pub result_bytes: u64,
     /// Whether the job's input takes memory while it waits. Such a job is first in its queue.
     #[serde(skip)]
     pub holds_input: bool,
@@ -131,7 +130,6 @@ struct State {
     flows: BTreeMap<FlowKey, Flow>,
     running_counts: BTreeMap<Arc<str>, usize>,
     running_count: usize,
-    reserved_bytes: u64,
     virtual_time: Duration,
     meter: UsageMeter,
 }
@@ -140,7 +138,6 @@ struct Queue {
     class: JobClass,
     slot_count: usize,
     thread_count: usize,
-    memory_bytes: u64,
     environment: SharedEnvironment,
     metrics: TierMetrics,
     state: Mutex<State>,
@@ -220,12 +217,8 @@ impl Queue {
         self.class == JobClass::Cheap || running_count < self.slot_count * 3 / 4
     }
 
-    /// A job that exceeds the memory runs alone.
     fn can_start(&self, state: &State, job: &Job) -> bool {
-        let has_memory = state.reserved_bytes + job.cost.memory_bytes <= self.memory_bytes;
-        state.running_count < self.slot_count
-            && self.has_table_slot(state, &job.table)
-            && (has_memory || state.running_count == 0)
+        state.running_count < self.slot_count && self.has_table_slot(state, &job.table)
     }
 
     fn find_next_flow(&self, state: &State) -> Option<FlowKey> {
@@ -241,7 +234,6 @@ impl Queue {
             .meter
             .set_running_count(state.running_count, self.thread_count, now);
         *state.running_counts.entry(job.table.clone()).or_default() += 1;
-        state.reserved_bytes += job.cost.memory_bytes;
         Permit {
             queue: self.clone(),
             job,
@@ -253,7 +245,6 @@ impl Queue {
     fn release_job(self: &Arc<Self>, job: &Job, start_service_time: Duration) {
         let (mut state, now) = (self.state.lock(), self.environment.now());
         state.running_count -= 1;
-        state.reserved_bytes -= job.cost.memory_bytes;
         let (running_count, meter) = (state.running_count, &mut state.meter);
         meter.set_running_count(running_count, self.thread_count, now);
         meter.record_job(now);
@@ -312,13 +303,6 @@ pub struct Admission {
     cheap: Arc<Queue>,
     cold: Arc<Queue>,
     expensive: Arc<Queue>,
-    /// Their permits are for the results that a query collects from other nodes. A holder may be
-    /// waiting for the store, so one large result must not block the small ones.
-    small_results: Arc<Queue>,
-    large_results: Arc<Queue>,
-    /// Of the queries of local shards whose jobs each run alone, only one runs. The task of another
-    /// would start between its task and its merge, and both would hold their results.
-    oversized_results: Arc<Queue>,
 }
 
 impl Admission {
@@ -326,14 +310,12 @@ impl Admission {
         environment: &SharedEnvironment,
         metrics: &TierMetrics,
         thread_count: usize,
-        memory_bytes: u64,
     ) -> Self {
-        let create_queue = |class, slot_count, memory_bytes| {
+        let create_queue = |class, slot_count| {
             Arc::new(Queue {
                 class,
                 slot_count,
                 thread_count,
-                memory_bytes,
                 environment: environment.clone(),
                 metrics: metrics.clone(),
                 state: Mutex::default(),
@@ -344,16 +326,9 @@ impl Admission {
         Self {
             job_count: AtomicU64::new(0),
             failed_count: AtomicU64::new(0),
-            cheap: create_queue(JobClass::Cheap, slot_count, memory_bytes / 4),
-            cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT, memory_bytes / 16 * 5),
-            expensive: create_queue(
-                JobClass::Expensive,
-                slot_count.max(4),
-                memory_bytes / 16 * 5,
-            ),
-            small_results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 16),
-            large_results: create_queue(JobClass::Expensive, COLD_SLOT_COUNT, memory_bytes / 16),
-            oversized_results: create_queue(JobClass::Expensive, slot_count.max(4), 0),
+            cheap: create_queue(JobClass::Cheap, slot_count),
+            cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT),
+            expensive: create_queue(JobClass::Expensive, slot_count.max(4)),
         }
     }
 
@@ -385,44 +360,6 @@ impl Admission {
         state.meter.predict_wait(job_count, now)
     }
 
-    /// Whether a job of `cost` starts in the cheap class.
-    fn is_cheap(&self, cost: Cost) -> bool {
-        cost.cpu_time <= MAX_CHEAP_CPU_TIME && cost.memory_bytes <= self.cheap.memory_bytes / 8
-    }
-
-    /// A small result of a cheap `task_cost` needs no permit, so it never waits for the store.
-    pub(crate) async fn reserve_result_memory(
-        &self,
-        table: &Arc<str>,
-        task_cost: Cost,
-        memory_bytes: u64,
-        is_local: bool,
-        deadline: Duration,
-    ) -> Result<Option<Permit>> {
-        let queue = if is_local {
-            if task_cost.memory_bytes <= self.expensive.memory_bytes {
-                return Ok(None);
-            }
-            &self.oversized_results
-        } else if memory_bytes > self.small_results.memory_bytes / 2 {
-            &self.large_results
-        } else if self.is_cheap(task_cost) {
-            return Ok(None);
-        } else {
-            &self.small_results
-        };
-        let job = Job {
-            table: table.clone(),
-            cost: Cost {
-                memory_bytes,
-                ..Cost::default()
-            },
-            may_read_store: false,
-            arrival_time: queue.environment.now(),
-        };
-        queue.acquire_permit(job, deadline).await.map(Some)
-    }
-
     /// Runs a job in the class that fits `cost`, and again in another if that was too optimistic.
     /// Unless `may_read_store`, the job runs from the cache, and fails with `NotCached` on a miss.
     pub async fn run_job<T, F: Future<Output = Result<T>>>(
@@ -440,7 +377,7 @@ impl Admission {
             arrival_time: self.cheap.environment.now(),
         };
         let mut queue = &self.expensive;
-        if self.is_cheap(cost) {
+        if cost.cpu_time <= MAX_CHEAP_CPU_TIME {
             let permit = self.cheap.acquire_permit(job.clone(), deadline).await?;
             match run(permit).await {
                 Err(error) if error.kind == ErrorKind::NotCached => queue = &self.cold,
@@ -451,9 +388,7 @@ impl Admission {
             }
         }
         job.may_read_store = may_read_store();
-        if job.may_read_store {
-            job.cost.memory_bytes += cost.store_memory_bytes;
-        } else if queue.class == JobClass::Cold {
+        if !job.may_read_store && queue.class == JobClass::Cold {
             let message = "the node is loading the shard, or cannot reach the store";
             return Err(Error::new(ErrorKind::NotCached, message));
         }

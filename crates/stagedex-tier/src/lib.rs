@@ -53,7 +53,6 @@ pub use description::NodeDescription;
 pub use health::{Health, Impairment};
 pub use load_limit::MAX_RUNNING_LOAD_COUNT;
 pub use metrics::TierMetrics;
-pub use pacing::MAX_LOAD_STEP_BYTES;
 pub use peer::Transport;
 pub use peers::{DEFAULT_TIER_DIRECTORY, Peers};
 pub use protocol::{Capacity, ShardKey, ShardState};

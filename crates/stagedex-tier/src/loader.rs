@@ -256,25 +256,17 @@ pub(crate) struct Loader<B: Backend> {
     backend: Arc<B>,
     environment: SharedEnvironment,
     capacity: Capacity,
-    /// The number of large loads for whose buffers the node has memory.
-    buffer_count: usize,
     is_store_healthy: AtomicBool,
     state: Mutex<State<B>>,
 }
 
 impl<B: Backend> Loader<B> {
-    pub fn new(
-        backend: Arc<B>,
-        environment: SharedEnvironment,
-        capacity: Capacity,
-        buffer_count: usize,
-    ) -> Self {
+    pub fn new(backend: Arc<B>, environment: SharedEnvironment, capacity: Capacity) -> Self {
         Self {
             progressed: Notify::new(),
             backend,
             environment,
             capacity,
-            buffer_count,
             is_store_healthy: AtomicBool::new(false),
             state: Mutex::new(State {
                 demands: Vec::new(),
@@ -382,7 +374,7 @@ impl<B: Backend> Loader<B> {
             let large_count = state.count_large_loads();
             let entry = state.entries.get_mut(&id)?;
             if state.running_loads.len() >= max_count
-                || (entry.is_large() && large_count >= state.max_large_count.min(self.buffer_count))
+                || (entry.is_large() && large_count >= state.max_large_count)
             {
                 return Some(());
             }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use stagedex_core::SharedEnvironment;
+use stagedex_core::memory::MemoryPool;
 use tokio::sync::Notify;
 
 use crate::admission::Admission;
@@ -38,6 +39,7 @@ pub(crate) struct Node<B: Backend> {
     pub own_peer: Arc<Peer>,
     pub catalog: Catalog<B>,
     pub loader: Arc<Loader<B>>,
+    pub memory: MemoryPool,
     pub admission: Admission,
     pub query_limiter: Arc<QueryLimiter>,
     pub local_hedge_policy: HedgePolicy,

@@ -21,7 +21,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(5);
 const PINGED_PEER_COUNT: usize = 4;
 /// What one load requests at once. Several small steps fill a window more evenly than a large one.
 const MIN_STEP_BYTES: u64 = 1 << 20;
-pub const MAX_LOAD_STEP_BYTES: u64 = 8 << 20;
+const MAX_LOAD_STEP_BYTES: u64 = 8 << 20;
 /// Keeps a commit's wait finite on a network that something else congests.
 const MIN_WINDOW_BYTES: u64 = 8 * MIN_STEP_BYTES;
 

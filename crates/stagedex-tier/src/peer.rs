@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use stagedex_core::{Error, Result, SharedEnvironment, codec};
+use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment, codec, memory};
 
 use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
@@ -200,6 +200,14 @@ impl Peer {
         } = &self.address;
         let message = codec::encode(&(instance_id, request));
         let response = self.transport.send_request(url, message, is_large).await;
+        // This node's lack of memory for the response, or for its decoded copy, is no fault of the peer.
+        match &response {
+            Ok(message) => memory::try_grow(message.len() as u64)?,
+            Err(error) if matches!(error.kind, ErrorKind::Overloaded | ErrorKind::TooLarge) => {
+                return Err(error.clone());
+            }
+            Err(_) => {}
+        }
         let response = response.and_then(|response| {
             let report_restart = || {
                 self.state.lock().is_replaced = true;

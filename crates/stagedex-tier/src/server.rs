@@ -63,7 +63,17 @@ impl<B: Backend> Node<B> {
                 self.receive_manifest(&table, &version, &delta);
                 encode_response(Ok(()))
             }
-            Request::RunTask(request) => encode_response(self.run_task(request).await),
+            Request::RunTask(request) => {
+                let start_attempt = || async {
+                    let response = self.run_task(&request).await?;
+                    codec::try_encode(&Some(Ok::<_, Error>(response)))
+                };
+                let result = self
+                    .memory
+                    .run_job(request.timeout / 2, start_attempt)
+                    .await;
+                result.unwrap_or_else(|error| encode_response(Err::<(), _>(error)))
+            }
             Request::InvalidateIncarnation { table, incarnation } => {
                 self.catalog
                     .reader
@@ -186,7 +196,7 @@ impl<B: Backend> Node<B> {
 
     async fn run_task(
         self: &Arc<Self>,
-        request: TaskRequest,
+        request: &TaskRequest,
     ) -> Result<TaskResponse<B::TaskResult>> {
         let (name, version) = (&*request.table, request.version);
         let (loader, table) = (self.catalog.reader.loader(), self.catalog.get_table(name));

@@ -16,7 +16,6 @@ use crate::catalog::{Table, View};
 use crate::failover::run_with_fallback;
 use crate::hedging::HedgePolicy;
 use crate::node::Node;
-use crate::ownership::iterate_shards;
 use crate::peer::Peer;
 use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
 use crate::query_limit::QueryPermit;
@@ -24,10 +23,8 @@ use crate::routing::{Attempt, Route, RoutingRequest};
 
 /// A node that answers pings but not its task gets this fraction of the query's remaining time.
 const FAILOVER_TIMEOUT_DIVISOR: u32 = 4;
-/// The result of a task with more memory than this could delay others on a shared connection.
-const MAX_SMALL_TASK_BYTES: u64 = 8 << 20;
-/// Smaller results are not reserved.
-const MIN_RESERVED_RESULT_BYTES: u64 = 1 << 20;
+/// A larger result could delay others on a shared connection.
+const MAX_SMALL_RESULT_BYTES: u64 = 1 << 20;
 
 /// One query's use of the tier, on one version.
 pub struct Session<B: Backend> {
@@ -51,7 +48,7 @@ impl<B: Backend> Call<B> {
     /// Returns the estimate of `shard_count` shards, if the task is small enough to move or repeat.
     fn find_cheap_cpu_time(&self, shard_count: usize) -> Option<Duration> {
         let cpu_time = self.cost.cpu_time * shard_count as u32;
-        (cpu_time <= MAX_CHEAP_CPU_TIME && self.cost.memory_bytes <= MAX_SMALL_TASK_BYTES)
+        (cpu_time <= MAX_CHEAP_CPU_TIME && self.cost.result_bytes <= MAX_SMALL_RESULT_BYTES)
             .then_some(cpu_time)
     }
 }
@@ -84,34 +81,6 @@ impl<B: Backend> Session<B> {
         let (admission, table) = (&self.node.admission, &self.table.name);
         let job = admission.run_job(table, cost, self.deadline, || true, run);
         job.await
-    }
-
-    /// Waits for room for `result_bytes`, if other nodes may send them. Those answer at once, while
-    /// the query's jobs on this node are still queued. A local query waits only if its task must run
-    /// alone. Hold the result until the query ends.
-    pub async fn reserve_result_memory(
-        &self,
-        task_cost: Cost,
-        result_bytes: u64,
-    ) -> Result<Option<Permit>> {
-        let (admission, table) = (&self.node.admission, &self.table.name);
-        let is_local = || {
-            let status = self.node.get_status();
-            iterate_shards(&self.table.name, self.view.shard_count)
-                .all(|shard| status.served_shards.get(&shard) == Some(&ShardState::Loaded))
-        };
-        if result_bytes < MIN_RESERVED_RESULT_BYTES {
-            return Ok(None);
-        }
-        self.admit_query(task_cost).await?;
-        let permit = admission.reserve_result_memory(
-            table,
-            task_cost,
-            result_bytes,
-            is_local(),
-            self.deadline,
-        );
-        permit.await
     }
 
     /// Returns results that together cover each of `shard_indexes` once. `cost` is that of one shard.
@@ -354,7 +323,7 @@ impl<B: Backend> Session<B> {
                 timeout: self.get_remaining_time(),
                 is_forced: attempt.is_forced(),
             });
-            let is_large = call.cost.memory_bytes > MAX_SMALL_TASK_BYTES;
+            let is_large = call.cost.result_bytes > MAX_SMALL_RESULT_BYTES;
             match peer.send_request(&request, is_large).await? {
                 TaskResponse::Done {
                     result,

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 use parking_lot::{Mutex, RwLock};
 use stagedex_core::Result;
+use stagedex_core::memory::MemoryPool;
 use stagedex_storage::Store;
 use stagedex_table::{TableReader, VersionLease};
 use tokio::sync::{Notify, OnceCell};
@@ -49,10 +50,8 @@ pub struct TierOptions {
     pub zone: Option<Arc<str>>,
     pub transport: Arc<dyn Transport>,
     pub capacity: Capacity,
-    /// The memory that running queries may hold together.
-    pub query_memory_bytes: u64,
-    /// The number of large loads for whose buffers the node has memory; at least 1.
-    pub max_large_load_count: usize,
+    /// For the tasks of other nodes' queries.
+    pub memory: MemoryPool,
 }
 
 /// Its background tasks end when it is dropped.
@@ -189,22 +188,18 @@ fn create_node<B: Backend>(
         remote: options.transport,
     });
     let peers = Peers::start(store, &options.directory, transport, Some(address.clone()));
-    let (thread_count, memory_bytes) = (capacity.thread_count, options.query_memory_bytes);
+    let thread_count = capacity.thread_count;
     let node = Node {
+        memory: options.memory,
         own_peer: peers.add_peer(&address),
         catalog: Catalog::new(reader, backend.clone(), environment.clone()),
-        loader: Arc::new(Loader::new(
-            backend.clone(),
-            environment.clone(),
-            capacity,
-            options.max_large_load_count,
-        )),
+        loader: Arc::new(Loader::new(backend.clone(), environment.clone(), capacity)),
         query_limiter: Arc::new(QueryLimiter::new(
             environment,
             peers.metrics(),
             thread_count,
         )),
-        admission: Admission::new(environment, peers.metrics(), thread_count, memory_bytes),
+        admission: Admission::new(environment, peers.metrics(), thread_count),
         backend,
         peers,
         local_hedge_policy: HedgePolicy::default(),

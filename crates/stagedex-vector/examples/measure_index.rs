@@ -186,7 +186,7 @@ impl<'a> Workload<'a> {
             "refined_row_count": refined_row_count / queries.len() as u64,
             "reranked_fraction": reranked_count as f64 / count,
             "microseconds": (1e6 * seconds / count).round(),
-            "estimated_microseconds": cost.cpu_time.as_micros(),
+            "estimated_microseconds": cost.as_micros(),
         })
     }
 }

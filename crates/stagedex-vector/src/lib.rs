@@ -39,7 +39,7 @@ pub use index_type::VectorIndex;
 pub use legacy::RowPositions;
 pub use metadata::SegmentMetadata;
 pub use route::Route;
-pub use search::cost::{SearchCost, estimate_exact_nanoseconds, estimate_search_cost};
+pub use search::cost::{estimate_exact_nanoseconds, estimate_search_cost};
 pub use search::exact::ExactSearch;
 pub use search::request::{
     SearchResult, SearchScope, SearchStatistics, SearchedSegment, SegmentRows, VectorQuery,

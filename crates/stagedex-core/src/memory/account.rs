@@ -62,7 +62,7 @@ impl Drop for Shared {
     }
 }
 
-/// What one job holds of a [`MemoryPool`]. Keep a clone for as long as the job's result.
+/// What one job holds of a [`MemoryPool`]. Clones share it.
 #[derive(Clone)]
 pub struct MemoryAccount(Arc<Shared>);
 
@@ -105,11 +105,17 @@ impl MemoryAccount {
         let [_, balance] = self.0.update_balance(|_| ());
         let size_bytes = balance.allocated_bytes + additional_bytes;
         let reserved_bytes = balance.guaranteed_bytes.max(balance.requested_bytes);
-        if size_bytes <= reserved_bytes.max(EXEMPT_BYTES) {
+        // The size of a job that frees what others have allocated is too low, so it alone proves nothing.
+        let is_reserved =
+            size_bytes <= reserved_bytes && self.0.pool.can_allocate(additional_bytes);
+        if is_reserved || size_bytes <= EXEMPT_BYTES {
             return Ok(());
         }
         // Reserving first would cause refusals of other jobs if `size_bytes` do not fit.
-        self.check_size(size_bytes, size_bytes - balance.get_charged_bytes())?;
+        self.check_size(
+            size_bytes,
+            (size_bytes - balance.get_charged_bytes()).max(0),
+        )?;
         if additional_bytes == 0 {
             return Ok(());
         }

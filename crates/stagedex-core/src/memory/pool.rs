@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
@@ -74,6 +75,17 @@ impl Drop for Reservation<'_> {
     }
 }
 
+struct TrackedBuffer {
+    content: Bytes,
+    _account: MemoryAccount,
+}
+
+impl AsRef<[u8]> for TrackedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
 impl Default for MemoryPool {
     fn default() -> Self {
         Self::new(u64::MAX)
@@ -117,8 +129,19 @@ impl MemoryPool {
         MemoryAccount::new(self, 0)
     }
 
-    /// Waits until `size_bytes` are free, and returns an account that is never refused below that
-    /// size. If no other job's end would free them, it gets what is free.
+    /// Makes the result of a job, such as a response that is being sent, count as a job until it is
+    /// dropped. Others then wait for its memory, rather than fail with `TooLarge`.
+    pub fn track_buffer(&self, content: Bytes) -> Bytes {
+        if content.len() < MIB as usize {
+            return content;
+        }
+        let _account = self.create_account();
+        _account.add_bytes(content.len() as i64);
+        Bytes::from_owner(TrackedBuffer { content, _account })
+    }
+
+    /// Waits until `size_bytes` are free, and returns an account for which they stay
+    /// reserved. If no other job's end would free them, it gets what is free.
     pub async fn reserve_account(&self, size_bytes: u64) -> MemoryAccount {
         let size_bytes = Self::clamp_size(size_bytes).min(self.0.limit_bytes);
         loop {
@@ -140,7 +163,7 @@ impl MemoryPool {
             let reservation = self.reserve_account(size_bytes);
             tokio::time::timeout(wait_timeout, reservation).await.ok()
         };
-        Self::run_reserved_job(self.create_account(), reserve_account, start_attempt)
+        self.run_reserved_job(self.create_account(), reserve_account, start_attempt)
     }
 
     /// Runs the future of `start_attempt` under `account`. An attempt that fails because other jobs
@@ -148,6 +171,7 @@ impl MemoryPool {
     /// from `reserve_account`. The job fails with `Overloaded` if that returns `None`, and with
     /// `TooLarge` if it would not fit alone.
     pub async fn run_reserved_job<T, F, R>(
+        &self,
         mut account: MemoryAccount,
         reserve_account: impl Fn(u64) -> R,
         mut start_attempt: impl FnMut() -> F,
@@ -156,15 +180,26 @@ impl MemoryPool {
         F: Future<Output = Result<T>>,
         R: Future<Output = Option<MemoryAccount>>,
     {
+        let mut was_too_large = false;
         loop {
             let attempt = account.charge_call(&mut start_attempt);
             let result = account.charge_future(attempt).await;
-            let Some(refusal) = account.finish_job().filter(|_| result.is_err()) else {
-                return result;
+            let (error, mut refusal) = match (result, account.finish_job()) {
+                (Err(error), Some(refusal)) => (error, refusal),
+                (result, _) => return result,
             };
-            drop((account, result));
+            drop(account);
+            // A decoder may have changed the kind of the error, and added its context.
+            if error.message.contains(&refusal.error.message) {
+                refusal.error.message = error.message;
+            }
             if refusal.error.kind == ErrorKind::TooLarge {
-                return Err(refusal.error);
+                // Memory that belongs to no job, such as a message in transit, may have been the cause.
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if was_too_large || !self.can_fit_alone(refusal.size_bytes) {
+                    return Err(refusal.error);
+                }
+                was_too_large = true;
             }
             let reservation = reserve_account(2 * refusal.size_bytes as u64);
             account = reservation.await.ok_or(refusal.error)?;
@@ -196,6 +231,11 @@ impl MemoryPool {
 
     pub(super) fn notify_waiters(&self) {
         self.0.released.notify_waiters();
+    }
+
+    /// Whether `size_bytes` fit beside what is allocated, whatever is reserved.
+    pub(super) fn can_allocate(&self, size_bytes: i64) -> bool {
+        allocator::get_allocated_bytes() + size_bytes <= self.0.limit_bytes
     }
 
     /// Decides whether a job may have `size_bytes`, of which the pool lacks only `uncharged_bytes`.
@@ -232,6 +272,11 @@ impl MemoryPool {
         let account = MemoryAccount::new(self, free_bytes);
         // Another thread may have reserved the same room.
         (self.get_used_bytes() <= self.0.limit_bytes).then_some(account)
+    }
+
+    fn can_fit_alone(&self, size_bytes: i64) -> bool {
+        let size_bytes = size_bytes + size_bytes / NEGLIGIBLE_SIZE_DIVISOR;
+        self.reclaim_memory(size_bytes, size_bytes) <= self.0.job_bytes.load(Relaxed)
     }
 
     fn may_be_oversized(&self, size_bytes: i64) -> bool {

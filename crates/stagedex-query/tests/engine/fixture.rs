@@ -163,11 +163,7 @@ pub async fn run_request(
     table: &str,
     request: QueryRequest,
 ) -> Result<QueryResponse> {
-    match engine
-        .run_query(table, request, OutputFormat::Json)
-        .await?
-        .0
-    {
+    match engine.run_query(table, request, OutputFormat::Json).await? {
         QueryOutput::Json(response) => Ok(response),
         QueryOutput::Arrow(_) => panic!("the output is not JSON"),
     }
@@ -182,9 +178,7 @@ pub fn create_options(cache_bytes: u64) -> QueryEngineOptions {
             disk: None,
         },
         file_store: None,
-        query_memory_bytes: 1 << 30,
-        load_memory_bytes: 1 << 30,
-        max_result_memory_bytes: u64::MAX,
+        memory: Default::default(),
         tier_directory: format!("tier-{}", rand::random::<u64>()),
         zone: None,
         has_loopback_url: true,

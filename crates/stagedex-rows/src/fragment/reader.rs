@@ -153,7 +153,7 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
                     }
                 }
                 batches.push(batch);
-                Ok(())
+                stagedex_core::memory::check_growth()
             })
         })?;
 

@@ -113,18 +113,6 @@ impl Filter {
         });
         nanoseconds
     }
-
-    /// Estimates the memory of the compiled filter.
-    pub fn estimate_memory_bytes(&self) -> u64 {
-        let mut memory_bytes = 0;
-        self.root.visit_leaves(&mut |leaf| {
-            memory_bytes += match leaf {
-                Predicate::Column(_, Test::Like(_)) => Pattern::CACHE_BYTES as u64,
-                _ => 4096,
-            };
-        });
-        memory_bytes
-    }
 }
 
 impl Predicate {

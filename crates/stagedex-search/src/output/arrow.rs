@@ -11,7 +11,7 @@ use arrow_ipc::writer::StreamWriter;
 use arrow_schema::{ArrowError, DataType, Field, SchemaRef};
 use arrow_select::interleave::interleave;
 use bytes::Bytes;
-use stagedex_core::{Error, Key, Result, Schema, split_by_bytes};
+use stagedex_core::{Error, Key, Result, Schema, memory, split_by_bytes};
 use stagedex_index::{Hit, get_arrow_type};
 use stagedex_rows::replace_view_types;
 
@@ -71,19 +71,24 @@ pub(super) fn encode_response(
     let summary = serde_json::to_string(summary).map_err(Error::internal)?;
     let metadata = HashMap::from([(METADATA_KEY.to_owned(), summary)]);
     let schema = Arc::new(arrow_schema::Schema::new_with_metadata(fields, metadata));
-    write_batches(&schema, rows, &rows.locate_hits()?).map_err(Error::internal)
+    let (mut parts, mut size_bytes) = (Vec::new(), count_key_bytes(rows.hits));
+    for part in rows.parts {
+        // The arrays share `content`, apart from buffers that a peer's message has misaligned.
+        let batch = StreamDecoder::new().decode(&mut part.content.clone().into());
+        parts.extend(batch.map_err(Error::internal)?);
+        size_bytes += part.content.len() as u64;
+        memory::check_growth()?;
+    }
+    memory::try_grow(size_bytes + 2 * size_bytes.min(BATCH_BYTES))?;
+    write_batches(&schema, rows, &parts, &rows.locate_hits()?).map_err(Error::internal)
 }
 
 fn write_batches(
     schema: &SchemaRef,
     rows: &ResponseRows<'_>,
+    parts: &[RecordBatch],
     locations: &[(usize, usize)],
 ) -> Result<Bytes, ArrowError> {
-    let mut parts = Vec::new();
-    for part in rows.parts {
-        // The arrays share `content`, apart from buffers that a peer's message has misaligned.
-        parts.extend(StreamDecoder::new().decode(&mut part.content.clone().into())?);
-    }
     let mut row_sizes = Vec::from_iter(rows.hits.iter().map(|hit| 16 + count_key_bytes([hit])));
     for (row_bytes, &(index, _)) in row_sizes.iter_mut().zip(locations) {
         let part = &rows.parts[index];

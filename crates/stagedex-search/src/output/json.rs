@@ -4,7 +4,7 @@ use arrow_array::ArrayRef;
 use bytes::Bytes;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use stagedex_core::{Error, Key, Result};
+use stagedex_core::{Error, Key, Result, memory};
 use stagedex_index::Hit;
 use stagedex_rows::JsonColumn;
 
@@ -42,7 +42,9 @@ pub(super) fn encode_objects(key_name: &str, rows: &ResponseRows<'_>) -> Result<
         .map(|field| (field, format_label(b',', field.get_name())));
     let column_bytes: usize = rows.parts.iter().map(|part| part.content.len()).sum();
     let key_bytes = (count_key_bytes(rows.hits) + count_escape_bytes(rows.hits)) as usize;
-    let mut text = Vec::with_capacity(column_bytes + key_bytes + 64 * rows.hits.len());
+    let capacity = column_bytes + key_bytes + (64 + key_label.len()) * rows.hits.len();
+    memory::try_grow(capacity as u64)?;
+    let mut text = Vec::with_capacity(capacity);
     let mut locations = rows.locate_hits()?.into_iter();
     text.push(b'[');
     for hit in rows.hits {
@@ -72,7 +74,7 @@ pub(super) fn encode_objects(key_name: &str, rows: &ResponseRows<'_>) -> Result<
 }
 
 /// Returns the number of bytes that escape sequences add to the keys of `hits`.
-pub(crate) fn count_escape_bytes(hits: &[Hit]) -> u64 {
+fn count_escape_bytes(hits: &[Hit]) -> u64 {
     let count_added_bytes = |byte| match byte {
         b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 1,
         0..0x20 => 5,

@@ -7,9 +7,8 @@ mod rows;
 
 use arrow_array::ArrayRef;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Result, RowAddress, Schema};
+use stagedex_core::{Result, RowAddress, Schema, memory};
 
-pub(crate) use self::json::count_escape_bytes;
 pub(crate) use self::rows::{EncodedRows, ResponseRows, Summary, ValueField};
 use crate::api::{ArrowQueryResponse, QueryResponse};
 
@@ -37,12 +36,11 @@ impl OutputFormat {
             array
                 .to_data()
                 .get_slice_memory_size()
-                .unwrap_or(usize::MAX)
+                .unwrap_or_else(|_| array.get_array_memory_size())
         };
-        let decoded_bytes = arrays
-            .iter()
-            .map(measure_array)
-            .fold(0, usize::saturating_add);
+        let decoded_bytes: usize = arrays.iter().map(measure_array).sum();
+        // Either encoder holds an intermediate copy.
+        memory::try_grow(2 * decoded_bytes as u64)?;
         let (content, offsets) = match self {
             Self::Json => json::encode_fields(columns, &arrays, addresses.len())?,
             Self::Arrow => (arrow::encode_columns(columns, arrays)?, Vec::new()),

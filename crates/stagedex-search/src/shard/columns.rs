@@ -8,7 +8,7 @@ use stagedex_index::{SearchContext, scan_in_parallel};
 
 use super::task_context::{StepCounts, TaskContext};
 use crate::output::{EncodedRows, OutputFormat};
-use crate::result_limit::{ResultReservation, check_column_bytes};
+use crate::result_limit::check_column_bytes;
 use crate::snapshot::sum_column_bytes;
 
 /// About this much is read and encoded at once.
@@ -18,14 +18,11 @@ const VALUE_OVERHEAD_BYTES: u64 = 512;
 const NANOSECONDS_PER_BYTE: f64 = 3.0;
 
 /// Returns the columns of those of the ascending `addresses` that are in the task's shards.
-/// `reservation` also covers `key_bytes`, which the caller holds.
 pub(super) fn read_columns(
     context: &TaskContext<'_>,
     columns: &[String],
     addresses: &[RowAddress],
     format: OutputFormat,
-    reservation: &ResultReservation,
-    key_bytes: u64,
 ) -> Result<Vec<EncodedRows>> {
     let (step, snapshot) = (context.start_step(), context.snapshot);
     let (mut rows, mut fragments) = (Vec::new(), Vec::new());
@@ -50,8 +47,7 @@ pub(super) fn read_columns(
         &context.point_rows
     };
     // Estimates by the mean row miss long rows and null vectors, so this counts what it has read.
-    let (column_bytes, encoded_bytes) = (AtomicU64::new(0), AtomicU64::new(0));
-    let add_bytes = |total: &AtomicU64, bytes| total.fetch_add(bytes, Relaxed) + bytes;
+    let column_bytes = AtomicU64::new(0);
     let encode_chunk = |chunk: &&[(RowAddress, u64)]| {
         context.cache.check_cancellation()?;
         let addresses: Vec<_> = chunk.iter().map(|&(address, _)| address).collect();
@@ -61,9 +57,8 @@ pub(super) fn read_columns(
             &Vec::from_iter(columns.iter().map(String::as_str)),
         )?;
         let part = format.encode_rows(&addresses, columns, arrays)?;
-        check_column_bytes(add_bytes(&column_bytes, part.column_bytes), rows.len())?;
-        let total_bytes = add_bytes(&encoded_bytes, part.content.len() as u64);
-        reservation.reserve_copies(format, total_bytes, key_bytes)?;
+        let earlier_bytes = column_bytes.fetch_add(part.column_bytes, Relaxed);
+        check_column_bytes(earlier_bytes + part.column_bytes, rows.len())?;
         Ok(part)
     };
     let estimate = |_: &_| CHUNK_BYTES as f64 * NANOSECONDS_PER_BYTE;

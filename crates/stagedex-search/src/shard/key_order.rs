@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use stagedex_core::{Fragment, FragmentSlice, Key, Result, RowAddress};
 use stagedex_index::{Hit, KeyColumnBuilder, RowSource, scan_in_parallel};
 use stagedex_scalar::FirstMatches;
@@ -11,59 +10,20 @@ use super::selection::{ShardSelection, cover_matches};
 use super::task_context::{StepCounts, TaskContext};
 use crate::plan::Plan;
 use crate::ranking::keep_lowest_hits;
-use crate::result_limit::{ResultReservation, count_key_bytes};
 
 /// Each round reads twice as many fragments as the last, up to this many.
 const MAX_ROUND_FRAGMENT_COUNT: usize = 256;
 const KEY_NANOSECONDS: f64 = 5.0;
 
-#[derive(Clone, Copy, Default)]
-struct KeyTotals {
-    count: usize,
-    size_bytes: u64,
-}
-
-impl KeyTotals {
-    /// Adds those of `hits` that follow the first `self.count`.
-    fn add_new_hits(&mut self, hits: &[Hit]) {
-        self.size_bytes += count_key_bytes(&hits[self.count..]);
-        self.count = hits.len();
-    }
-}
-
-/// The keys that the parallel scans of a round hold, with those of earlier rounds.
-struct KeyMemory<'a> {
-    plan: &'a Plan,
-    reservation: &'a ResultReservation,
-    totals: Mutex<KeyTotals>,
-}
-
-impl KeyMemory<'_> {
-    /// Replaces one list's `old` totals, and reserves all keys and the response's copy of them.
-    fn reserve_keys(&self, old: KeyTotals, new: KeyTotals) -> Result<()> {
-        let KeyTotals { count, size_bytes } = {
-            let mut totals = self.totals.lock();
-            totals.count = totals.count - old.count + new.count;
-            totals.size_bytes = totals.size_bytes - old.size_bytes + new.size_bytes;
-            *totals
-        };
-        let row_count = count.saturating_sub(self.plan.offset).min(self.plan.limit);
-        let response_bytes = size_bytes / count.max(1) as u64 * row_count as u64;
-        self.reservation
-            .reserve_bytes(size_bytes + response_bytes, size_bytes)
-    }
-}
-
 pub(super) fn list_smallest_keys(
     context: &TaskContext<'_>,
     shards: &[ShardSelection<'_>],
     plan: &Plan,
-    reservation: &ResultReservation,
 ) -> Result<Vec<Hit>> {
     let step = context.start_step();
     let (mut hits, mut scanned_row_count) = (Vec::new(), 0);
     for shard in shards {
-        scanned_row_count += add_shard_keys(context, shard, plan, reservation, &mut hits)?;
+        scanned_row_count += add_shard_keys(context, shard, plan, &mut hits)?;
     }
     context.finish_step(step, "key_order", || StepCounts {
         scanned_row_count,
@@ -78,7 +38,6 @@ fn add_shard_keys(
     context: &TaskContext<'_>,
     shard: &ShardSelection<'_>,
     plan: &Plan,
-    reservation: &ResultReservation,
     hits: &mut Vec<Hit>,
 ) -> Result<u64> {
     let limit = plan.candidate_count;
@@ -112,23 +71,8 @@ fn add_shard_keys(
             .sum::<u64>();
         let is_selected = |address| matches.contains(address) && shard.is_live(address);
         let estimate = |slice: &FragmentSlice| slice.offsets.len() as f64 * KEY_NANOSECONDS;
-        let mut totals = KeyTotals::default();
-        totals.add_new_hits(hits);
-        let memory = KeyMemory {
-            plan,
-            reservation,
-            totals: Mutex::new(totals),
-        };
-        let scan_chunk = |slices: &[_]| {
-            scan_keys(
-                context,
-                slices,
-                &is_selected,
-                limit,
-                max_key.clone(),
-                &memory,
-            )
-        };
+        let scan_chunk =
+            |slices: &[_]| scan_keys(context, slices, &is_selected, limit, max_key.clone());
         hits.extend(
             scan_in_parallel(&slices, context.thread_count, estimate, scan_chunk)?
                 .into_iter()
@@ -145,9 +89,7 @@ fn scan_keys(
     is_selected: &dyn Fn(RowAddress) -> bool,
     limit: usize,
     mut max_key: Option<Key>,
-    memory: &KeyMemory<'_>,
 ) -> Result<Vec<Hit>> {
-    let (mut totals, mut reserved_totals) = (KeyTotals::default(), KeyTotals::default());
     let (mut hits, columns) = (Vec::new(), [context.snapshot.schema().key.as_str()]);
     context
         .scanned_rows
@@ -166,12 +108,10 @@ fn scan_keys(
                     if hits.len() == 2 * limit {
                         keep_lowest_hits(&mut hits, limit);
                         max_key = hits.last().map(|hit| hit.key.clone());
-                        totals = KeyTotals::default();
                     }
                 }
             }
-            totals.add_new_hits(&hits);
-            memory.reserve_keys(std::mem::replace(&mut reserved_totals, totals), totals)
+            Ok(())
         })?;
     Ok(hits)
 }

@@ -9,8 +9,6 @@ mod text;
 mod text_deletions;
 mod vector;
 
-use std::sync::Arc;
-
 use stagedex_core::Result;
 use stagedex_index::SearchContext;
 use stagedex_scalar::Filter;
@@ -23,7 +21,6 @@ use crate::cost::Cost;
 use crate::output::OutputFormat;
 use crate::plan::Plan;
 use crate::ranking::{Candidates, Ranking, RepeatedRequest, list_sorted_addresses};
-use crate::result_limit::{ResultReservation, count_key_bytes};
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -33,32 +30,22 @@ pub(crate) fn run_task(
     shard_indexes: &[u32],
     job: &Job<'_>,
     state: &JobState<'_>,
-    reservation: Arc<ResultReservation>,
 ) -> Result<ShardResult> {
     let context = TaskContext::new(snapshot, shard_indexes, job, state)?;
     let output = match &task.operation {
         Operation::Search(plan) if context.has_all_shards() => {
-            complete_query(&context, plan, task.format, &reservation)?
+            complete_query(&context, plan, task.format)?
         }
-        Operation::Search(plan) => {
-            ShardOutput::Candidates(find_candidates(&context, plan, None, &reservation)?)
+        Operation::Search(plan) => ShardOutput::Candidates(find_candidates(&context, plan, None)?),
+        Operation::Repeat(plan, request) => {
+            ShardOutput::Candidates(find_candidates(&context, plan, Some(request))?)
         }
-        Operation::Repeat(plan, request) => ShardOutput::Candidates(find_candidates(
-            &context,
-            plan,
-            Some(request),
-            &reservation,
-        )?),
         Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
-            columns::read_columns(&context, columns, addresses, task.format, &reservation, 0)?,
+            columns::read_columns(&context, columns, addresses, task.format)?,
         ),
     };
     let steps = context.into_steps();
-    Ok(ShardResult {
-        output,
-        steps,
-        _reservation: Some(reservation),
-    })
+    Ok(ShardResult { output, steps })
 }
 
 /// Ranks the rows and reads their columns here, which saves the query a round trip.
@@ -66,16 +53,10 @@ fn complete_query(
     context: &TaskContext<'_>,
     plan: &Plan,
     format: OutputFormat,
-    reservation: &ResultReservation,
 ) -> Result<ShardOutput> {
     let mut ranking = Ranking::default();
     let hits = loop {
-        let candidates = find_candidates(
-            context,
-            plan,
-            ranking.repeated_request.as_ref(),
-            reservation,
-        )?;
+        let candidates = find_candidates(context, plan, ranking.repeated_request.as_ref())?;
         if let Some(hits) = ranking.merge_candidates(plan, vec![candidates])? {
             break hits;
         }
@@ -85,14 +66,7 @@ fn complete_query(
     }
     let addresses = list_sorted_addresses(&hits);
     Cost::for_columns(context.snapshot, &plan.columns, &addresses)?;
-    let parts = columns::read_columns(
-        context,
-        &plan.columns,
-        &addresses,
-        format,
-        reservation,
-        count_key_bytes(&hits),
-    )?;
+    let parts = columns::read_columns(context, &plan.columns, &addresses, format)?;
     Ok(ShardOutput::Complete(hits, parts))
 }
 
@@ -101,7 +75,6 @@ fn find_candidates(
     context: &TaskContext<'_>,
     plan: &Plan,
     repeated_request: Option<&RepeatedRequest>,
-    reservation: &ResultReservation,
 ) -> Result<Candidates> {
     let all_rows = Filter::default();
     let shards = &select_rows(context, plan.filter.as_ref(), &all_rows)?;
@@ -119,7 +92,7 @@ fn find_candidates(
         candidates.text = text::search_sources(context, shards, text, repeated_request)?;
     }
     if plan.vector.is_none() && plan.text.is_none() {
-        candidates.hits = key_order::list_smallest_keys(context, shards, plan, reservation)?;
+        candidates.hits = key_order::list_smallest_keys(context, shards, plan)?;
     }
     // A filter that failed has rejected rows which may match.
     context.cache.check_cancellation()?;

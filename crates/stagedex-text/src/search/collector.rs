@@ -219,6 +219,7 @@ impl HitCollector {
                 loaded,
                 ..
             } = parts[part_index];
+            stagedex_core::memory::check_growth()?;
             keys.push(
                 match (
                     &header.sections.keys,

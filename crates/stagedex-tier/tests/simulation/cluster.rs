@@ -126,8 +126,7 @@ impl Cluster {
                 disk_bytes: 0,
                 thread_count: THREAD_COUNT,
             },
-            query_memory_bytes: 1 << 30,
-            max_large_load_count: usize::MAX,
+            memory: Default::default(),
         };
         let join = node.clone().spawn(async move {
             let reader = TableReader::new(store.clone());

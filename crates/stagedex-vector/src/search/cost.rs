@@ -1,4 +1,4 @@
-//! Estimates of the CPU time and memory of searches.
+//! Estimates of the CPU time of searches.
 
 use std::time::Duration;
 
@@ -13,30 +13,19 @@ use crate::metadata::SegmentMetadata;
 const ROUTING_NANOSECONDS: f64 = 40_000.0;
 const SEGMENT_NANOSECONDS: f64 = 3_000.0;
 const HIT_NANOSECONDS: f64 = 1_000.0;
-const HIT_BYTES: u64 = 512;
-const BASE_BYTES: u64 = 1 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct SearchCost {
-    pub cpu_time: Duration,
-    pub memory_bytes: u64,
-}
-
-/// Estimates the cost of a search of `segments` that are loaded.
+/// Estimates the CPU time of a search of `segments` that are loaded.
 pub fn estimate_search_cost(
     query: &VectorQuery,
     segments: &[SegmentMetadata],
     selectivity: f64,
-) -> SearchCost {
+) -> Duration {
     let mut nanoseconds = ROUTING_NANOSECONDS + HIT_NANOSECONDS * query.limit as f64;
     for metadata in segments {
         nanoseconds +=
             SEGMENT_NANOSECONDS + estimate_segment_nanoseconds(query, metadata, selectivity);
     }
-    SearchCost {
-        cpu_time: Duration::from_nanos(nanoseconds as u64),
-        memory_bytes: BASE_BYTES + HIT_BYTES * query.limit as u64,
-    }
+    Duration::from_nanos(nanoseconds as u64)
 }
 
 fn estimate_segment_nanoseconds(

@@ -1,6 +1,6 @@
 //! Reads the keys of hits from files that may or may not be loaded.
 
-use stagedex_core::{FileSource, Key, Result};
+use stagedex_core::{FileSource, Key, Result, memory};
 use stagedex_index::{KeyColumn, StoredKeyColumn, read_stored_keys};
 
 pub enum KeySource<'a> {
@@ -19,5 +19,6 @@ pub fn read_keys(rows: &[(KeySource<'_>, usize)], files: &dyn FileSource) -> Res
         KeySource::Loaded(column) => Some(column.get_key(*row)),
         KeySource::Stored(_) => stored_keys.next(),
     });
-    Ok(keys.collect())
+    keys.map(|key| memory::check_growth().map(|()| key))
+        .collect()
 }

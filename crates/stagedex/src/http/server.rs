@@ -12,6 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, RequestExt, Router};
 use prometheus_client::registry::Registry;
+use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Error, Result};
 use stagedex_file_store::ConnectionPermit;
 use stagedex_storage::StoreCounters;
@@ -93,17 +94,12 @@ impl Server {
         self.query_log = Some(query_log);
     }
 
-    /// Sets the memory of the JSON bodies of running requests, and of the large responses that
-    /// clients have not read yet.
-    pub fn limit_body_memory(&mut self, request_bytes: u64, response_bytes: u64) {
-        self.admission = RequestLimits::new(request_bytes, response_bytes);
-    }
-
-    /// Returns a function that frees the responses of stalled clients. Call it after
-    /// [`Self::limit_body_memory`].
-    pub fn create_memory_reclaimer(&self) -> impl Fn() + Send + Sync + use<> {
+    /// Keeps clients from holding more than a part of `working_bytes` in JSON bodies and unread
+    /// responses. `memory` frees the responses of stalled clients before it refuses a job.
+    pub fn limit_body_memory(&mut self, memory: &MemoryPool, working_bytes: u64) {
+        self.admission = RequestLimits::new(working_bytes / 32, working_bytes / 4);
         let responses = self.admission.responses.clone();
-        move || responses.abort_stalled_transfers()
+        memory.add_reclaimer(move |_| responses.abort_stalled_transfers());
     }
 
     /// Where a role adds its own metrics.

@@ -6,13 +6,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use stagedex_cache::CacheOptions;
+use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Error, ErrorKind};
 use stagedex_rows::DecoderDemand;
 
 /// The memory outside the cache, unless `--memory-limit` is below twice or above nine times this.
 const USUAL_WORKING_BYTES: u64 = 1 << 30;
-/// What the process takes without any request or load.
-const PROCESS_BYTES: u64 = 128 << 20;
+/// What the allocator does not count: code, stacks, and the partly used pages of each thread.
+const PROCESS_BYTES: u64 = 112 << 20;
+/// Rounded sizes and the gaps between allocations take a further fraction of the limit.
+const FRAGMENTATION_DIVISOR: u64 = 32;
 const MIN_WORKING_BYTES: u64 = 512 << 20;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize(MIN_WORKING_BYTES + (64 << 20));
 const RESIDENT_SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -40,29 +43,19 @@ pub(super) struct MemoryPlan {
     pub working_bytes: u64,
 }
 
-/// The parts of the memory outside the cache. Their sum leaves [`PROCESS_BYTES`] of it.
-pub(super) struct MemoryBudgets {
-    pub query_bytes: u64,
-    pub write_bytes: u64,
-    pub response_bytes: u64,
-    pub request_bytes: u64,
-    pub load_bytes: u64,
-}
-
 impl MemoryPlan {
     pub fn get_limit_bytes(&self) -> u64 {
         self.cache.memory_bytes + self.working_bytes
     }
 
-    pub fn divide_working_memory(&self) -> MemoryBudgets {
-        let unit_bytes = (self.working_bytes - PROCESS_BYTES) / 32;
-        MemoryBudgets {
-            query_bytes: 12 * unit_bytes,
-            write_bytes: 13 * unit_bytes,
-            response_bytes: 4 * unit_bytes,
-            request_bytes: unit_bytes,
-            load_bytes: 2 * unit_bytes,
-        }
+    pub fn create_pool(&self) -> MemoryPool {
+        let limit_bytes = self.get_limit_bytes();
+        MemoryPool::new(limit_bytes - PROCESS_BYTES - limit_bytes / FRAGMENTATION_DIVISOR)
+    }
+
+    /// Returns the memory for which writes choose their fragment size and their parallelism.
+    pub fn get_write_bytes(&self) -> u64 {
+        (self.working_bytes - PROCESS_BYTES) / 5 * 2
     }
 
     /// Disables huge pages if `working_bytes` is below [`USUAL_WORKING_BYTES`]. With them, the heap of
@@ -78,9 +71,9 @@ impl MemoryPlan {
     /// Refuses inputs whose pages exceed the limit, and starts a thread that keeps freed memory from
     /// filling it. The thread ends with the process.
     pub fn watch_resident_size(&self) {
-        let (limit_bytes, budgets) = (self.get_limit_bytes(), self.divide_working_memory());
+        let (limit_bytes, write_bytes) = (self.get_limit_bytes(), self.get_write_bytes());
         stagedex_rows::limit_decoder_memory(move |demand| {
-            check_decoder_memory(demand, limit_bytes, budgets.write_bytes / 2)
+            check_decoder_memory(demand, limit_bytes, write_bytes / 2)
         });
         let max_resident_bytes = self.cache.memory_bytes + self.working_bytes / 2;
         std::thread::spawn(move || {
@@ -204,16 +197,6 @@ mod tests {
             let plan = args.plan_memory(32 << 30);
             let actual = [plan.cache.memory_bytes, plan.working_bytes];
             assert_eq!(actual.map(|bytes| bytes >> 20), expected);
-            let MemoryBudgets {
-                query_bytes,
-                write_bytes,
-                response_bytes,
-                request_bytes,
-                load_bytes,
-            } = plan.divide_working_memory();
-            let total_bytes =
-                query_bytes + write_bytes + response_bytes + request_bytes + load_bytes;
-            assert_eq!(PROCESS_BYTES + total_bytes, plan.working_bytes);
         }
     }
 }

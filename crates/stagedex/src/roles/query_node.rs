@@ -54,7 +54,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     let memory = args.memory.plan_memory(system::get_memory_bytes());
     memory.select_page_size();
     memory.watch_resident_size();
-    let budgets = memory.divide_working_memory();
+    let write_bytes = memory.get_write_bytes();
     let start = async {
         let store = args.store.open_store().await?;
         let file_store = args.store.open_store().await?;
@@ -73,13 +73,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
             thread_count: args.get_thread_count(),
             cache: memory.cache.clone(),
             file_store: Some(file_store.clone()),
-            query_memory_bytes: budgets.query_bytes,
-            load_memory_bytes: budgets.load_bytes,
-            max_result_memory_bytes: budgets.query_bytes
-                + budgets.write_bytes
-                + budgets.response_bytes
-                + budgets.request_bytes
-                + budgets.load_bytes,
+            memory: memory.create_pool(),
             tier_directory: DEFAULT_TIER_DIRECTORY.into(),
             advertised_url,
             transport: transport.clone(),
@@ -110,14 +104,13 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     let query_log = Arc::new(QueryLog::new(args.api.slow_query_time.into()));
     server.set_query_log(query_log.clone());
     transport.register_metrics(server.registry_mut());
-    server.limit_body_memory(budgets.request_bytes, budgets.response_bytes);
-    engine.set_memory_reclaimer(server.create_memory_reclaimer());
-    let writer = WriterOptions::for_memory(budgets.write_bytes);
+    server.limit_body_memory(engine.memory(), memory.working_bytes);
+    let writer = WriterOptions::for_memory(write_bytes);
     // Writes may borrow a quarter of a cache that is half empty. Loads can fill the other quarter.
     let (spare_bytes, monitored_engine) = (memory.cache.memory_bytes / 4, engine.clone());
     let has_spare_memory = move || {
         let used_bytes = monitored_engine.get_cache_statistics().memory_bytes;
-        spare_bytes > budgets.write_bytes && used_bytes <= 2 * spare_bytes
+        spare_bytes > write_bytes && used_bytes <= 2 * spare_bytes
     };
     let leader = LeaderClient::new(&store, client.clone());
     let internal_routes = create_query_tier_routes(engine.clone(), leader, query_log);
@@ -195,6 +188,11 @@ impl Monitor for QueryNodeMonitor {
                 "The limit of the process",
                 self.memory_limit_bytes,
             ),
+            (
+                "memory_used_bytes",
+                "What the process has allocated or reserved",
+                self.engine.memory().get_statistics().used_bytes,
+            ),
         ]
     }
 
@@ -215,6 +213,11 @@ impl Monitor for QueryNodeMonitor {
                 "cache_damaged_disk_reads",
                 "Reads of --cache-dir that failed their checksum",
                 cache.damaged_disk_read_count,
+            ),
+            (
+                "memory_refusals",
+                "Times that a query, a load or a write could not get more memory",
+                self.engine.memory().get_statistics().refusal_count,
             ),
         ]
     }

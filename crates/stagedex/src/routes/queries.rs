@@ -63,9 +63,8 @@ async fn query_table(
     let output = match &node.queries {
         QueryService::Local(engine) => {
             let query = engine.run_profiled_query(&table, request, format, profile);
-            let (output, reservation) = query.await?;
-            let mut output = EncodedOutput::from(output);
-            output.body = reservation.attach_to_body(output.body);
+            let mut output = EncodedOutput::from(query.await?);
+            output.body = engine.memory().track_buffer(output.body);
             output
         }
         QueryService::Remote(forwarder) => forwarder.run_query(table, request, format).await?,

@@ -10,7 +10,7 @@ use reqwest::header::{
     AUTHORIZATION, CONNECTION, CONTENT_TYPE, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE,
 };
 use reqwest::{RequestBuilder, Response, StatusCode, Upgraded};
-use stagedex_core::{Error, ErrorKind, RELEASE, Result, codec};
+use stagedex_core::{Error, ErrorKind, RELEASE, Result, codec, memory};
 use stagedex_storage::Store;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
@@ -208,9 +208,21 @@ async fn send_request(url: &str, request: RequestBuilder) -> Result<Response> {
     response.map_err(|error| convert_error(url, error.into()))
 }
 
-async fn read_response(url: &str, response: Response) -> Result<Bytes> {
-    let body = ClientError::read_response(response).await;
-    body.map_err(|error| convert_error(url, error))
+/// Reserves the memory of the body before it arrives.
+async fn read_response(url: &str, mut response: Response) -> Result<Bytes> {
+    let convert = |error| convert_error(url, error);
+    if !response.status().is_success() {
+        return ClientError::read_response(response).await.map_err(convert);
+    }
+    let (length, mut body) = (response.content_length().unwrap_or(0), Vec::new());
+    memory::try_grow(length)?;
+    body.try_reserve_exact(length as usize)
+        .map_err(Error::unavailable)?;
+    while let Some(chunk) = response.chunk().await.map_err(|it| convert(it.into()))? {
+        memory::adopt_bytes(chunk.len() as u64);
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.into())
 }
 
 /// A node with another key may be of another cluster, at the address of a node that has exited. The

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, codec};
+use stagedex_core::{Error, Result, codec, memory};
 use stagedex_query::{QueryEngine, QueryError};
 use stagedex_search::{OutputFormat, QueryOutput};
 use stagedex_tier::{Peers, Transport};
@@ -62,7 +62,8 @@ impl Transport for TierTransport {
         if is_large {
             self.client.send_message(url, PEER_PATH, request).await
         } else {
-            self.sockets.send_request(&self.client, url, request).await
+            let response = self.sockets.send_request(&self.client, url, request).await;
+            response.inspect(|message| memory::adopt_bytes(message.len() as u64))
         }
     }
 
@@ -146,7 +147,7 @@ async fn answer_history_request(
 
 async fn answer_large_request(State(engine): State<QueryEngine>, body: Body) -> ApiResult<Bytes> {
     let response = engine.handle_peer_request(&read_message(body).await?).await;
-    Ok(append_checksum(response))
+    Ok(engine.memory().track_buffer(append_checksum(response)))
 }
 
 async fn answer_forwarded_request(
@@ -154,8 +155,7 @@ async fn answer_forwarded_request(
     body: Body,
 ) -> ApiResult<Bytes> {
     let request = serde_json::from_slice(&read_message(body).await?);
-    // The message is a second copy of the response, so the whole reservation lasts until it exists.
-    let mut reservation = None;
+    let account = engine.memory().create_account();
     let result = match request.map_err(Error::invalid_input)? {
         ForwardedRequest::Query {
             request_id,
@@ -171,10 +171,10 @@ async fn answer_forwarded_request(
             match result {
                 // The sender fails over only after an error of the route itself.
                 Err(error) if error.checked_version.is_none() => Err(error.into()),
-                result => Ok(codec::encode(&result.map(|(output, query_reservation)| {
-                    reservation = Some(query_reservation);
-                    EncodedOutput::from(output)
-                }))),
+                result => {
+                    let result = result.map(EncodedOutput::from);
+                    account.charge_call(|| codec::try_encode(&result))
+                }
             }
         }
         ForwardedRequest::Verify(table, request) => {
@@ -182,11 +182,7 @@ async fn answer_forwarded_request(
             response.map(|response| codec::encode(&response))
         }
     };
-    let message = encode_result(result);
-    Ok(match reservation {
-        Some(reservation) => reservation.attach_to_body(message),
-        None => message,
-    })
+    Ok(engine.memory().track_buffer(encode_result(result)))
 }
 
 /// Sends a coordinator's queries to the query nodes.
