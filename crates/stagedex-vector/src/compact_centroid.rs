@@ -25,9 +25,7 @@ impl CompactVector<'_> {
 
     #[inline]
     pub fn append_values(self, kernels: Kernels, values: &mut Vec<f32>) {
-        let start = values.len();
-        values.resize(start + self.code.len(), 0.0);
-        kernels.decode_difference(&ZEROS, self.code, self.step, &mut values[start..]);
+        kernels.append_difference(&ZEROS, self.code, self.step, values);
     }
 }
 

@@ -22,6 +22,12 @@ impl Item {
         Self(Self::new(low, 0).0.midpoint(Self::new(high, 0).0)).priority()
     }
 
+    /// Unlike [`Ord::clamp`], this has no branch, and returns `high` if that is below `low`.
+    #[inline(always)]
+    pub fn clamp_between(self, low: Self, high: Self) -> Self {
+        Self(self.0.max(low.0).min(high.0))
+    }
+
     #[inline]
     pub fn id(self) -> u32 {
         self.0 as u32

@@ -112,9 +112,7 @@ impl<'a> RefineCode<'a> {
     /// Appends the row to `vectors`, in the space of a model with `origin`.
     #[inline]
     pub fn append_vector(self, origin: &[f32], vectors: &mut Vec<f32>) {
-        let start = vectors.len();
-        vectors.resize(start + origin.len(), 0.0);
-        Kernels::detect().decode_difference(origin, self.code, self.step, &mut vectors[start..]);
+        Kernels::detect().append_difference(origin, self.code, self.step, vectors);
     }
 
     /// Returns `None` for a null and, under cosine, for a zero vector.

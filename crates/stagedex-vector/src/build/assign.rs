@@ -4,11 +4,14 @@
 //! It is quantized once, relative to the model's center, for all of its groups. If it proves to be
 //! so near a centroid that this was too coarse, it is compared again, relative to each group.
 
+use bytemuck::cast;
+
+use crate::compact_centroid::CompactVector;
 use crate::item::Item;
 use crate::kernels::{CentroidMatrix, DistanceScratch, QuantizedRows};
 use crate::matrix::Matrix;
 use crate::model::VectorModel;
-use crate::simd::prefetch;
+use crate::simd::{as_lanes, define_kernel, prefetch_unaligned};
 use crate::transform::ZEROS;
 
 const MAX_PROBED_GROUP_COUNT: usize = 8;
@@ -39,7 +42,6 @@ pub struct Assigner<'a> {
     group_matrices: Vec<Option<CentroidMatrix>>,
     /// For each group, its distances to all groups, computed on first use.
     group_distances: Vec<Vec<f32>>,
-    quantized: QuantizedRows,
     scratch: DistanceScratch,
     /// The squared distances and the indexes of each row's nearest groups, nearest first.
     nearest_groups: Vec<(f32, u32)>,
@@ -57,6 +59,45 @@ fn keep_nearer(nearest: &mut (f32, u32), distance: f32, partition: usize) {
     *nearest = std::hint::select_unpredictable(distance < nearest.0, candidate, *nearest);
 }
 
+define_kernel! {
+    /// Inserts each of `items` among the sorted candidates of its row. No position depends on another,
+    /// so they compile to vector instructions.
+    fn insert_candidates(_simd, items: &[(u32, Item)], candidates: &mut [[Item; CANDIDATE_COUNT]]) {
+        for &(row, item) in items {
+            let (old, new) = (candidates[row as usize], &mut candidates[row as usize]);
+            let mut previous = [item; CANDIDATE_COUNT];
+            previous[1..].copy_from_slice(&old[..CANDIDATE_COUNT - 1]);
+            for index in 0..CANDIDATE_COUNT {
+                new[index] = item.clamp_between(previous[index], old[index]);
+            }
+        }
+    }
+}
+
+define_kernel! {
+    /// Returns the inner products of the residuals of `vector` from `centroids` with the first of them.
+    fn multiply_residuals(simd, vector: &[f32], centroids: &[CompactVector<'_>; CANDIDATE_COUNT]) -> [f32; CANDIDATE_COUNT] {
+        let (vector, zeros) = (as_lanes(vector), simd.splat(0.0));
+        let (mut sums, mut codes) = ([zeros; CANDIDATE_COUNT], [&[][..]; CANDIDATE_COUNT]);
+        for (code, centroid) in codes.iter_mut().zip(centroids) {
+            *code = &as_lanes(centroid.code)[..vector.len()];
+        }
+        for (index, &values) in vector.iter().enumerate() {
+            let mut residuals = [zeros; CANDIDATE_COUNT];
+            for candidate in 0..CANDIDATE_COUNT {
+                let (code, factor) = (simd.widen_bytes(codes[candidate][index]), simd.splat(-centroids[candidate].step));
+                residuals[candidate] = simd.multiply_add(code, factor, cast(values));
+                sums[candidate] = simd.multiply_add(residuals[candidate], residuals[0], sums[candidate]);
+            }
+        }
+        let mut products = [0.0; CANDIDATE_COUNT];
+        for (product, sum) in products.iter_mut().zip(sums) {
+            *product = simd.reduce_sum(sum);
+        }
+        products
+    }
+}
+
 impl<'a> Assigner<'a> {
     pub fn new(model: &'a VectorModel) -> Self {
         let center = &ZEROS[..model.shape.get_routing_dimension()];
@@ -72,7 +113,6 @@ impl<'a> Assigner<'a> {
             center,
             group_matrices: (0..model.group_count()).map(|_| None).collect(),
             group_distances: vec![Vec::new(); model.group_count()],
-            quantized: QuantizedRows::default(),
             scratch: DistanceScratch::default(),
             nearest_groups: Vec::new(),
             group_rows: vec![Vec::new(); model.group_count()],
@@ -82,13 +122,16 @@ impl<'a> Assigner<'a> {
     }
 
     /// Returns the partitions of each of `vectors`, whose first values are those of the routing space.
-    pub fn assign_rows(&mut self, vectors: Matrix<'_>) -> Vec<RowPartitions> {
+    /// `quantized` has those values, relative to the model's center.
+    pub fn assign_rows(
+        &mut self,
+        vectors: Matrix<'_>,
+        quantized: &QuantizedRows,
+    ) -> Vec<RowPartitions> {
         let (shape, row_count) = (self.model.shape, vectors.row_count());
         let rows = vectors
             .rows()
             .map(|row| &row[..shape.get_routing_dimension()]);
-        self.quantized
-            .assign(self.model.kernels, rows.clone(), self.center);
         self.nearest.clear();
         self.nearest.resize(row_count, UNASSIGNED);
         self.candidates.clear();
@@ -96,66 +139,69 @@ impl<'a> Assigner<'a> {
             (shape.get_copy_count() - 1) * row_count,
             [Item::new(f32::INFINITY, 0); CANDIDATE_COUNT],
         );
-        self.route_rows(vectors);
-        self.search_groups();
+        self.route_rows(vectors, quantized);
+        self.search_groups(quantized);
         // Training gives rows that are so near their centroids no projection.
         if !shape.is_projected {
-            self.repeat_imprecise_rows(vectors);
+            self.repeat_imprecise_rows(vectors, quantized);
         }
-        let mut residual = Vec::new();
-        let assign_row = |(row, vector)| {
-            let (_, nearest) = self.nearest[row];
-            let candidates: Option<&[Item; CANDIDATE_COUNT]> = self.candidates.get(row);
-            RowPartitions {
-                nearest,
-                second: candidates.and_then(|it| {
-                    self.choose_second_partition(vector, nearest, it, &mut residual)
-                }),
-            }
-        };
-        rows.enumerate().map(assign_row).collect()
+        let mut assigned = Vec::with_capacity(row_count);
+        let mut upcoming = self.prefetch_candidates(0);
+        for (row, vector) in rows.enumerate() {
+            let centroids = std::mem::replace(&mut upcoming, self.prefetch_candidates(row + 1));
+            assigned.push(match centroids {
+                Some(centroids) => {
+                    self.choose_partitions(vector, &self.candidates[row], &centroids)
+                }
+                None => RowPartitions {
+                    nearest: self.nearest[row].1,
+                    second: None,
+                },
+            });
+        }
+        assigned
+    }
+
+    /// Starts loading the projected centroids of the candidates of `row`, and returns them.
+    #[inline]
+    fn prefetch_candidates(&self, row: usize) -> Option<[CompactVector<'a>; CANDIDATE_COUNT]> {
+        let mut centroids = [CompactVector {
+            step: 0.0,
+            code: &[],
+        }; CANDIDATE_COUNT];
+        for (candidate, centroid) in self.candidates.get(row)?.iter().zip(&mut centroids) {
+            *centroid = self
+                .model
+                .get_compact_centroid(candidate.id() as usize)?
+                .projected;
+            prefetch_unaligned(bytemuck::cast_slice(&centroid.code[..self.center.len()]));
+        }
+        Some(centroids)
     }
 
     /// A query misses a row's nearest partition if it is parallel to the row's residual. So the second
     /// one should have a residual that is short and orthogonal to the first. This is the loss of SOAR.
-    fn choose_second_partition(
+    fn choose_partitions(
         &self,
         vector: &[f32],
-        nearest: u32,
-        candidates: &[Item],
-        residual: &mut Vec<f32>,
-    ) -> Option<u32> {
-        let (model, kernels) = (self.model, self.model.kernels);
-        let get_centroid =
-            |partition: u32| Some(model.get_compact_centroid(partition as usize)?.projected);
-        let others = candidates
-            .iter()
-            .filter(|it| it.id() != nearest && it.priority() < f32::INFINITY);
-        for candidate in candidates {
-            prefetch(&get_centroid(candidate.id())?.code[..vector.len()]);
+        candidates: &[Item; CANDIDATE_COUNT],
+        centroids: &[CompactVector<'_>; CANDIDATE_COUNT],
+    ) -> RowPartitions {
+        let products = self.model.kernels.multiply_residuals(vector, centroids);
+        let inverse_norm = products[0].max(1e-30).sqrt().recip();
+        let others = candidates.iter().zip(products).skip(1);
+        let losses = others
+            .filter(|(it, _)| it.priority() < f32::INFINITY)
+            .map(|(it, product)| {
+                Item::new(it.priority() + (inverse_norm * product).powi(2), it.id())
+            });
+        RowPartitions {
+            nearest: candidates[0].id(),
+            second: losses.min().map(Item::id),
         }
-        let first = get_centroid(nearest)?;
-        residual.resize(vector.len(), 0.0);
-        kernels.decode_difference(vector, first.code, -first.step, residual);
-        let inverse_norm = kernels
-            .compute_dot(residual, residual)
-            .max(1e-30)
-            .sqrt()
-            .recip();
-        let row_product = kernels.compute_dot(residual, vector);
-        let compute_loss = |candidate: &Item| {
-            let centroid = get_centroid(candidate.id())?;
-            let parallel = inverse_norm
-                * (row_product - centroid.step * kernels.compute_code_dot(residual, centroid.code));
-            Some(Item::new(
-                candidate.priority() + parallel.powi(2),
-                candidate.id(),
-            ))
-        };
-        others.filter_map(compute_loss).min().map(Item::id)
     }
 
-    fn route_rows(&mut self, vectors: Matrix<'_>) {
+    fn route_rows(&mut self, vectors: Matrix<'_>, quantized: &QuantizedRows) {
         self.group_rows.iter_mut().for_each(Vec::clear);
         let count = MAX_PROBED_GROUP_COUNT.min(self.model.group_count());
         let (kernels, centroids) = (
@@ -166,7 +212,7 @@ impl<'a> Assigner<'a> {
             .resize(vectors.row_count() * count, UNASSIGNED);
         let mut lengths = vec![0u8; vectors.row_count()];
         self.top_level.visit_nearest_quantized(
-            &self.quantized,
+            quantized,
             &vectors.list_row_indexes(),
             count,
             &mut self.scratch,
@@ -188,7 +234,7 @@ impl<'a> Assigner<'a> {
                     |other| kernels.compute_squared_distance(nearest, other).sqrt();
                 group_distances.extend(centroids.rows().map(compute_distance));
             }
-            let error = relative_error * self.quantized.get_squared_norm(row as usize);
+            let error = relative_error * quantized.get_squared_norm(row as usize);
             let factor = 2.0 * MAX_BORDER_RATIO * nearest_distance.max(0.0).sqrt();
             for &(distance, group) in groups {
                 let max_gap = error + factor * group_distances[group as usize];
@@ -204,8 +250,8 @@ impl<'a> Assigner<'a> {
         }
     }
 
-    fn search_groups(&mut self) {
-        let model = self.model;
+    fn search_groups(&mut self, quantized: &QuantizedRows) {
+        let (model, mut found) = (self.model, Vec::new());
         let groups = self
             .group_rows
             .iter()
@@ -227,32 +273,35 @@ impl<'a> Assigner<'a> {
                 partitions.len().min(CANDIDATE_COUNT / 2)
             };
             matrix.visit_nearest_quantized(
-                &self.quantized,
+                quantized,
                 rows,
                 count,
                 &mut self.scratch,
                 |row, index, distance| {
                     let partition = partitions.start + index;
                     keep_nearer(&mut self.nearest[row as usize], distance, partition);
-                    let mut item = Item::new(distance, partition as u32);
-                    for candidate in self.candidates.get_mut(row as usize).into_iter().flatten() {
-                        (*candidate, item) = (item.min(*candidate), item.max(*candidate));
-                    }
+                    found.push((row, Item::new(distance, partition as u32)));
                 },
             );
+            if !self.candidates.is_empty() {
+                model
+                    .kernels
+                    .insert_candidates(&found, &mut self.candidates);
+            }
+            found.clear();
         }
     }
 
     /// A group's origin can be farther from a row than the center is, if many of its centroids are
     /// outliers. The candidates of both passes are therefore compared by their exact distances.
-    fn repeat_imprecise_rows(&mut self, vectors: Matrix<'_>) {
+    fn repeat_imprecise_rows(&mut self, vectors: Matrix<'_>, quantized: &QuantizedRows) {
         let model = self.model;
         let compute_distance =
             |row, partition| model.compute_centroid_distance(vectors.get_row(row), partition);
         let factor = MIN_PRECISE_DISTANCE / (vectors.dimension as f32).sqrt();
         let mut is_imprecise = vec![false; self.nearest.len()];
         for (row, nearest) in self.nearest.iter_mut().enumerate() {
-            if nearest.0 < factor * self.quantized.get_squared_norm(row) {
+            if nearest.0 < factor * quantized.get_squared_norm(row) {
                 is_imprecise[row] = true;
                 nearest.0 = compute_distance(row, nearest.1 as usize);
             }

@@ -9,6 +9,7 @@ mod graph;
 #[cfg(test)]
 mod graph_tests;
 mod leaves;
+mod neighbor_filter;
 mod neighbors;
 mod outlier_training;
 mod packed_row;

@@ -9,15 +9,13 @@ use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use stagedex_core::RowAddress;
 
+use super::neighbor_filter::{NeighborFilter, RowTile};
 use super::sample::HeldOutRows;
 use super::step::Step;
 use crate::calibration::CALIBRATED_LIMIT;
-use crate::kernels::CentroidMatrix;
 use crate::matrix::Matrix;
 use crate::model::VectorModel;
 use crate::search::query_vector::QueryVector;
-use crate::simd::LANE_COUNT;
-use crate::transform::ZEROS;
 
 /// More than the hits, so that the gaps after the last one are known.
 const NEIGHBOR_COUNT: usize = 16;
@@ -85,13 +83,8 @@ pub struct NeighborSearch<'a> {
     /// The mean number of queries for which one row is planted.
     trial_rate: f64,
     random: SmallRng,
-    matrix: CentroidMatrix,
-    /// Those of the queries, and padding.
-    norms: Vec<f32>,
-    /// A row of norm zero is among a query's neighbors if their inner product exceeds this.
-    thresholds: Vec<f32>,
+    filter: NeighborFilter,
     neighbors: Neighbors,
-    products: Vec<f32>,
 }
 
 impl<'a> NeighborSearch<'a> {
@@ -129,80 +122,47 @@ impl<'a> NeighborSearch<'a> {
                 tail_distance,
             });
         }
-        let padded_count = queries.len().next_multiple_of(LANE_COUNT);
-        let mut norms = Vec::from_iter(queries.iter().map(|it| it.vector.norm));
-        norms.resize(padded_count, 0.0);
-        // The search for a query that is out of range is exact.
-        let get_threshold = |it: &Query<'_>| {
-            if it.vector.is_out_of_range() {
-                f32::INFINITY
-            } else {
-                f32::NEG_INFINITY
+        let is_dot = queries.first()?.vector.is_dot;
+        let mut filter = NeighborFilter::new(model, Matrix::new(&vectors, dimension), is_dot);
+        for (threshold, query) in filter.thresholds.iter_mut().zip(&queries) {
+            // The search for a query that is out of range is exact.
+            if !query.vector.is_out_of_range() {
+                *threshold = f32::NEG_INFINITY;
             }
-        };
-        let mut thresholds = Vec::from_iter(queries.iter().map(get_threshold));
-        thresholds.resize(padded_count, f32::INFINITY);
+        }
         let trial_count = if axes.values.is_empty() {
             0.0
         } else {
             PLANTING_TRIAL_COUNT
         };
-        (!queries.is_empty()).then(|| Self {
+        Some(Self {
             model,
             shard: step.range_index,
             trial_rate: trial_count * queries.len() as f64 / step.plan.row_count as f64,
             random: step.create_random(),
-            matrix: CentroidMatrix::with_origin(
-                kernels,
-                Matrix::new(&vectors, dimension),
-                &ZEROS[..dimension],
-            ),
-            norms,
-            thresholds,
+            filter,
             neighbors: Neighbors(vec![QueryNeighbors::default(); queries.len()]),
             queries,
             planting_axes: held_out.planting_axes,
-            products: Vec::new(),
         })
     }
 
-    /// `vectors` are in the model's space, and `rows` has the number and the address of each.
-    pub fn add_rows(&mut self, vectors: Matrix<'_>, rows: &[(u32, RowAddress)]) {
-        let (kernels, mut products, mut indexes) = (
-            self.model.kernels,
-            std::mem::take(&mut self.products),
-            Vec::new(),
-        );
-        products.clear();
-        self.matrix.append_products(vectors, &mut products);
-        let row_products = products.chunks_exact(products.len() / rows.len());
-        for ((vector, products), &(row, address)) in vectors.rows().zip(row_products).zip(rows) {
-            let squared_norm = kernels.compute_dot(vector, vector);
-            let error = 0.5 * self.matrix.get_relative_error() * squared_norm.sqrt();
-            let offset = if self.queries[0].vector.is_dot {
-                0.0
-            } else {
-                0.5 * squared_norm
-            };
-            kernels.find_large_products(
-                products,
-                &self.norms,
-                &self.thresholds,
-                error,
-                offset,
-                &mut indexes,
-            );
-            for index in indexes.drain(..) {
-                if self.queries[index].address != address {
-                    self.offer_neighbor(index, vector, row);
-                }
+    /// `rows` has the number and the address of each row of `tile`.
+    pub fn add_rows(&mut self, tile: RowTile<'_>, rows: &[(u32, RowAddress)]) {
+        let mut pairs = Vec::new();
+        self.filter.find_pairs(tile, &mut pairs);
+        for (index, query) in pairs {
+            let (row, address) = rows[index];
+            if self.queries[query].address != address {
+                self.offer_neighbor(query, tile.vectors.get_row(index), row);
             }
+        }
+        for (vector, &(row, _)) in tile.vectors.rows().zip(rows) {
             let trial_count = (self.trial_rate + self.random.random::<f64>()) as usize;
             if trial_count > 0 {
                 self.plant_row(vector, row, trial_count);
             }
         }
-        self.products = products;
     }
 
     pub fn finish(self) -> Neighbors {
@@ -239,7 +199,7 @@ impl<'a> NeighborSearch<'a> {
         );
         neighbors.nearest.truncate(NEIGHBOR_COUNT);
         let max_distance = neighbors.get_distance(NEIGHBOR_COUNT);
-        self.thresholds[index] = if query.is_dot {
+        self.filter.thresholds[index] = if query.is_dot {
             -max_distance
         } else {
             0.5 * (query.norm.powi(2) - max_distance)

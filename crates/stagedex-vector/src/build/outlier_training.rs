@@ -6,9 +6,11 @@ use stagedex_core::Result;
 use super::assign::Assigner;
 use super::principal_axes::compute_covariance;
 use super::step::{Step, convert_to_bytes};
+use crate::kernels::QuantizedRows;
 use crate::matrix::{Matrix, find_quantile};
 use crate::model::{ModelHeader, VectorModel};
 use crate::outlier_test::{OutlierParameters, OutlierTest, ScoreLimits, get_whitened_dimension};
+use crate::transform::ZEROS;
 
 /// This fraction of the mean variance is added along every axis, so that a residual is unusual only if
 /// a noticeable share of it is.
@@ -41,9 +43,11 @@ fn compute_residuals(model: &VectorModel, rows: Matrix<'_>) -> Residuals {
         projected.as_deref().unwrap_or(rows.values),
         model.shape.get_routing_dimension(),
     );
+    let mut quantized = QuantizedRows::default();
+    quantized.assign(model.kernels, vectors.rows(), &ZEROS[..vectors.dimension]);
     let partitions = Vec::from_iter(
         Assigner::new(model)
-            .assign_rows(vectors)
+            .assign_rows(vectors, &quantized)
             .iter()
             .map(|it| it.nearest),
     );

@@ -10,6 +10,7 @@ use stagedex_index::{KeyColumnBuilder, RowBatch};
 use super::assign::Assigner;
 use super::buckets::Buckets;
 use super::exchange::RowFileWriter;
+use super::neighbor_filter::RowTile;
 use super::neighbors::NeighborSearch;
 use super::partition::MAX_FILE_BYTES;
 use super::record::{RowLabels, get_copy_bytes};
@@ -17,13 +18,15 @@ use super::refine_scan::RefineScan;
 use super::report::ShuffleReport;
 use super::row_encoder::{EncodedRow, RowEncoder};
 use super::step::Step;
+use crate::kernels::QuantizedRows;
 use crate::matrix::Matrix;
 use crate::model::VectorModel;
 use crate::refine_file::{RefineCode, get_refine_bytes};
 use crate::row_map::{FileRows, RowSpan};
 use crate::row_record::get_record_bytes;
 use crate::segment_files::{RECORD_FILE_PREFIX, RECORD_HEADER_BYTES};
-use crate::transform::MAX_NORM;
+use crate::simd::prefetch;
+use crate::transform::{MAX_NORM, ZEROS};
 
 /// The rows that are assigned at once, if the centroids fit in the cache.
 const SMALL_BLOCK_ROW_COUNT: usize = 2048;
@@ -45,8 +48,10 @@ fn get_block_row_count(model: &VectorModel) -> usize {
 struct Block {
     /// In the code space.
     vectors: Vec<f32>,
-    /// The last few rows, in the model's space.
+    routing_rows: QuantizedRows,
+    /// The last few rows, in the model's space, and their squared norms.
     tile: Vec<f32>,
+    squared_norms: Vec<f32>,
     /// Empty if the model has no projection.
     refine_records: Vec<u8>,
     /// The number and the address of each row.
@@ -91,6 +96,7 @@ pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
     if model.shape.is_projected {
         refine_scan.scan_rows(step.slices, &[&plan.key_column], |batch, records| {
             shuffler.add_batch(batch, |row, vectors| {
+                records.get(row + TILE_ROW_COUNT).inspect(|it| prefetch(it));
                 RefineCode::decode(records[row], transform)?.append_vector(&model.origin, vectors);
                 Some(records[row])
             })
@@ -208,10 +214,9 @@ impl<'a> Shuffler<'a> {
                 continue;
             };
             let vector = &self.block.tile[start..];
+            let squared_norm = self.model.kernels.compute_dot(vector, vector);
             // The transform may have shortened such a vector.
-            if self.model.kernels.compute_dot(vector, vector).min(f32::MAX)
-                >= (MAX_NORM / 2.0).powi(2)
-            {
+            if squared_norm.min(f32::MAX) >= (MAX_NORM / 2.0).powi(2) {
                 self.block.tile.truncate(start);
                 self.report.rows.unencoded_rows.push(address);
                 self.excluded_rows += address.into();
@@ -219,6 +224,7 @@ impl<'a> Shuffler<'a> {
             }
             let (row, block) = (self.find_row_number(address), &mut self.block);
             block.refine_records.extend_from_slice(refine_record);
+            block.squared_norms.push(squared_norm);
             block.rows.push((row, address));
             block.keys.push_from_column(&keys, index);
             if block.rows.len() == self.block_row_count {
@@ -237,23 +243,37 @@ impl<'a> Shuffler<'a> {
         self.step.context.report_progress()
     }
 
-    /// Compares the block's last rows with the held-out ones, and converts them to the code space.
+    /// Converts the block's last rows to the code space, and compares them with the calibration queries.
     fn convert_tile(&mut self) {
-        let Block {
-            vectors,
-            tile,
-            rows,
-            ..
-        } = &mut self.block;
-        let matrix = Matrix::new(tile, self.model.shape.dimension);
-        if let Some(search) = self.neighbor_search.as_mut().filter(|_| !tile.is_empty()) {
-            search.add_rows(matrix, &rows[rows.len() - matrix.row_count()..]);
+        let (model, block) = (self.model, &mut self.block);
+        let (vectors, start) = (
+            Matrix::new(&block.tile, model.shape.dimension),
+            block.vectors.len(),
+        );
+        match &model.projection {
+            Some(projection) => projection.append_rows(vectors, &mut block.vectors),
+            None => block.vectors.extend_from_slice(vectors.values),
         }
-        match &self.model.projection {
-            Some(projection) => projection.append_rows(matrix, vectors),
-            None => vectors.extend_from_slice(tile),
+        let center = &ZEROS[..model.shape.get_routing_dimension()];
+        for vector in block.vectors[start..].chunks_exact(model.shape.get_code_dimension()) {
+            block
+                .routing_rows
+                .push_row(model.kernels, &vector[..center.len()], center);
         }
-        tile.clear();
+        if let Some(search) = self
+            .neighbor_search
+            .as_mut()
+            .filter(|_| !block.tile.is_empty())
+        {
+            let tile = RowTile {
+                vectors,
+                squared_norms: &block.squared_norms,
+                routing_rows: &block.routing_rows,
+            };
+            search.add_rows(tile, &block.rows[block.rows.len() - vectors.row_count()..]);
+        }
+        block.tile.clear();
+        block.squared_norms.clear();
     }
 
     /// Moves the block's rows to the records and to their buckets.
@@ -279,7 +299,7 @@ impl<'a> Shuffler<'a> {
             vectors
                 .rows()
                 .zip(&block.rows)
-                .zip(self.assigner.assign_rows(vectors))
+                .zip(self.assigner.assign_rows(vectors, &block.routing_rows))
                 .map(create_row),
         );
         if records.content.is_empty() {
@@ -308,6 +328,7 @@ impl<'a> Shuffler<'a> {
         self.buffered_bytes +=
             (rows.len() * (get_record_bytes(shape) + 2 * size_of::<u32>())) as u64;
         block.vectors.clear();
+        block.routing_rows.clear();
         block.refine_records.clear();
         block.rows.clear();
         Ok(())

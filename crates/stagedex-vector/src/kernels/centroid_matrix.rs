@@ -3,6 +3,8 @@
 //! Both sides are quantized relative to an origin among the centroids, and each vector has its own
 //! step, so neither a large offset nor an outlier costs the other vectors any precision.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable, cast, cast_slice_mut};
 
 use super::quantized_rows::{QuantizedRows, WORD_BYTES};
@@ -43,6 +45,8 @@ pub struct CentroidMatrix {
     radius: f32,
     words: Vec<TileWords>,
     factors: Vec<TileFactors>,
+    /// The words of each tile up to its last nonzero one, which halves the work of a triangular matrix.
+    used_word_counts: Vec<usize>,
     /// The 16-bit form of [`TileFactors::initial_sums`], for each segment of each tile.
     segment_sums: Vec<TileWords>,
 }
@@ -84,8 +88,16 @@ impl CentroidMatrix {
         for (words, factors) in words.chunks_exact(word_count).zip(&mut factors) {
             kernels.compute_initial_sums(words, factors, &mut segment_sums);
         }
+        let count_used_words = |words: &[TileWords]| {
+            let is_zero = |it: &&TileWords| it.0 == [[0; LANE_COUNT]; 2];
+            words.len() - words.iter().rev().take_while(is_zero).count()
+        };
         Self {
             kernels,
+            used_word_counts: words
+                .chunks_exact(word_count)
+                .map(count_used_words)
+                .collect(),
             origin: origin.to_vec(),
             radius,
             words,
@@ -231,23 +243,39 @@ impl CentroidMatrix {
     /// Appends the inner products of each of `vectors` with the centroids, both relative to the
     /// origin, and with the padding.
     pub fn append_products(&self, vectors: Matrix<'_>, products: &mut Vec<f32>) {
-        let (mut quantized, count) = (QuantizedRows::default(), self.get_padded_count());
-        let indexes: [u32; TILE_ROW_COUNT] = std::array::from_fn(|index| index as u32);
+        let mut quantized = QuantizedRows::default();
         for tile in vectors.split_rows(TILE_ROW_COUNT) {
-            let start = products.len();
             quantized.assign(self.kernels, tile.rows(), &self.origin);
+            self.append_quantized_products(&quantized, 0..tile.row_count(), products);
+        }
+    }
+
+    /// Like [`Self::append_products`], for `rows` that were quantized relative to this matrix's origin.
+    pub fn append_quantized_products(
+        &self,
+        quantized: &QuantizedRows,
+        rows: Range<usize>,
+        products: &mut Vec<f32>,
+    ) {
+        let count = self.get_padded_count();
+        for first_row in rows.clone().step_by(TILE_ROW_COUNT) {
+            let indexes: [u32; TILE_ROW_COUNT] = std::array::from_fn(|it| (first_row + it) as u32);
+            let (tile, start) = (
+                &indexes[..TILE_ROW_COUNT.min(rows.end - first_row)],
+                products.len(),
+            );
             products.resize(start + TILE_ROW_COUNT * count, 0.0);
-            let (rows, outputs) = (&indexes[..tile.row_count()], &mut products[start..]);
+            let outputs = &mut products[start..];
             self.kernels
-                .multiply_rows(self, &quantized, rows, Output::InnerProduct, outputs);
-            products.truncate(start + rows.len() * count);
+                .multiply_rows(self, quantized, tile, Output::InnerProduct, outputs);
+            products.truncate(start + tile.len() * count);
         }
     }
 
     #[inline(always)]
     fn get_tile_words(&self, tile: usize) -> &[TileWords] {
         let word_count = self.origin.len() / WORD_BYTES;
-        &self.words[tile * word_count..][..word_count]
+        &self.words[tile * word_count..][..self.used_word_counts[tile]]
     }
 
     fn get_padded_count(&self) -> usize {
@@ -355,7 +383,7 @@ fn sum_segments<S: Simd>(
     row_count: usize,
 ) -> [[S::Integers; 2]; TILE_ROW_COUNT] {
     let segments = matrix.get_tile_words(tile).chunks(SEGMENT_WORD_COUNT);
-    let segment_sums = &matrix.segment_sums[tile * segments.len()..];
+    let segment_sums = &matrix.segment_sums[tile * matrix.origin.len().div_ceil(SEGMENT_LENGTH)..];
     let mut totals = [[simd.splat_integer(0); 2]; TILE_ROW_COUNT];
     // A segment stays in the L1 cache for all rows.
     for (segment, (words, &initial_sums)) in segments.zip(segment_sums).enumerate() {

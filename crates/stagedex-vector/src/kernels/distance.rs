@@ -85,14 +85,17 @@ define_kernel! {
 }
 
 define_kernel! {
-    /// Appends each index at which `products + error * norms` exceeds `thresholds + offset`.
-    fn find_large_products(simd, products: &[f32], norms: &[f32], thresholds: &[f32], error: f32, offset: f32, indexes: &mut Vec<usize>) {
-        let columns = as_lanes(products).iter().zip(as_lanes(norms)).zip(as_lanes(thresholds));
-        for (index, ((&products, &norms), &thresholds)) in columns.enumerate() {
-            let max_products = simd.multiply_add(cast(norms), simd.splat(error), cast(products));
+    /// Appends `first_index` plus each index at which `products` plus the weighted `norms` exceeds
+    /// `thresholds + offset`.
+    fn find_large_products(simd, products: &[f32], norms: [(&[f32], f32); 2], thresholds: &[f32], offset: f32, first_index: usize, indexes: &mut Vec<usize>) {
+        for (index, (&products, &thresholds)) in as_lanes(products).iter().zip(as_lanes(thresholds)).enumerate() {
+            let mut max_products = cast(products);
+            for (norms, weight) in norms {
+                max_products = simd.multiply_add(cast(as_lanes(norms)[index]), simd.splat(weight), max_products);
+            }
             let mut mask = simd.compare_less(simd.add(cast(thresholds), simd.splat(offset)), max_products);
             while mask != 0 {
-                indexes.push(index * LANE_COUNT + mask.trailing_zeros() as usize);
+                indexes.push(first_index + index * LANE_COUNT + mask.trailing_zeros() as usize);
                 mask &= mask - 1;
             }
         }

@@ -27,6 +27,15 @@ impl QuantizedRows {
         self.assign_bounded(kernels, vectors, origin, MAX_HALF_NORM);
     }
 
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.quantizations.clear();
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.quantizations.len()
+    }
+
     /// Adds a row. All rows have one `origin`.
     #[inline]
     pub fn push_row(&mut self, kernels: Kernels, vector: &[f32], origin: &[f32]) {

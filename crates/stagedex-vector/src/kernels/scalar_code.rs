@@ -108,3 +108,19 @@ define_kernel! {
         }
     }
 }
+
+define_kernel! {
+    /// Appends `origin + step * code` to `values`.
+    fn append_difference(simd, origin: &[f32], code: &[i8], step: f32, values: &mut Vec<f32>) {
+        values.reserve(code.len());
+        let mut length = values.len();
+        let pairs = as_lanes(origin).iter().zip(as_lanes(code));
+        for ((&origin, &code), output) in pairs.zip(as_lanes_mut(values.spare_capacity_mut())) {
+            let lanes: Lanes = cast(simd.multiply_add(simd.widen_bytes(code), simd.splat(step), cast(origin)));
+            output.write_copy_of_slice(&lanes);
+            length += lanes.len();
+        }
+        // SAFETY: the loop has initialized the values up to `length`.
+        unsafe { values.set_len(length) }
+    }
+}
