@@ -13,7 +13,6 @@ use crate::carried_deletions::DeletionTranslator;
 use crate::catch_up_schedule::FinalRounds;
 use crate::compaction::CompactedFragments;
 use crate::driver::Driver;
-use crate::final_files::FinalFiles;
 use crate::import::MAX_INDEX_ROUND_COUNT;
 use crate::measurements::encode_commit_summary;
 use crate::retry::retry_until_available;
@@ -29,12 +28,20 @@ const DELETION_LOADING_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Runs the build until its transaction is closed.
 pub(crate) async fn run_to_commit(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result<()> {
+    let (term, build, final_files) = (driver.term, driver.build, driver.final_files.clone());
+    tokio::select! {
+        biased;
+        result = run_rounds(driver, announcer) => result,
+        never = final_files.verify_accepted_files(term, &build.scope) => match never {},
+    }
+}
+
+async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result<()> {
     let mut commit = PendingCommit {
         deletions: DeletionTranslator::new(&driver.term.store, &driver.build.scope),
         driver,
         rounds: FinalRounds::default(),
         stale_segments_count: 0,
-        final_files: FinalFiles::default(),
     };
     loop {
         commit.driver.complete_jobs(announcer).await?;
@@ -76,7 +83,6 @@ struct PendingCommit<'a> {
     rounds: FinalRounds,
     stale_segments_count: u32,
     deletions: DeletionTranslator<'a>,
-    final_files: FinalFiles,
 }
 
 impl PendingCommit<'_> {
@@ -158,7 +164,7 @@ impl PendingCommit<'_> {
         announcer: &mut Announcer<'_>,
     ) -> Result<bool> {
         let Driver { term, build, .. } = self.driver;
-        let mut final_files = std::mem::take(&mut self.final_files);
+        let final_files = self.driver.final_files.clone();
         let check = final_files.find_damaged_files(term, &build.scope, change);
         let loading = async {
             tokio::select! {
@@ -170,7 +176,6 @@ impl PendingCommit<'_> {
             }
         };
         let (damage, loading) = join(check, loading).await;
-        self.final_files = final_files;
         let (mut damage, loading) = (damage?, loading?);
         if let Loading::Damaged(error) = &loading {
             damage.push(error.clone());

@@ -14,6 +14,7 @@ use crate::catch_up_schedule::is_overlapped_round_due;
 use crate::compaction::add_compaction;
 use crate::compaction_order::wait_for_earlier_builds;
 use crate::coverage::ExpectedChecksums;
+use crate::final_files::FinalFiles;
 use crate::log::BuildLog;
 use crate::scheduler::{BuildKey, NewBuild, Scheduler};
 use crate::term::{OpenBuild, Term};
@@ -26,6 +27,7 @@ pub(crate) struct Driver<'a> {
     pub build: &'a OpenBuild,
     pub kind: &'a dyn BuildKind,
     pub key: BuildKey,
+    pub final_files: Arc<FinalFiles>,
     base: Arc<Manifest>,
     /// The lock is never contended. It lets an announcement borrow the driver during an append.
     log: Mutex<BuildLog>,
@@ -92,6 +94,7 @@ impl<'a> Driver<'a> {
             build,
             kind,
             key,
+            final_files: Arc::default(),
             base,
             log: Mutex::new(log),
             logged,
@@ -300,6 +303,12 @@ impl<'a> Driver<'a> {
             .dispatcher
             .update(|scheduler, now| scheduler.apply_log_entries(now, self.key, copy));
         for entry in entries {
+            if let LogEntry::Accept(accepted) = &entry
+                && let Some(job) = self.logged.get_job(accepted.attempt.task.job)
+                && job.plan.has_index()
+            {
+                self.final_files.add_output(&accepted.output);
+            }
             let is_plan = matches!(entry, LogEntry::Plan(_));
             self.logged.apply_entry(entry);
             if is_plan {

@@ -1,7 +1,9 @@
 //! The check of the stored copy of every file that a build is about to publish.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -10,14 +12,18 @@ use stagedex_core::{
 };
 use stagedex_storage::{Store, VERIFY_WINDOW_BYTES};
 use stagedex_table::{Change, Compaction, TableLayout};
+use tokio::sync::{Mutex, Notify};
 
-use crate::protocol::FILE_CHECK_STAGE;
+use crate::protocol::{FILE_CHECK_STAGE, is_intermediate_file};
 use crate::retry::retry_until_available;
 use crate::term::Term;
 use crate::unlogged_job::UnloggedJob;
 use crate::{AttemptControl, BuildScope, Lease};
 
 const MAX_CONCURRENT_FILE_CHECKS: usize = 128;
+/// The size of a file is not checked again for this long. A large build has tens of thousands of files,
+/// and writers wait during its last check.
+const CHECK_VALIDITY: Duration = Duration::from_secs(60);
 
 /// The bytes that one task of a worker verifies.
 const TASK_BYTES: u64 = 64 << 20;
@@ -58,36 +64,88 @@ fn list_files(change: &Change) -> BTreeSet<&FileRef> {
     files
 }
 
-/// Remembers the files that were intact, so that the workers read each only once.
+/// The stored files that a build has verified.
+///
+/// The workers verify index files while the build runs. They verify rewritten or imported rows only after
+/// the last task, because damage to those could not be repaired by another build.
 #[derive(Default)]
 pub(crate) struct FinalFiles {
-    verified_paths: BTreeSet<Arc<str>>,
+    accepted: parking_lot::Mutex<AcceptedFiles>,
+    file_accepted: Notify,
+    /// When each verified file was last found. A check holds the lock, so that no file is read twice.
+    check_times: Mutex<BTreeMap<Arc<str>, Duration>>,
+}
+
+#[derive(Default)]
+struct AcceptedFiles {
+    paths: BTreeSet<Arc<str>>,
+    unchecked_files: Vec<FileRef>,
 }
 
 impl FinalFiles {
+    /// `output` is that of an accepted task of an index.
+    pub fn add_output(&self, output: &TaskOutput) {
+        let derived_files = output.derived_files.iter().map(|(_, it)| &it.file);
+        let mut accepted = self.accepted.lock();
+        for file in output.files.iter().chain(derived_files) {
+            if !is_intermediate_file(&file.path) && accepted.paths.insert(file.path.clone()) {
+                accepted.unchecked_files.push(file.clone());
+            }
+        }
+        self.file_accepted.notify_one();
+    }
+
+    /// Returns the accepted files once they have `min_bytes`.
+    fn take_unchecked_files(&self, min_bytes: u64) -> Option<Vec<FileRef>> {
+        let files = &mut self.accepted.lock().unchecked_files;
+        let size_bytes: u64 = files.iter().map(|file| file.size_bytes).sum();
+        (size_bytes >= min_bytes).then(|| std::mem::take(files))
+    }
+
+    /// Verifies the files of [`Self::add_output`]. It leaves any error to [`Self::find_damaged_files`].
+    pub async fn verify_accepted_files(&self, term: &Term, scope: &BuildScope) -> Infallible {
+        let layout = TableLayout::new(&scope.table);
+        loop {
+            self.file_accepted.notified().await;
+            let Some(files) = self.take_unchecked_files(term.options.min_early_check_bytes) else {
+                continue;
+            };
+            let mut check_times = self.check_times.lock().await;
+            let files = Vec::from_iter(files.iter().filter(|file| {
+                layout.is_file_of(&file.path, scope.transaction)
+                    && !check_times.contains_key(&file.path)
+            }));
+            if let Ok(errors) = verify_on_workers(term, scope, &files).await {
+                record_checks(&mut check_times, term.environment.now(), &files, &errors);
+            }
+        }
+    }
+
     /// Returns an error for each damaged file of `change`. The leader verifies the content of the
     /// build's own files, smallest first, up to `max_verified_bytes` in total, and the workers that
     /// of the others. Of a file that is already published or verified, only the size is checked.
     pub async fn find_damaged_files(
-        &mut self,
+        &self,
         term: &Term,
         scope: &BuildScope,
         change: &Change,
     ) -> Result<Vec<Error>> {
-        let layout = TableLayout::new(&scope.table);
+        let mut check_times = self.check_times.lock().await;
+        let (layout, now) = (TableLayout::new(&scope.table), term.environment.now());
         let mut files = Vec::from_iter(list_files(change));
         files.sort_by_key(|file| file.size_bytes);
         let (mut checks, mut worker_files, mut own_bytes) = (Vec::new(), Vec::new(), 0);
-        for &file in &files {
+        files.retain(|&file| {
             let is_own = layout.is_file_of(&file.path, scope.transaction);
             own_bytes += if is_own { file.size_bytes } else { 0 };
             let reads_content = is_own && own_bytes <= term.options.max_verified_bytes;
-            if is_own && !reads_content && !self.verified_paths.contains(&file.path) {
-                worker_files.push(file);
-            } else {
-                checks.push(find_damage(&term.store, file, reads_content).boxed());
+            match check_times.get(&file.path) {
+                None if is_own && !reads_content => worker_files.push(file),
+                Some(&time) if !reads_content && now < time + CHECK_VALIDITY => return false,
+                _ => checks.push(find_damage(&term.store, file, reads_content).boxed()),
             }
-        }
+            true
+        });
         let checks = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_FILE_CHECKS);
         let (damage, mut errors): (Vec<Option<Error>>, _) = try_join(
             checks.try_collect(),
@@ -95,14 +153,22 @@ impl FinalFiles {
         )
         .await?;
         errors.extend(damage.into_iter().flatten());
-        self.verified_paths
-            .extend(files.iter().map(|file| file.path.clone()));
-        for error in &errors {
-            if let ErrorKind::DamagedFile { path } = &error.kind {
-                self.verified_paths.remove(&**path);
-            }
-        }
+        record_checks(&mut check_times, term.environment.now(), &files, &errors);
         Ok(errors)
+    }
+}
+
+fn record_checks(
+    check_times: &mut BTreeMap<Arc<str>, Duration>,
+    now: Duration,
+    files: &[&FileRef],
+    errors: &[Error],
+) {
+    check_times.extend(files.iter().map(|file| (file.path.clone(), now)));
+    for error in errors {
+        if let ErrorKind::DamagedFile { path } = &error.kind {
+            check_times.remove(&**path);
+        }
     }
 }
 

@@ -25,6 +25,8 @@ pub struct CoordinatorOptions {
     /// The upper limit on the bytes of a build's final files that the leader reads and verifies
     /// before the commit. The workers verify the others.
     pub max_verified_bytes: u64,
+    /// While a build runs, the workers verify its accepted index files in batches of at least this size.
+    pub min_early_check_bytes: u64,
     /// The upper limit on the row ranges into which `task_row_count` splits the indexes of one
     /// build, and those of all running builds. Each is a task that the leader holds in memory.
     pub max_row_range_count: u32,
@@ -43,6 +45,7 @@ impl CoordinatorOptions {
             auto_index_delay: Duration::from_secs(1),
             publisher: Arc::new(NoPublisher),
             max_verified_bytes: 32 << 20,
+            min_early_check_bytes: 64 << 20,
             max_row_range_count: 1_000_000,
             encode_measurements: Arc::new(|_| Ok(Bytes::new())),
         }

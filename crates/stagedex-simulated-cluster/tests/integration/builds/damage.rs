@@ -87,6 +87,51 @@ fn final_file_that_is_corrupted_before_the_seal_is_recomputed() {
     }
 }
 
+/// In the second build, the store damages a file between its upload and its check.
+#[test]
+fn index_files_are_verified_before_the_last_task_ends() {
+    run_scenario(SMALL, async |cluster| {
+        let mut cluster = Fixture(cluster.0.clone());
+        cluster.tier.lock().verifies_files = false;
+        cluster.0.options.max_verified_bytes = 0;
+        cluster.0.options.min_early_check_bytes = 1;
+        for entry in cluster.list_coordinators() {
+            entry.node.kill();
+        }
+        cluster.add_coordinator();
+        cluster.script.add_callback(|attempt, behavior| {
+            if attempt.stage == "collect" {
+                behavior.compute_time = SECOND * 10;
+            }
+        });
+        let count_checks = || {
+            let attempts = cluster.script.list_attempts();
+            attempts
+                .iter()
+                .filter(|it| it.stage == "file_check")
+                .count()
+        };
+        let build = cluster.submit_build(TABLE, &["scalar"]).await.unwrap();
+        cluster.wait_for_stage("collect").await;
+        cluster.sleep(SECOND * 5).await;
+        let early_count = count_checks();
+        cluster.expect_commit(&build.build_id).await;
+        assert!(early_count > 0);
+        assert_eq!(count_checks(), early_count);
+
+        let store = cluster.simulation.object_store();
+        let read = store.add_rule(Fault::HoldRequest, |request| {
+            request.operation == Operation::Get && request.path().contains("/j0-t3-g0-")
+        });
+        let build = cluster.submit_build(TABLE, &["scalar"]).await.unwrap();
+        assert!(store.corrupt_object(read.wait_until_matched().await.path()));
+        read.release();
+        cluster.expect_commit(&build.build_id).await;
+        let attempts = cluster.script.list_attempts();
+        assert!(attempts.iter().any(|it| it.id.generation > 0));
+    });
+}
+
 #[test]
 fn file_that_is_always_lost_fails_the_build() {
     run_scenario(SMALL, async |cluster| {
