@@ -19,6 +19,9 @@ use crate::segment_files::{
 };
 use crate::{build, file_check, legacy};
 
+/// The addresses that stay in the processor's cache until they are visited.
+const ADDRESS_BATCH_LENGTH: usize = 4096;
+
 pub struct VectorIndex;
 
 impl IndexType for VectorIndex {
@@ -97,7 +100,9 @@ impl IndexType for VectorIndex {
                 .find_address(word & !EXTRA_COPY_BIT)
                 .unwrap_or(RowAddress(u64::MAX))
         };
-        visit(&Vec::from_iter(words.into_iter().map(get_address)));
+        for words in words.chunks(ADDRESS_BATCH_LENGTH) {
+            visit(&Vec::from_iter(words.iter().copied().map(get_address)));
+        }
         Ok(())
     }
 

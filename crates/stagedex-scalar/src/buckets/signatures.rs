@@ -57,8 +57,8 @@ impl ListSignatures {
             }));
             Ok(())
         };
-        let (mut bit_counts, mut row_count) = ([0u64; PLANE_COUNT], 0);
         let create_planes = |signatures: &[u64]| {
+            let mut bit_counts = [0u64; PLANE_COUNT];
             let plane_length = signatures.len().div_ceil(WORD_LENGTH) + 1;
             let mut words = vec![0; PLANE_COUNT * plane_length];
             for (row, &signature) in signatures.iter().enumerate() {
@@ -67,17 +67,24 @@ impl ListSignatures {
                     bit_counts[plane] += 1;
                 }
             }
-            row_count += signatures.len();
-            words
+            (words, bit_counts, signatures.len())
         };
         let special_codes = SpecialCodes {
             empty: 0,
             unknown: u64::MAX,
         };
+        let files = source.encode_files(special_codes, encode, create_planes)?;
+        let row_count: usize = files.iter().map(|(_, _, row_count)| row_count).sum();
+        let count_bits = |plane: usize| {
+            files
+                .iter()
+                .map(|(_, counts, _)| counts[plane])
+                .sum::<u64>()
+        };
         Ok(Self {
             element_bit_count,
-            files: source.encode_files(special_codes, encode, create_planes)?,
-            densities: bit_counts.map(|count| count as f64 / row_count.max(1) as f64),
+            densities: std::array::from_fn(|it| count_bits(it) as f64 / row_count.max(1) as f64),
+            files: files.into_iter().map(|(words, ..)| words).collect(),
         })
     }
 

@@ -77,15 +77,16 @@ impl ValueCodes {
         };
         let files = source.encode_files(special_codes, encode, |codes| {
             let buckets = codes.iter().map(|&[bucket, _]| bucket);
-            let file_histogram = Histogram::from_buckets(buckets.clone());
-            std::iter::zip(&mut histogram.0, file_histogram.0)
-                .for_each(|(total, count)| *total += count);
             FileCodes {
+                histogram: Histogram::from_buckets(buckets.clone()).into(),
                 buckets: buckets.chain([0; WORD_LENGTH]).collect(),
                 sub_buckets: codes.iter().map(|&[_, sub_bucket]| sub_bucket).collect(),
-                histogram: file_histogram.into(),
             }
         })?;
+        for file in &files {
+            std::iter::zip(&mut histogram.0, file.histogram.0)
+                .for_each(|(total, count)| *total += count);
+        }
         Ok(Self {
             encoder,
             files,
