@@ -25,8 +25,8 @@ use crate::verification::run_verify_task;
 /// The smallest supported `memory_limit_bytes`.
 const MIN_MEMORY_LIMIT_BYTES: u64 = 256 * MIB;
 
-/// With this fraction, a limit of 3 GiB keeps a model of 65,536 centroids of 768 dimensions.
-const SHARED_FILE_DIVISOR: u64 = 12;
+/// With this fraction, a limit of 3 GiB keeps a model of 262,144 centroids of 768 dimensions.
+const SHARED_FILE_DIVISOR: u64 = 9;
 
 /// Tasks of several stages share these reads, so their requests are counted as a stage of their own.
 const SHARED_FILE_LABEL: &str = "model";

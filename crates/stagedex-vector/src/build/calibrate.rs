@@ -171,16 +171,7 @@ fn choose_fraction(
     searches: &[SimulatedSearch<'_>],
     allowed_loss: f32,
 ) -> Result<(f32, f32)> {
-    let leaf_count = report
-        .lists
-        .iter()
-        .map(|it| u64::from(it.count_leaves()))
-        .sum::<u64>() as f32;
-    let copy_count = report
-        .lists
-        .iter()
-        .map(|it| u64::from(it.row_count))
-        .sum::<u64>() as f32;
+    let (leaf_count, copy_count) = (report.leaf_count as f32, report.copy_count as f32);
     let hit_count = searches
         .iter()
         .map(|it| it.hits.len())

@@ -43,7 +43,7 @@ const MAX_DIRECT_REPORT_COUNT: u64 = 48;
 const REFINE_FILE_COST_BYTES: u64 = 256 << 10;
 /// Row batches, read buffers and other memory that does not depend on the plan.
 const FIXED_MEMORY_BYTES: u64 = 16 << 20;
-/// What a task that reads the reports of all shards holds for each partition of each shard.
+/// What the task that writes a directory holds for each partition.
 const REPORTED_LIST_BYTES: u64 = 128;
 
 pub fn create_graph(plan: &Plan, request: &PlanRequest<'_>) -> TaskGraph {
@@ -108,7 +108,7 @@ fn get_fixed_bytes(plan: &Plan, kind: &TaskKind) -> u64 {
 pub fn limit_batch_bytes(plan: &Plan, kind: &TaskKind, memory_bytes: u64) -> u64 {
     let available_bytes = memory_bytes.saturating_sub(get_fixed_bytes(plan, kind));
     let row_memory_bytes =
-        available_bytes.saturating_sub(plan.get_model_bytes() + plan.get_query_bytes());
+        available_bytes.saturating_sub(plan.model_bytes + plan.get_query_bytes());
     let copy_count = plan.row_count * plan.get_code_shape().get_copy_count() as u64;
     let record_bytes = plan.shard_bytes.iter().sum::<u64>() / copy_count.max(1);
     let max_bytes = match kind {
@@ -126,7 +126,7 @@ pub fn limit_batch_bytes(plan: &Plan, kind: &TaskKind, memory_bytes: u64) -> u64
 
 /// Returns the memory of what a task must hold at once, however small its batches are.
 pub fn get_required_bytes(plan: &Plan, kind: &TaskKind, row_count: u64) -> u64 {
-    let (model_bytes, vector_bytes) = (plan.get_model_bytes(), plan.get_vector_bytes());
+    let (model_bytes, vector_bytes) = (plan.model_bytes, plan.get_vector_bytes());
     let sample_bytes = plan.sample_row_count * vector_bytes;
     match kind {
         TaskKind::Single if plan.base.is_some() => model_bytes + 3 * plan.total_bytes,
@@ -231,7 +231,7 @@ impl GraphBuilder<'_> {
 
     fn estimate_memory(&self, kind: &TaskKind) -> u64 {
         let (plan, vector_bytes) = (self.plan, self.plan.get_vector_bytes());
-        let (model_bytes, query_bytes) = (plan.get_model_bytes(), plan.get_query_bytes());
+        let (model_bytes, query_bytes) = (plan.model_bytes, plan.get_query_bytes());
         let sample_bytes = plan.sample_row_count * vector_bytes;
         let bytes = match kind {
             TaskKind::Single => model_bytes + query_bytes + 4 * (plan.total_bytes + sample_bytes),
@@ -255,12 +255,11 @@ impl GraphBuilder<'_> {
                 model_bytes + query_bytes + FIXED_MEMORY_BYTES
             }
             TaskKind::Calibrate => {
-                let list_count = plan.shard_bytes.len() as u64 * plan.partition_count as u64;
+                let list_count = plan.partition_count as u64;
                 model_bytes + query_bytes + FIXED_MEMORY_BYTES + list_count * REPORTED_LIST_BYTES
             }
         };
-        let partition_count = plan.partition_count as u64;
-        let max_bytes = fit_task_memory(self.request, partition_count, plan.padded_dimension());
+        let max_bytes = fit_task_memory(self.request, model_bytes);
         (bytes + get_fixed_bytes(plan, kind)).min(max_bytes)
     }
 
@@ -371,7 +370,9 @@ impl GraphBuilder<'_> {
         });
         let get_collection = |shard: u32| collections.start + shard..collections.start + shard + 1;
         let is_calibrated = self.plan.held_out_row_count > 0;
+        let mut partition_tasks = Vec::new();
         let mut reports = self.visit_shards(|graph, _| {
+            let first_task = graph.tasks.len() as u32;
             for exchange in &shuffles[graph.range_index as usize].1 {
                 for section in 0..exchange.section_count {
                     let producers = exchange.producers.clone();
@@ -382,6 +383,7 @@ impl GraphBuilder<'_> {
                     }
                 }
             }
+            partition_tasks.push(first_task..graph.tasks.len() as u32);
         });
         let report_count = reports.len() as u64;
         if report_count > MAX_DIRECT_REPORT_COUNT {
@@ -401,6 +403,7 @@ impl GraphBuilder<'_> {
                     own
                 },
             );
+            graph.add_side_inputs(task, partition_tasks[graph.range_index as usize].clone());
         });
     }
 

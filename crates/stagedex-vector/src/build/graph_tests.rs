@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::VectorIndex;
+use crate::shape::CodeShape;
 use stagedex_core::{
     ColumnType, Fragment, IndexKind, IndexSpec, MemoryFiles, Metric, RowSpace, Schema, Segment,
 };
@@ -88,7 +89,7 @@ fn count_tasks_by_stage(graph: &TaskGraph) -> BTreeMap<&str, u32> {
 
 #[test]
 fn two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports() {
-    for shard_count in [4, 16] {
+    for shard_count in [4, 16, 64] {
         let graph = plan_graph(TABLE_ROW_COUNT, shard_count, Metric::Cosine, None);
         let counts = count_tasks_by_stage(&graph);
         println!("{counts:?}");
@@ -99,16 +100,30 @@ fn two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports() {
             let get_stage_name = |stage| graph.stages[usize::from(stage)].name.as_str();
             if get_stage_name(task.stage) == "calibrate" {
                 for inputs in task.dependencies.iter().filter(|inputs| inputs.len() > 64) {
-                    // Like a partition task, the collection of a shard's rows reads its shuffle.
+                    // Such a task reads the shuffle or the partition tasks of its own shard.
                     assert!(inputs.len() <= 1024, "{} inputs", inputs.len());
                     for input in inputs.clone().map(|index| &graph.tasks[index as usize]) {
-                        assert_eq!(get_stage_name(input.stage), "shuffle");
+                        assert!(["shuffle", "partition"].contains(&get_stage_name(input.stage)));
                         assert_eq!(input.range_index, task.range_index);
                     }
                 }
             }
         }
     }
+}
+
+#[test]
+fn largest_default_model_fits_the_workers_with_or_without_a_projection() {
+    let graph = plan_graph(4 * TABLE_ROW_COUNT, 64, Metric::Cosine, None);
+    let plan = Plan::decode(&graph.parameters).unwrap();
+    let counts = [true, false].map(|it| plan.limit_partition_count(CodeShape::new(768, it)));
+    assert_eq!(counts, [262_144, 115_307]);
+    assert!(
+        graph
+            .tasks
+            .iter()
+            .all(|task| task.memory_bytes <= TASK_MEMORY_BYTES)
+    );
 }
 
 #[test]

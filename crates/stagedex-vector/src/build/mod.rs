@@ -74,6 +74,7 @@ pub fn run_task(task: &TaskAssignment, context: &dyn TaskContext) -> Result<Task
         inputs: inputs.first().map_or(&[], Vec::as_slice),
         trained: trained.first().map(|outputs| &*outputs[0]),
         side_inputs: side_inputs.first().map_or(&[], Vec::as_slice),
+        partition_outputs: side_inputs.get(1).map_or(&[], Vec::as_slice),
     };
     step.run(kind)
 }

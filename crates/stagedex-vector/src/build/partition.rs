@@ -5,7 +5,7 @@ use stagedex_core::{Metric, Result, TaskOutput};
 
 use super::exchange::read_row_sections;
 use super::leaves::LeafWriter;
-use super::report::{Report, ReportedFile};
+use super::report::{PartitionFiles, Report};
 use super::shuffled_rows::{RowPosition, ShuffledRows, separate_long_residuals};
 use super::step::Step;
 use super::survey::Surveyor;
@@ -15,6 +15,7 @@ use crate::segment_files::PARTITION_FILE_PREFIX;
 
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 
+/// The output's first files are a [`Report`] and the [`PartitionFiles`].
 pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
     let model = &step.open_model()?;
     let (surveyor, format) = (
@@ -22,6 +23,7 @@ pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
         &ListFormat::new(model.shape, model.metric() == Metric::Dot),
     );
     let (mut output, mut report) = (TaskOutput::default(), Report::default());
+    let mut written = PartitionFiles::default();
     // A bucket far above its expected size arrives in several batches. Its partitions then have one
     // list in each, which keeps memory bounded whatever the skew.
     read_row_sections(step, section..section + 1, |mut sections| {
@@ -50,23 +52,23 @@ pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
                 .filter(|it| it.row_word & EXTRA_COPY_BIT == 0);
             output.rows += first_copies.map(|it| it.address).collect();
             let survey = surveyor.survey_file(&lists, positions, &content)?;
-            let name = format!("{PARTITION_FILE_PREFIX}{}", report.files.len());
+            let name = format!("{PARTITION_FILE_PREFIX}{}", written.files.len());
             let file = step.context.write_file(&name, vec![Bytes::from(content)])?;
             report.append(Report {
-                files: vec![ReportedFile {
-                    file,
-                    range_index: step.range_index,
-                }],
-                lists,
+                leaf_count: lists.iter().map(|it| u64::from(it.count_leaves())).sum(),
+                copy_count: positions.len() as u64,
                 survey,
+            });
+            written.append(PartitionFiles {
+                files: vec![file],
+                lists,
             });
         }
         Ok(())
     })?;
     output.files.push(report.write(step)?);
-    output
-        .files
-        .extend(report.files.into_iter().map(|it| it.file));
+    output.files.push(step.write_value("lists", &written)?);
+    output.files.extend(written.files);
     Ok(output)
 }
 

@@ -16,6 +16,7 @@ use crate::calibration::{DEFAULT_TARGET_RECALL, MIN_CALIBRATED_ROW_COUNT};
 use crate::directory::MAX_PARTITION_COUNT;
 use crate::list::EXTRA_COPY_BIT;
 use crate::metadata::SegmentMetadata;
+use crate::model::get_centroid_bytes;
 use crate::refine_file::{get_refine_bytes, has_refine_files};
 use crate::segment_files::MODEL_FILE_INDEX;
 use crate::shape::CodeShape;
@@ -73,6 +74,8 @@ pub struct Plan {
     /// A partition is trained from at least this many sampled rows, on average.
     pub min_partition_sample_count: usize,
     pub group_count: usize,
+    /// The memory of the opened model.
+    pub model_bytes: u64,
     pub sample_row_count: u64,
     pub top_level_row_count: u64,
     /// The number of rows to draw for calibration, which exceeds the number used because of nulls.
@@ -126,22 +129,25 @@ impl Plan {
         let padded_dimension = get_padded_dimension(dimension.max(1));
         let row_count = request.rows.row_count();
         let base = find_base_model(request, dimension, *metric)?;
-        let partition_count = match &base {
-            Some(base) => base.metadata.partition_count as u64,
-            None => choose_partition_count(row_count, *requested_count, padded_dimension)?,
+        let may_project = match &base {
+            Some(base) => base.metadata.is_projected,
+            None => row_count >= MIN_PROJECTED_ROW_COUNT,
         };
-        let memory_bytes = fit_task_memory(request, partition_count, padded_dimension);
+        let shape = CodeShape::new(padded_dimension, may_project);
+        let (partition_count, model_bytes) = match &base {
+            Some(base) => {
+                let count = base.metadata.partition_count as u64;
+                (count, count * get_partition_bytes(shape))
+            }
+            None => choose_model_size(row_count, *requested_count, shape)?,
+        };
+        let memory_bytes = fit_task_memory(request, model_bytes);
         let group_count = match partition_count {
             ..=256 => 1,
             257..=1024 => 16,
             // The matrix kernel works on tiles of 32 centroids.
             _ => (partition_count.isqrt() + 8) / 32 * 32,
         };
-        let may_project = match &base {
-            Some(base) => base.metadata.is_projected,
-            None => row_count >= MIN_PROJECTED_ROW_COUNT,
-        };
-        let shape = CodeShape::new(padded_dimension, may_project);
         let vector_bytes = (padded_dimension * size_of::<f32>()) as u64;
         let sample_row_count = (partition_count * SAMPLE_ROWS_PER_PARTITION)
             .max(MIN_SAMPLE_ROW_COUNT)
@@ -239,6 +245,7 @@ impl Plan {
             partition_count: partition_count as usize,
             min_partition_sample_count: if requested_count.is_some() { 1 } else { 16 },
             group_count: group_count as usize,
+            model_bytes,
             sample_row_count,
             top_level_row_count,
             held_out_row_count: if is_calibrated {
@@ -287,8 +294,10 @@ impl Plan {
         (self.padded_dimension() * size_of::<f32>()) as u64
     }
 
-    pub fn get_model_bytes(&self) -> u64 {
-        get_model_bytes(self.partition_count as u64, self.padded_dimension())
+    /// Returns the partitions of a model of `shape`. One that lacks the expected projection may have fewer.
+    pub fn limit_partition_count(&self, shape: CodeShape) -> usize {
+        self.partition_count
+            .min((self.model_bytes / get_partition_bytes(shape)) as usize)
     }
 
     /// Returns the memory of the calibration queries in their several forms.
@@ -333,19 +342,15 @@ pub fn get_input_bytes(schema: &Schema, padded_dimension: usize, fragment: &Frag
         + get_key_bytes(schema, fragment)
 }
 
-/// Returns the memory of an opened model, with its `f32` centroids and two int8 forms of them.
-fn get_model_bytes(partition_count: u64, padded_dimension: usize) -> u64 {
-    partition_count * (6 * padded_dimension as u64 + 48)
+/// Returns what a task holds for each partition: its centroid, and twice the size of its int8 routing
+/// vector, for the matrices and for the rows that are assigned together.
+fn get_partition_bytes(shape: CodeShape) -> u64 {
+    (get_centroid_bytes(shape) + 2 * shape.get_routing_dimension() + 48) as u64
 }
 
 /// Returns the memory of a task: that of `request`, or more if the model needs it. Such tasks go to
 /// the workers that have room for them.
-pub fn fit_task_memory(
-    request: &PlanRequest<'_>,
-    partition_count: u64,
-    padded_dimension: usize,
-) -> u64 {
-    let model_bytes = get_model_bytes(partition_count, padded_dimension);
+pub fn fit_task_memory(request: &PlanRequest<'_>, model_bytes: u64) -> u64 {
     request.task_memory_bytes.max(2 * model_bytes)
 }
 
@@ -388,17 +393,19 @@ fn find_base_model(
     }))
 }
 
-fn choose_partition_count(
+/// Returns the partition count and [`Plan::model_bytes`].
+fn choose_model_size(
     row_count: u64,
     requested_count: Option<u32>,
-    padded_dimension: usize,
-) -> Result<u64> {
-    let max_count = MAX_MODEL_BYTES / get_model_bytes(1, padded_dimension);
+    shape: CodeShape,
+) -> Result<(u64, u64)> {
+    // A task needs twice the memory of the model, and has about 1 GiB on a worker of 4 GiB.
+    let max_bytes = MAX_MODEL_BYTES / if requested_count.is_some() { 1 } else { 2 };
+    let max_count = max_bytes / get_partition_bytes(shape);
     let count = match requested_count {
         None => (3 * row_count.isqrt())
             .min(row_count / MIN_DEFAULT_PARTITION_ROW_COUNT)
-            // A task needs twice the memory of the model, and has about 1 GiB on a worker of 4 GiB.
-            .min(MAX_DEFAULT_PARTITION_COUNT.min(max_count / 2)),
+            .min(MAX_DEFAULT_PARTITION_COUNT.min(max_count)),
         Some(count @ 1..=MAX_PARTITION_COUNT) => u64::from(count).min(row_count),
         Some(count) => {
             return Err(Error::invalid_input(format!(
@@ -411,5 +418,10 @@ fn choose_partition_count(
             "partition_count is {count}, but a model of at most {MAX_MODEL_BYTES} bytes has room for {max_count} centroids of this dimension"
         )));
     }
-    Ok(count.max(1))
+    // Training may find that the rows do not suit a projection, and their centroids are then larger.
+    let (count, unprojected) = (count.max(1), CodeShape::new(shape.dimension, false));
+    Ok((
+        count,
+        max_bytes.min(count * get_partition_bytes(unprojected)),
+    ))
 }

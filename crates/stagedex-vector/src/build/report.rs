@@ -19,19 +19,29 @@ pub struct ShuffleReport {
     pub neighbors: Neighbors,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct ReportedFile {
-    pub file: FileRef,
-
-    /// The file's shard.
-    pub range_index: u32,
+/// Partition files of one shard. File numbers in `lists` are indexes into `files`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PartitionFiles {
+    pub files: Vec<FileRef>,
+    pub lists: Vec<List>,
 }
 
-/// The report of partition tasks. File numbers in `lists` are indexes into `files`.
+impl PartitionFiles {
+    pub fn append(&mut self, other: Self) {
+        let offset = self.files.len() as u32;
+        self.files.extend(other.files);
+        self.lists.extend(other.lists.into_iter().map(|list| List {
+            file: list.file + offset,
+            ..list
+        }));
+    }
+}
+
+/// What calibration needs from the partition tasks of all shards.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {
-    pub files: Vec<ReportedFile>,
-    pub lists: Vec<List>,
+    pub leaf_count: u64,
+    pub copy_count: u64,
     pub survey: Survey,
 }
 
@@ -64,12 +74,8 @@ impl Report {
     }
 
     pub fn append(&mut self, other: Self) {
-        let offset = self.files.len() as u32;
-        self.files.extend(other.files);
-        self.lists.extend(other.lists.into_iter().map(|list| List {
-            file: list.file + offset,
-            ..list
-        }));
+        self.leaf_count += other.leaf_count;
+        self.copy_count += other.copy_count;
         self.survey.append(other.survey);
     }
 }

@@ -3,17 +3,16 @@
 //! Each last task calibrates from the reports of all shards. They run at the same time, so that is
 //! faster than one more serial task.
 
-use stagedex_core::{FileRef, Result, TaskOutput, codec};
+use stagedex_core::{Result, TaskOutput, codec};
 
 use super::calibrate::calibrate_segment;
 use super::neighbors::Neighbors;
 use super::plan::Plan;
-use super::report::{Report, ShuffleReport};
+use super::report::{PartitionFiles, Report, ShuffleReport};
 use super::step::Step;
 use super::survey::SurveyPlan;
 use crate::calibration::Calibration;
 use crate::directory::Directory;
-use crate::list::List;
 use crate::metadata::SegmentMetadata;
 use crate::model::VectorModel;
 use crate::segment_files::DIRECTORY_FILE_NAME;
@@ -63,26 +62,19 @@ pub fn collect_rows(step: Step<'_>) -> Result<TaskOutput> {
 
 /// Returns the neighbors of the held-out rows among the rows of all shards.
 fn merge_shard_neighbors(step: Step<'_>) -> Result<Neighbors> {
-    let (mut neighbors, inputs) = (Neighbors::default(), step.side_inputs);
+    let mut neighbors = Neighbors::default();
     if step.plan.held_out_row_count > 0 {
-        Step { inputs, ..step }.visit_input_values(|shard| neighbors.merge(shard))?;
+        step.visit_values(step.side_inputs, 0, |shard| neighbors.merge(shard))?;
     }
     Ok(neighbors)
 }
 
-/// Returns the partition files of one shard, and their lists in order of centroid.
-fn select_shard(report: &Report, range_index: u32) -> (Vec<FileRef>, Vec<List>) {
-    let (mut files, mut file_numbers) = (Vec::new(), Vec::new());
-    for reported in &report.files {
-        let is_selected = reported.range_index == range_index;
-        file_numbers.push(is_selected.then_some(files.len() as u32));
-        files.extend(is_selected.then(|| reported.file.clone()));
-    }
-    let renumber_list =
-        |list: &List| file_numbers[list.file as usize].map(|file| List { file, ..*list });
-    let mut lists: Vec<_> = report.lists.iter().filter_map(renumber_list).collect();
-    lists.sort_by_key(|list| list.centroid);
-    (files, lists)
+/// Returns the partition files of the task's shard, with their lists in order of centroid.
+fn merge_partition_files(step: Step<'_>) -> Result<PartitionFiles> {
+    let mut merged = PartitionFiles::default();
+    step.visit_values(step.partition_outputs, 1, |files| merged.append(files))?;
+    merged.lists.sort_by_key(|list| list.centroid);
+    Ok(merged)
 }
 
 /// Returns the metadata of the segments of all shards, apart from their row counts. `collected` is
@@ -137,7 +129,10 @@ pub fn finish_segment(step: Step<'_>) -> Result<TaskOutput> {
     }
     let neighbors = merge_shard_neighbors(step)?;
     let report = Report::merge_inputs_for_neighbors(step, &neighbors)?;
-    let (partition_files, lists) = select_shard(&report, step.range_index);
+    let PartitionFiles {
+        files: partition_files,
+        lists,
+    } = merge_partition_files(step)?;
     let metadata = SegmentMetadata {
         row_count: rows.count_vectors(),
         copy_count: lists.iter().map(|list| u64::from(list.row_count)).sum(),

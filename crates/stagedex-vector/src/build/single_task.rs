@@ -60,6 +60,7 @@ pub fn run_all_steps(task: Step<'_>) -> Result<TaskOutput> {
                 inputs,
                 trained,
                 side_inputs,
+                partition_outputs: inputs,
                 ..task
             };
             step.run(kind)

@@ -70,6 +70,8 @@ pub struct Step<'a> {
     /// The outputs of [`TaskKind::CollectRows`]: that of the task's shard or, if the last tasks
     /// calibrate, those of all shards.
     pub side_inputs: &'a [Arc<TaskOutput>],
+    /// For [`TaskKind::Calibrate`], the outputs of its shard's partition tasks.
+    pub partition_outputs: &'a [Arc<TaskOutput>],
 }
 
 impl Step<'_> {
@@ -108,11 +110,21 @@ impl Step<'_> {
     }
 
     /// Decodes the first file of each input, in order.
-    pub fn visit_input_values<T: DeserializeOwned>(self, mut visit: impl FnMut(T)) -> Result<()> {
-        let get_bytes = |input: &Arc<TaskOutput>| input.files[0].content_length;
-        let groups = split_by_bytes(self.inputs, MAX_INPUT_READ_BYTES, get_bytes);
-        for inputs in groups.flat_map(|inputs| inputs.chunks(64)) {
-            let files = inputs.iter().map(|input| &input.files[0]);
+    pub fn visit_input_values<T: DeserializeOwned>(self, visit: impl FnMut(T)) -> Result<()> {
+        self.visit_values(self.inputs, 0, visit)
+    }
+
+    /// Decodes the file at `file_index` of each of `outputs`, in order.
+    pub fn visit_values<T: DeserializeOwned>(
+        self,
+        outputs: &[Arc<TaskOutput>],
+        file_index: usize,
+        mut visit: impl FnMut(T),
+    ) -> Result<()> {
+        let get_bytes = |output: &Arc<TaskOutput>| output.files[file_index].content_length;
+        let groups = split_by_bytes(outputs, MAX_INPUT_READ_BYTES, get_bytes);
+        for outputs in groups.flat_map(|outputs| outputs.chunks(64)) {
+            let files = outputs.iter().map(|output| &output.files[file_index]);
             let requests: Vec<_> = files.map(|file| (file, 0..file.content_length)).collect();
             for content in self.context.files().read_ranges(&requests)? {
                 visit(codec::decode(&content)?);

@@ -224,13 +224,14 @@ pub fn train_groups(step: Step<'_>, groups: Range<u32>) -> Result<TaskOutput> {
         .iter()
         .map(|input| codec::decode::<u64>(&input.metadata));
     let sample_row_count = row_counts.sum::<Result<u64>>()?;
-    let rows_per_partition = (sample_row_count as f64 / plan.partition_count as f64)
+    let model = step.open_model()?;
+    let rows_per_partition = (sample_row_count as f64
+        / plan.limit_partition_count(model.shape) as f64)
         .max(plan.min_partition_sample_count as f64);
     let (mut reservoirs, capacity) = (
         vec![Reservoir::default(); groups.len()],
         plan.get_max_group_row_count(),
     );
-    let model = step.open_model()?;
     let group_centroids = model.decode_centroids(model.get_group_centroids());
     let group_centroids = Matrix::new(&group_centroids, model.shape.dimension);
     let packed_bytes = get_packed_bytes(dimension, model.shape.is_projected);

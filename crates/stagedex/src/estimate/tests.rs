@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Arc;
 
 use stagedex_build::scheduler::FleetSummary;
 use stagedex_build::{JobPlan, SegmentPlanner};
 use stagedex_core::{
-    ColumnType, DerivedFile, Fragment, IndexSpec, MemoryFiles, PlanRequest, RowSpace, Schema,
+    ColumnType, DerivedFile, Fragment, IndexKind, IndexSpec, MemoryFiles, PlanRequest, RowSpace,
+    Schema,
 };
 use stagedex_storage::CloudProvider;
 use stagedex_worker::IndexPlanner;
@@ -40,6 +42,9 @@ struct Case {
     cloud_provider: Option<CloudProvider>,
     has_refine_files: bool,
     task_row_count: Option<u64>,
+    /// That of the vector index.
+    shard_count: usize,
+    partition_count: Option<u32>,
 }
 
 const PRODUCTION: Case = Case {
@@ -55,6 +60,8 @@ const PRODUCTION: Case = Case {
     cloud_provider: None,
     has_refine_files: false,
     task_row_count: None,
+    shard_count: 1,
+    partition_count: None,
 };
 
 fn create_table(case: Case) -> (Schema, RowSpace) {
@@ -97,15 +104,30 @@ fn create_table(case: Case) -> (Schema, RowSpace) {
     (schema, RowSpace::new(fragments.collect()))
 }
 
+fn split_shards(rows: &RowSpace, shard_count: usize) -> Vec<Range<u64>> {
+    let get_start = |shard: usize| {
+        let fragments = &rows.fragments()[..shard * rows.fragments().len() / shard_count];
+        fragments.iter().map(|it| u64::from(it.row_count)).sum()
+    };
+    Vec::from_iter((0..shard_count).map(|shard| get_start(shard)..get_start(shard + 1)))
+}
+
 fn plan_work(case: Case) -> BuildWork {
     let (schema, rows) = create_table(case);
     let plan_job = |definition: IndexDefinition| {
-        let spec = IndexSpec::from(definition);
+        let (mut spec, mut shards) = (IndexSpec::from(definition), rows.as_single_shard().to_vec());
+        if let IndexKind::Vector {
+            partition_count, ..
+        } = &mut spec.kind
+        {
+            *partition_count = case.partition_count;
+            shards = split_shards(&rows, case.shard_count);
+        }
         let graph = IndexPlanner.plan_segment(&PlanRequest {
             spec: &spec,
             schema: &schema,
             rows: &rows,
-            shard_row_ranges: rows.as_single_shard(),
+            shard_row_ranges: &shards,
             base_segment: None,
             task_row_count: case.task_row_count,
             parallelism: case.thread_count,
@@ -200,6 +222,23 @@ fn two_billion_rows_have_bounded_tasks_memory_and_requests() {
     assert!(plan.traffic.read_request_count < 10_000_000);
     let table_bytes = PRODUCTION.row_count * (768 * 4 + TEXT_BYTES_PER_ROW);
     assert!((table_bytes..2 * table_bytes).contains(&plan.traffic.read_bytes));
+}
+
+#[test]
+fn two_billion_rows_in_64_shards_take_one_core_workers_under_ten_minutes() {
+    for partition_count in [None, Some(262_144)] {
+        let plan = plan_case(Case {
+            thread_count: 400,
+            query_node_count: NonZero::new(128),
+            appended_row_count: Some(30_000_000),
+            has_refine_files: true,
+            shard_count: 64,
+            partition_count,
+            ..PRODUCTION
+        });
+        println!("{}", crate::commands::build_plan::format_plan(&plan));
+        assert!(plan.estimated_seconds < 600.0);
+    }
 }
 
 #[test]
