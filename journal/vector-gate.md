@@ -672,7 +672,7 @@ give just under 0.950, and 0.963.
 **`features_descriptors_128_filtered_l2`, `rescaled` queries.** The recall is 0.912 under `delete_20%`, and at
 990,000 rows 0.900 under `delete_region`. The old index has 1.000 in both. These queries are all near the origin, so
 they share most neighbors, and one missed row can cost 0.1. Seeds 1, 15, 16 and 24 of the first 30 fail, each under
-one of its seven selections. The gate omits this case until it passes.
+one of its seven selections.
 
 At 3,990,000 rows, `item_factors`, `descriptors`, `point_cloud` and `unscaled_columns` pass. Their lowest recall is
 0.961, for `item_factors` under cosine. Its `new_users` fall from 0.985 to 0.977 and 0.964 over the three sizes.

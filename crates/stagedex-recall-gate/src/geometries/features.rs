@@ -3,7 +3,6 @@
 use std::f32::consts::TAU;
 
 use ndarray::{Axis, array};
-use stagedex_core::Metric::{Cosine, Dot};
 
 use super::distributions::{
     create_decaying_clusters, create_low_rank_clusters, draw_log_normal, draw_zipf_index,
@@ -14,11 +13,12 @@ use crate::dataset::Dataset;
 use crate::sampler::{Matrix, Sampler};
 
 pub fn list_cases() -> Vec<Case> {
-    let mut cases = [
+    [
         Case::new("features_item_factors_65", generate_item_factors)
             .with_shards(4)
             .with_filters(),
         Case::new("features_topic_weights_101", generate_topic_weights),
+        Case::new("features_descriptors_128", generate_descriptors).with_filters(),
         Case::new("features_sensor_windows_97", generate_sensor_windows).with_shards(4),
         Case::new("features_point_cloud_3", generate_point_cloud).with_filters(),
         Case::new("features_unscaled_columns_23", generate_unscaled_columns)
@@ -27,11 +27,7 @@ pub fn list_cases() -> Vec<Case> {
         Case::new("features_amounts_1", generate_amounts),
     ]
     .map(|case| case.expand_metrics(ALL_METRICS))
-    .concat();
-    // Under l2, its `rescaled` queries have a recall of 0.912; see `journal/vector-gate.md`.
-    let descriptors = Case::new("features_descriptors_128", generate_descriptors).with_filters();
-    cases.extend(descriptors.expand_metrics(&[Cosine, Dot]));
-    cases
+    .concat()
 }
 
 /// Matrix factorization: an item's norm and its bias, in column 64, grow with its popularity. Appended
