@@ -50,7 +50,9 @@ impl Calibration {
 
     /// Returns by how many standard deviations a lower bound is below its estimate. A row at the last
     /// hit's distance then fails it with a probability of under half of the allowed loss.
-    pub(crate) fn get_deviation_count(&self) -> f32 {
-        (-2.0 * self.get_allowed_loss().clamp(1e-6, 0.2).ln()).sqrt() - 0.3
+    pub(crate) fn get_deviation_count(&self, is_projected: bool) -> f32 {
+        // Without a projection, a candidate needs no refine code, so a wider bound costs little.
+        let offset = if is_projected { -0.3 } else { 0.3 };
+        (-2.0 * self.get_allowed_loss().clamp(1e-6, 0.2).ln()).sqrt() + offset
     }
 }

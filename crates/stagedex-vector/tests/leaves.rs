@@ -4,6 +4,8 @@ mod common;
 
 use common::filter::IndexedFilter;
 use common::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use stagedex_core::Metric;
 use stagedex_index::AllRows;
 use stagedex_vector::VectorQuery;
@@ -51,6 +53,33 @@ fn leaves_scan_fewer_rows_than_partitions_and_keep_recall_under_filters() {
         for predicate in predicates {
             let recall = index.measure_recall(queries, &IndexedFilter::new(&index, predicate));
             assert!(recall >= 0.95, "recall is {recall} under {metric:?}");
+        }
+    }
+}
+
+#[test]
+fn row_finds_itself_although_its_leaf_is_far() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut draw_vector = |_| {
+        let norm = draw_normal(&mut random).exp();
+        Vec::from_iter((0..DIMENSION).map(|_| norm * draw_normal(&mut random)))
+    };
+    let vectors = Vec::from_iter((0..ROW_COUNT).map(&mut draw_vector));
+    for partition_count in [None, Some(4)] {
+        let options = BuildOptions {
+            partition_count,
+            ..BuildOptions::new(Metric::L2)
+        };
+        let index = TestIndex::build(create_table(&vectors, DIMENSION), options);
+        for row in (0..ROW_COUNT).step_by(ROW_COUNT / 400) {
+            let hits = index
+                .search(&create_query(&vectors[row], 10), &AllRows)
+                .hits;
+            assert_eq!(
+                get_row_number(hits[0].address),
+                row,
+                "partition_count is {partition_count:?}"
+            );
         }
     }
 }

@@ -33,9 +33,16 @@ use crate::segment_files::MODEL_FILE_INDEX;
 const NEAR_ROWS_PER_HIT: f32 = 6.0;
 /// The largest share of those rows that the last doubling may find, relative to the allowed loss.
 const RECENT_SHARE_PER_LOSS: f32 = 1.6;
-/// The same for a query that is an outlier. Each doubling then finds nearly as much as the one before.
-const OUTLIER_RECENT_SHARE_PER_LOSS: f32 = 0.6;
-/// Calibration saw no such query, so its minimum is this many times as large.
+/// The same for a query that is an outlier or converges slowly. Each doubling then finds nearly as much
+/// as the one before.
+const STRICT_RECENT_SHARE_PER_LOSS: f32 = 0.6;
+/// A search converges slowly if it needs this many times the expected work. The rule then counts its
+/// last two doublings.
+const SLOW_CONVERGENCE_EXCESS: f32 = 2.5;
+/// These nearest partitions are scanned whole, because a leaf's score hides a row that is far nearer
+/// than its other rows, such as a copy of the query.
+const WHOLE_PARTITION_COUNT: usize = 4;
+/// Calibration saw no outlier query, so its minimum is this many times as large.
 const OUTLIER_QUERY_WIDENING: f32 = 4.0;
 /// The outliers that a search scans at least, relative to the other rows, if the query is an outlier.
 const OUTLIER_QUERY_WORK_RATIO: f32 = 1.0;
@@ -121,7 +128,9 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         let route = ranking.scope.route.filter(|it| {
             (it.first_length, it.model_key) == (first_length, get_file_key(model_file))
         });
-        let deviation_count = metadata.calibration.get_deviation_count();
+        let deviation_count = metadata
+            .calibration
+            .get_deviation_count(metadata.is_projected);
         // Without a projection, the ranking gets the estimates of the pool, and counts the close ones.
         let pool_deviation_count = if metadata.is_projected {
             deviation_count
@@ -209,14 +218,20 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         } else {
             min_fraction / 2.0
         };
+        let mut whole_leaf_count = 0;
         while !self.rescore_selected_rows(expected_fraction.max(f64::from(SQRT_2 * fraction)))? {
+            if self.probe_count == 0 && fraction < 1.0 {
+                self.open_partitions(WHOLE_PARTITION_COUNT)?;
+                scan_best_leaves(&mut self.queue, usize::MAX, &mut self.rescorer)?;
+                whole_leaf_count = self.queue.taken_count;
+            }
             self.open_partitions(count_probes(metadata, fraction.into()))?;
             if fraction >= 1.0 {
                 return scan_best_leaves(&mut self.queue, usize::MAX, &mut self.rescorer);
             }
             scan_best_leaves(
                 &mut self.queue,
-                (fraction * leaf_count).ceil() as usize,
+                whole_leaf_count + (fraction * leaf_count).ceil() as usize,
                 &mut self.rescorer,
             )?;
             let widening = if self.is_outlier_query() {
@@ -224,7 +239,9 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             } else {
                 1.0
             };
-            if self.finish_round(0) && 1.01 * fraction >= widening * min_fraction {
+            if self.finish_round(0, fraction / expected_fraction as f32)
+                && 1.01 * fraction >= widening * min_fraction
+            {
                 self.rescorer.ranking.hit_share = self.rescorer.ranking.hit_share.min(hit_share);
                 return self.probe_outliers(fraction * leaf_count);
             }
@@ -263,7 +280,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             queue.open_lists(opened, &mut self.rescorer)?;
             scan_best_leaves(&mut queue, leaf_count as usize, &mut self.rescorer)?;
             if later.is_empty() && queue.taken_count == queue.leaf_count
-                || self.finish_round(first_round)
+                || self.finish_round(first_round, 1.0)
             {
                 return Ok(());
             }
@@ -281,23 +298,25 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         })
     }
 
-    /// Returns whether the rounds since `first_round` suffice.
-    fn finish_round(&mut self, first_round: u32) -> bool {
+    /// Returns whether the rounds since `first_round` suffice. They scanned `excess` times the expected
+    /// fraction.
+    fn finish_round(&mut self, first_round: u32, excess: f32) -> bool {
+        let is_slow = excess > SLOW_CONVERGENCE_EXCESS;
+        let share_per_loss = if is_slow || self.is_outlier_query() {
+            STRICT_RECENT_SHARE_PER_LOSS
+        } else {
+            RECENT_SHARE_PER_LOSS
+        };
         let (pool, calibration) = (
             &mut self.rescorer.pool,
             &self.rescorer.segments[0].metadata.calibration,
         );
+        let recent_round_count = if is_slow { 4 } else { 2 };
         pool.round += 1;
-        if pool.round <= first_round + 2 || pool.bound.is_infinite() {
-            return false;
-        }
-        let recent_share = pool.measure_recent_share(pool.round - 2);
-        let share_per_loss = if self.is_outlier_query() {
-            OUTLIER_RECENT_SHARE_PER_LOSS
-        } else {
-            RECENT_SHARE_PER_LOSS
-        };
-        recent_share < share_per_loss * calibration.get_allowed_loss()
+        pool.round > first_round + recent_round_count
+            && pool.bound.is_finite()
+            && pool.measure_recent_share(pool.round - recent_round_count)
+                < share_per_loss * calibration.get_allowed_loss()
     }
 
     fn rescore_selected_rows(&mut self, fraction: f64) -> Result<bool> {
@@ -312,7 +331,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             self.rescorer.query.model.partition_count(),
         );
         let (start, mut lists) = (self.probe_count, Vec::new());
-        self.probe_count = probe_count.min(partition_count);
+        self.probe_count = probe_count.clamp(start, partition_count);
         for (index, segment) in (0..).zip(segments).filter(|_| start < self.probe_count) {
             let directory = &*segment.directory;
             if self.probe_count - start == partition_count {
