@@ -26,7 +26,9 @@ pub use key_lookup::{
     KEY_LOOKUP_ENCODING, MAX_KEY_LOOKUP_ROW_COUNT, describe_key_lookup, encode_key_lookup,
     find_key_lookup, narrow_key_search,
 };
-pub use local_build::{LayeredFiles, LocalBuild, build_segment_locally, build_segments_locally};
+pub use local_build::{
+    LayeredFiles, LocalBuild, build_segment_locally, build_segments_locally, run_graph_locally,
+};
 pub use memory_table::MemoryTable;
 pub use parallel_scan::scan_in_parallel;
 pub use ranged_read::read_until_complete;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use stagedex_core::{
     DerivedFile, FileRef, FileSource, FragmentId, MemoryFiles, PlanRequest, RangeRequest, Result,
-    RowChecksum, Segment, TaskOutput, memory,
+    RowChecksum, Segment, TaskAssignment, TaskOutput, memory,
 };
 
 use crate::{IndexType, RowSource, TaskContext};
@@ -81,6 +81,22 @@ pub fn build_segments_locally(
     files: &LayeredFiles<'_>,
     path_prefix: &str,
 ) -> Result<LocalBuild> {
+    run_graph_locally(index_type, request, &|task, index| {
+        let context = LocalContext {
+            path_prefix: format!("{path_prefix}/{index}"),
+            files,
+            rows,
+        };
+        index_type.run_task(task, &context)
+    })
+}
+
+/// Plans one graph, and passes each task with its index to `run_assignment`.
+pub fn run_graph_locally(
+    index_type: &dyn IndexType,
+    request: &PlanRequest<'_>,
+    run_assignment: &(dyn Fn(&TaskAssignment, u32) -> Result<TaskOutput> + Sync),
+) -> Result<LocalBuild> {
     let graph = index_type.plan_segment(request)?;
     graph.validate(request.rows.row_count(), request.shard_row_ranges.len())?;
     let (spec, schema) = (request.spec.clone().into(), request.schema.clone().into());
@@ -94,12 +110,7 @@ pub fn build_segments_locally(
         let run_task = |index: u32| {
             let get_output = |index: u32| outputs[index as usize].clone();
             let task = graph.create_assignment(index, &spec, &schema, request.rows, get_output);
-            let context = LocalContext {
-                path_prefix: format!("{path_prefix}/{index}"),
-                files,
-                rows,
-            };
-            index_type.run_task(&task, &context).map(Arc::new)
+            run_assignment(&task, index).map(Arc::new)
         };
         let run_task = &run_task;
         let ready = (start..=start + ready_count)

@@ -38,6 +38,7 @@ pub use calibration::Calibration;
 pub use index_type::VectorIndex;
 pub use legacy::RowPositions;
 pub use metadata::SegmentMetadata;
+pub use refine_file::RefineEncoder;
 pub use route::Route;
 pub use search::cost::{estimate_exact_nanoseconds, estimate_search_cost};
 pub use search::exact::ExactSearch;
