@@ -18,7 +18,7 @@ use crate::matrix::Matrix;
 use crate::outlier_test::{OutlierParameters, OutlierTest};
 use crate::projection::Projection;
 use crate::shape::CodeShape;
-use crate::simd::{Kernels, prefetch};
+use crate::simd::{Kernels, prefetch, prefetch_unaligned};
 use crate::transform::{Transform, ZEROS};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -232,6 +232,17 @@ impl VectorModel {
     #[inline]
     pub fn prefetch_centroid(&self, centroid: usize) {
         prefetch(self.get_centroid_records(centroid..centroid + 1));
+    }
+
+    /// Starts to load only what a compact centroid has in the routing space.
+    #[inline]
+    pub fn prefetch_routing_centroid(&self, centroid: usize) {
+        let record = self.get_centroid_records(centroid..centroid + 1);
+        prefetch(&record[..1]);
+        prefetch_unaligned(
+            &record[record.len() - self.shape.get_code_dimension()..]
+                [..self.shape.get_routing_dimension()],
+        );
     }
 
     /// The model must have no projection.

@@ -81,7 +81,7 @@ impl RowMap {
 
     #[inline]
     pub fn find_address(&self, row: u32) -> Option<RowAddress> {
-        let span = self.spans[..self.spans.partition_point(|it| it.first_row <= row)].last()?;
+        let span = &self.spans[find_last_start(&self.spans, row.into(), |it| it.first_row.into())?];
         let index = row
             .checked_sub(span.first_row)
             .filter(|&it| it < span.row_count)?;
@@ -91,10 +91,7 @@ impl RowMap {
     /// Returns the number of the record file of `row`, and the index of its record.
     #[inline]
     pub fn find_record(&self, row: u32) -> Option<(usize, u32)> {
-        let file = self
-            .files
-            .partition_point(|it| it.first_row <= row)
-            .checked_sub(1)?;
+        let file = find_last_start(&self.files, row.into(), |it| it.first_row.into())?;
         Some((file, self.files[file].find_record(row)?))
     }
 
@@ -125,6 +122,29 @@ impl RowMap {
     }
 }
 
+/// Returns the index of the last of `items` that starts at or before `value`. Their starts ascend in
+/// similar steps, so an interpolation usually finds it without the cache misses of a binary search.
+#[inline]
+fn find_last_start<T>(items: &[T], value: u64, get_start: impl Fn(&T) -> u64) -> Option<usize> {
+    let (last_index, is_before) = (items.len().checked_sub(1)?, |item: &T| {
+        get_start(item) <= value
+    });
+    let guess = ((value as f32 / get_start(&items[last_index]) as f32 * last_index as f32)
+        as usize)
+        .min(last_index);
+    let (start, end) = (guess.saturating_sub(1), items.len().min(guess + 2));
+    if is_before(&items[start]) && !items.get(end).is_some_and(is_before) {
+        return Some(
+            start
+                + items[start + 1..end]
+                    .iter()
+                    .filter(|it| is_before(it))
+                    .count(),
+        );
+    }
+    items.partition_point(is_before).checked_sub(1)
+}
+
 /// The inverse of [`RowMap::find_address`].
 pub struct AddressMap(Vec<RowSpan>);
 
@@ -136,8 +156,8 @@ impl AddressMap {
 
     #[inline]
     pub fn find_row(&self, address: RowAddress) -> Option<u32> {
-        let span = self.0[..self.0.partition_point(|it| it.first_address <= address)].last()?;
-        let index = address.0 - span.first_address.0;
+        let span = &self.0[find_last_start(&self.0, address.0, |it| it.first_address.0)?];
+        let index = address.0.checked_sub(span.first_address.0)?;
         (index < span.row_count.into()).then(|| span.first_row.wrapping_add(index as u32))
     }
 }

@@ -13,11 +13,13 @@ use crate::dataset::Dataset;
 use crate::sampler::{Matrix, Sampler};
 
 pub fn list_cases() -> Vec<Case> {
-    [
+    let cases = [
         Case::new("features_item_factors_65", generate_item_factors)
             .with_shards(4)
             .with_filters(),
-        Case::new("features_topic_weights_101", generate_topic_weights),
+        Case::new("features_topic_weights_101", |it| {
+            generate_topic_weights(it, 30_000)
+        }),
         Case::new("features_descriptors_128", generate_descriptors).with_filters(),
         Case::new("features_sensor_windows_97", generate_sensor_windows).with_shards(4),
         Case::new("features_point_cloud_3", generate_point_cloud).with_filters(),
@@ -27,7 +29,12 @@ pub fn list_cases() -> Vec<Case> {
         Case::new("features_amounts_1", generate_amounts),
     ]
     .map(|case| case.expand_metrics(ALL_METRICS))
-    .concat()
+    .concat();
+    // The minimum scan of a small table hides that diffuse queries converge slowly.
+    let large = Case::new("features_topic_weights_101_large", |it| {
+        generate_topic_weights(it, 2_000_000)
+    });
+    [cases, large.expand_metrics(&[stagedex_core::Metric::L2])].concat()
 }
 
 /// Matrix factorization: an item's norm and its bias, in column 64, grow with its popularity. Appended
@@ -60,7 +67,7 @@ fn generate_item_factors(sampler: &Sampler) -> Dataset {
 
 /// As with LDA, a row sums to 1, and a few topics with Zipf frequencies have nearly all of its weight.
 /// A `rare_pair` query has two uniformly chosen topics, and a `diffuse` one has 40.
-fn generate_topic_weights(sampler: &Sampler) -> Dataset {
+fn generate_topic_weights(sampler: &Sampler, row_count: usize) -> Dataset {
     let draw_weights = |count, topic_count, draw_topic: &dyn Fn() -> usize| {
         let mut rows = Matrix::from_elem((count, 101), 1e-3);
         for mut row in rows.rows_mut() {
@@ -72,7 +79,7 @@ fn generate_topic_weights(sampler: &Sampler) -> Dataset {
         rows
     };
     let draw_queries = |it| draw_weights(sampler.query_count, it, &|| sampler.draw_index(101));
-    Dataset::draw(sampler, 30_000, &|count| {
+    Dataset::draw(sampler, row_count, &|count| {
         draw_weights(count, 5, &|| draw_zipf_index(sampler, 101))
     })
     .with_queries("rare_pair", draw_queries(2))

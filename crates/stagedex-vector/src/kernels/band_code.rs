@@ -7,7 +7,9 @@
 use bytemuck::{cast, pod_read_unaligned};
 
 use crate::shape::Band;
-use crate::simd::{LANE_COUNT, Lanes, ROUNDING_OFFSET, Simd, as_lanes, define_kernel};
+use crate::simd::{
+    LANE_COUNT, Lanes, ROUNDING_OFFSET, Simd, as_lanes, as_lanes_mut, define_kernel,
+};
 
 /// The lowest bit of each byte.
 pub(super) const LOW_BITS: u32 = 0x0101_0101;
@@ -154,22 +156,32 @@ define_kernel! {
     }
 }
 
-define_kernel! {
-    /// Returns the sum of `code`, and that of its squares.
-    fn sum_code(simd, code: &[i8]) -> [f32; 2] {
-        let (mut sums, mut squares) = (simd.splat(0.0), simd.splat(0.0));
-        for &bytes in as_lanes(code) {
-            let values = simd.widen_bytes(bytes);
-            (sums, squares) = (simd.add(sums, values), simd.multiply_add(values, values, squares));
-        }
-        [simd.reduce_sum(sums), simd.reduce_sum(squares)]
-    }
+/// One band of a query's residual, whose code is its values divided by `step`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QueryBand {
+    pub step: f32,
+    /// That of the code.
+    pub sum: f32,
+    pub squared_norm: f32,
 }
 
 define_kernel! {
-    /// Encodes `vector - origin` with the values that [`crate::simd::Simd::dot_bytes`] accepts, and
-    /// returns the step.
-    fn quantize_query(simd, vector: &[f32], origin: &[f32], code: &mut [i8]) -> f32 {
-        super::quantize(simd, [vector, origin], 63.0, f32::INFINITY, code).step
+    /// Encodes `vector - origin` with the values that [`crate::simd::Simd::dot_bytes`] accepts.
+    fn quantize_query(simd, vector: &[f32], origin: &[f32], code: &mut [i8]) -> QueryBand {
+        let (mut squares, mut sums, mut maxima) = (simd.splat(0.0), simd.splat(0.0), simd.splat(1e-30));
+        let pairs = as_lanes(vector).iter().zip(as_lanes(origin));
+        for (&vector, &origin) in pairs.clone() {
+            let difference = simd.subtract(cast(vector), cast(origin));
+            squares = simd.multiply_add(difference, difference, squares);
+            maxima = simd.maximum(simd.absolute(difference), maxima);
+        }
+        let step = simd.reduce_maximum(maxima) * (1.0 / 63.0);
+        let (inverse_step, rounding) = (simd.splat(step.recip()), simd.splat(ROUNDING_OFFSET));
+        for ((&vector, &origin), code) in pairs.zip(as_lanes_mut(code)) {
+            let difference = simd.subtract(cast(vector), cast(origin));
+            let levels = simd.subtract(simd.multiply_add(difference, inverse_step, rounding), rounding);
+            (*code, sums) = (simd.round_to_bytes(levels), simd.add(sums, levels));
+        }
+        QueryBand { step, sum: simd.reduce_sum(sums), squared_norm: simd.reduce_sum(squares) }
     }
 }

@@ -14,7 +14,7 @@ mod tests;
 mod tile_format;
 mod tile_scan;
 
-pub use band_code::BandTerms;
+pub use band_code::{BandTerms, QueryBand};
 pub use centroid_matrix::{CentroidMatrix, DistanceScratch};
 pub use quantized_rows::QuantizedRows;
 pub use row_tiles::{MAX_TILED_CENTROID_COUNT, RowTiles, TiledCentroid};

@@ -1,5 +1,7 @@
 //! Scores tiles of leaves or of rows against the query's residual from their centroid.
 
+use std::ops::Range;
+
 use bytemuck::{cast, pod_read_unaligned};
 use stagedex_core::prefetch_value;
 
@@ -23,6 +25,21 @@ pub struct Tile<'a> {
     pub query: u32,
     /// Copied to each [`ScannedRow`].
     pub tag: u32,
+}
+
+impl<'a> Tile<'a> {
+    /// Selects all records of the first tile of `records`, among the tiles in `content`.
+    #[inline]
+    pub fn new(content: &'a [u8], records: Range<usize>, record_bytes: usize, query: u32) -> Self {
+        let count = records.len().min(LANE_COUNT);
+        Self {
+            content: &content[records.start * record_bytes..],
+            record_count: count as u16,
+            mask: u16::MAX >> (LANE_COUNT - count),
+            query,
+            tag: 0,
+        }
+    }
 }
 
 /// With `r` a record's radius, its score is `base + square_weight * r * r`, plus `radial_weight` times

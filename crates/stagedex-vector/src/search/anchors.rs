@@ -2,26 +2,26 @@
 //!
 //! A row is `c + r` for a centroid `c`. With `y = q - c`, its distance is `|y|² + |r|² - 2 y·r`. Under
 //! dot, `y` is the part of `q` that is orthogonal to the uncentered `c`, and the distance is `-q·c`,
-//! less `y·r` and a multiple of the radial component of `r`. Only `y·r` is estimated. In a band of
-//! `n` dimensions whose code keeps the share `f` of the variance, the estimate is unbiased and has the
-//! variance `|y|² |r|² (1 / f - 1) / n`, with the norms of that band. The only randomness is that of
-//! the band's axes, so this holds for any row and any query.
+//! less `y·r` and a multiple of the radial component of `r`. Only `y·r` is estimated.
 
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use foldhash::HashMap;
 
+use super::band_model::BandModel;
 use super::prepared_query::PreparedQuery;
 use super::query_vector::{Estimate, REFINE_ERROR};
+use crate::compact_centroid::CompactCentroid;
 use crate::item::Item;
-use crate::kernels::{BandTerms, Tile, TileQueries, TileTerms};
+use crate::kernels::{BandTerms, QueryBand, Tile, TileQueries, TileTerms};
 use crate::list::{List, ListFormat};
 use crate::matrix::Matrix;
 use crate::outlier_test::get_whitened_dimension;
 use crate::row_record::{BandFactors, split_record};
 use crate::shape::{Band, WORD_VALUE_COUNT};
 use crate::simd::LANE_COUNT;
+use crate::transform::ZEROS;
 
 /// A leaf's score is the distance of a row whose offset from the leaf's mean has this cosine with `y`.
 const LEAF_COSINE: f32 = 0.4;
@@ -43,18 +43,21 @@ pub struct Anchor {
     pub squared_norm: f32,
     /// Under dot, the cosine between the query and the uncentered centroid.
     cosine: f32,
-    /// That of the code of `y`.
-    step: f32,
+    head: QueryBand,
     /// The standard deviation that codes inherit from the vectors that they encode.
     input_deviation: f32,
-    rescore_terms: [BandTerms; 3],
+    /// Most anchors rescore no row, so these and their codes are computed on first use.
+    rescore_terms: Option<[BandTerms; 3]>,
 }
 
 /// A cache of anchors. An index is valid until [`Self::limit_memory`].
 pub struct Anchors<'a> {
     query: &'a PreparedQuery<'a>,
     pub format: ListFormat,
-    rescore_bands: Option<[Band; 3]>,
+    leaf_band: BandModel,
+    scan_bands: [BandModel; 2],
+    rescore_bands: Option<([Band; 3], [BandModel; 3])>,
+    rounding_variances: [f32; 2],
     /// A row's score is its estimate less this many standard deviations.
     deviation_count: f32,
     indexes: HashMap<u32, u32>,
@@ -75,10 +78,17 @@ impl<'a> Anchors<'a> {
             .next_multiple_of(WORD_VALUE_COUNT)
             / size_of::<i32>();
         let capacity = capacity.min(MAX_CODE_BYTES / size_of::<i32>() / code_length);
+        let (format, create_model) = (ListFormat::new(shape, query.is_dot), |band| {
+            BandModel::new(band, query)
+        });
+        let rescore_bands = shape.is_projected.then(|| shape.get_rescore_bands());
         Self {
             query,
-            format: ListFormat::new(shape, query.is_dot),
-            rescore_bands: shape.is_projected.then(|| shape.get_rescore_bands()),
+            format,
+            leaf_band: create_model(format.leaves.bands[0]),
+            scan_bands: format.rows.bands.map(create_model),
+            rescore_bands: rescore_bands.map(|bands| (bands, bands.map(create_model))),
+            rounding_variances: format.rows.get_rounding_variances(),
             deviation_count,
             indexes: HashMap::with_capacity_and_hasher(capacity, Default::default()),
             anchors: Vec::with_capacity(capacity),
@@ -104,11 +114,16 @@ impl<'a> Anchors<'a> {
     /// Returns the index of the anchor of each of `centroids`.
     pub fn find_indexes(&mut self, centroids: impl Iterator<Item = u32>) -> Vec<u32> {
         let (mut missing, first_index) = (Vec::new(), self.anchors.len());
+        let mut previous = (u32::MAX, 0);
         let find_index = |centroid| {
-            *self.indexes.entry(centroid).or_insert_with(|| {
-                missing.push(centroid);
-                (first_index + missing.len() - 1) as u32
-            })
+            if centroid != previous.0 {
+                let index = self.indexes.entry(centroid).or_insert_with(|| {
+                    missing.push(centroid);
+                    (first_index + missing.len() - 1) as u32
+                });
+                previous = (centroid, *index);
+            }
+            previous.1
         };
         let indexes = centroids.map(find_index).collect();
         let mut upcoming = missing.iter();
@@ -173,10 +188,14 @@ impl<'a> Anchors<'a> {
 
     /// Estimates the distance of a row from its record. The model must have a projection.
     #[inline]
-    pub fn score_record(&self, index: u32, record: &[u8]) -> Estimate {
+    pub fn score_record(&mut self, index: u32, record: &[u8]) -> Estimate {
+        let terms = self
+            .get_anchor(index)
+            .rescore_terms
+            .unwrap_or_else(|| self.encode_rescore_bands(index as usize));
         let (anchor, (factors, code)) =
             (self.get_anchor(index), split_record::<BandFactors>(record));
-        let bands = self
+        let (bands, _) = self
             .rescore_bands
             .as_ref()
             .expect("the model has a projection");
@@ -193,12 +212,7 @@ impl<'a> Anchors<'a> {
         let mut distance = anchor.distance + bias_weight * factors.bias;
         // The product of two squared distances can exceed the range of `f32`.
         let mut variance = f64::from(anchor.input_deviation).powi(2);
-        for ((terms, scale), sum) in anchor
-            .rescore_terms
-            .iter()
-            .zip(factors.get_scales())
-            .zip(sums)
-        {
+        for ((terms, scale), sum) in terms.iter().zip(factors.get_scales()).zip(sums) {
             distance -= scale * (terms.factor * sum + terms.offset);
             variance += f64::from(scale * scale) * f64::from(terms.variance);
         }
@@ -211,8 +225,15 @@ impl<'a> Anchors<'a> {
         let Some(test) = &model.outlier_test else {
             return false;
         };
-        let code = &self.get_code(index)[..get_whitened_dimension(model.shape)];
-        let values = Vec::from_iter(code.iter().map(|&it| anchor.step * f32::from(it)));
+        let (range, mut buffer) = (0..get_whitened_dimension(model.shape), Vec::new());
+        let origin = get_residual_origin(self.query, anchor, range, &mut buffer);
+        let values = Vec::from_iter(
+            self.query
+                .code_vector
+                .iter()
+                .zip(origin)
+                .map(|(a, b)| a - b),
+        );
         let score =
             test.score_residuals(Matrix::new(&values, values.len()), &[anchor.squared_norm])[0];
         let mut max_score = test.limits.query * model.get_usual_squared_radius(anchor.centroid);
@@ -228,94 +249,90 @@ impl<'a> Anchors<'a> {
         score > max_score
     }
 
-    /// Appends the code of `y`, and returns its step and [`Anchor::cosine`].
-    fn push_code(&mut self, centroid: usize, distance: f32) -> (f32, f32) {
-        let (query, model, start) = (self.query, self.query.model, self.codes.len());
-        self.codes.resize(start + self.code_length, 0);
-        let code = cast_slice_mut(&mut self.codes[start..]);
-        let origin = model.get_code_centroid(centroid, &mut self.buffer);
-        if !query.is_dot {
-            return (
-                model
-                    .kernels
-                    .quantize_query(&query.code_vector, origin, code),
-                0.0,
-            );
-        }
-        let inverse_norm = model.get_centroid_norms(centroid).get_inverse_uncentered();
-        let cosine = (-distance - query.origin_product) * inverse_norm;
-        let pairs = origin.iter().zip(&query.code_origin);
-        let parallel =
-            Vec::from_iter(pairs.map(|(value, origin)| cosine * inverse_norm * (value - origin)));
-        (
-            model
-                .kernels
-                .quantize_query(&query.code_vector, &parallel, code),
-            cosine,
+    /// Writes the code of `band` of `y`, for the `anchor` at `index`.
+    #[inline]
+    fn encode_band(&mut self, index: usize, anchor: &Anchor, band: Band) -> QueryBand {
+        let origin = get_residual_origin(self.query, anchor, band.values(), &mut self.buffer);
+        let code = &mut cast_slice_mut(&mut self.codes[index * self.code_length..])[band.values()];
+        self.query.model.kernels.quantize_query(
+            &self.query.code_vector[band.values()],
+            origin,
+            code,
         )
     }
 
-    fn push_anchor(&mut self, centroid: u32) {
-        let (query, model) = (self.query, self.query.model);
-        let distance = query.compute_centroid_distance(centroid);
-        let (step, cosine) = self.push_code(centroid as usize, distance);
-        let squared_norm = if query.is_dot {
-            (1.0 - cosine * cosine).max(1e-6)
-        } else {
-            distance
-        };
-        let (code, weight) = (
-            self.get_code(self.anchors.len() as u32),
-            query.get_product_weight(),
-        );
-        let sum_band = |band: Band| {
-            let [sum, square] = model.kernels.sum_code(&code[band.values()]);
-            (sum, square * step * step)
-        };
-        let create_terms = |band: Band, (sum, squared_norm): (f32, f32)| {
-            let factor = weight * step * band.get_unit_scale();
-            let dimension = query.error_dimension.min(band.dimension as f32);
-            let variance =
-                squared_norm * (1.0 - band.get_kept_share()) / dimension + step * step / 12.0;
-            BandTerms {
-                factor,
-                offset: -factor * band.get_middle_level() * sum,
-                variance: weight * weight * variance / band.get_kept_share(),
-            }
-        };
-        let create_tail_terms = |band: Band, other_square: f32| {
-            create_terms(
-                band,
-                (
-                    sum_band(band).0,
-                    (squared_norm - other_square).max(MIN_TAIL_SHARE * squared_norm),
-                ),
-            )
-        };
+    /// Like [`Self::encode_band`], for a sample of what remains of `y` beside bands with `other_square`.
+    #[inline]
+    fn encode_tail(
+        &mut self,
+        index: usize,
+        anchor: &Anchor,
+        model: BandModel,
+        other_square: f32,
+    ) -> BandTerms {
+        model.create_terms(QueryBand {
+            squared_norm: (anchor.squared_norm - other_square)
+                .max(MIN_TAIL_SHARE * anchor.squared_norm),
+            ..self.encode_band(index, anchor, model.band)
+        })
+    }
 
-        let [head_band, tail_band] = self.format.rows.bands;
-        let head = sum_band(head_band);
-        let mut scan_terms = [create_terms(head_band, head), BandTerms::default()];
-        let (mut rescore_terms, mut squared_error) = (<[BandTerms; 3]>::default(), 0.0);
-        let norm = if query.is_dot {
-            model.get_centroid_norms(centroid as usize).centered
-        } else {
-            query.norm
-        };
-        if let Some(bands) = self.rescore_bands {
-            let middle = sum_band(bands[1]);
-            scan_terms[1] = create_tail_terms(tail_band, head.1);
-            rescore_terms = [
-                create_terms(bands[0], head),
-                create_terms(bands[1], middle),
-                create_tail_terms(bands[2], head.1 + middle.1),
-            ];
+    fn encode_rescore_bands(&mut self, index: usize) -> [BandTerms; 3] {
+        let (anchor, (_, models)) = (
+            self.anchors[index],
+            self.rescore_bands.expect("the model has a projection"),
+        );
+        let middle = self.encode_band(index, &anchor, models[1].band);
+        let tail_terms = self.encode_tail(
+            index,
+            &anchor,
+            models[2],
+            anchor.head.squared_norm + middle.squared_norm,
+        );
+        *self.anchors[index].rescore_terms.insert([
+            models[0].create_terms(anchor.head),
+            models[1].create_terms(middle),
+            tail_terms,
+        ])
+    }
+
+    fn push_anchor(&mut self, centroid: u32) {
+        let (query, index, weight) = (
+            self.query,
+            self.anchors.len(),
+            self.query.get_product_weight(),
+        );
+        let distance = query.compute_centroid_distance(centroid);
+        let (mut squared_norm, mut cosine, mut norm, mut squared_error) =
+            (distance, 0.0, query.norm, 0.0);
+        if query.is_dot {
+            let norms = query.model.get_centroid_norms(centroid as usize);
+            cosine = (-distance - query.origin_product) * norms.get_inverse_uncentered();
+            (squared_norm, norm) = ((1.0 - cosine * cosine).max(1e-6), norms.centered);
+        }
+        if query.model.shape.is_projected {
             squared_error =
                 (PROJECTION_ERROR * norm).powi(2) + (REFINE_ERROR * query.refine_norm).powi(2);
         }
         let input_deviation = query.compute_deviation(2.0 * distance, squared_error, norm);
+        let mut anchor = Anchor {
+            centroid,
+            distance,
+            squared_norm,
+            cosine,
+            head: QueryBand::default(),
+            input_deviation,
+            rescore_terms: None,
+        };
+        self.codes.resize((index + 1) * self.code_length, 0);
+        let head = self.encode_band(index, &anchor, self.scan_bands[0].band);
+        anchor.head = head;
+        let mut scan_terms = [self.scan_bands[0].create_terms(head), BandTerms::default()];
+        if query.model.shape.is_projected {
+            scan_terms[1] = self.encode_tail(index, &anchor, self.scan_bands[1], head.squared_norm);
+        }
 
-        let [scale_variance, radial_variance] = self.format.rows.get_rounding_variances();
+        let [scale_variance, radial_variance] = self.rounding_variances;
         let squared_count = self.deviation_count.powi(2);
         let row_terms = TileTerms {
             base: distance - self.deviation_count * input_deviation,
@@ -339,7 +356,7 @@ impl<'a> Anchors<'a> {
         let bands = [
             BandTerms {
                 variance: 0.0,
-                ..create_terms(self.format.leaves.bands[0], head)
+                ..self.leaf_band.create_terms(head)
             },
             spread_terms,
         ];
@@ -350,17 +367,42 @@ impl<'a> Anchors<'a> {
             ..row_terms
         });
         self.row_terms.push(row_terms);
-        self.anchors.push(Anchor {
-            centroid,
-            distance,
-            squared_norm,
-            cosine,
-            step,
-            input_deviation,
-            rescore_terms,
-        });
+        self.anchors.push(anchor);
         self.created_count += 1;
     }
+}
+
+/// Returns `range` of the vector of the code space that the query exceeds by `y`.
+#[inline]
+fn get_residual_origin<'a>(
+    query: &PreparedQuery<'a>,
+    anchor: &Anchor,
+    range: Range<usize>,
+    buffer: &'a mut Vec<f32>,
+) -> &'a [f32] {
+    let (model, centroid) = (query.model, anchor.centroid as usize);
+    if let Some(CompactCentroid { projected, .. }) = model.get_compact_centroid(centroid) {
+        buffer.resize(buffer.len().max(range.len()), 0.0);
+        model.kernels.decode_difference(
+            &ZEROS,
+            &projected.code[range.clone()],
+            projected.step,
+            buffer,
+        );
+    } else if query.is_dot {
+        model.get_centroid(centroid)[range.clone()].clone_into(buffer);
+    } else {
+        return &model.get_centroid(centroid)[range];
+    }
+    let values = &mut buffer[..range.len()];
+    if query.is_dot {
+        let factor = anchor.cosine * model.get_centroid_norms(centroid).get_inverse_uncentered();
+        values
+            .iter_mut()
+            .zip(&query.code_origin[range])
+            .for_each(|(value, origin)| *value = factor * (*value - origin));
+    }
+    values
 }
 
 /// Appends the tiles of `record_count` records at the start of `content`.
@@ -371,19 +413,9 @@ pub fn push_tiles<'a>(
     record_bytes: usize,
     anchor: u32,
     tiles: &mut Vec<Tile<'a>>,
-) -> Range<usize> {
-    let start = tiles.len();
-    for first in (0..record_count).step_by(LANE_COUNT) {
-        let count = (record_count - first).min(LANE_COUNT);
-        tiles.push(Tile {
-            content: &content[first * record_bytes..],
-            record_count: count as u16,
-            mask: u16::MAX >> (LANE_COUNT - count),
-            query: anchor,
-            tag: 0,
-        });
-    }
-    start..tiles.len()
+) {
+    let starts = (0..record_count).step_by(LANE_COUNT);
+    tiles.extend(starts.map(|first| Tile::new(content, first..record_count, record_bytes, anchor)));
 }
 
 /// Returns the scores that a search gives the leaves of `list`, which is in the file `content`.

@@ -43,10 +43,13 @@ fn estimate_segment_nanoseconds(
     }
     let fraction = match query.nprobes {
         Some(nprobes) => f64::from(nprobes) / metadata.partition_count.max(1) as f64,
-        None => get_usual_fraction(metadata) * estimate_widening(query.limit, selectivity),
+        None => {
+            get_usual_fraction(metadata)
+                * estimate_widening(metadata.get_shape(), query.limit, selectivity)
+        }
     };
-    estimate_probing_nanoseconds(metadata, metadata.copy_count, fraction).min(
-        estimate_rescoring_nanoseconds(metadata, selectivity * metadata.row_count as f64),
+    estimate_probing_nanoseconds(metadata, metadata.copy_count, fraction, selectivity).min(
+        estimate_rescoring_nanoseconds(metadata, selectivity * metadata.row_count as f64, fraction),
     )
 }
 

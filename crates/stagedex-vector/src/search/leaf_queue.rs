@@ -111,9 +111,7 @@ impl<'a> LeafQueue<'a> {
                 &tiles,
                 &mut self.scores,
             );
-            if !uniform_lists.is_empty() {
-                rescorer.rescore_uniform_lists(&uniform_lists)?;
-            }
+            rescorer.rescore_uniform_lists(&uniform_lists)?;
         }
         Ok(())
     }

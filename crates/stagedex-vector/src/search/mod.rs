@@ -5,6 +5,7 @@
 //! records, [`refine`] reads the 8-bit codes of the best, and [`ranking`] orders the hits.
 
 mod anchors;
+mod band_model;
 pub mod cost;
 pub mod exact;
 pub mod keys;
@@ -24,6 +25,7 @@ mod scan;
 mod search_width;
 mod selected_rows;
 mod smallest_values;
+mod stopping_rule;
 pub mod uncertainty;
 
 use std::cmp::Reverse;

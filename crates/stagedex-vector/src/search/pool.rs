@@ -51,6 +51,8 @@ struct NearRow {
 }
 
 pub struct Pool {
+    /// The number of rows that set the bound.
+    pub hit_count: usize,
     /// A row is kept if its estimate is within this many standard deviations of the bound.
     pub deviation_count: f32,
     /// No hit is farther. It is infinite while there are too few rows.
@@ -70,17 +72,18 @@ pub struct Pool {
 impl Pool {
     /// The bound stays within `bounds`. The probing rule follows the nearest `near_row_count` rows.
     pub fn new(
-        limit: usize,
+        hit_count: usize,
         near_row_count: usize,
         [min_bound, bound]: [f32; 2],
         deviation_count: f32,
         segment_count: usize,
     ) -> Self {
         Self {
+            hit_count,
             deviation_count,
             bound,
             min_bound,
-            upper_estimates: SmallestValues::new(limit),
+            upper_estimates: SmallestValues::new(hit_count),
             neighbors: Vec::new(),
             known_rows: vec![RoaringBitmap::new(); segment_count],
             near_distances: SmallestValues::new(near_row_count),

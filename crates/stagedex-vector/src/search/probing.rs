@@ -1,10 +1,7 @@
 //! Decides how much of the segments of one model a search scans.
 //!
-//! A search runs in rounds. Each opens more partitions, and scans the best of all open leaves. There
-//! is one rule for stopping: the calibrated minimum is scanned, and the last doubling of the work
-//! found only a small share of the nearest rows. The rows that are still missing are then about as
-//! few, whatever the query, the filter and the limit are. `journal/vector-format-3.md` has the
-//! measurements.
+//! A search runs in rounds. Each opens more partitions, and scans the best of all open leaves, until
+//! the [`StoppingRule`] holds.
 
 use std::f32::consts::SQRT_2;
 
@@ -13,7 +10,7 @@ use stagedex_index::get_file_key;
 
 use super::anchors::Anchors;
 use super::leaf_queue::LeafQueue;
-use super::open_segment::{OpenSegment, count_copies};
+use super::open_segment::OpenSegment;
 use super::partition_order::PartitionOrder;
 use super::pool::Pool;
 use super::prepared_query::PreparedQuery;
@@ -21,27 +18,22 @@ use super::query_vector::MAX_PRECISE_DISTANCE;
 use super::ranking::Ranking;
 use super::request::VectorQuery;
 use super::rescore::Rescorer;
-use super::scan::scan_best_leaves;
+use super::scan::{scan_best_leaves, scan_lists};
 use super::search_width::{
-    count_probes, estimate_widening, get_first_route_length, get_min_fraction,
+    choose_leaf_share, count_probes, estimate_widening, get_first_route_length, get_listed_share,
 };
 use super::selected_rows::{SelectedRows, rank_all_rows, rank_unencoded_rows};
-use super::uncertainty::CROWDING_DEVIATION_COUNT;
+use super::stopping_rule::{NEAR_ROWS_PER_HIT, StoppingRule};
+use super::uncertainty::{CROWDING_DEVIATION_COUNT, count_shard_hits};
+use crate::item::Item;
+use crate::list::List;
 use crate::segment_files::MODEL_FILE_INDEX;
 
-/// The rule follows this many rows for each hit, because the hits alone are too few for a stable share.
-const NEAR_ROWS_PER_HIT: f32 = 6.0;
-/// The largest share of those rows that the last doubling may find, relative to the allowed loss.
-const RECENT_SHARE_PER_LOSS: f32 = 1.6;
-/// The same for a query that is an outlier or converges slowly. Each doubling then finds nearly as much
-/// as the one before.
-const STRICT_RECENT_SHARE_PER_LOSS: f32 = 0.6;
-/// A search converges slowly if it needs this many times the expected work. The rule then counts its
-/// last two doublings.
-const SLOW_CONVERGENCE_EXCESS: f32 = 2.5;
 /// These nearest partitions are scanned whole, because a leaf's score hides a row that is far nearer
 /// than its other rows, such as a copy of the query.
-const WHOLE_PARTITION_COUNT: usize = 4;
+const WHOLE_PARTITION_COUNT: usize = 2;
+/// A search that lists its rows rescores at least this many for each hit.
+const MIN_LISTED_ROWS_PER_HIT: f32 = 32.0;
 /// Calibration saw no outlier query, so its minimum is this many times as large.
 const OUTLIER_QUERY_WIDENING: f32 = 4.0;
 /// The outliers that a search scans at least, relative to the other rows, if the query is an outlier.
@@ -106,6 +98,7 @@ struct ModelSearch<'a, 'b, 'c> {
     order: PartitionOrder<'a>,
     queue: LeafQueue<'a>,
     probe_count: usize,
+    rule: StoppingRule,
     selected_rows: SelectedRows,
     is_outlier: Option<bool>,
 }
@@ -137,10 +130,13 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         } else {
             CROWDING_DEVIATION_COUNT
         };
-        let near_row_count = (NEAR_ROWS_PER_HIT * ranking.limit as f32) as usize;
+        let rule = StoppingRule::new(segments, ranking.limit, ranking.scope.row_fraction as f32);
+        if request.nprobes.is_none() && rule.min_fraction < 1.0 {
+            ranking.hit_share = ranking.hit_share.min(ranking.scope.row_fraction as f32);
+        }
         let pool = Pool::new(
-            ranking.limit,
-            near_row_count,
+            count_shard_hits(ranking.limit, ranking.hit_share),
+            NEAR_ROWS_PER_HIT * ranking.limit,
             bounds,
             pool_deviation_count,
             segments.len(),
@@ -160,6 +156,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             rescorer: Rescorer::new(query, segments, ranking, anchors, pool),
             queue: LeafQueue::default(),
             probe_count: 0,
+            rule,
             selected_rows: SelectedRows::default(),
             is_outlier: None,
         }
@@ -178,8 +175,9 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
     /// Scans all leaves of the first `probe_count` partitions, and more only to fill the limit.
     fn scan_partitions(&mut self, mut probe_count: usize) -> Result<()> {
         let partition_count = self.rescorer.query.model.partition_count();
-        while !self.rescore_selected_rows(probe_count as f64 / partition_count as f64)? {
-            self.open_partitions(probe_count)?;
+        while !self.search_listed_rows(probe_count as f64 / partition_count as f64)? {
+            let lists = self.find_lists(probe_count);
+            self.queue.open_lists(&lists, &mut self.rescorer)?;
             scan_best_leaves(&mut self.queue, usize::MAX, &mut self.rescorer)?;
             if self.rescorer.pool.bound.is_finite() || probe_count >= partition_count {
                 break;
@@ -189,60 +187,64 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         Ok(())
     }
 
+    /// A `fraction` is that of the leaves which a search without a filter scans in the same partitions.
     fn probe_partitions(&mut self) -> Result<()> {
-        let (segments, ranking) = (self.rescorer.segments, &mut *self.rescorer.ranking);
-        let (metadata, hit_share) = (segments[0].metadata, ranking.scope.row_fraction as f32);
+        let (segments, limit, min_fraction) = (
+            self.rescorer.segments,
+            self.rescorer.ranking.limit,
+            self.rule.min_fraction,
+        );
+        let (metadata, shape, selectivity) = (
+            segments[0].metadata,
+            segments[0].model.shape,
+            segments[0].selectivity,
+        );
+        let leaf_share = choose_leaf_share(shape, selectivity);
         let leaf_count = segments
             .iter()
             .map(|it| it.directory.leaf_count)
-            .sum::<u64>() as f32;
-        let get_calibrated_fraction = |segment: &OpenSegment<'_>| {
-            let calibration = &segment.metadata.calibration;
-            calibration.scanned_fraction * (hit_share * calibration.shard_count as f32).max(1.0)
-        };
-        let min_fraction = get_min_fraction(
-            metadata.get_shape(),
-            ranking.limit,
-            count_copies(segments),
-            hit_share,
-        );
-        let min_fraction = segments
-            .iter()
-            .map(get_calibrated_fraction)
-            .fold(min_fraction, f32::max);
-        let expected_fraction =
-            f64::from(min_fraction) * estimate_widening(ranking.limit, segments[0].selectivity);
+            .sum::<u64>() as f32
+            * leaf_share
+            / shape.get_leaf_share();
+        let expected_fraction = min_fraction * estimate_widening(shape, limit, selectivity) as f32;
         // The rule first applies after a doubling.
         let mut fraction = if min_fraction >= 1.0 {
             1.0
         } else {
             min_fraction / 2.0
         };
-        let mut whole_leaf_count = 0;
-        while !self.rescore_selected_rows(expected_fraction.max(f64::from(SQRT_2 * fraction)))? {
+        while !self.search_listed_rows(expected_fraction.max(SQRT_2 * fraction).into())? {
             if self.probe_count == 0 && fraction < 1.0 {
-                self.open_partitions(WHOLE_PARTITION_COUNT)?;
+                let lists = self.find_lists(WHOLE_PARTITION_COUNT);
+                self.queue.open_lists(&lists, &mut self.rescorer)?;
                 scan_best_leaves(&mut self.queue, usize::MAX, &mut self.rescorer)?;
-                whole_leaf_count = self.queue.taken_count;
+                fraction = fraction.max(self.queue.taken_count as f32 / leaf_count);
             }
-            self.open_partitions(count_probes(metadata, fraction.into()))?;
-            if fraction >= 1.0 {
-                return scan_best_leaves(&mut self.queue, usize::MAX, &mut self.rescorer);
+            let lists = self.find_lists(count_probes(metadata, fraction.into()));
+            if leaf_share >= 1.0 {
+                scan_lists(&lists, &mut self.rescorer)?;
+            } else {
+                let count = if fraction < 1.0 {
+                    (fraction * leaf_count).ceil() as usize
+                } else {
+                    usize::MAX
+                };
+                self.queue.open_lists(&lists, &mut self.rescorer)?;
+                scan_best_leaves(&mut self.queue, count, &mut self.rescorer)?;
             }
-            scan_best_leaves(
-                &mut self.queue,
-                whole_leaf_count + (fraction * leaf_count).ceil() as usize,
-                &mut self.rescorer,
-            )?;
+            if self.probe_count == metadata.partition_count
+                && self.queue.taken_count == self.queue.leaf_count
+            {
+                break;
+            }
             let widening = if self.is_outlier_query() {
                 OUTLIER_QUERY_WIDENING
             } else {
                 1.0
             };
-            if self.finish_round(0, fraction / expected_fraction as f32)
+            if self.finish_round(0, fraction / expected_fraction)
                 && 1.01 * fraction >= widening * min_fraction
             {
-                self.rescorer.ranking.hit_share = self.rescorer.ranking.hit_share.min(hit_share);
                 return self.probe_outliers(fraction * leaf_count);
             }
             fraction *= SQRT_2;
@@ -288,44 +290,63 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         }
     }
 
-    /// The query's nearest partitions must be open.
     fn is_outlier_query(&mut self) -> bool {
         *self.is_outlier.get_or_insert_with(|| {
+            let nearest = self
+                .queue
+                .nearest_centroid
+                .map_or_else(|| self.order.get_nearest(1)[0], Item::id);
             let anchors = &mut self.rescorer.anchors;
-            let nearest =
-                anchors.find_indexes(self.queue.nearest_centroid.iter().map(|it| it.id()));
-            nearest.iter().all(|&it| anchors.is_outlier(it))
+            let index = anchors.find_indexes([nearest].into_iter())[0];
+            anchors.is_outlier(index)
         })
     }
 
-    /// Returns whether the rounds since `first_round` suffice. They scanned `excess` times the expected
-    /// fraction.
     fn finish_round(&mut self, first_round: u32, excess: f32) -> bool {
-        let is_slow = excess > SLOW_CONVERGENCE_EXCESS;
-        let share_per_loss = if is_slow || self.is_outlier_query() {
-            STRICT_RECENT_SHARE_PER_LOSS
-        } else {
-            RECENT_SHARE_PER_LOSS
+        let is_outlier = self.is_outlier_query();
+        self.rule
+            .finish_round(&mut self.rescorer.pool, first_round, excess, is_outlier)
+    }
+
+    /// Lists the selected rows if that is faster than probing `fraction`, and returns whether it did. The
+    /// same rule ends their rescoring, in order of their partitions' distances.
+    fn search_listed_rows(&mut self, fraction: f64) -> Result<bool> {
+        let Some(rows) = self
+            .selected_rows
+            .list_if_cheaper(fraction, &self.rescorer)?
+        else {
+            return Ok(false);
         };
-        let (pool, calibration) = (
-            &mut self.rescorer.pool,
-            &self.rescorer.segments[0].metadata.calibration,
+        let share = get_listed_share(self.rescorer.segments[0].metadata, fraction) as f32;
+        let min_count = (share * rows.len() as f32)
+            .max(MIN_LISTED_ROWS_PER_HIT * self.rescorer.ranking.limit as f32);
+        if 1.5 * min_count >= rows.len() as f32
+            || self.request.nprobes.is_some()
+            || self.is_outlier_query()
+        {
+            return self.rescorer.rescore_candidates(&rows).map(|()| true);
+        }
+        let (mut order, first_round) = (
+            self.rescorer.score_partitions(&rows)?,
+            self.rescorer.pool.round,
         );
-        let recent_round_count = if is_slow { 4 } else { 2 };
-        pool.round += 1;
-        pool.round > first_round + recent_round_count
-            && pool.bound.is_finite()
-            && pool.measure_recent_share(pool.round - recent_round_count)
-                < share_per_loss * calibration.get_allowed_loss()
+        let (mut start, mut count) = (0, min_count / 2.0);
+        loop {
+            let end = rows.len().min(count as usize);
+            order[start..].select_nth_unstable(end - start - 1);
+            self.rescorer.rescore_candidates(&Vec::from_iter(
+                order[start..end].iter().map(|it| rows[it.id() as usize]),
+            ))?;
+            if end == rows.len() || self.finish_round(first_round, count / min_count) {
+                return Ok(true);
+            }
+            (start, count) = (end, count * SQRT_2);
+        }
     }
 
-    fn rescore_selected_rows(&mut self, fraction: f64) -> Result<bool> {
-        self.selected_rows
-            .rescore_if_cheaper(fraction, &mut self.rescorer)
-    }
-
-    /// Opens the lists of the first `probe_count` partitions.
-    fn open_partitions(&mut self, probe_count: usize) -> Result<()> {
+    /// Returns the new lists among those of the first `probe_count` partitions, each after the index of its
+    /// segment.
+    fn find_lists(&mut self, probe_count: usize) -> Vec<(u32, &'a List)> {
         let (segments, partition_count) = (
             self.rescorer.segments,
             self.rescorer.query.model.partition_count(),
@@ -346,6 +367,6 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 lists.extend(directory.find_lists(partition).map(|list| (index, list)));
             }
         }
-        self.queue.open_lists(&lists, &mut self.rescorer)
+        lists
     }
 }

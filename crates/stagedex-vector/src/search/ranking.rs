@@ -11,7 +11,7 @@ use super::query_vector::{Estimate, MAX_PRECISE_DISTANCE, QueryVector};
 use super::request::{SearchResult, SearchScope, SearchStatistics, VectorQuery};
 use super::uncertainty::{
     CROWDING_DEVIATION_COUNT, MAX_RELATIVE_DEVIATION, ShardEstimates, ValueEstimate,
-    compute_hit_bound, is_order_uncertain,
+    compute_hit_bound, count_shard_hits, is_order_uncertain,
 };
 use crate::calibration::CALIBRATED_LIMIT;
 
@@ -283,7 +283,10 @@ impl<'a> Ranking<'a> {
         if self.scope.row_fraction < 1.0 && hits.any(|row| get_max_crowding(row) == 0.0) {
             return true;
         }
-        let Some(rows @ [last, ..]) = self.rows.get(self.limit - 1..) else {
+        let Some(rows @ [last, ..]) = self
+            .rows
+            .get(count_shard_hits(self.limit, self.hit_share) - 1..)
+        else {
             return false;
         };
         let is_close = |row: &&RankedRow| {

@@ -4,6 +4,7 @@
 //! codes cannot tell millions of rows apart.
 
 use bytemuck::cast_slice;
+use bytes::Bytes;
 use stagedex_core::Result;
 
 use super::anchors::Anchors;
@@ -55,7 +56,7 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         anchors: Anchors<'a>,
         pool: Pool,
     ) -> Self {
-        let refiner = Refiner::new(query, segments, ranking.limit);
+        let refiner = Refiner::new(query, segments, pool.hit_count);
         Self {
             query,
             segments,
@@ -85,6 +86,7 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
     /// The lower bounds of `candidates` ascend.
     pub fn rescore_candidates(&mut self, mut candidates: &[Candidate]) -> Result<()> {
         loop {
+            self.ranking.context.check_cancellation()?;
             let count = candidates.partition_point(|it| it.lower_bound <= self.pool.bound);
             let count = count.min(match self.is_reading {
                 false => LOADED_BATCH_LENGTH,
@@ -129,16 +131,20 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         Ok(())
     }
 
-    fn estimate_distances(&mut self, candidates: &[Candidate]) -> Result<Vec<Estimate>> {
-        let (model, mut ranges, mut buffers) = (
-            self.query.model,
-            Vec::with_capacity(candidates.len()),
-            Vec::new(),
-        );
+    /// Returns the record of each of `candidates`, and keeps those that are not loaded in `buffers`.
+    fn read_records<'d>(
+        &mut self,
+        candidates: &[Candidate],
+        buffers: &'d mut Vec<Bytes>,
+    ) -> Result<Vec<&'d [u8]>>
+    where
+        'a: 'd,
+    {
+        let (model, mut ranges) = (self.query.model, Vec::with_capacity(candidates.len()));
         for candidate in candidates {
             ranges.push(self.segments[candidate.segment as usize].locate_record(candidate.row)?);
         }
-        let records = read_contents(&ranges, self.ranking.context.files(), &mut buffers)?;
+        let records = read_contents(&ranges, self.ranking.context.files(), buffers)?;
         records.iter().for_each(|record| prefetch_unaligned(record));
         for ((file, _), record) in ranges.iter().zip(&records) {
             if read_partition(record) as usize >= model.partition_count() {
@@ -147,6 +153,49 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
             self.is_reading |= file.loaded.is_none();
             self.ranking.statistics.scanned_bytes += record.len() as u64;
         }
+        Ok(records)
+    }
+
+    /// Returns the distance of each candidate's partition in the routing space, with the candidate's index.
+    /// The model must have a projection.
+    pub fn score_partitions(&mut self, candidates: &[Candidate]) -> Result<Vec<Item>> {
+        let (model, vector, mut scores) = (
+            self.query.model,
+            self.query.routing_vector(),
+            Vec::with_capacity(candidates.len()),
+        );
+        while scores.len() < candidates.len() {
+            self.ranking.context.check_cancellation()?;
+            let count = if self.is_reading {
+                MAX_BATCH_LENGTH
+            } else {
+                LOADED_BATCH_LENGTH
+            };
+            let (batch, mut buffers) = (
+                &candidates[scores.len()..candidates.len().min(scores.len() + count)],
+                Vec::new(),
+            );
+            let records = self.read_records(batch, &mut buffers)?;
+            let centroids = records
+                .iter()
+                .filter_map(|it| model.get_compact_centroid(read_partition(it) as usize));
+            records
+                .iter()
+                .for_each(|it| model.prefetch_routing_centroid(read_partition(it) as usize));
+            for centroid in centroids {
+                scores.push(Item::new(
+                    centroid.projected.compute_distance(model.kernels, vector),
+                    scores.len() as u32,
+                ));
+            }
+        }
+        self.ranking.statistics.scanned_bytes += (scores.len() * vector.len()) as u64;
+        Ok(scores)
+    }
+
+    fn estimate_distances(&mut self, candidates: &[Candidate]) -> Result<Vec<Estimate>> {
+        let (model, mut buffers) = (self.query.model, Vec::new());
+        let records = self.read_records(candidates, &mut buffers)?;
         self.ranking.statistics.rescored_row_count += records.len() as u64;
         let partitions = records.iter().map(|record| read_partition(record));
         if !model.shape.is_projected {

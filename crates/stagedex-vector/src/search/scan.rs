@@ -1,18 +1,24 @@
 //! Scans leaves, and passes the selected rows whose lower bounds are within the bound to the rescorer.
 
+use std::ops::Range;
+
 use stagedex_core::Result;
 
-use super::anchors::push_tiles;
-use super::leaf_queue::{Leaf, LeafQueue, OpenList};
+use super::leaf_queue::{LeafQueue, OpenList};
 use super::open_segment::read_contents;
 use super::pool::Candidate;
 use super::rescore::Rescorer;
-use crate::list::EXTRA_COPY_BIT;
+use crate::kernels::Tile;
+use crate::list::{EXTRA_COPY_BIT, List};
 use crate::simd::LANE_COUNT;
 
 /// The number of leaves that are scanned with one bound. A batch has at most three times as many
 /// leaves as were scanned before it, because the first ones tighten the bound most.
 const BATCH_LENGTHS: std::ops::RangeInclusive<usize> = 4..=512;
+/// The same for the rows of whole lists.
+const LIST_BATCH_ROW_COUNT: u64 = 1 << 16;
+/// How far the loads of a prefilter are ahead of its test.
+const PREFETCHED_POSITION_COUNT: usize = 1024;
 /// Below this selectivity, testing a candidate saves more than it costs.
 const MAX_FILTER_FIRST_SELECTIVITY: f64 = 0.5;
 
@@ -33,62 +39,106 @@ pub fn scan_best_leaves<'a>(
         let count = (3 * scanned_count)
             .clamp(*BATCH_LENGTHS.start(), *BATCH_LENGTHS.end())
             .min(leaves.len());
-        let candidates = scan_leaves(&queue.lists, &leaves[..count], rescorer)?;
-        rescorer.rescore_in_order(&candidates)?;
+        let mut ranges = Vec::with_capacity(count);
+        for leaf in &leaves[..count] {
+            let list = &queue.lists[leaf.list as usize];
+            if list.min_distance <= rescorer.pool.bound {
+                ranges.push((list, list.list.get_leaf_rows(leaf.index)));
+            }
+        }
+        scan_ranges(&ranges, rescorer)?;
         (leaves, scanned_count) = (&leaves[count..], scanned_count + count);
     }
     Ok(())
 }
 
-/// Returns the positions of a leaf's rows in its file.
+/// Scans all rows of `lists`, each of which follows the index of its segment. With a prefilter, a list
+/// without selected rows needs no anchor.
+pub fn scan_lists<'a>(
+    mut lists: &[(u32, &'a List)],
+    rescorer: &mut Rescorer<'a, '_, '_>,
+) -> Result<()> {
+    while !lists.is_empty() {
+        rescorer.ranking.context.check_cancellation()?;
+        let (mut opened, mut uniform_lists, mut row_count) = (Vec::new(), Vec::new(), 0);
+        while row_count < LIST_BATCH_ROW_COUNT
+            && let Some(&(segment, list)) = lists.split_off_first()
+        {
+            if list.is_uniform != 0 {
+                uniform_lists.push((segment, list));
+                continue;
+            }
+            let file = rescorer.segments[segment as usize].get_list_file(list)?;
+            opened.push(OpenList {
+                segment,
+                list,
+                file,
+                min_distance: f32::NEG_INFINITY,
+            });
+            row_count += u64::from(list.row_count);
+        }
+        scan_ranges(
+            &Vec::from_iter(opened.iter().map(|it| (it, 0..it.list.row_count))),
+            rescorer,
+        )?;
+        rescorer.rescore_uniform_lists(&uniform_lists)?;
+    }
+    Ok(())
+}
+
+/// Rows of a list that start a tile.
+type ListRange<'a, 'b> = (&'b OpenList<'a>, Range<u32>);
+
+/// Returns the positions of the rows in their file.
 #[inline]
-fn get_positions(list: &OpenList<'_>, leaf: Leaf) -> std::ops::Range<usize> {
-    let (first, rows) = (
-        list.list.first_position as usize,
-        list.list.get_leaf_rows(leaf.index),
-    );
+fn get_positions((list, rows): &ListRange<'_, '_>) -> Range<usize> {
+    let first = list.list.first_position as usize;
     first + rows.start as usize..first + rows.end as usize
 }
 
-fn scan_leaves<'a>(
-    lists: &[OpenList<'a>],
-    leaves: &[Leaf],
+fn scan_ranges<'a>(
+    list_ranges: &[ListRange<'a, '_>],
     rescorer: &mut Rescorer<'a, '_, '_>,
-) -> Result<Vec<Candidate>> {
+) -> Result<()> {
     let (bound, anchors, statistics) = (
         rescorer.pool.bound,
         &mut rescorer.anchors,
         &mut rescorer.ranking.statistics,
     );
-    for &leaf in leaves {
-        let list = &lists[leaf.list as usize];
-        if let Some(prefilter) = &list.file.prefilter {
-            prefilter.prefetch_positions(get_positions(list, leaf));
-        }
-    }
     let (mut selected, mut ranges) = (
-        Vec::with_capacity(leaves.len()),
-        Vec::with_capacity(leaves.len()),
+        Vec::with_capacity(list_ranges.len()),
+        Vec::with_capacity(list_ranges.len()),
     );
-    for &leaf in leaves {
-        let list = &lists[leaf.list as usize];
-        if list.min_distance > bound {
-            continue;
+    let (mut masks, mut upcoming, mut prefetched_count) =
+        (Vec::with_capacity(list_ranges.len()), list_ranges.iter(), 0);
+    for range @ (list, rows) in list_ranges {
+        let (start, bytes) = (
+            masks.len(),
+            anchors.format.locate_rows(list.list, rows.clone()),
+        );
+        list.file.file.check_range(&bytes)?;
+        masks.resize(start + rows.len().div_ceil(u64::BITS as usize), u64::MAX);
+        while prefetched_count < rows.len() + PREFETCHED_POSITION_COUNT
+            && let Some(next) = upcoming.next()
+        {
+            prefetched_count += next.1.len();
+            next.0
+                .file
+                .prefilter
+                .iter()
+                .for_each(|it| it.prefetch_positions(get_positions(next)));
         }
-        let (positions, mut masks) = (get_positions(list, leaf), [u64::MAX]);
+        prefetched_count -= rows.len();
         if let Some(prefilter) = &list.file.prefilter {
-            prefilter.select_positions(positions.clone(), &mut masks);
-            statistics.scanned_bytes += positions.len() as u64;
+            prefilter.select_positions(get_positions(range), &mut masks[start..]);
+            statistics.scanned_bytes += rows.len() as u64;
+            if masks[start..].iter().all(|&mask| mask == 0) {
+                masks.truncate(start);
+                continue;
+            }
         }
-        if masks[0] != 0 {
-            selected.push((list, positions.len(), masks[0]));
-            ranges.push((
-                list.file,
-                anchors
-                    .format
-                    .locate_rows(list.list, list.list.get_leaf_rows(leaf.index)),
-            ));
-        }
+        selected.push((*list, rows.len(), start));
+        ranges.push((list.file, bytes));
     }
 
     anchors.limit_memory();
@@ -96,20 +146,31 @@ fn scan_leaves<'a>(
     let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
     let contents = read_contents(&ranges, rescorer.ranking.context.files(), &mut buffers)?;
     let record_bytes = anchors.format.rows.record_bytes;
-    for (((list, row_count, mut mask), anchor), content) in
+    for (((list, row_count, start), anchor), content) in
         selected.into_iter().zip(indexes).zip(contents)
     {
-        let added = push_tiles(content, row_count, record_bytes, anchor, &mut tiles);
-        for tile in &mut tiles[added] {
-            (tile.mask, tile.tag) = (tile.mask & mask as u16, list.segment);
-            mask >>= LANE_COUNT;
+        for (&mask, first_row) in masks[start..]
+            .iter()
+            .zip((0..row_count).step_by(u64::BITS as usize))
+        {
+            let (mut mask, mut first) = (mask, first_row);
+            while mask != 0 && first < row_count {
+                let tile = Tile::new(content, first..row_count, record_bytes, anchor);
+                let tile = Tile {
+                    mask: tile.mask & mask as u16,
+                    tag: list.segment,
+                    ..tile
+                };
+                if tile.mask != 0 {
+                    statistics.scanned_row_count += u64::from(tile.mask.count_ones());
+                    statistics.scanned_bytes += u64::from(tile.record_count) * record_bytes as u64;
+                    tiles.push(tile);
+                }
+                (mask, first) = (mask >> LANE_COUNT, first + LANE_COUNT);
+            }
         }
     }
-    tiles.retain(|tile| tile.mask != 0);
-    for tile in &tiles {
-        statistics.scanned_row_count += u64::from(tile.mask.count_ones());
-        statistics.scanned_bytes += u64::from(tile.record_count) * record_bytes as u64;
-    }
+
     let mut rows = Vec::with_capacity(tiles.len());
     rescorer
         .query
@@ -129,7 +190,7 @@ fn scan_leaves<'a>(
             row: it.row_word & !EXTRA_COPY_BIT,
         });
         if segment.rows.selectivity() < MAX_FILTER_FIRST_SELECTIVITY
-            && lists[0].file.prefilter.is_none()
+            && list_ranges[0].0.file.prefilter.is_none()
         {
             let addresses = segment.select_rows(found.clone().map(|it| it.row))?;
             candidates.extend(
@@ -141,5 +202,5 @@ fn scan_leaves<'a>(
             candidates.extend(found);
         }
     }
-    Ok(candidates)
+    rescorer.rescore_in_order(&candidates)
 }

@@ -1,5 +1,7 @@
 //! How much of a segment a search scans at least, how much it is expected to, and what that costs.
 
+use stagedex_core::Metric;
+
 use super::request::VectorQuery;
 use crate::calibration::CALIBRATED_LIMIT;
 use crate::list::{LEAF_ROW_COUNT, ListFormat};
@@ -7,6 +9,7 @@ use crate::metadata::SegmentMetadata;
 use crate::model::get_centroid_bytes;
 use crate::row_record::get_record_bytes;
 use crate::shape::CodeShape;
+use crate::simd::LANE_COUNT;
 
 /// A query scans at least this many codes in the whole table, for each copy that rows have. Held-out
 /// rows with near-duplicates need only a few leaves, but other queries need enough for the probing rule.
@@ -15,12 +18,19 @@ pub const MIN_SCANNED_ROW_COUNT: f32 = 16_384.0;
 const MIN_SCANNED_ROWS_PER_HIT: f32 = 16.0;
 /// The scanned rows grow with about this power of the last hit's rank among all rows.
 const RANK_EXPONENT: f64 = 0.4;
-/// Only the shards know a filter's selectivity, so its route is sized for this one.
-const ASSUMED_SELECTIVITY: f64 = 0.05;
+/// With a larger share of the leaves, the probed partitions shrink with about this power of it.
+const PROBE_EXPONENT: f64 = 0.7;
+/// Below this selectivity, times the usual share of the leaves, a search scans whole lists.
+const WHOLE_LIST_SELECTIVITY: f32 = 0.16;
+const LEAF_SHARE_EXPONENT: f32 = 0.3;
+/// Only the shards know a filter's selectivity, so its route is sized for this one. Rarer rows are listed.
+const ASSUMED_SELECTIVITY: f64 = 0.002;
 /// Bounds the time to compute a route, and the size of the requests that carry it.
 const MAX_ROUTE_LENGTH: usize = 4096;
 /// The time to compare a byte of codes or centroids with a query. Memory bandwidth limits it.
 const BYTE_NANOSECONDS: f64 = 0.1;
+/// Finding the next partition of a route, and its lists.
+const ORDER_NANOSECONDS: f64 = 150.0;
 /// Locating a record or a centroid, and the cache miss of its first line.
 const RANDOM_ACCESS_NANOSECONDS: f64 = 50.0;
 
@@ -32,9 +42,22 @@ pub fn get_min_fraction(shape: CodeShape, limit: usize, copy_count: u64, hit_sha
         / copy_count.max(1) as f32
 }
 
-/// Returns by what factor a limit and a filter widen a search.
-pub fn estimate_widening(limit: usize, selectivity: f64) -> f64 {
-    ((limit as f64 / CALIBRATED_LIMIT as f64).max(1.0) / selectivity.max(1e-12)).powf(RANK_EXPONENT)
+/// Returns the share of the leaves of its partitions that a search scans. Under a filter, a leaf costs
+/// less, and its score says less about its few selected rows.
+pub fn choose_leaf_share(shape: CodeShape, selectivity: f64) -> f32 {
+    let (share, selectivity) = (shape.get_leaf_share(), selectivity as f32);
+    if selectivity < WHOLE_LIST_SELECTIVITY * share {
+        1.0
+    } else {
+        share * selectivity.powf(-LEAF_SHARE_EXPONENT)
+    }
+}
+
+/// Returns by what factor a limit and a filter multiply the probed partitions.
+pub fn estimate_widening(shape: CodeShape, limit: usize, selectivity: f64) -> f64 {
+    let rank_factor = (limit as f64 / CALIBRATED_LIMIT as f64).max(1.0) / selectivity.max(1e-12);
+    let leaf_factor = choose_leaf_share(shape, selectivity) / shape.get_leaf_share();
+    rank_factor.powf(RANK_EXPONENT) / f64::from(leaf_factor).powf(PROBE_EXPONENT)
 }
 
 /// Returns the fraction that a plain query scans at least. It is the same for all shards of a build.
@@ -63,6 +86,7 @@ pub fn estimate_probe_count(
     is_filtered: bool,
 ) -> usize {
     let widening = estimate_widening(
+        metadata.get_shape(),
         query.limit,
         if is_filtered {
             ASSUMED_SELECTIVITY
@@ -82,28 +106,50 @@ fn estimate_centroid_nanoseconds(metadata: &SegmentMetadata) -> f64 {
         + BYTE_NANOSECONDS * get_centroid_bytes(metadata.get_shape()) as f64)
 }
 
-/// Estimates the time to probe `fraction` of `copy_count` codes.
+/// Estimates the time to probe the partitions of `fraction`, of `copy_count` codes that have a prefilter.
 pub fn estimate_probing_nanoseconds(
     metadata: &SegmentMetadata,
     copy_count: u64,
     fraction: f64,
+    selectivity: f64,
 ) -> f64 {
-    let (format, copy_count) = (
+    let (format, probe_count) = (
         ListFormat::new(metadata.get_shape(), false),
-        copy_count as f64,
+        count_probes(metadata, fraction) as f64,
     );
-    let probe_count = count_probes(metadata, fraction) as f64;
-    let opened_count = copy_count * probe_count / metadata.partition_count.max(1) as f64;
+    let opened_count = copy_count as f64 * probe_count / metadata.partition_count.max(1) as f64;
     let leaf_bytes = opened_count / f64::from(LEAF_ROW_COUNT) * format.leaves.record_bytes as f64;
-    let row_bytes = fraction.min(1.0) * copy_count * format.rows.record_bytes as f64;
+    let leaf_share =
+        f64::from(choose_leaf_share(metadata.get_shape(), selectivity)).max(fraction.min(1.0));
+    let tile_share = 1.0 - (1.0 - selectivity).powi(LANE_COUNT as i32);
+    let row_bytes = opened_count * leaf_share * tile_share * format.rows.record_bytes as f64;
     BYTE_NANOSECONDS * (leaf_bytes + row_bytes)
-        + probe_count.min(opened_count) * estimate_centroid_nanoseconds(metadata)
+        + probe_count * ORDER_NANOSECONDS
+        + probe_count.min(selectivity * opened_count) * estimate_centroid_nanoseconds(metadata)
 }
 
-/// Estimates the time to rescore `row_count` rows of any partitions.
-pub fn estimate_rescoring_nanoseconds(metadata: &SegmentMetadata, row_count: f64) -> f64 {
+/// Returns the share of listed rows, in order of their partitions, that stands for probing `fraction`.
+/// It is larger than that of the partitions, because a record names only one of a row's two.
+pub fn get_listed_share(metadata: &SegmentMetadata, fraction: f64) -> f64 {
+    // Under dot, the rows with long residuals can be hits in any partition.
+    if !metadata.is_projected || metadata.metric == Metric::Dot {
+        return 1.0;
+    }
+    (2.0 * fraction / f64::from(metadata.get_shape().get_leaf_share())).min(1.0)
+}
+
+/// Estimates the time to search `row_count` listed rows in place of probing `fraction`.
+pub fn estimate_rescoring_nanoseconds(
+    metadata: &SegmentMetadata,
+    row_count: f64,
+    fraction: f64,
+) -> f64 {
     let record_nanoseconds = RANDOM_ACCESS_NANOSECONDS
-        + BYTE_NANOSECONDS * get_record_bytes(metadata.get_shape()) as f64;
+        + BYTE_NANOSECONDS
+            * (get_record_bytes(metadata.get_shape())
+                + metadata.get_shape().get_routing_dimension()) as f64;
+    let rescored_count = row_count * get_listed_share(metadata, fraction);
     row_count * record_nanoseconds
-        + row_count.min(metadata.partition_count as f64) * estimate_centroid_nanoseconds(metadata)
+        + rescored_count.min(metadata.partition_count as f64)
+            * estimate_centroid_nanoseconds(metadata)
 }

@@ -19,20 +19,22 @@ const SPECULATIVE_TIME_SHARE: f64 = 0.25;
 pub struct SelectedRows(Option<Vec<Vec<RowAddress>>>);
 
 impl SelectedRows {
-    /// Rescores all of them if that is faster than probing `fraction`, and returns whether it did.
-    pub fn rescore_if_cheaper(
+    /// Returns all of them if rescoring them is faster than probing `fraction`.
+    pub fn list_if_cheaper(
         &mut self,
         fraction: f64,
-        rescorer: &mut Rescorer<'_, '_, '_>,
-    ) -> Result<bool> {
+        rescorer: &Rescorer<'_, '_, '_>,
+    ) -> Result<Option<Vec<Candidate>>> {
         let (segments, metadata) = (rescorer.segments, rescorer.segments[0].metadata);
         let copy_count = count_copies(segments);
-        // The rarer the matches, the later a search has a bound, and the more scanned rows it tests.
-        let tested_count = (fraction.min(1.0) * copy_count as f64)
-            .min(rescorer.ranking.limit as f64 / segments[0].selectivity);
-        let max_nanoseconds = estimate_probing_nanoseconds(metadata, copy_count, fraction)
-            + tested_count * CANDIDATE_NANOSECONDS;
-        if self.0.is_none() && is_listing_worthwhile(segments, max_nanoseconds) {
+        // The probing rule usually asks for more than the minimum.
+        let max_nanoseconds = 1.5
+            * estimate_probing_nanoseconds(metadata, copy_count, fraction, segments[0].selectivity);
+        let estimate_nanoseconds =
+            |row_count| estimate_rescoring_nanoseconds(metadata, row_count, fraction);
+        if self.0.is_none()
+            && is_listing_worthwhile(segments, max_nanoseconds, estimate_nanoseconds)
+        {
             self.0 = Some(
                 segments
                     .iter()
@@ -40,15 +42,13 @@ impl SelectedRows {
                     .collect::<Result<_>>()?,
             );
         }
-        let is_cheaper = |lists: &&Vec<Vec<_>>| {
-            estimate_rescoring_nanoseconds(
-                metadata,
-                lists.iter().map(Vec::len).sum::<usize>() as f64,
-            ) < max_nanoseconds
+        let is_cheaper = |lists: &mut Vec<Vec<_>>| {
+            estimate_nanoseconds(lists.iter().map(Vec::len).sum::<usize>() as f64) < max_nanoseconds
         };
-        let Some(lists) = self.0.as_ref().filter(is_cheaper) else {
-            return Ok(false);
+        let Some(lists) = self.0.take_if(is_cheaper) else {
+            return Ok(None);
         };
+        let mut candidates = Vec::with_capacity(lists.iter().map(Vec::len).sum());
         for ((addresses, opened), segment) in lists.iter().zip(segments).zip(0..) {
             for addresses in addresses.chunks(MAX_BATCH_LENGTH) {
                 opened.context.check_cancellation()?;
@@ -56,16 +56,18 @@ impl SelectedRows {
                     .iter()
                     .filter_map(|&address| opened.directory.addresses.find_row(address));
                 let rows = rows.filter(|&row| opened.directory.rows.find_record(row).is_some());
-                rescorer.rescore_candidates(&Vec::from_iter(
-                    rows.map(|row| Candidate::without_bound(segment, row)),
-                ))?;
+                candidates.extend(rows.map(|row| Candidate::without_bound(segment, row)));
             }
         }
-        Ok(true)
+        Ok(Some(candidates))
     }
 }
 
-fn is_listing_worthwhile(segments: &[OpenSegment<'_>], max_nanoseconds: f64) -> bool {
+fn is_listing_worthwhile(
+    segments: &[OpenSegment<'_>],
+    max_nanoseconds: f64,
+    estimate_nanoseconds: impl Fn(f64) -> f64,
+) -> bool {
     let (mut listing_nanoseconds, mut row_count) = (0.0, 0.0);
     for segment in segments {
         let Some(candidate_count) = segment.candidate_count.map(|it| it as f64) else {
@@ -75,8 +77,7 @@ fn is_listing_worthwhile(segments: &[OpenSegment<'_>], max_nanoseconds: f64) -> 
         row_count += candidate_count.min(segment.selectivity * segment.metadata.row_count as f64);
     }
     listing_nanoseconds < SPECULATIVE_TIME_SHARE * max_nanoseconds
-        || listing_nanoseconds + estimate_rescoring_nanoseconds(segments[0].metadata, row_count)
-            < max_nanoseconds
+        || listing_nanoseconds + estimate_nanoseconds(row_count) < max_nanoseconds
 }
 
 /// Ranks the selected rows that have no codes by their original vectors.

@@ -20,8 +20,8 @@ const MIN_DENSE_ROW_COUNT: usize = 12;
 const MAX_MISRANKED_SHARE: f64 = 0.025;
 /// Two values are apart if they differ by this many times the sum of their deviations.
 const APART_DEVIATION_COUNT: f64 = 4.0;
-/// Chance rarely gives a shard this many standard deviations more hits than its share.
-const HIT_COUNT_DEVIATION_COUNT: f64 = 5.0;
+/// The share of the queries that are repeated because chance gave a shard too many of the hits.
+const MAX_REPEAT_PROBABILITY: f64 = 0.005;
 
 /// A row's value, and the standard deviation of its error, which is zero if the value is exact.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,6 +94,24 @@ pub fn compute_hit_bound(rows: &[ValueEstimate], limit: usize) -> f64 {
     upper_values.fold(f64::MIN, f64::max)
 }
 
+/// Returns how many hits a shard with `hit_share` of the rows searches for. Chance rarely gives it that
+/// many of the table's `limit`.
+pub fn count_shard_hits(limit: usize, hit_share: f32) -> usize {
+    let share = f64::from(hit_share);
+    if share <= 0.0 || share >= 1.0 {
+        return limit;
+    }
+    let (mut log_probability, mut tail_probability) = (limit as f64 * (-share).ln_1p(), 1.0);
+    for count in 1..limit {
+        tail_probability -= log_probability.exp();
+        if tail_probability <= MAX_REPEAT_PROBABILITY * share {
+            return count;
+        }
+        log_probability += ((limit + 1 - count) as f64 / count as f64 * share / (1.0 - share)).ln();
+    }
+    limit
+}
+
 /// What the merge needs to check the result of one shard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardEstimates {
@@ -122,16 +140,16 @@ impl ShardEstimates {
         self.scanned_rows.extend(hits.iter().map(create_row));
     }
 
-    /// Returns whether far more rows are within `bound` than the shard searched for.
+    /// Returns whether all the hits that the shard searched for are within `bound`, so that it may have more.
     fn is_concentrated(&self, bound: f64, limit: usize) -> bool {
-        let share = f64::from(self.hit_share);
-        let mean = share * limit as f64;
         let hit_count = self
             .indexed_rows
             .iter()
             .filter(|row| row.value < bound)
             .count();
-        hit_count as f64 > mean + 1.0 + HIT_COUNT_DEVIATION_COUNT * (mean * (1.0 - share)).sqrt()
+        self.hit_share < 1.0
+            && hit_count > 0
+            && hit_count >= count_shard_hits(limit, self.hit_share)
     }
 }
 
@@ -162,13 +180,11 @@ impl RepeatOptions {
                 .then(a.deviation.total_cmp(&b.deviation))
         });
         let mut next = self.clone();
-        if let Some(first_omitted) = rows
-            .get(limit)
-            .filter(|_| self.concentrated_shards.is_empty())
-        {
+        if self.concentrated_shards.is_empty() {
+            let omitted_value = rows.get(limit).map_or(f64::INFINITY, |row| row.value);
             let concentrated = shards
                 .iter()
-                .filter(|(_, it)| it.is_concentrated(first_omitted.value, limit));
+                .filter(|(_, it)| it.is_concentrated(omitted_value, limit));
             next.concentrated_shards
                 .extend(concentrated.map(|&(index, _)| index));
             if !next.concentrated_shards.is_empty() {
@@ -203,4 +219,43 @@ fn has_mixed_values(shards: &[(u32, ShardEstimates)], bound: f64) -> bool {
             && (first.deviation == 0.0) != (second.deviation == 0.0)
             && first.overlaps(second)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shard_searches_for_a_rare_number_of_hits() {
+        for (limit, shard_count, expected) in [
+            (10, 1, 10),
+            (10, 2, 10),
+            (10, 8, 6),
+            (10, 64, 4),
+            (100, 64, 9),
+        ] {
+            assert_eq!(count_shard_hits(limit, 1.0 / shard_count as f32), expected);
+        }
+        assert!((5100..5200).contains(&count_shard_hits(10_000, 0.5)));
+    }
+
+    #[test]
+    fn shard_is_repeated_if_the_others_cannot_fill_the_limit() {
+        for (row_count, expected) in [(3, None), (4, Some(vec![7]))] {
+            let rows = (0..row_count).map(|it| ValueEstimate {
+                value: f64::from(it),
+                deviation: 0.0,
+            });
+            let shards = [
+                (0, ShardEstimates::default()),
+                (7, ShardEstimates::new(rows.collect(), 1.0 / 64.0)),
+            ];
+            assert_eq!(
+                RepeatOptions::default()
+                    .find_next(&shards, 10)
+                    .map(|it| it.concentrated_shards),
+                expected
+            );
+        }
+    }
 }

@@ -9,8 +9,9 @@ use stagedex_index::{
     SearchContext, SharedObject, get_file_key,
 };
 use stagedex_vector::{
-    ExactSearch, Route, RowPositions, SearchScope, SearchStatistics, SearchedSegment,
-    SegmentMetadata, SegmentRows, VectorIndex, VectorQuery, search_segments,
+    ExactSearch, RepeatOptions, Route, RowPositions, SearchScope, SearchStatistics,
+    SearchedSegment, SegmentMetadata, SegmentRows, ShardEstimates, VectorIndex, VectorQuery,
+    search_segments,
 };
 
 use super::{FRAGMENT_ROW_COUNT, TestIndex, create_query, list_row_numbers};
@@ -138,6 +139,7 @@ fn read_row(table: &MemoryTable, address: RowAddress) -> RowBatch {
 pub struct TestResult {
     pub hits: Vec<Hit>,
     pub statistics: SearchStatistics,
+    estimates: ShardEstimates,
 }
 
 impl TestIndex {
@@ -145,7 +147,7 @@ impl TestIndex {
         self.search_with(&self.context, query, filter)
     }
 
-    /// Searches each shard alone, and merges the results.
+    /// Searches each shard alone, repeats the concentrated ones, and merges the results.
     pub fn search_with(
         &self,
         context: &dyn SearchContext,
@@ -153,14 +155,32 @@ impl TestIndex {
         filter: &dyn RowFilter,
     ) -> TestResult {
         let (mut hits, mut statistics) = (Vec::new(), SearchStatistics::default());
-        for segment in &self.segments {
-            let result = self.try_search(segment, context, query, filter).unwrap();
+
+        let search_shard = |segment, is_concentrated| {
+            self.search_shard(segment, context, query, filter, None, is_concentrated)
+                .unwrap()
+        };
+        let mut results = Vec::from_iter(self.segments.iter().map(|it| search_shard(it, false)));
+        let estimates = Vec::from_iter((0..).zip(results.iter().map(|it| it.estimates.clone())));
+        for index in RepeatOptions::default()
+            .find_next(&estimates, query.limit)
+            .unwrap_or_default()
+            .concentrated_shards
+        {
+            statistics += results[index as usize].statistics;
+            results[index as usize] = search_shard(&self.segments[index as usize], true);
+        }
+        for result in results {
             hits.extend(result.hits);
             statistics += result.statistics;
         }
         hits.sort_by(|a, b| a.value.total_cmp(&b.value).then(a.key.cmp(&b.key)));
         hits.truncate(query.limit);
-        TestResult { hits, statistics }
+        TestResult {
+            hits,
+            statistics,
+            estimates: ShardEstimates::default(),
+        }
     }
 
     pub fn try_search(
@@ -181,6 +201,18 @@ impl TestIndex {
         filter: &dyn RowFilter,
         route: Option<&Route>,
     ) -> Result<TestResult> {
+        self.search_shard(segment, context, query, filter, route, false)
+    }
+
+    fn search_shard(
+        &self,
+        segment: &Segment,
+        context: &dyn SearchContext,
+        query: &VectorQuery,
+        filter: &dyn RowFilter,
+        route: Option<&Route>,
+        is_concentrated: bool,
+    ) -> Result<TestResult> {
         let rows = &TestRows {
             index: self,
             filter,
@@ -194,12 +226,17 @@ impl TestIndex {
             column_id: 1,
             exact_ranking_bound: None,
             route,
-            row_fraction: segment.fragment_ids.len() as f64 / self.table.batches.len() as f64,
+            row_fraction: if is_concentrated {
+                1.0
+            } else {
+                segment.fragment_ids.len() as f64 / self.table.batches.len() as f64
+            },
         };
         let result = search_segments(query, &scope, context)?;
         Ok(TestResult {
             hits: result.hits.into_iter().map(|(_, hit)| hit).collect(),
             statistics: result.statistics,
+            estimates: result.estimates,
         })
     }
 

@@ -1,0 +1,87 @@
+//! The one rule that ends a search.
+//!
+//! The calibrated minimum is scanned, and the last doubling of the work found only a small share of the
+//! nearest rows. The rows that are still missing are then about as few, whatever the query, the filter and
+//! the limit are. `journal/vector-search-cost.md` has the measurements.
+
+use super::open_segment::{OpenSegment, count_copies};
+use super::pool::Pool;
+use super::search_width::get_min_fraction;
+
+/// The rule follows this many rows for each hit, because the hits alone are too few for a stable share.
+pub const NEAR_ROWS_PER_HIT: usize = 6;
+/// The largest share of those rows that the last doubling may find, relative to the allowed loss.
+const RECENT_SHARE_PER_LOSS: f32 = 1.8;
+/// A shard's nearest rows are farther than the table's, and are found later, so that share grows with this
+/// power of the shard count.
+const SHARD_EXPONENT: f32 = 0.22;
+/// The share for a query that is an outlier or converges slowly. Each doubling then finds nearly as much
+/// as the one before.
+const STRICT_RECENT_SHARE_PER_LOSS: f32 = 0.6;
+/// A search converges slowly if it needs this many times the expected work. The lower value applies if
+/// the held-out rows needed less than the fixed minimum, which then overstates the expected work.
+const SLOW_CONVERGENCE_EXCESSES: [f32; 2] = [2.5, 12.0];
+
+pub struct StoppingRule {
+    /// The fraction of the leaves that the search scans at least.
+    pub min_fraction: f32,
+    recent_share: f32,
+    strict_recent_share: f32,
+    slow_excess: f32,
+}
+
+impl StoppingRule {
+    /// `segments` have `row_fraction` of the table's rows.
+    pub fn new(segments: &[OpenSegment<'_>], limit: usize, row_fraction: f32) -> Self {
+        // A shard that has more of the hits than in the calibration must find farther rows.
+        let get_calibrated_fraction = |segment: &OpenSegment<'_>| {
+            let calibration = &segment.metadata.calibration;
+            calibration.scanned_fraction
+                * (row_fraction * calibration.shard_count as f32)
+                    .max(1.0)
+                    .sqrt()
+        };
+        let fixed_fraction = get_min_fraction(
+            segments[0].model.shape,
+            limit,
+            count_copies(segments),
+            row_fraction,
+        );
+        let min_fraction = segments
+            .iter()
+            .map(get_calibrated_fraction)
+            .fold(fixed_fraction, f32::max);
+        let (allowed_loss, [low, high]) = (
+            segments[0].metadata.calibration.get_allowed_loss(),
+            SLOW_CONVERGENCE_EXCESSES,
+        );
+        Self {
+            min_fraction,
+            recent_share: RECENT_SHARE_PER_LOSS * allowed_loss * row_fraction.powf(-SHARD_EXPONENT),
+            strict_recent_share: STRICT_RECENT_SHARE_PER_LOSS * allowed_loss,
+            slow_excess: (low * (min_fraction / fixed_fraction).powi(2)).min(high),
+        }
+    }
+
+    /// Returns whether the rounds of `pool` since `first_round` suffice. Two rounds double the work, and all
+    /// did `excess` times the expected work.
+    pub fn finish_round(
+        &self,
+        pool: &mut Pool,
+        first_round: u32,
+        excess: f32,
+        is_outlier: bool,
+    ) -> bool {
+        let is_slow = excess > self.slow_excess;
+        let max_share = if is_slow || is_outlier {
+            self.strict_recent_share
+        } else {
+            self.recent_share
+        };
+        let recent_round_count = if is_slow { 5 } else { 2 };
+        pool.round += 1;
+        pool.round > first_round + recent_round_count
+            && pool.bound.is_finite()
+            && pool.measure_recent_share(pool.round - recent_round_count) < max_share
+    }
+}
