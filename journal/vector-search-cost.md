@@ -1,0 +1,71 @@
+# The cost of a vector search
+
+The first [search of format 3](vector-format-3.md) was tuned on the gate's small tables, where the minimum scan hides both cost and loss. Larger tables showed two losses of recall, and that filters and shards were expensive.
+
+## Method
+
+`measure_shard` builds the product's index of generated rows, and stores no vector. With `--size-factor S` it is one shard of a table that is S times as large: a query costs one route and S searches, and a neighbor counts by its probability of being among the table's hits. That is an extrapolation. It excludes RPC and repeats, refine codes come from memory, and the minimum scan is given instead of calibrated.
+
+```sh
+measure() { cargo run --release --package stagedex-vector --example measure_shard -- "$@"; }
+measure whole build --row-count 8000000
+measure whole search --filters 0,1,2,3,4,5,6
+measure shard build --row-count 31250000 --partition-count 131072 --query-count 400
+measure shard search --size-factor 64 --scanned-fractions 0.0006
+```
+
+The machine was a shared Intel Xeon, on which one search of 5 MB took from 1.5 to 3.3 ms. So the tables have bytes, which repeat exactly. At the roofline of 10 GB/s a core, a megabyte takes 0.1 ms. The scan kernel ran at about 6 GB/s, and was a third of the time.
+
+## Result
+
+Recall@10; megabytes a query.
+
+| Rows that the filter keeps | All | 13% | 3.3% | 1% | 0.27% | 0.067% | 0.013% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8M x 768, before | 0.975; 7.0 | 0.973; 10.1 | 0.976; 13.1 | 0.982; 14.4 | 0.991; 18.1 | 0.992; 5.5 | 0.993; 1.4 |
+| After | 0.971; 5.0 | 0.979; 7.8 | 0.980; 7.5 | 0.978; 8.5 | 0.987; 7.3 | 0.988; 5.5 | 0.992; 2.7 |
+| 20M x 64, before | 0.983; 6.0 | 0.981; 8.1 | 0.980; 5.3 | 0.986; 5.3 | 0.989; 4.9 | 0.995; 1.0 | 0.994; 0.2 |
+| After | 0.980; 3.1 | 0.982; 5.7 | 0.984; 7.1 | 0.989; 4.9 | 0.985; 4.0 | 0.989; 5.4 | 0.994; 0.2 |
+| 2B x 768 in 64 shards, after, extrapolated | 0.960; 178 | 0.977; 242 | 0.972; 218 | 0.972; 230 | 0.960; 195 | 0.979; 540 | 0.987; 158 |
+
+"Before" has the first version of the rule for slow convergence. The slowest filter at 8M x 768 took 5.1 times as long as a plain query, and now takes 1.3 times. Three cells became worse. The index has 164 bytes a row.
+
+In 64 shards a query took 74 to 117 ms, and read 1,056 refine codes. Before, it read 491 MB and 2,409 codes, at a recall of 0.982. **A shard of 250 million rows has not been measured with this code.** A leaf of a small shard covers more space than one of a large shard, so the shard count is the main cost.
+
+## Each change alone
+
+| Change | Before | After |
+| --- | --- | --- |
+| A shard searches for the number of hits that chance gives it in under 0.5% of the queries: 4 of 10 in 64 shards | 122,630 rescored; 2,397 refined | 72,700; 1,081, at equal recall |
+| The rule allows a shard a larger recent share (0.2 instead of 0.08), because its 60 nearest rows are the table's 3,840 | 428 MB; 0.992 | 267 MB; 0.984 |
+| Slow convergence starts at 12 times the calibrated work instead of 2.5, at 20M x 64 | 199,000 codes; 0.983 | 104,000; 0.981 |
+| Twice the share of the leaves under a filter of 13%, at a recent share of 0.16 | 4.7 MB; 0.950 | 6.4 MB; 0.970 |
+| Whole lists under a filter of 1%, at that share | 5.0 MB; 0.933 | 5.5 MB; 0.963 |
+| Listed rows are rescored in order of their partitions, under 0.067% | 5,600 rescored; 0.992 | 2,318; 0.988 |
+
+Anchors now encode their rescore bands on first use, and row lookups interpolate. Their gains were within the timing noise.
+
+## Two losses of recall
+
+**Diffuse queries**, which are about equally far from all of 4 million sparse rows, had 0.882, where format 2 had 0.989. Each doubling found a few percent of the nearest rows, for many doublings. A search that needs several times the expected work now counts a longer window, against a stricter share. The share alone gave 0.927, and windows of 3 and 4 rounds 0.953 and 0.961. The gate's new case of 2 million rows then had 0.950, and has 0.959 with 5 rounds. It scans half of the table, and is the gate's lowest figure. Other leaf cosines (0.92), and more or fewer partitions for each scanned leaf (0.68 to 0.90), did not help.
+
+**A row missed itself** in up to 42 of 400 queries, because its leaf's mean was far. The two nearest partitions are now scanned whole. Adding those leaves to each round's count, instead of starting from them, made the first doublings too small: a filter that keeps a remote region fell to 0.92.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| A recent share of 0.16 for every query | 15% fewer bytes at 0.968, but filters fell to 0.93 |
+| A share that falls smoothly with the work | No gain at equal recall |
+| 200 near rows instead of 60 | The same |
+| No calibrated minimum | 0.966 at 177,000 codes, against 0.975 at 118,000 |
+| Leaf cosines of 0.2 to 0.6 | 0.957 to 0.960 |
+| A quarter of the partitions for a table of many shards | About the same bytes at equal recall |
+| One hit for each of 64 shards | 0.928. Two suffice for recall, but the merge could not tell chance from a concentrated shard. |
+
+## Remaining
+
+- A filter between 0.02% and 0.2% outruns the route in a model of 131,072 partitions, which is the likely cause of the 540 MB. Postings in index order were not built.
+- A limit of 100, as in a hybrid query, reads twice the bytes, rescores 11,800 rows and takes over three times as long.
+- A concentrated shard makes all shards search again.
+- AVX2 has not been timed.
