@@ -122,19 +122,25 @@ impl Store {
         max_count: usize,
     ) -> Result<Vec<ObjectMeta>> {
         let (directory, name_prefix) = prefix.rsplit_once('/').unwrap_or(("", prefix));
-        let (directory, offset) = (
+        // A listing starts after its offset, and a key may equal the prefix.
+        let mut offset = prefix.chars();
+        offset.next_back();
+        let (directory, offset, first_key) = (
             &self.parse_key(directory)?,
+            &self.parse_key(offset.as_str())?,
             &self.parse_key(prefix.trim_end_matches('/'))?,
         );
         let client = &self.shared.endpoints[0].listing_client;
         let attempt = |timeout| {
-            let objects = match name_prefix {
-                "" => client.list(Some(directory)),
+            let objects = match name_prefix.chars().count() {
+                0 | 1 => client.list(Some(directory)),
                 _ => client.list_with_offset(Some(directory), offset),
             };
-            let objects = objects.try_take_while(move |object| {
-                ready(Ok(object.location.as_ref().starts_with(offset.as_ref())))
-            });
+            let objects = objects
+                .try_skip_while(move |object| ready(Ok(object.location < *first_key)))
+                .try_take_while(move |object| {
+                    ready(Ok(object.location.as_ref().starts_with(first_key.as_ref())))
+                });
             self.await_response(timeout, objects.take(max_count).try_collect())
         };
         let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
