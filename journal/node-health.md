@@ -65,7 +65,5 @@ together, and not each alone.
 - Jobs of one kind can still differ in the error of their estimate, as for common and rare words.
 - If all nodes lack the store, `/readyz` fails 30 to 90 s after they stop serving stale versions.
 - A commit still waits for a substitute that was assigned before the other owners were ready.
-- The fewest shards that fit. It needs `QUERY_NODE_SHARE_BYTES` of the build estimate to follow the nodes' size.
-- Commits that never lower the ready replicas (H3), and a dry run that reports a lack of room.
 - Lending the rebuild's reserve, and failing reads of the store within 2 s during an outage.
 - One memory pool, one change feed for all tables, and the history checker under these events.

@@ -9,7 +9,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use stagedex_core::{Error, Result};
 use stagedex_storage::{CloudProvider, Store};
-use stagedex_table::{RepairOptions, RepairReport, TableClient, TableRequest, TableResponse};
+use stagedex_table::{
+    RepairOptions, RepairReport, TableClient, TableDemand, TableRequest, TableResponse,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::election::{ElectionState, Role, run_terms};
@@ -98,6 +100,18 @@ impl Coordinator {
     ) -> Result<Vec<JobPlan>> {
         let term = self.get_term()?;
         run_in_term(&term, submission::plan_build(&term, table, request, fleet)).await
+    }
+
+    /// Returns what `table` would need of the query tier after the build, and its shard count.
+    pub async fn preview_shards(
+        &self,
+        table: &str,
+        request: &BuildRequest,
+    ) -> Result<(TableDemand, u32)> {
+        let term = self.get_term()?;
+        let (build, manifest) =
+            run_in_term(&term, submission::resolve_build(&term, table, request)).await?;
+        Ok(build.preview_shards(&term.options, &manifest))
     }
 
     /// Starts a build. A repeat with the same `idempotency_key` returns the first build.

@@ -1,11 +1,11 @@
 //! A build that a client requested: it creates or replaces whole indexes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Error, IndexSpec, Result};
-use stagedex_table::{Change, Manifest};
+use stagedex_table::{Change, Manifest, TableDemand};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::catch_up::{create_shard_map, plan_catch_up};
@@ -201,9 +201,9 @@ impl IndexBuild {
         let current = ShardMap::from_manifest(manifest);
         let shard_count = match self.request.shard_count {
             Some(shard_count) => shard_count,
-            None if self.replaces_all_indexes(manifest) => {
-                self.choose_shard_count(options, manifest)
-            }
+            None if self.replaces_all_indexes(manifest) => options
+                .publisher
+                .choose_shard_count(&self.estimate_demand(options, manifest)),
             None => return current,
         };
         let shard_count = shard_count.min(manifest.fragments.len() as u32);
@@ -211,27 +211,43 @@ impl IndexBuild {
         if current.is_suitable(shard_count, is_exact) {
             return current;
         }
-        let mut striped = ShardMap::new(shard_count);
-        striped.group_fragments(&manifest.fragments);
-        striped
+        current.reshard_fragments(&manifest.fragments, shard_count)
     }
 
-    fn choose_shard_count(&self, options: &CoordinatorOptions, manifest: &Manifest) -> u32 {
-        let (mut resident_bytes, mut range_bytes) = (0, 0);
-        for spec in self.list_specs(manifest) {
-            let (resident, ranges) = options.planner.estimate_query_bytes(spec, manifest);
-            resident_bytes += resident;
-            range_bytes += ranges;
-        }
-        for fragment in &manifest.fragments {
-            range_bytes += fragment.estimate_loaded_bytes(&manifest.schema);
-        }
-        options.publisher.choose_shard_count(
-            resident_bytes,
-            range_bytes,
-            manifest.count_shards(),
-            !manifest.indexes.is_empty(),
+    /// Returns what the table will need of the query tier, and the shard count that the build chooses.
+    pub fn preview_shards(
+        &self,
+        options: &CoordinatorOptions,
+        manifest: &Manifest,
+    ) -> (TableDemand, u32) {
+        (
+            self.estimate_demand(options, manifest),
+            self.choose_shards(options, manifest).count_shards(),
         )
+    }
+
+    fn estimate_demand(&self, options: &CoordinatorOptions, manifest: &Manifest) -> TableDemand {
+        let fragments = manifest.fragments.iter();
+        let mut demand = TableDemand {
+            column_bytes: fragments
+                .map(|it| it.estimate_loaded_bytes(&manifest.schema))
+                .sum(),
+            replica_count: self.request.replica_count.unwrap_or(manifest.replica_count),
+            current_shard_count: manifest.count_shards(),
+            is_indexed: !manifest.indexes.is_empty(),
+            ..TableDemand::default()
+        };
+        let current = manifest.indexes.iter().map(|index| &index.spec);
+        let specs = current
+            .chain(self.list_specs(manifest))
+            .map(|spec| (&spec.name, spec));
+        for spec in BTreeMap::from_iter(specs).into_values() {
+            let (resident_bytes, range_bytes) =
+                options.planner.estimate_query_bytes(spec, manifest);
+            demand.resident_bytes += resident_bytes;
+            demand.index_range_bytes += range_bytes;
+        }
+        demand
     }
 }
 

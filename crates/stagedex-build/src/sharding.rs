@@ -6,8 +6,8 @@ use std::sync::Arc;
 use stagedex_core::{Fragment, FragmentId};
 use stagedex_table::Manifest;
 
-/// A rebuild keeps the shards until one exceeds the mean by this fraction and by a fragment, or until
-/// the query tier asks for this fraction more of them. Query nodes load a moved fragment again.
+/// A rebuild keeps the shards until one exceeds the mean by this fraction and by a fragment, because
+/// query nodes load a moved fragment again.
 const TOLERANCE_DIVISOR: u64 = 4;
 
 /// The fragments of one segment.
@@ -85,16 +85,57 @@ impl ShardMap {
         self
     }
 
-    /// Whether a rebuild for `shard_count` shards should keep this map. Unless `is_exact`, a similar
-    /// count is good enough.
+    /// Whether a rebuild for `shard_count` shards should keep this map. Unless `is_exact`, up to
+    /// twice as many are good enough.
     pub fn is_suitable(&self, shard_count: u32, is_exact: bool) -> bool {
         let (current_count, count) = (self.shard_bytes.len() as u64, u64::from(shard_count));
-        let similar_counts =
-            current_count / 2 + 1..=current_count + current_count / TOLERANCE_DIVISOR;
+        let similar_counts = current_count / 2 + 1..=current_count;
         let has_count = count == current_count || (!is_exact && similar_counts.contains(&count));
         let mean_bytes = self.shard_bytes.iter().sum::<u64>() / current_count;
         let max_bytes = mean_bytes + (mean_bytes / TOLERANCE_DIVISOR).max(self.max_fragment_bytes);
         has_count && self.shard_bytes.iter().all(|&bytes| bytes <= max_bytes)
+    }
+
+    pub fn count_shards(&self) -> u32 {
+        self.shard_bytes.len() as u32
+    }
+
+    /// Divides `fragments`, which are those of this map, into `shard_count` equal shards, and moves
+    /// few of them to other nodes: the query tier gives shard `i` to the owners of the current shard
+    /// `i % self.count_shards()`. Each shard is still a sample of the table.
+    pub fn reshard_fragments(&self, fragments: &[Arc<Fragment>], shard_count: u32) -> Self {
+        let mut map = Self::new(shard_count);
+        let shard_count = map.count_shards();
+        let target_bytes = self
+            .shard_bytes
+            .iter()
+            .sum::<u64>()
+            .div_ceil(shard_count.into());
+        let mut visited_bytes = vec![0; self.shard_bytes.len()];
+        for fragment in fragments {
+            let parent = self.shard_indexes[&fragment.id] as usize;
+            let bytes = count_live_bytes(fragment).max(1);
+            visited_bytes[parent] += bytes;
+            let progress = visited_bytes[parent] as f64 / self.shard_bytes[parent] as f64;
+            let children = map
+                .shard_bytes
+                .iter()
+                .zip(0..)
+                .skip(parent % shard_count as usize);
+            if let Some((&child_bytes, child)) = children.step_by(self.shard_bytes.len()).min()
+                && (child_bytes as f64) < progress * target_bytes as f64
+                && child_bytes + bytes <= target_bytes
+            {
+                map.insert_fragment(fragment, child);
+            }
+        }
+        map.group_fragments(fragments);
+        // Fragments of very different sizes can leave a shard empty.
+        if map.shard_bytes.contains(&0) {
+            map = Self::new(shard_count);
+            map.group_fragments(fragments);
+        }
+        map
     }
 
     pub fn find_shard(&self, id: FragmentId) -> Option<u32> {
@@ -154,5 +195,65 @@ impl ShardMap {
     fn find_smallest_shard(&self) -> u32 {
         let smallest = self.shard_bytes.iter().zip(0..).min();
         smallest.map_or(0, |(_, shard_index)| shard_index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stagedex_core::MemoryFiles;
+
+    use super::*;
+
+    /// Returns the maps before and after the change to `new_count` shards.
+    fn reshard_sizes(sizes: &[u64], old_count: u32, new_count: u32) -> (ShardMap, ShardMap) {
+        let create_fragment = |(id, &bytes)| {
+            Arc::new(Fragment {
+                id,
+                file: MemoryFiles::default().insert("fragment", &[]),
+                row_count: 1,
+                column_bytes: vec![bytes],
+                deletions: None,
+                key_range: None,
+                derived_files: Vec::new(),
+            })
+        };
+        let fragments = Vec::from_iter((0..).zip(sizes).map(create_fragment));
+        let mut old = ShardMap::new(old_count);
+        old.group_fragments(&fragments);
+        let new = old.reshard_fragments(&fragments, new_count);
+        (old, new)
+    }
+
+    #[test]
+    fn resharding_moves_few_fragments_and_keeps_each_shard_a_sample() {
+        let sizes = Vec::from_iter((0..8000).map(|id| 900 + id * 7919 % 200));
+        for (old_count, new_count, max_moved_percent) in
+            [(12, 24, 1), (12, 6, 1), (12, 13, 9), (60, 64, 8)]
+        {
+            let (old, new) = reshard_sizes(&sizes, old_count, new_count);
+            assert!(new.is_suitable(new_count, true));
+            let pairs = old.shard_indexes.values().zip(new.shard_indexes.values());
+            let moved_count = pairs
+                .filter(|&(old, new)| old % new_count != new % old_count)
+                .count();
+            assert!(
+                100 * moved_count <= max_moved_percent * sizes.len(),
+                "{new_count}: {moved_count}"
+            );
+            for shard_index in 0..new_count {
+                let entries = new.shard_indexes.iter().filter(|it| *it.1 == shard_index);
+                let (early, late): (Vec<_>, Vec<_>) = entries.partition(|it| *it.0 < 4000);
+                assert!(
+                    early.len().abs_diff(late.len()) < early.len().min(late.len()),
+                    "{new_count}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn resharding_leaves_no_shard_empty() {
+        let (_, new) = reshard_sizes(&[1000, 1, 1, 1, 1], 3, 5);
+        assert!(!new.shard_bytes.contains(&0));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stagedex_core::{Error, IndexSpec, Result, codec};
 use stagedex_table::{
-    Fingerprint, OpenRequest, Operation, Outcome, Rejection, Transaction, TransactionId,
+    Fingerprint, Manifest, OpenRequest, Operation, Outcome, Rejection, Transaction, TransactionId,
     TransactionState,
 };
 
@@ -24,13 +24,23 @@ pub(crate) async fn plan_build(
     request: &BuildRequest,
     fleet: FleetSummary,
 ) -> Result<Vec<JobPlan>> {
+    let (build, manifest) = resolve_build(term, table, request).await?;
+    build.preview_plan(&term.options, fleet, &manifest)
+}
+
+/// Returns the build that `request` describes on the latest version, and that version.
+pub(crate) async fn resolve_build(
+    term: &Arc<Term>,
+    table: &str,
+    request: &BuildRequest,
+) -> Result<(IndexBuild, Arc<Manifest>)> {
     request.validate()?;
     let state = fence_table(term, table).await?;
     state.head.get_latest()?;
     let manifest = state
         .manifest
         .ok_or_else(|| Error::internal("the table has no manifest"))?;
-    IndexBuild::new(request.clone(), &manifest)?.preview_plan(&term.options, fleet, &manifest)
+    Ok((IndexBuild::new(request.clone(), &manifest)?, manifest))
 }
 
 /// `retried_build` tells a retry from a submission of the same request under the same key.

@@ -62,8 +62,9 @@ impl Publisher for FakeTier {
         })
     }
 
-    fn choose_shard_count(&self, resident_bytes: u64, _: u64, _: u32, _: bool) -> u32 {
-        resident_bytes
+    fn choose_shard_count(&self, demand: &stagedex_table::TableDemand) -> u32 {
+        demand
+            .resident_bytes
             .div_ceil(self.lock().max_shard_bytes.unwrap_or(u64::MAX))
             .max(1) as u32
     }

@@ -50,7 +50,7 @@ pub use message::{
     OpenTransaction, TableClient, TableCommand, TableRequest, TableResponse, TransactionStatus,
 };
 pub use protocol::*;
-pub use publisher::{NoPublisher, Publication, Publisher};
+pub use publisher::{NoPublisher, Publication, Publisher, TableDemand};
 pub use reader::{
     FileKind, MAX_STALENESS, ReadTarget, TableFollower, TableReader, VersionFile, VersionLease,
 };

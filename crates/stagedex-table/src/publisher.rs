@@ -10,20 +10,26 @@ use crate::{Change, ManifestDelta, TransactionId, VersionId, VersionRecord};
 const DEFAULT_SHARD_RESIDENT_BYTES: u64 = 16 << 30;
 const DEFAULT_SHARD_RANGE_BYTES: u64 = 128 << 30;
 
+/// What a table will need of the query tier after a build. The sizes are those of one replica.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TableDemand {
+    /// The index files that must be in memory.
+    pub resident_bytes: u64,
+    /// The index files that may be on local disk.
+    pub index_range_bytes: u64,
+    /// These may be on local disk too, and a rebuild does not replace them.
+    pub column_bytes: u64,
+    pub replica_count: u32,
+    pub current_shard_count: u32,
+    /// If false, `current_shard_count` only follows the size of the data.
+    pub is_indexed: bool,
+}
+
 /// How writers and the leader reach the query tier. Safety never depends on it.
 pub trait Publisher: Send + Sync + 'static {
     fn start_publication(&self, table: &str, transaction: TransactionId) -> Box<dyn Publication>;
 
-    /// Returns the shard count of a table whose queries need `resident_bytes` of memory, and
-    /// `range_bytes` of local disk or memory. The table has `current_count` shards. Unless it
-    /// `is_indexed`, that count only follows the size of its data.
-    fn choose_shard_count(
-        &self,
-        resident_bytes: u64,
-        range_bytes: u64,
-        current_count: u32,
-        is_indexed: bool,
-    ) -> u32;
+    fn choose_shard_count(&self, demand: &TableDemand) -> u32;
 
     /// The leader calls it after every swap that made a new latest version, with the difference to
     /// the previous one. It must not block.
@@ -58,8 +64,9 @@ impl Publisher for NoPublisher {
         Box::new(Self)
     }
 
-    fn choose_shard_count(&self, resident_bytes: u64, range_bytes: u64, _: u32, _: bool) -> u32 {
-        let resident_count = resident_bytes.div_ceil(DEFAULT_SHARD_RESIDENT_BYTES);
+    fn choose_shard_count(&self, demand: &TableDemand) -> u32 {
+        let range_bytes = demand.index_range_bytes + demand.column_bytes;
+        let resident_count = demand.resident_bytes.div_ceil(DEFAULT_SHARD_RESIDENT_BYTES);
         let range_count = range_bytes.div_ceil(DEFAULT_SHARD_RANGE_BYTES);
         resident_count.max(range_count).max(1) as u32
     }

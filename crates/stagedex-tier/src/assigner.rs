@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::{ObjectVersion, WriteOutcome};
 
-use crate::assignment::{AssignedShard, AssignedTable, Assignment, ShardSize};
+use crate::assignment::{AssignedShard, AssignedTable, Assignment, Resharding, ShardSize};
 use crate::backend::{Backend, ResourceKind};
 use crate::catalog::{TableViews, View};
 use crate::node::{MIN_HEALTHY_DURATION, Node};
@@ -354,6 +354,11 @@ fn list_tables<B: Backend>(
             Some(view) => view.manifest.replica_count as usize,
             None => old_table.map_or(1, |table| table.replica_count),
         };
+        let old_resharding = old_table.and_then(|table| table.resharding);
+        let resharding = views.map_or(old_resharding, |it| {
+            find_resharding(it, old_resharding, is_queried)
+        });
+        let is_size_due = is_size_due || resharding != old_resharding;
         let layouts = match views {
             Some(views) => list_layouts(views, old_table, is_queried, is_size_due),
             None => old_table.map_or(Vec::new(), |table| table.layouts.clone()),
@@ -364,11 +369,35 @@ fn list_tables<B: Backend>(
                 is_queried,
                 replica_count,
                 layouts,
+                resharding,
             });
         }
     }
     tables.sort_by_key(|table| !table.is_queried);
     tables
+}
+
+fn find_resharding<B: Backend>(
+    views: &TableViews<B>,
+    previous: Option<Resharding>,
+    is_queried: bool,
+) -> Option<Resharding> {
+    let served = views
+        .committed
+        .as_ref()
+        .filter(|it| it.is_needed(is_queried))?;
+    let announced = views.announced.values();
+    let successors =
+        announced.filter(|it| it.shard_count != served.shard_count && it.is_needed(is_queried));
+    let resharding = Resharding {
+        served_shard_count: served.shard_count,
+        is_complete: successors.map(|view| !view.is_partial).max()?,
+        is_switching: false,
+    };
+    // A catch-up round makes the announcement partial again.
+    let is_continued =
+        |it: &Resharding| it.is_switching && it.served_shard_count == served.shard_count;
+    previous.filter(is_continued).or(Some(resharding))
 }
 
 fn list_layouts<B: Backend>(
@@ -377,16 +406,16 @@ fn list_layouts<B: Backend>(
     is_queried: bool,
     is_size_due: bool,
 ) -> Vec<Vec<AssignedShard>> {
-    let mut views_by_count = BTreeMap::<u32, Vec<&View<B>>>::new();
-    for (_, view) in views.iterate_views() {
+    let mut views_by_count = BTreeMap::<u32, Vec<_>>::new();
+    for (revision, view) in views.iterate_views() {
         if view.is_needed(is_queried) {
             views_by_count
                 .entry(view.shard_count)
                 .or_default()
-                .push(view);
+                .push((revision, &**view));
         }
     }
-    let create_layout = |(shard_count, views): (u32, Vec<&View<B>>)| {
+    let create_layout = |(shard_count, views): (u32, Vec<_>)| {
         let old_layout = old_table.and_then(|table| table.find_layout(shard_count));
         let create_empty = || vec![AssignedShard::default(); shard_count as usize];
         let mut layout = old_layout.map_or_else(create_empty, Vec::from);
@@ -400,15 +429,18 @@ fn list_layouts<B: Backend>(
     views_by_count.into_iter().map(create_layout).collect()
 }
 
-fn measure_shard<B: Backend>(views: &[&View<B>], shard_index: u32) -> ShardSize {
+/// `views` have their revisions, and the committed one is first.
+fn measure_shard<B: Backend>(views: &[(Option<u64>, &View<B>)], shard_index: u32) -> ShardSize {
     let (mut size, mut ids) = (ShardSize::default(), BTreeSet::new());
-    for resource in views
-        .iter()
-        .flat_map(|it| it.get_resources(shard_index).iter())
-    {
-        if resource.kind != ResourceKind::Column && ids.insert(resource.id) {
-            size.memory_bytes += resource.memory_bytes;
-            size.range_bytes += resource.range_bytes;
+    for (revision, view) in views {
+        for resource in view.get_resources(shard_index).iter() {
+            if resource.kind != ResourceKind::Column && ids.insert(resource.id) {
+                size.memory_bytes += resource.memory_bytes;
+                size.range_bytes += resource.range_bytes;
+                if revision.is_some() && resource.spill_bytes.is_some() {
+                    size.staged_bytes += resource.memory_bytes;
+                }
+            }
         }
     }
     size

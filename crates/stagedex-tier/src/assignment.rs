@@ -12,6 +12,8 @@ use crate::protocol::{NodeKey, ShardKey};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShardSize {
     pub memory_bytes: u64,
+    /// The part of `memory_bytes` that can wait on local disk for its commit.
+    pub staged_bytes: u64,
     /// These go to local disk, or else to memory.
     pub range_bytes: u64,
 }
@@ -22,6 +24,7 @@ impl Add for ShardSize {
     fn add(self, other: Self) -> Self {
         Self {
             memory_bytes: self.memory_bytes + other.memory_bytes,
+            staged_bytes: self.staged_bytes + other.staged_bytes,
             range_bytes: self.range_bytes + other.range_bytes,
         }
     }
@@ -33,6 +36,7 @@ impl Sub for ShardSize {
     fn sub(self, other: Self) -> Self {
         Self {
             memory_bytes: self.memory_bytes - other.memory_bytes,
+            staged_bytes: self.staged_bytes - other.staged_bytes,
             range_bytes: self.range_bytes - other.range_bytes,
         }
     }
@@ -59,9 +63,26 @@ pub(crate) struct AssignedTable {
     pub replica_count: usize,
     /// A **layout** is the shards of one shard count. A rebuild may announce a second one.
     pub layouts: Vec<Vec<AssignedShard>>,
+    pub resharding: Option<Resharding>,
+}
+
+/// The state of a table that has another layout beside the served one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Resharding {
+    pub served_shard_count: u32,
+    /// Whether a commit has waited for the other layout, whose sizes are therefore known.
+    pub is_complete: bool,
+    /// Whether the placement has made room for the other layout.
+    pub is_switching: bool,
 }
 
 impl AssignedTable {
+    /// Returns the resharding, if `shard_count` is that of its new layout.
+    pub fn find_resharding_to(&self, shard_count: u32) -> Option<Resharding> {
+        self.resharding
+            .filter(|it| it.served_shard_count != shard_count)
+    }
+
     pub fn find_layout(&self, shard_count: u32) -> Option<&[AssignedShard]> {
         let mut layouts = self.layouts.iter().map(Vec::as_slice);
         layouts.find(|shards| shards.len() == shard_count as usize)

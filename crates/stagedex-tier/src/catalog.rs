@@ -24,7 +24,7 @@ const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// An announcement that its writer has not renewed for this long is withdrawn.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The revision of a pushed version that queries cannot use yet. Those of announcements are random.
-const PUSHED_REVISION: u64 = 0;
+pub(crate) const PUSHED_REVISION: u64 = 0;
 
 pub(crate) type Resources<S> = Arc<[Resource<S>]>;
 
@@ -63,6 +63,8 @@ pub(crate) struct TableViews<B: Backend> {
     pub follow_duration: Duration,
     /// `None` if the table does not exist, or is not resolved.
     pub committed: Option<Arc<View<B>>>,
+    /// The latest version in the last head that was read.
+    pub confirmed: Option<Arc<View<B>>>,
     /// By the revision of the announcement.
     pub announced: BTreeMap<u64, Arc<View<B>>>,
     /// The revisions whose files came with their announcement.
@@ -75,6 +77,13 @@ impl<B: Backend> TableViews<B> {
         let announced = self.announced.iter().map(|(&it, view)| (Some(it), view));
         let committed = self.committed.iter().map(|view| (None, view));
         committed.chain(announced)
+    }
+
+    /// Keeps `served` as the committed view, and treats the later one as announced.
+    pub fn hold_back_commit(&mut self, served: Arc<View<B>>) {
+        let pushed = self.committed.replace(served);
+        self.announced
+            .extend(pushed.map(|view| (PUSHED_REVISION, view)));
     }
 
     /// Whether `view` has the shards of the committed view, and an index of another build.
@@ -296,6 +305,7 @@ impl<B: Backend> Table<B> {
             is_stale: state.activity.is_stale,
             follow_duration: self.environment.now() - self.follow_time,
             committed: state.latest.as_ref().map(|(.., view)| view.clone()),
+            confirmed: state.confirmed.clone(),
             announced: BTreeMap::new(),
         };
         let announcements = state.announcements.iter();
@@ -309,6 +319,10 @@ impl<B: Backend> Table<B> {
             return views;
         };
         for ((transaction, revision), content, is_partial, preview) in announcements {
+            // The push of a commit can overtake the end of its announcement.
+            if base.indexes.iter().any(|it| it.build_id == transaction) {
+                continue;
+            }
             let view = match (preview, content) {
                 (Some((version, view)), _) if version == base.version => view,
                 (_, AnnouncedContent::Manifest(manifest)) => self.open_view(manifest, false),
@@ -325,10 +339,7 @@ impl<B: Backend> Table<B> {
         }
         // Without the store, queries stay on the confirmed version, so it must stay loaded.
         if let Some(confirmed) = confirmed.filter(|view| view.manifest.version < base.version) {
-            let pushed = views.committed.replace(confirmed);
-            views
-                .announced
-                .extend(pushed.map(|view| (PUSHED_REVISION, view)));
+            views.hold_back_commit(confirmed);
         }
         views
     }

@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | Find the nodes, and detect their failures | `peer`, `peers`, `description` |
 //! | Decide whether this node is healthy | `health`, `usage` |
-//! | Map shards to nodes | `assignment`, `placement`, `assigner` |
-//! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `load_plan`, `loader`, `load_limit`, `pacing` |
+//! | Map shards to nodes | `shard_count`, `assignment`, `placement`, `assigner` |
+//! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `switchover`, `load_plan`, `loader`, `load_limit`, `pacing` |
 //! | Admit or refuse whole queries | `query_limit` |
 //! | Queue the jobs of one node | `admission` |
 //! | Send a task to one replica of each shard | `routing`, `session`, `failover`, `hedging` |
@@ -44,6 +44,8 @@ mod registration;
 mod routing;
 mod server;
 mod session;
+mod shard_count;
+mod switchover;
 mod tier;
 mod usage;
 
@@ -58,4 +60,5 @@ pub use peers::{DEFAULT_TIER_DIRECTORY, Peers};
 pub use protocol::{Capacity, ShardKey, ShardState};
 pub use publisher::TierPublisher;
 pub use session::Session;
+pub use shard_count::{ShardPlan, TierFit};
 pub use tier::{Tier, TierOptions};

@@ -122,7 +122,7 @@ impl LoadPlan {
         find_current: FindCurrent<'_>,
     ) -> Self {
         let is_committed = |demand: &Demand<S>| demand.key.revision.is_none();
-        let plan = Self::place_demands(demands, capacity, find_current, is_committed);
+        let plan = Self::place_by_priority(demands, capacity, find_current, is_committed);
         let needs_eviction = |it: &Demand<S>| it.may_evict_shard && !plan.has_room(it);
         let evicting_demands = demands.iter().filter(|it| needs_eviction(it));
         let evicted_shards = Vec::from_iter(evicting_demands.map(|it| &it.key.shard));
@@ -136,7 +136,7 @@ impl LoadPlan {
                 is_committed(demand)
             }
         };
-        let evicting_plan = Self::place_demands(demands, capacity, find_current, has_priority);
+        let evicting_plan = Self::place_by_priority(demands, capacity, find_current, has_priority);
         let mut first_demands = demands.iter().filter(|it| has_priority(it));
         if first_demands.all(|it| evicting_plan.has_room(it)) {
             evicting_plan
@@ -152,8 +152,38 @@ impl LoadPlan {
         resources.all(|it| is_optional(it) || self.placements[&it.id].is_some())
     }
 
-    fn place_demands<S>(
+    /// A part of a demand serves no query, so one without priority displaces columns only if it fits.
+    fn place_by_priority<S>(
         demands: &[Demand<S>],
+        capacity: Capacity,
+        find_current: FindCurrent<'_>,
+        has_priority: impl Fn(&Demand<S>) -> bool,
+    ) -> Self {
+        let plan = Self::place_demands(
+            &Vec::from_iter(demands),
+            capacity,
+            find_current,
+            &has_priority,
+        );
+        let (fitting, deferred): (Vec<_>, Vec<_>) = demands
+            .iter()
+            .partition(|it| has_priority(it) || plan.has_room(it));
+        if deferred.is_empty() {
+            return plan;
+        }
+        let mut plan = Self::place_demands(&fitting, capacity, find_current, has_priority);
+        for demand in deferred {
+            let mut resources =
+                Vec::from_iter(demand.resources.iter().filter(|it| demand.is_needed(it)));
+            resources
+                .sort_by_key(|it| (it.kind == ResourceKind::Column, Priority::new(it, capacity)));
+            plan.place_resources(resources, find_current);
+        }
+        plan
+    }
+
+    fn place_demands<S>(
+        demands: &[&Demand<S>],
         capacity: Capacity,
         find_current: FindCurrent<'_>,
         has_priority: impl Fn(&Demand<S>) -> bool,

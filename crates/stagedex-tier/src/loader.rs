@@ -44,6 +44,8 @@ pub(crate) struct DemandProgress {
     /// The resources that have failed or have no room.
     pub missing_bytes: u64,
     pub is_search_resource_missing: bool,
+    /// Whether a resource is [`Placement::Spilled`].
+    pub is_spilled: bool,
     /// Damage in a file that no committed version needs.
     pub damage: Option<Error>,
 }
@@ -106,6 +108,7 @@ impl<B: Backend> Entry<B> {
                 progress.loading_bytes += self.count_bytes();
             } else if self.loaded.is_some() {
                 progress.loaded_bytes += self.count_bytes();
+                progress.is_spilled |= self.placement == Some(Placement::Spilled);
             } else {
                 progress.missing_bytes += self.count_bytes();
                 progress.is_search_resource_missing |= self.resource().kind != ResourceKind::Column;
@@ -314,16 +317,17 @@ impl<B: Backend> Loader<B> {
         keys.zip(state.progress.iter().cloned()).collect()
     }
 
-    /// Whether loading has ended for the latest version of all `shards`, and no rebuild has evicted it.
-    pub fn has_loaded(&self, shards: &[ShardKey]) -> bool {
+    /// Whether loading has ended for the view `revision` of all `shards`, and no rebuild competes
+    /// with it for room.
+    pub fn has_loaded(&self, shards: &[ShardKey], revision: Option<u64>) -> bool {
         let state = self.state.lock();
         shards.iter().all(|shard| {
-            let is_match = |it: &Demand<_>| it.key.revision.is_none() && it.key.shard == *shard;
+            let is_match = |it: &Demand<_>| it.key.revision == revision && it.key.shard == *shard;
             let index = state.demands.iter().position(is_match);
             let may_evict = |it: &Demand<_>| it.may_evict_shard && it.key.shard == *shard;
+            let is_switching = || revision.is_some() || state.demands.iter().any(may_evict);
             index.map(|index| &state.progress[index]).is_some_and(|it| {
-                it.loading_count == 0
-                    && !(it.is_search_resource_missing && state.demands.iter().any(may_evict))
+                it.loading_count == 0 && !(it.is_search_resource_missing && is_switching())
             })
         })
     }

@@ -26,6 +26,7 @@ use crate::peer::Peer;
 use crate::peers::Peers;
 use crate::protocol::NodeStatus;
 use crate::query_limit::QueryLimiter;
+use crate::switchover::Switchovers;
 
 /// Events start a reconciliation at once. This interval covers what changes with time alone.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -101,7 +102,12 @@ impl<B: Backend> Node<B> {
         }
     }
 
-    fn reconcile_state(&self, ownership: &mut Ownership, monitor: &mut HealthMonitor) {
+    fn reconcile_state(
+        &self,
+        ownership: &mut Ownership,
+        monitor: &mut HealthMonitor,
+        switchovers: &mut Switchovers,
+    ) {
         // Read first, so that `assignment` is at least as new as the checked one.
         let is_assignment_checked = self.is_assignment_checked.load(Acquire);
         let (assignment, peers) = (self.get_assignment(), self.peers.list_live_peers());
@@ -116,6 +122,10 @@ impl<B: Backend> Node<B> {
             assignment,
             statuses,
         };
+        if let Some(previous) = self.view.read().clone() {
+            let (progress, now) = (self.loader.get_progress(), self.environment().now());
+            switchovers.retain_served_views(&mut view, &previous, &progress, now);
+        }
         ownership.update_evictable_shards(&view);
         self.loader.record_store_health(view.is_store_healthy);
         self.loader.set_demands(ownership.list_demands(&view));
@@ -177,6 +187,7 @@ impl<B: Backend> Node<B> {
 
 pub(crate) async fn run_reconciliations<B: Backend>(node: Arc<Node<B>>) {
     let (mut ownership, mut monitor) = (Ownership::default(), HealthMonitor::default());
+    let mut switchovers = Switchovers::default();
     loop {
         let sources = [
             &*node.catalog.changed,
@@ -185,7 +196,7 @@ pub(crate) async fn run_reconciliations<B: Backend>(node: Arc<Node<B>>) {
         ];
         let events = select_all(sources.map(|source| Box::pin(source.notified())));
         let (environment, start_time) = (node.environment(), node.environment().now());
-        node.reconcile_state(&mut ownership, &mut monitor);
+        node.reconcile_state(&mut ownership, &mut monitor, &mut switchovers);
         // A stream of commits to a large table must not occupy a thread.
         let duration = environment.now() - start_time;
         if duration >= Duration::from_millis(1) {

@@ -47,8 +47,12 @@ impl<B: Backend> TierView<B> {
         status.is_some_and(|status| status.has_loaded(shard))
     }
 
-    /// Whether an owner of `shard` is still loading it, or none is up.
+    /// Whether `shard` is served, and an owner is still loading it or none is up.
     fn needs_handover(&self, shard: &ShardKey) -> bool {
+        let table = self.assignment.find_table(&shard.table);
+        if table.is_some_and(|it| it.find_resharding_to(shard.shard_count).is_some()) {
+            return false;
+        }
         self.assignment.find_owners(shard).is_some_and(|owners| {
             let live_owners = owners.iter().filter(|it| self.statuses.contains_key(it));
             let is_served = live_owners.map(|node| self.is_served_by(shard, node)).min();

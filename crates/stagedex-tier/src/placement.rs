@@ -7,32 +7,22 @@
 //! removed only from a full node, so sizes that vary move nothing.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use self::resharding::{LayoutRole, find_role, place_successors};
 use crate::assignment::{AssignedShard, AssignedTable, ShardSize};
 use crate::protocol::{Capacity, NodeKey};
 
+mod resharding;
 mod zones;
 
 /// The fill, in thousandths, up to which a node takes a replica that `replica_count` requires.
-const MAX_REPLICA_FILL: u64 = 900;
+pub(crate) const MAX_REPLICA_FILL: u64 = 900;
 /// The same for further replicas, which must leave room for a rebuild.
 const MAX_SPREAD_FILL: u64 = 450;
 const FULL: u64 = 1000;
-/// A rebuild waits while each owner loads its shard. So shards with more resident bytes are split,
-/// as long as each keeps [`MIN_SPLIT_OWNER_COUNT`] nodes of its own.
-const PREFERRED_SHARD_BYTES: u64 = 1 << 30;
-const MIN_SPLIT_OWNER_COUNT: u64 = 3;
-
-/// A tier of unknown size is assumed to have this many nodes of this capacity.
-const DEFAULT_NODE_COUNT: usize = 16;
-const DEFAULT_CAPACITY: Capacity = Capacity {
-    memory_bytes: 16 << 30,
-    disk_bytes: 256 << 30,
-    thread_count: 8,
-};
 
 #[derive(Clone)]
 pub(crate) struct Member {
@@ -51,42 +41,10 @@ impl Member {
 }
 
 /// Returns the thousandths of `capacity` that `size` takes.
-fn compute_fill(size: ShardSize, capacity: Capacity) -> u64 {
+pub(crate) fn compute_fill(size: ShardSize, capacity: Capacity) -> u64 {
     let total_bytes = size.memory_bytes + size.range_bytes;
-    let memory_fill = size.memory_bytes * FULL / capacity.memory_bytes.max(1);
+    let memory_fill = (size.memory_bytes - size.staged_bytes) * FULL / capacity.memory_bytes.max(1);
     memory_fill.max(total_bytes * FULL / (capacity.memory_bytes + capacity.disk_bytes).max(1))
-}
-
-/// Returns the fewest shards of which one fits on a node during a rebuild and loads quickly, and that
-/// divide the nodes evenly. The count is a query's fan-out. Nodes that are down may return, so only
-/// the table's size, and not the number of `capacities`, can take it below `current_count`.
-pub(crate) fn choose_shard_count(
-    size: ShardSize,
-    capacities: &[Capacity],
-    current_count: u32,
-    is_indexed: bool,
-) -> u32 {
-    if capacities.is_empty() {
-        let capacities = [DEFAULT_CAPACITY; DEFAULT_NODE_COUNT];
-        return choose_shard_count(size, &capacities, current_count, is_indexed).max(current_count);
-    }
-    let rebuild_size = ShardSize {
-        memory_bytes: 2 * size.memory_bytes,
-        ..size
-    };
-    let fills = capacities.iter().map(|&it| compute_fill(rebuild_size, it));
-    let min_count = fills.max().unwrap_or(0).div_ceil(MAX_REPLICA_FILL).max(1);
-    let node_count = capacities.len() as u64;
-    let is_even = |&count: &u64| node_count.is_multiple_of(count) || node_count >= 4 * count;
-    let split_count = size.memory_bytes.div_ceil(PREFERRED_SHARD_BYTES);
-    // Only a count that a build chose shows that the tier had the nodes for a split.
-    let kept_count = min_count
-        .max(if is_indexed { split_count } else { 1 })
-        .min(current_count.into());
-    let split_count = (1..=split_count.min(node_count / MIN_SPLIT_OWNER_COUNT)).rfind(is_even);
-    let min_count = min_count.max(split_count.unwrap_or(1));
-    let count = (min_count..node_count).find(is_even).unwrap_or(node_count);
-    count.max(kept_count) as u32
 }
 
 /// Changes the owners in `tables`, which are in order of priority, to fit `members`.
@@ -97,38 +55,17 @@ pub(crate) fn place_shards(tables: &mut [AssignedTable], members: &BTreeMap<Node
             member.needs_substitute = false;
         }
     }
-    let max_replica_count = tables.iter().map(|it| it.replica_count).max().unwrap_or(0);
-    let mut placement = Placement::new(tables, &members);
-    placement.add_replicas(1);
-    for index in 0..placement.shards.len() {
-        if placement.shards[index].assigned.owners.is_empty() {
-            placement.overcommit_shard(index);
-        }
-    }
-    for &node in members.keys() {
-        placement.shed_replicas(node);
-    }
-    let mut has_changed = true;
-    // A move can free the room that another replica needs.
-    while std::mem::take(&mut has_changed) {
-        (1..=max_replica_count).for_each(|count| placement.add_replicas(count));
-        for layout in placement.layouts.clone() {
-            placement.spread_layout(&layout);
-            while placement
-                .improve_balance(&layout)
-                .or_else(|| placement.improve_zones(&layout))
-                .is_some()
-            {
-                has_changed = true;
-            }
-        }
-    }
+    place_successors(tables, &members);
+    Placement::new(tables, &members, find_role).assign_owners();
 }
 
 struct Shard<'a> {
     assigned: &'a mut AssignedShard,
     layout_index: usize,
     replica_count: usize,
+    role: LayoutRole,
+    /// The owners of the served shard from which a rebuild takes most of this one's fragments.
+    parent_owners: BTreeSet<NodeKey>,
     /// Whether it needs an owner even without room, since a partly loaded shard is better than none.
     is_required: bool,
 }
@@ -148,7 +85,11 @@ struct Placement<'a> {
 }
 
 impl<'a> Placement<'a> {
-    fn new(tables: &'a mut [AssignedTable], members: &'a BTreeMap<NodeKey, Member>) -> Self {
+    fn new(
+        tables: &'a mut [AssignedTable],
+        members: &'a BTreeMap<NodeKey, Member>,
+        find_role: fn(&AssignedTable, &[AssignedShard]) -> Option<LayoutRole>,
+    ) -> Self {
         let mut placement = Self {
             members,
             loads: members.keys().map(|&key| (key, Load::default())).collect(),
@@ -157,7 +98,14 @@ impl<'a> Placement<'a> {
         };
         let is_available = |key: &NodeKey| members.get(key).is_some_and(|it| it.is_available);
         for (table_index, table) in tables.iter_mut().enumerate() {
-            for layout in &mut table.layouts {
+            let roles = Vec::from_iter(table.layouts.iter().map(|it| find_role(table, it)));
+            let parents = table
+                .resharding
+                .and_then(|it| table.find_layout(it.served_shard_count));
+            let parents = parents.unwrap_or_default().to_vec();
+            for (layout, role) in table.layouts.iter_mut().zip(roles) {
+                let Some(role) = role else { continue };
+                let mut parents = parents.iter().cycle();
                 let start = placement.shards.len();
                 for assigned in layout {
                     let owners = std::mem::take(&mut assigned.owners);
@@ -165,7 +113,16 @@ impl<'a> Placement<'a> {
                     placement.shards.push(Shard {
                         assigned,
                         layout_index: placement.layouts.len(),
-                        replica_count: table.replica_count,
+                        replica_count: if role == LayoutRole::Superseded {
+                            1
+                        } else {
+                            table.replica_count
+                        },
+                        role,
+                        parent_owners: parents
+                            .next()
+                            .map(|it| it.owners.clone())
+                            .unwrap_or_default(),
                         is_required: table.is_queried || table_index == 0,
                     });
                     if owners.iter().any(is_available) {
@@ -179,24 +136,85 @@ impl<'a> Placement<'a> {
         placement
     }
 
+    fn assign_owners(&mut self) {
+        self.add_replicas(1);
+        for index in 0..self.shards.len() {
+            if self.shards[index].assigned.owners.is_empty() {
+                self.overcommit_shard(index);
+            }
+        }
+        self.shed_all_replicas();
+        let max_replica_count = self
+            .shards
+            .iter()
+            .map(|it| it.replica_count)
+            .max()
+            .unwrap_or(0);
+        let mut layouts = self.layouts.clone();
+        layouts.retain(|layout| self.shards[layout.start].role == LayoutRole::Regular);
+        let mut has_changed = true;
+        // A move can free the room that another replica needs.
+        while std::mem::take(&mut has_changed) {
+            (1..=max_replica_count).for_each(|count| self.add_replicas(count));
+            for layout in &layouts {
+                self.spread_layout(layout);
+                while self
+                    .improve_balance(layout)
+                    .or_else(|| self.improve_zones(layout))
+                    .is_some()
+                {
+                    has_changed = true;
+                }
+            }
+        }
+    }
+
     /// Adds an owner to each shard that has one fewer than `count`, if a node has room.
     fn add_replicas(&mut self, count: usize) {
         for index in 0..self.shards.len() {
             if self.count_owners(index) + 1 == count
                 && count <= self.shards[index].replica_count
-                && let Some(node) = self.find_node_with_room(index)
+                && let Some(node) = self
+                    .find_node_with_room(index)
+                    .or_else(|| self.free_node(index))
             {
                 self.add_owner(index, node);
             }
         }
     }
 
+    /// If only owners of a shard have room, moves another shard to one of them, and returns the node
+    /// that then has room.
+    fn free_node(&mut self, index: usize) -> Option<NodeKey> {
+        let layout = self.layouts[self.shards[index].layout_index].clone();
+        let (owners, sources): (Vec<_>, Vec<_>) = self
+            .iterate_eligible()
+            .partition(|it| self.shards[index].assigned.owners.contains(it));
+        let target = owners
+            .into_iter()
+            .find(|&it| self.predict_fill(it, index) <= MAX_REPLICA_FILL)?;
+        for source in sources {
+            for other in Vec::from_iter(self.iterate_owned(source, &layout)) {
+                if self.loads[&source].shard_count > 1
+                    && self.has_room(target, other, MAX_REPLICA_FILL)
+                    && self.keeps_zones(other, source, Some(target))
+                {
+                    self.remove_owner(other, source);
+                    let has_room = self.has_room(source, index, MAX_REPLICA_FILL);
+                    self.add_owner(other, if has_room { target } else { source });
+                    if has_room {
+                        return Some(source);
+                    }
+                }
+            }
+        }
+        None
+    }
+
     /// Gives a shard without an owner one that must then shed other replicas.
     fn overcommit_shard(&mut self, index: usize) {
         let get_order = |node: NodeKey| {
-            let owned = self.iterate_owned(node, &(0..self.shards.len()));
-            let sole_indexes =
-                Vec::from_iter(owned.filter(|&it| self.count_eligible_owners(it) == 1));
+            let sole_indexes = self.list_sole_shards(node);
             let predict_fill = |includes_optional: bool| {
                 let others = sole_indexes.iter().map(|&other| &self.shards[other]);
                 let others = others.filter(|other| includes_optional || other.is_required);
@@ -216,11 +234,36 @@ impl<'a> Placement<'a> {
         }
     }
 
+    fn is_overfull(&self, node: NodeKey) -> bool {
+        self.loads[&node].shard_count > 1
+            && compute_fill(self.loads[&node].size, self.members[&node].capacity) > FULL
+    }
+
+    /// The node that is the sole owner of most shards has the least choice, so it sheds first.
+    fn shed_all_replicas(&mut self) {
+        let mut nodes = Vec::from_iter(
+            self.members
+                .keys()
+                .copied()
+                .filter(|&it| self.is_overfull(it)),
+        );
+        while let Some(index) =
+            (0..nodes.len()).min_by_key(|&it| Reverse(self.list_sole_shards(nodes[it]).len()))
+        {
+            self.shed_replicas(nodes.remove(index));
+        }
+    }
+
+    fn list_sole_shards(&self, node: NodeKey) -> Vec<usize> {
+        let owned = self.iterate_owned(node, &(0..self.shards.len()));
+        owned
+            .filter(|&it| self.count_eligible_owners(it) == 1)
+            .collect()
+    }
+
     /// Removes the least needed replicas from a node that is too full.
     fn shed_replicas(&mut self, node: NodeKey) {
-        while self.loads[&node].shard_count > 1
-            && compute_fill(self.loads[&node].size, self.members[&node].capacity) > FULL
-        {
+        while self.is_overfull(node) {
             let can_remove = |&index: &usize| {
                 let owners = &self.shards[index].assigned.owners;
                 let is_substitute = |key: &NodeKey| *key != node && self.members[key].is_eligible();
@@ -230,8 +273,13 @@ impl<'a> Placement<'a> {
             };
             let owned = self.iterate_owned(node, &(0..self.shards.len()));
             let removable = owned.filter(can_remove);
-            let Some(index) = removable.max_by_key(|&index| self.count_eligible_owners(index))
-            else {
+            let get_order = |&index: &usize| {
+                let count = self.count_eligible_owners(index);
+                let is_superseded = self.shards[index].role == LayoutRole::Superseded;
+                // The last owner of a served shard keeps it, since a move would load it again.
+                (count > 1, is_superseded == (count > 1), count)
+            };
+            let Some(index) = removable.max_by_key(get_order) else {
                 return;
             };
             if self.count_eligible_owners(index) <= 1
@@ -256,6 +304,7 @@ impl<'a> Placement<'a> {
                     self.count_owners(i),
                     count_dedicated_owners(i),
                     self.count_zone_owners(i, node),
+                    !self.shards[i].parent_owners.contains(&node),
                 )
             });
             if let Some(index) = index
@@ -334,13 +383,20 @@ impl<'a> Placement<'a> {
     }
 
     fn find_node_with_room(&self, index: usize) -> Option<NodeKey> {
-        let layout = &self.layouts[self.shards[index].layout_index];
+        let shard = &self.shards[index];
+        let layout = &self.layouts[shard.layout_index];
+        let max_fill = if shard.role == LayoutRole::Successor {
+            FULL
+        } else {
+            MAX_REPLICA_FILL
+        };
         self.iterate_eligible()
-            .filter(|&node| self.has_room(node, index, MAX_REPLICA_FILL))
+            .filter(|&node| self.has_room(node, index, max_fill))
             .min_by_key(|&node| {
                 (
                     self.count_zone_owners(index, node),
                     self.count_owned(node, layout),
+                    !shard.parent_owners.contains(&node),
                     self.predict_fill(node, index),
                 )
             })

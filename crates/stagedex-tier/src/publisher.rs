@@ -13,17 +13,15 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, FileRef, Result, codec};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    Change, ManifestDelta, Publication, Publisher, TableLayout, TransactionId, VersionId,
-    VersionRecord,
+    Change, ManifestDelta, Publication, Publisher, TableDemand, TableLayout, TransactionId,
+    VersionId, VersionRecord,
 };
 use tokio::sync::Notify;
 
-use crate::assignment::ShardSize;
 use crate::health::Impairment;
 use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
-use crate::placement::choose_shard_count;
 use crate::protocol::{PreparationState, PrepareRequest, Progress, Request, ShardKey};
 use crate::readiness::{Report, WaitReason, compute_write_delay, find_wait_reason};
 use crate::usage::StallDetector;
@@ -59,24 +57,8 @@ impl Publisher for TierPublisher {
         })
     }
 
-    fn choose_shard_count(
-        &self,
-        resident_bytes: u64,
-        range_bytes: u64,
-        current_count: u32,
-        is_indexed: bool,
-    ) -> u32 {
-        let peers = self.0.list_live_peers();
-        let statuses = peers
-            .iter()
-            .filter_map(|it| Some((it.key, it.get_status()?)));
-        let statuses = BTreeMap::from_iter(statuses);
-        let capacities = Vec::from_iter(statuses.values().map(|status| status.capacity));
-        let size = ShardSize {
-            memory_bytes: resident_bytes,
-            range_bytes,
-        };
-        choose_shard_count(size, &capacities, current_count, is_indexed)
+    fn choose_shard_count(&self, demand: &TableDemand) -> u32 {
+        self.0.choose_shard_count(demand)
     }
 
     fn push_manifest(&self, table: &str, version: VersionRecord, delta: ManifestDelta) {

@@ -101,9 +101,9 @@ pub(crate) fn find_wait_reason(reports: &[Report]) -> Option<WaitReason> {
                 .filter(|it| it.len() == layout.len())
                 .map(|it| &it[index]);
             live_count += 1;
-            let is_ready = shard.is_some_and(|shard| shard.is_ready);
+            let is_ready = shard.is_some_and(|shard| shard.is_ready && !shard.loses_replica);
             let lacks_change = !report.is_stalled && !shard.is_some_and(|shard| shard.has_change);
-            ready_count += usize::from(is_ready && shard.is_some_and(|it| !it.loses_replica));
+            ready_count += usize::from(is_ready);
             if report.health == Health::Degraded {
                 is_slow_owner_loading |= lacks_change && report.is_only_slow;
                 is_degraded_owner_loading |= lacks_change;

@@ -163,11 +163,19 @@ impl<B: Backend> Node<B> {
         let Some(preview) = table.find_preview(revision) else {
             return PreparationState::Unknown;
         };
-        let assignment = self.get_assignment();
+        // The loader's progress does not yet follow a later assignment than this one.
+        let Some(tier) = self.view.read().clone() else {
+            return PreparationState::Unknown;
+        };
+        let assignment = &tier.assignment;
         let assigned = assignment.find_table(&table.name);
         if !preview.is_needed(assigned.is_some_and(|table| table.is_queried)) {
             return PreparationState::NotNeeded;
         }
+        let assigned = assigned.filter(|table| {
+            let resharding = table.find_resharding_to(preview.shard_count);
+            preview.is_partial || resharding.is_none_or(|it| it.is_switching)
+        });
         let Some(layout) = assigned.and_then(|it| it.find_layout(preview.shard_count)) else {
             return PreparationState::Unassigned;
         };

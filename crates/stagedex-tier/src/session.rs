@@ -12,7 +12,7 @@ use tokio::sync::OnceCell;
 
 use crate::admission::{Cost, MAX_CHEAP_CPU_TIME, Permit, compute_flow_key};
 use crate::backend::Backend;
-use crate::catalog::{Table, View};
+use crate::catalog::{PUSHED_REVISION, Table, View};
 use crate::failover::run_with_fallback;
 use crate::hedging::HedgePolicy;
 use crate::node::Node;
@@ -143,12 +143,16 @@ impl<B: Backend> Session<B> {
     fn has_loaded(&self, shard_indexes: &[u32]) -> bool {
         let tier = self.node.view.read().clone();
         let views = tier.as_ref().and_then(|it| it.tables.get(&self.table.name));
-        let committed = views.and_then(|views| views.committed.as_ref());
-        committed.is_some_and(|view| view.manifest.version >= self.version.id)
-            && self
-                .node
+        let mut views = views.into_iter().flat_map(|views| views.iterate_views());
+        let committed = views.find(|(revision, view)| {
+            revision.is_none_or(|it| it == PUSHED_REVISION)
+                && view.manifest.version >= self.version.id
+        });
+        committed.is_some_and(|(revision, _)| {
+            self.node
                 .loader
-                .has_loaded(&self.create_keys(shard_indexes))
+                .has_loaded(&self.create_keys(shard_indexes), revision)
+        })
     }
 
     fn create_keys(&self, shard_indexes: &[u32]) -> Vec<ShardKey> {

@@ -13,44 +13,12 @@ from harness import (
     create_products,
     create_vectors,
     poll_until,
-    run_concurrently,
     wait_for,
 )
 from query_tier import test_query_tier
-from query_tier.test_query_tier import INDEXES, rebuild_without_later_loads
+from query_tier.test_query_tier import INDEXES
 
 from . import mark_known_issue
-
-full_tier = test_query_tier.full_tier
-
-
-def assert_queries_need_no_store(nodes):
-    """A query that reads the slow store times out. On a large tier, such reads cause overload."""
-    vectors = create_vectors(24, 64).to_pylist()
-
-    def send_query(index):
-        node = nodes[index % len(nodes)]
-        return node.send_query(vector=vectors[index], nprobes=4, timeout_ms=900).status
-
-    assert run_concurrently(send_query, range(24), 6) == [200] * 24
-
-
-@mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
-def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
-    table, nodes = full_tier
-    version = rebuild_without_later_loads(table, nodes, 4)
-    for node in nodes:
-        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
-    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
-    nodes.pop().stop()
-    assert_queries_need_no_store(nodes)
-
-
-@mark_known_issue("H3: no owner holds the old version until the nodes have read the new head")
-def test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count(full_tier):
-    table, nodes = full_tier
-    table.rebuild_indexes(shard_count=2).wait()
-    assert_queries_need_no_store(nodes)
 
 
 @mark_known_issue("H4: appends add segments without limit while merges are slow")

@@ -20,6 +20,7 @@ from harness import (
     list_paths,
     poll_until,
     require_condition,
+    run_concurrently,
     wait_for,
 )
 from harness.proxies import create_store_error
@@ -29,11 +30,12 @@ INDEXES = (VectorIndex("embedding"), TextIndex("title"))
 
 
 @pytest.fixture
-def full_tier(testbed):
+def full_tier(testbed, request):
     """A table of two shards, and four nodes that it fills to 63%, on a store with 1 s of latency."""
+    cache_size = getattr(request, "param", "36MiB")
     table = testbed.start_coordinator().create_table()
     testbed.start_worker(thread_count=4)
-    nodes = [testbed.start_query_node(cache_size="36MiB", store_proxy=True) for _ in range(4)]
+    nodes = [testbed.start_query_node(cache_size=cache_size, store_proxy=True) for _ in range(4)]
     for index in range(16):
         table.add(create_products(index * 25_000, 25_000, 64).drop_columns("title"))
         if index == 11:
@@ -64,6 +66,55 @@ def test_full_tier_has_loaded_a_rebuild_of_the_same_shard_count_at_its_commit(fu
     version = rebuild_without_later_loads(table, nodes, 2)
     for node, vector in zip(nodes * 6, create_vectors(24, 64).to_pylist(), strict=True):
         assert node.send_query(vector=vector, nprobes=4, min_version=version).status == 200
+
+
+def assert_queries_need_no_store(nodes):
+    """A query that reads the slow store times out. On a large tier, such reads cause overload."""
+    vectors = create_vectors(24, 64).to_pylist()
+
+    def send_query(index):
+        node = nodes[index % len(nodes)]
+        return node.send_query(vector=vectors[index], nprobes=4, timeout_ms=900).status
+
+    assert run_concurrently(send_query, range(24), 6) == [200] * 24
+
+
+@pytest.mark.parametrize("full_tier", ["40MiB"], indirect=True)
+def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
+    """The rebuilt table fills 65% of these nodes, which leaves room for one old replica."""
+    table, nodes = full_tier
+    version = rebuild_without_later_loads(table, nodes, 4)
+    for node in nodes:
+        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
+    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
+    nodes.pop().stop()
+    assert_queries_need_no_store(nodes)
+
+
+def test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count(full_tier):
+    table, nodes = full_tier
+    table.rebuild_indexes(shard_count=2).wait()
+    assert_queries_need_no_store(nodes)
+
+
+def test_dry_run_tells_whether_the_tier_has_room_for_a_rebuild(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    coordinator.create_table(create_products(0, 100_000, 64), *INDEXES)
+
+    def plan_tier(**fleet):
+        request = {"dry_run": True, "fleet": fleet}
+        response = coordinator.send_request("POST", f"/v1/tables/{TABLE}/builds", request)
+        return response.body["query_tier"]
+
+    assert plan_tier() is None
+    testbed.start_query_node(cache_size="4MiB")
+    wait_for("the coordinator to find the node", plan_tier)
+    plan = plan_tier()
+    assert (plan["node_count"], plan["shard_count"], plan["fit"]) == (1, 1, "insufficient")
+    needed, larger = (plan_tier(query_node_count=it * plan["needed_node_count"]) for it in (1, 5))
+    assert needed["fit"] == larger["fit"] == "rebuild_in_memory"
+    assert needed["shard_count"] == larger["shard_count"] == plan["needed_node_count"] // 2
 
 
 def wait_until_loaded(node):

@@ -103,7 +103,7 @@ impl Publisher for Subscribers {
         NoPublisher.start_publication(table, id)
     }
 
-    fn choose_shard_count(&self, _: u64, _: u64, _: u32, _: bool) -> u32 {
+    fn choose_shard_count(&self, _: &stagedex_table::TableDemand) -> u32 {
         1
     }
 

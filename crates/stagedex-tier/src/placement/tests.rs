@@ -1,9 +1,8 @@
-use std::collections::BTreeSet;
-
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::assignment::Resharding;
 
 const CAPACITY: Capacity = Capacity {
     memory_bytes: 1000,
@@ -26,7 +25,7 @@ fn create_members(count: u64) -> BTreeMap<NodeKey, Member> {
 fn create_size(memory_bytes: u64) -> ShardSize {
     ShardSize {
         memory_bytes,
-        range_bytes: 0,
+        ..ShardSize::default()
     }
 }
 
@@ -39,6 +38,7 @@ fn create_table(shard_count: usize, shard_bytes: u64, is_queried: bool) -> Assig
         name: "table".into(),
         is_queried,
         replica_count: 2,
+        resharding: None,
         layouts: vec![vec![shard; shard_count]],
     }
 }
@@ -219,44 +219,86 @@ fn degraded_node_keeps_its_shards_and_has_substitutes_until_it_recovers() {
     }
 }
 
-#[test]
-fn shard_count_leaves_room_for_a_rebuild_and_divides_the_tier() {
-    let choose =
-        |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 1, true);
-    assert_eq!(choose(400, 24), 1);
-    assert_eq!(choose(2000, 24), 5);
-    assert_eq!(choose(1000, 8), 4);
-    assert_eq!(choose(100_000, 6), 6);
-}
-
-#[test]
-fn large_shards_are_split_only_among_spare_nodes() {
-    let choose = |bytes, count| {
-        choose_shard_count(create_size(bytes), &vec![DEFAULT_CAPACITY; count], 1, true)
-    };
-    assert_eq!(choose(1 << 30, 24), 1);
-    assert_eq!(choose(3 << 30, 5), 1);
-    assert_eq!(choose(3 << 30, 24), 3);
-    assert_eq!(choose(10 << 30, 24), 8);
-    assert_eq!(choose(10 << 30, 0), choose(10 << 30, DEFAULT_NODE_COUNT));
-}
-
-#[test]
-fn absent_nodes_do_not_lower_the_shard_count_but_a_smaller_table_does() {
-    let choose =
-        |bytes, count| choose_shard_count(create_size(bytes), &vec![CAPACITY; count], 5, true);
-    for node_count in [0, 1, 2, 24] {
-        assert_eq!(choose(2000, node_count), 5, "{node_count} nodes");
+/// Returns a table of `served_count` placed shards that fill `table_bytes`, and its complete rebuild.
+fn reshard_table(
+    node_count: u64,
+    table_bytes: u64,
+    served_count: usize,
+    new_count: usize,
+) -> (AssignedTable, AssignedTable) {
+    let mut served = create_table(served_count, table_bytes / served_count as u64, true);
+    count_moves(&mut served, node_count);
+    let mut table = served.clone();
+    table
+        .layouts
+        .extend(create_table(new_count, table_bytes / new_count as u64, true).layouts);
+    for is_complete in [false, true] {
+        assert_eq!(table.layouts[0], served.layouts[0]);
+        table.resharding = Some(Resharding {
+            served_shard_count: served_count as u32,
+            is_complete,
+            is_switching: false,
+        });
+        count_moves(&mut table, node_count);
     }
-    assert_eq!(choose(400, 24), 1);
+    let expected = table.clone();
+    count_moves(&mut table, node_count);
+    assert_eq!(table, expected);
+    (served, table)
 }
 
 #[test]
-fn first_build_keeps_only_the_shards_that_are_needed_to_fit() {
-    let choose = |bytes, is_indexed| {
-        choose_shard_count(create_size(bytes), &[DEFAULT_CAPACITY], 4, is_indexed)
-    };
-    assert_eq!(choose(4 << 30, false), 1);
-    assert_eq!(choose(4 << 30, true), 4);
-    assert_eq!(choose(400 << 30, false), 4);
+fn split_shards_stay_with_their_owners_and_do_not_move_after_the_commit() {
+    for (node_count, served_count) in [(8, 2), (24, 6), (134, 32)] {
+        let (served, mut table) = reshard_table(
+            node_count,
+            600 * served_count as u64,
+            served_count,
+            2 * served_count,
+        );
+        assert_eq!(table.layouts.remove(0), served.layouts[0]);
+        for (shard, parent) in table.layouts[0]
+            .iter()
+            .zip(served.layouts[0].iter().cycle())
+        {
+            assert!(shard.owners.len() >= 2 && shard.owners.is_subset(&parent.owners));
+        }
+        table.resharding = None;
+        assert_eq!(count_moves(&mut table, node_count), 0);
+    }
+}
+
+#[test]
+fn complete_rebuild_displaces_served_replicas_on_a_full_tier() {
+    for served_count in [2, 12, 32] {
+        let (_, table) = reshard_table(
+            2 * served_count as u64,
+            630 * served_count as u64,
+            served_count,
+            2 * served_count,
+        );
+        assert_eq!(count_owners(&table), vec![1; served_count]);
+        assert!(table.layouts[1].iter().all(|it| it.owners.len() == 2));
+    }
+}
+
+#[test]
+fn rebuild_in_place_is_staged_on_disk_or_else_leaves_each_node_a_shard() {
+    for node_count in [3, 7, 24, 134] {
+        for (disk_bytes, expected_count) in [(1000, 2), (0, 1)] {
+            let mut tables = [create_table(node_count, 400, true)];
+            let mut members = create_members(node_count as u64);
+            for member in members.values_mut() {
+                member.capacity.disk_bytes = disk_bytes;
+            }
+            place_shards(&mut tables, &members);
+            for shard in &mut tables[0].layouts[0] {
+                (shard.size.memory_bytes, shard.size.staged_bytes) = (800, 400);
+            }
+            place_shards(&mut tables, &members);
+            assert_eq!(count_owners(&tables[0]), vec![expected_count; node_count]);
+            let owners = tables[0].layouts[0].iter().flat_map(|it| &it.owners);
+            assert_eq!(BTreeSet::from_iter(owners).len(), node_count);
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stagedex_core::{Schema, Segment};
+use stagedex_simulation::StoreFaults;
 use stagedex_table::{Change, NewRows, Publisher, RowSegments, Settings, TransactionId};
 
 use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, SECOND};
@@ -35,15 +36,47 @@ fn rebuild_without_room_is_loaded_by_one_owner_at_a_time() {
             commit.await.unwrap();
         };
         let report = run_traffic(cluster, &[TABLE], |_| true, rebuild).await;
-        // Queries that resolve the old version within one read of the head after the commit are cold.
-        assert!(
-            report.errors.is_empty() && report.cold_task_count <= 12,
-            "{report:?}"
-        );
+        report.assert_undisturbed(MAX_LATENCY);
         assert_eq!(
             count_read_bytes(cluster) - read_bytes,
             6 * LARGE_SHARD_BYTES
         );
+    });
+}
+
+#[test]
+fn full_tier_has_two_replicas_of_a_new_layout_at_its_commit() {
+    run_scenario(async |cluster, writer| {
+        writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+        warm_up(cluster).await;
+        let (nodes, mut stalled_links) = (cluster.list_nodes(), Vec::new());
+        let rebuild = async {
+            writer.rebuild_index(TABLE, 6, LARGE_SHARD_BYTES / 2).await;
+            stalled_links = join_all(nodes.iter().map(|it| it.backend.link.lock())).await;
+        };
+        let report = run_traffic(cluster, &[TABLE], |_| true, rebuild).await;
+        report.assert_undisturbed(MAX_LATENCY);
+        let loss = async { cluster.kill_node(cluster.simulation.draw_range(0..nodes.len())) };
+        let report = run_traffic(cluster, &[TABLE], |_| true, loss).await;
+        report.assert_undisturbed(100 * MILLISECOND);
+    });
+}
+
+#[test]
+fn owners_keep_the_replaced_index_until_a_slow_store_has_shown_the_commit() {
+    run_scenario(async |cluster, writer| {
+        writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+        warm_up(cluster).await;
+        cluster.simulation.object_store().set_faults(StoreFaults {
+            latency: SECOND / 2..=SECOND,
+            ..StoreFaults::default()
+        });
+        for shard_count in [3, 6] {
+            let shard_bytes = 3 * LARGE_SHARD_BYTES / u64::from(shard_count);
+            let rebuild = writer.rebuild_index(TABLE, shard_count, shard_bytes);
+            let report = run_traffic(cluster, &[TABLE], |_| true, rebuild).await;
+            report.assert_undisturbed(MAX_LATENCY);
+        }
     });
 }
 

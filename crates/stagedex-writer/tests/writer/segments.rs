@@ -324,7 +324,7 @@ impl Publisher for SlowTier {
         Box::new(self.clone())
     }
 
-    fn choose_shard_count(&self, _: u64, _: u64, _: u32, _: bool) -> u32 {
+    fn choose_shard_count(&self, _: &stagedex_table::TableDemand) -> u32 {
         1
     }
 

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
+use stagedex_tier::{ShardPlan, TierFit};
 use utoipa::ToSchema;
 
 /// The workers and the store that a dry run assumes.
@@ -54,6 +55,48 @@ pub struct BuildPlan {
     pub store_limits: StoreLimits,
     /// Null if the table has no comparable build. The times then use built-in rates.
     pub reference_build: Option<ReferenceBuild>,
+    /// Null if no query node runs, and `fleet` has no `query_node_count`.
+    pub query_tier: Option<QueryTierPlan>,
+}
+
+/// How the query nodes would hold the table after the build. Other tables are not counted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryTierPlan {
+    pub node_count: u32,
+    pub shard_count: u32,
+    pub fit: QueryTierFit,
+    /// The fewest nodes of this size that give `rebuild_in_memory`.
+    pub needed_node_count: u32,
+}
+
+/// What fits on the query nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryTierFit {
+    /// All replicas of the indexes and of a rebuild, in memory.
+    RebuildInMemory,
+    /// All replicas of the indexes in memory, and of a rebuild in `--cache-dir`.
+    RebuildOnDisk,
+    /// All replicas of the indexes. A rebuild displaces some of them.
+    ReplicasOnly,
+    /// Not all replicas of the indexes.
+    Insufficient,
+}
+
+impl From<ShardPlan> for QueryTierPlan {
+    fn from(plan: ShardPlan) -> Self {
+        Self {
+            node_count: plan.node_count,
+            shard_count: plan.shard_count,
+            fit: match plan.fit {
+                TierFit::RebuildInMemory => QueryTierFit::RebuildInMemory,
+                TierFit::RebuildOnDisk => QueryTierFit::RebuildOnDisk,
+                TierFit::ReplicasOnly => QueryTierFit::ReplicasOnly,
+                TierFit::Insufficient => QueryTierFit::Insufficient,
+            },
+            needed_node_count: plan.needed_node_count,
+        }
+    }
 }
 
 /// The committed build of the table whose measured rates an estimate uses.

@@ -21,7 +21,8 @@ pub use stagedex_search::{
 pub use stagedex_writer::{PartResult, WriteResult};
 
 pub use self::build_plan::{
-    Bottleneck, BuildPlan, Fleet, ReferenceBuild, StagePlan, StoreLimits, StoreTraffic,
+    Bottleneck, BuildPlan, Fleet, QueryTierFit, QueryTierPlan, ReferenceBuild, StagePlan,
+    StoreLimits, StoreTraffic,
 };
 pub use self::builds::{BuildList, BuildRequest, DropIndexResponse};
 pub use self::cluster::{

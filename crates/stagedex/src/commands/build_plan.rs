@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 
 use super::output::{format_count, format_size, format_table};
-use crate::api::{Bottleneck, BuildPlan, Fleet, ReferenceBuild, StagePlan, StoreLimits};
+use crate::api::{
+    Bottleneck, BuildPlan, Fleet, QueryTierFit, QueryTierPlan, ReferenceBuild, StagePlan,
+    StoreLimits,
+};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct PlanArgs {
@@ -96,12 +99,31 @@ pub(crate) fn format_plan(plan: &BuildPlan) -> String {
         "LIMITED BY",
     ];
     format!(
-        "Plan for {} rows on {} threads. Traffic and times are estimates; no build was started.\nRates: {}.\nStore limits: {}.\n\n{}",
+        "Plan for {} rows on {} threads. Traffic and times are estimates; no build was started.\nRates: {}.\nStore limits: {}.\nQuery tier: {}.\n\n{}",
         format_count(plan.row_count),
         format_count(plan.thread_count.into()),
         format_rate_source(plan.reference_build.as_ref()),
         format_store_limits(&plan.store_limits),
+        plan.query_tier
+            .map_or("no query node runs".into(), format_query_tier),
         format_table(&header, rows)
+    )
+}
+
+fn format_query_tier(tier: QueryTierPlan) -> String {
+    let fit = match tier.fit {
+        QueryTierFit::RebuildInMemory => "has room for the replicas and a rebuild",
+        QueryTierFit::RebuildOnDisk => {
+            "lacks memory for a rebuild, which waits in --cache-dir and slows queries after its commit"
+        }
+        QueryTierFit::ReplicasOnly => {
+            "lacks room for a rebuild, which leaves shards with one loaded replica"
+        }
+        QueryTierFit::Insufficient => "lacks room for the replicas, so queries may read the store",
+    };
+    format!(
+        "{fit} (shards: {}, nodes: {}, nodes needed: {})",
+        tier.shard_count, tier.node_count, tier.needed_node_count
     )
 }
 

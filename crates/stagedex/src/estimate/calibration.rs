@@ -81,9 +81,9 @@ fn fit_publication_rates(build: &BuildMeasurements, fleet: Fleet) -> Rates {
         // The measured time includes the last catch-up round.
         rates.catch_up_seconds = 0.0;
     }
-    let node_bytes = build.query_node_count.map_or(0.0, |count| {
-        compute_node_bytes(build.work.loaded_bytes, count)
-    });
+    let node_bytes = build
+        .query_node_count
+        .map_or(0.0, |count| compute_node_bytes(&build.work, count));
     if node_bytes == 0.0 {
         rates.commit_seconds = build.publication_seconds;
         return rates;

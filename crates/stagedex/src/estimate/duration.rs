@@ -21,8 +21,6 @@ const COMMIT_SECONDS: f64 = 0.2;
 const TASK_DURATION_SPREAD: f64 = 0.25;
 /// The bytes that one query node loads in a second while it answers queries.
 const QUERY_NODE_BYTES_PER_SECOND: f64 = 130e6;
-/// The index files of one shard, in a tier that has nodes to spare.
-const QUERY_NODE_SHARE_BYTES: f64 = 1.6e9;
 const MIN_QUERY_REPLICA_COUNT: f64 = 2.0;
 /// The fraction of the tasks' time that passes before query nodes have final files to load.
 pub(super) const LOAD_START_FRACTION: f64 = 0.6;
@@ -85,7 +83,7 @@ pub(super) fn estimate_build(work: &BuildWork, resources: &Resources, rates: &Ra
         estimate.seconds += rates.catch_up_seconds;
     }
     if let Some(node_count) = resources.query_node_count {
-        let node_bytes = compute_node_bytes(work.loaded_bytes, node_count);
+        let node_bytes = compute_node_bytes(work, node_count);
         let traffic = StoreTraffic {
             read_bytes: (f64::from(node_count.get()) * node_bytes) as u64,
             ..StoreTraffic::default()
@@ -200,11 +198,11 @@ fn find_bottleneck(times: &[(f64, Bottleneck)]) -> Bottleneck {
         .unwrap_or_default()
 }
 
-/// Returns what one query node loads of a replica of `replica_bytes`.
-pub(super) fn compute_node_bytes(replica_bytes: u64, node_count: NonZero<u32>) -> f64 {
-    (MIN_QUERY_REPLICA_COUNT * replica_bytes as f64 / f64::from(node_count.get()))
-        .max(QUERY_NODE_SHARE_BYTES)
-        .min(replica_bytes as f64)
+/// Returns what one query node loads: one shard, or its share of the replicas if that is more.
+pub(super) fn compute_node_bytes(work: &BuildWork, node_count: NonZero<u32>) -> f64 {
+    let shard_share = 1.0 / f64::from(work.shard_count.unwrap_or(node_count).get());
+    let share = (MIN_QUERY_REPLICA_COUNT / f64::from(node_count.get())).clamp(shard_share, 1.0);
+    share * work.loaded_bytes as f64
 }
 
 /// Returns how much later than the mean the last of `task_count` concurrent tasks ends. The maximum

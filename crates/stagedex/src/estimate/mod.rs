@@ -18,6 +18,7 @@ use stagedex_build::scheduler::FleetSummary;
 use stagedex_build::{BuildRequest, Coordinator};
 use stagedex_core::{Error, Result, codec};
 use stagedex_storage::CloudProvider;
+use stagedex_tier::Peers;
 
 use self::calibration::fit_rates;
 use self::duration::{Rates, Resources, estimate_build};
@@ -32,6 +33,7 @@ const MIN_THREAD_MEMORY_BYTES: u64 = 1 << 20;
 
 pub(crate) async fn plan_build(
     leader: &Coordinator,
+    peers: &Peers,
     table: &str,
     request: &BuildRequest,
     fleet: Fleet,
@@ -51,19 +53,28 @@ pub(crate) async fn plan_build(
     let connected_count = leader.list_workers()?.len().max(1) as u64;
     let worker_count =
         (u64::from(workers.parallelism) * connected_count).div_ceil(connected.parallelism.into());
-    let work = BuildWork::from_jobs(&jobs, worker_count)?;
+    let mut work = BuildWork::from_jobs(&jobs, worker_count)?;
     drop(jobs);
+    let (demand, shard_count) = leader.preview_shards(table, request).await?;
+    let shard_plan = match fleet.query_node_count {
+        Some(node_count) => peers.plan_shards(&demand, Some(node_count.get()), request.shard_count),
+        None => peers.plan_shards(&demand, None, Some(shard_count)),
+    };
+    work.shard_count = NonZero::new(shard_plan.map_or(shard_count, |plan| plan.shard_count));
     // A build of another release may have no measurements, or incompatible ones.
     let builds = leader.list_build_measurements(table).await?.into_iter();
     let builds = builds.filter_map(|(id, bytes)| Some((id, codec::decode_stored(&bytes).ok()?)));
     let reference = select_reference(builds, &work);
-    Ok(create_plan(
-        &work,
-        workers,
-        leader.get_cloud_provider()?,
-        fleet,
-        reference,
-    ))
+    Ok(BuildPlan {
+        query_tier: shard_plan.map(Into::into),
+        ..create_plan(
+            &work,
+            workers,
+            leader.get_cloud_provider()?,
+            fleet,
+            reference,
+        )
+    })
 }
 
 fn override_fleet(connected: FleetSummary, fleet: Fleet) -> FleetSummary {
@@ -120,6 +131,7 @@ fn create_plan(
             thread_count: build.thread_count,
             seconds: build.task_seconds + build.publication_seconds,
         }),
+        query_tier: None,
         stages,
     }
 }

@@ -149,7 +149,10 @@ fn plan_work(case: Case) -> BuildWork {
     let planned_task_count: usize = jobs.iter().map(|job| job.graph.tasks.len()).sum();
     let task_count: u64 = work.iterate_levels().map(|level| level.task_count).sum();
     assert_eq!(task_count, planned_task_count as u64);
-    work
+    BuildWork {
+        shard_count: case.query_node_count,
+        ..work
+    }
 }
 
 fn plan_case(case: Case) -> BuildPlan {

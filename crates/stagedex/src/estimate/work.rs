@@ -1,5 +1,7 @@
 //! The work in a build's task graphs, independent of the speed of any machine.
 
+use std::num::NonZero;
+
 use serde::{Deserialize, Serialize};
 use stagedex_build::JobPlan;
 use stagedex_core::Result;
@@ -13,6 +15,9 @@ pub(super) struct BuildWork {
     pub row_count: u64,
     /// The bytes that one replica in the query tier loads before the commit.
     pub loaded_bytes: u64,
+    /// `None` in the measurements of release 0.4.0.
+    #[serde(default)]
+    pub shard_count: Option<NonZero<u32>>,
     pub indexes: Vec<IndexWork>,
 }
 
@@ -35,7 +40,16 @@ pub(super) struct LevelWork {
 
 impl BuildWork {
     pub fn from_jobs(jobs: &[JobPlan], worker_count: u64) -> Result<Self> {
-        let mut work = Self::default();
+        let shards = jobs
+            .iter()
+            .filter(|job| job.has_index())
+            .flat_map(|job| &job.shards);
+        let mut work = Self {
+            shard_count: shards
+                .filter_map(|shard| NonZero::new(shard.shard_index + 1))
+                .max(),
+            ..Self::default()
+        };
         let mut sorted_jobs = jobs.to_vec();
         sorted_jobs
             .sort_by_cached_key(|job| jobs.iter().position(|first| is_same_index(first, job)));

@@ -77,7 +77,7 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     };
     let coordinator = Coordinator::start(store.clone(), options)?;
     let queries = QueryService::Remote(QueryForwarder {
-        peers,
+        peers: peers.clone(),
         client: client.clone(),
     });
     let monitor = CoordinatorMonitor {
@@ -89,8 +89,8 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     server.set_query_log(query_log);
     let registry = server.registry_mut();
     registry.register_collector(Box::new(LeaderCollector(coordinator.clone())));
-    let internal_routes =
-        create_leader_routes(coordinator.clone()).merge(create_worker_routes(coordinator.clone()));
+    let internal_routes = create_leader_routes(coordinator.clone(), peers)
+        .merge(create_worker_routes(coordinator.clone()));
     let internal_routes = protect_routes(internal_routes, &store);
     tokio::spawn(delete_abandoned_challenges(store.clone()));
     let routes = ApiNode::new(

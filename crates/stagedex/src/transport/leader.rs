@@ -18,6 +18,7 @@ use stagedex_build::{
 use stagedex_core::{Error, Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::{RepairOptions, TableClient, TableRequest, TableResponse};
+use stagedex_tier::Peers;
 
 use super::NodeClient;
 use super::heartbeat::send_heartbeats;
@@ -108,18 +109,21 @@ mod named_fields {
     }
 }
 
-pub(crate) fn create_leader_routes(coordinator: Coordinator) -> Router {
+pub(crate) fn create_leader_routes(coordinator: Coordinator, peers: Arc<Peers>) -> Router {
     let router = Router::new().route(LEADER_PATH, post(answer_request));
-    router.with_state(coordinator)
+    router.with_state((coordinator, peers))
 }
 
-async fn answer_request(State(coordinator): State<Coordinator>, body: Body) -> ApiResult<Body> {
+async fn answer_request(
+    State((coordinator, peers)): State<(Coordinator, Arc<Peers>)>,
+    body: Body,
+) -> ApiResult<Body> {
     let request = codec::decode(&read_message(body).await?).map_err(Error::invalid_input)?;
-    let answer = async move { encode_result(run_request(&coordinator, request).await) };
+    let answer = async move { encode_result(run_request(&coordinator, &peers, request).await) };
     Ok(send_heartbeats(answer).await)
 }
 
-async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Bytes> {
+async fn run_request(leader: &Coordinator, peers: &Peers, request: LeaderRequest) -> Result<Bytes> {
     use codec::encode;
     Ok(match request {
         LeaderRequest::Table(request) => encode(&leader.send_request(request).await?),
@@ -145,7 +149,7 @@ async fn run_request(leader: &Coordinator, request: LeaderRequest) -> Result<Byt
             table,
             request,
             fleet,
-        } => encode(&plan_build(leader, &table, &request, fleet).await?),
+        } => encode(&plan_build(leader, peers, &table, &request, fleet).await?),
         LeaderRequest::RetryBuild {
             table,
             build_id,
