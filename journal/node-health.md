@@ -29,6 +29,11 @@ text queries to one of three nearly idle nodes and vector queries to the others.
 `/readyz` within 5 s, because the two estimates have different errors. Nodes now compare only jobs of
 the same table and kind: the operation, the rankings, and whether there are a filter and columns.
 
+At first, speed, utilization, routing and hedging counted only cheap jobs, but at 2 billion rows many
+tasks exceed 20 ms. They now count expensive jobs too, with a queue delay for each class, and a median
+and a budget of hedges for each range of cost. Expensive jobs have a low priority, so a node discounts
+their time by the threads that its cheap jobs used.
+
 A starting node now takes the tables' names from the heads' paths, so one denied head hides no other
 table, and its timeout of 25 s runs only while the store answers (H56).
 
@@ -60,7 +65,7 @@ together, and not each alone.
 
 - The p99 beside a slow node misses 3 times the usual one in some runs. The substitutes' loading may add to it.
 - A hung disk and a denied store have simulations and process tests, but no benchmark event.
-- Speed, utilization and hedging count only cheap jobs. A node that runs only tasks of over 20 ms is never `slow`.
+- An expensive job that waits for the store counts as busy time.
 - A node that shares no shard, or no kind of job, with another is never `slow`.
 - Jobs of one kind can still differ in the error of their estimate, as for common and rare words.
 - If all nodes lack the store, `/readyz` fails 30 to 90 s after they stop serving stale versions.

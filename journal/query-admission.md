@@ -64,4 +64,3 @@ The goodput of 103% shows how much the highest rate varied within one run.
 - Closed-loop clients that saturate a node can be refused for up to 15 s after a spike, or after their number has grown.
 - Without workers, queries are protected by nearly stopping the writers. Any number of writes needs merges on the query nodes.
 - Segments that arrive while the tier is idle can overload it later (H4).
-- A tier whose tasks all exceed 20 ms never counts as busy.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
 use crate::metrics::{TierMetrics, create_labels};
-use crate::usage::{JobTimes, Usage, UsageMeter};
+use crate::usage::{JobTimes, UsageMeter, compute_cost_range};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
@@ -29,7 +29,15 @@ const MIN_RATE_JOBS_PER_SLOT: usize = 8;
 pub(crate) type FlowKey = (Arc<str>, u32);
 
 pub(crate) fn compute_flow_key(table: &Arc<str>, cost: Cost) -> FlowKey {
-    (table.clone(), cost.cpu_time.as_millis().max(1).ilog(4))
+    (table.clone(), compute_cost_range(cost.cpu_time))
+}
+
+/// How long a new job would wait for a thread: a cheap one, and an expensive one.
+pub(crate) type QueueDelays = [Duration; 2];
+
+/// Returns the index in [`QueueDelays`] of a job with the estimate `cpu_time`.
+pub(crate) fn get_queue_index(cpu_time: Duration) -> usize {
+    usize::from(cpu_time > MAX_CHEAP_CPU_TIME)
 }
 
 /// An estimate of what one job needs.
@@ -332,32 +340,43 @@ impl Admission {
         }
     }
 
-    /// Returns the share of the threads that cheap jobs used in the last second or so.
+    /// Returns the mean numbers of threads that cheap and expensive jobs used in the last second or
+    /// so. Cold jobs mostly wait for the store.
+    fn measure_thread_counts(&self) -> [f64; 2] {
+        let now = self.cheap.environment.now();
+        [&self.cheap, &self.expensive].map(|it| it.state.lock().meter.measure_thread_count(now))
+    }
+
+    /// Returns the share of the threads that jobs used in the last second or so.
     pub fn measure_utilization(&self) -> f64 {
-        let (mut state, now) = (self.cheap.state.lock(), self.cheap.environment.now());
-        state.meter.measure_thread_count(now) / self.cheap.thread_count as f64
+        let busy_count: f64 = self.measure_thread_counts().iter().sum();
+        (busy_count / self.cheap.thread_count as f64).min(1.0)
     }
 
-    /// Returns the counts of all jobs, and the times of the cheap ones, which never wait for the store.
-    pub(crate) fn get_usage(&self) -> Usage {
-        Usage {
-            job_count: self.job_count.load(Relaxed),
-            failed_count: self.failed_count.load(Relaxed),
-            ..self.cheap.state.lock().meter.total
-        }
+    /// Returns the numbers of jobs that have ended, and of those that have failed.
+    pub(crate) fn count_jobs(&self) -> [u64; 2] {
+        [&self.job_count, &self.failed_count].map(|count| count.load(Relaxed))
     }
 
-    /// Returns the times of the cheap jobs that have ended since the last call.
+    /// Returns the times of the jobs that have ended since the last call, without the cold ones.
     pub(crate) fn take_job_times(&self) -> JobTimes {
-        std::mem::take(&mut self.cheap.state.lock().meter.job_times)
+        let take_times = |queue: &Queue| std::mem::take(&mut queue.state.lock().meter.job_times);
+        // Expensive jobs run only on the threads that cheap ones leave, which is no sign of slowness.
+        let [cheap_count, expensive_count] = self.measure_thread_counts();
+        let share = (self.cheap.thread_count as f64 - cheap_count) / expensive_count.max(1.0);
+        let mut job_times = take_times(&self.cheap);
+        job_times.add_times(take_times(&self.expensive), share.clamp(0.0, 1.0));
+        job_times
     }
 
-    /// Returns how long a new cheap job would wait for a thread.
-    pub(crate) fn predict_queue_delay(&self) -> Duration {
-        let (state, now) = (self.cheap.state.lock(), self.cheap.environment.now());
-        let waiting_count: usize = state.flows.values().map(|flow| flow.waiters.len()).sum();
-        let job_count = (state.running_count + waiting_count) / self.cheap.thread_count;
-        state.meter.predict_wait(job_count, now)
+    pub(crate) fn predict_queue_delays(&self) -> QueueDelays {
+        let now = self.cheap.environment.now();
+        [&self.cheap, &self.expensive].map(|queue| {
+            let state = queue.state.lock();
+            let waiting_count: usize = state.flows.values().map(|flow| flow.waiters.len()).sum();
+            let job_count = (state.running_count + waiting_count) / queue.thread_count;
+            state.meter.predict_wait(job_count, now)
+        })
     }
 
     /// Runs a job in the class that fits `cost`, and again in another if that was too optimistic.

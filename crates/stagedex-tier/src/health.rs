@@ -13,7 +13,7 @@ use crate::backend::Backend;
 use crate::node::{MIN_HEALTHY_DURATION, Node};
 use crate::peers::POLL_DURATION;
 use crate::protocol::NodeStatus;
-use crate::usage::{JobTimes, Usage};
+use crate::usage::JobTimes;
 
 /// The longest that a view of a head may be old, or an operation of the local disk may be pending.
 pub(crate) const MAX_IO_DELAY: Duration = Duration::from_secs(3);
@@ -118,8 +118,8 @@ fn can_eject(own: &NodeStatus, others: &[Arc<NodeStatus>]) -> bool {
 
 #[derive(Default)]
 pub(crate) struct HealthMonitor {
-    /// When the current sample of jobs began, and the node's usage then.
-    sample_start: (Duration, Usage),
+    /// When the current sample of jobs began, and the node's counts of jobs then.
+    sample_start: (Duration, [u64; 2]),
     slowness: Hysteresis,
     errors: Hysteresis,
     load_stall_time: Option<Duration>,
@@ -173,11 +173,10 @@ impl HealthMonitor {
     }
 
     fn sample_jobs<B: Backend>(&mut self, node: &Node<B>, now: Duration) {
-        let ((start_time, start_usage), usage) = (self.sample_start, node.admission.get_usage());
-        let sample = usage - start_usage;
-        if sample.job_count >= MIN_SAMPLE_JOB_COUNT && now >= start_time + POLL_DURATION {
-            self.errors
-                .record_sample(2 * sample.failed_count > sample.job_count);
+        let ((start_time, start_counts), counts) = (self.sample_start, node.admission.count_jobs());
+        let [job_count, failed_count] = [0, 1].map(|index| counts[index] - start_counts[index]);
+        if job_count >= MIN_SAMPLE_JOB_COUNT && now >= start_time + POLL_DURATION {
+            self.errors.record_sample(2 * failed_count > job_count);
             let job_times = node.admission.take_job_times();
             let slowdowns = list_slowdowns(node, &job_times);
             node.own_peer.set_job_times(job_times);
@@ -198,7 +197,7 @@ impl HealthMonitor {
         } else {
             return;
         }
-        self.sample_start = (now, usage);
+        self.sample_start = (now, counts);
     }
 }
 

@@ -1,8 +1,11 @@
-//! Decides when a cheap task is also sent to a second replica, because the first one is slow.
+//! Decides when a task is also sent to a second replica, because the first one is slow.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+
+use crate::usage::compute_cost_range;
 
 /// Each task earns this share of a hedge, so hedges add at most that much to an overload.
 const HEDGES_PER_TASK: f64 = 0.1;
@@ -17,13 +20,25 @@ struct State {
     budget: f64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct HedgedTask {
+    pub is_local: bool,
+    /// The estimate of all of its shards.
+    pub cpu_time: Duration,
+}
+
+/// Local and remote tasks of each range of cost have their own median and budget.
 #[derive(Default)]
-pub(crate) struct HedgePolicy(Mutex<State>);
+pub(crate) struct HedgePolicy(Mutex<BTreeMap<(bool, u32), State>>);
 
 impl HedgePolicy {
-    /// Records the latency of a task.
-    pub fn record_latency(&self, latency: Duration) {
-        let mut state = self.0.lock();
+    fn lock_state(&self, task: HedgedTask) -> MappedMutexGuard<'_, State> {
+        let key = (task.is_local, compute_cost_range(task.cpu_time));
+        MutexGuard::map(self.0.lock(), |states| states.entry(key).or_default())
+    }
+
+    pub fn record_latency(&self, task: HedgedTask, latency: Duration) {
+        let mut state = self.lock_state(task);
         state.budget = MAX_HEDGE_BURST.min(state.budget + HEDGES_PER_TASK);
         let median = state.median_latency.get_or_insert(latency);
         *median = if latency > *median {
@@ -33,14 +48,14 @@ impl HedgePolicy {
         };
     }
 
-    /// Returns how long a task with the estimate `cpu_time` may take before it is hedged.
-    pub fn get_delay(&self, cpu_time: Duration) -> Option<Duration> {
-        Some(2 * (self.0.lock().median_latency? + cpu_time))
+    /// Returns how long `task` may take before it is hedged.
+    pub fn get_delay(&self, task: HedgedTask) -> Option<Duration> {
+        Some(2 * (self.lock_state(task).median_latency? + task.cpu_time))
     }
 
     /// Returns whether the budget allows `count` more hedges, and charges them if so.
-    pub fn try_start_hedges(&self, count: usize) -> bool {
-        let mut state = self.0.lock();
+    pub fn try_start_hedges(&self, task: HedgedTask, count: usize) -> bool {
+        let mut state = self.lock_state(task);
         let is_allowed = state.budget >= count as f64;
         if is_allowed {
             state.budget -= count as f64;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment, codec, memory};
 
+use crate::admission::QueueDelays;
 use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 use crate::usage::JobTimes;
@@ -49,8 +50,8 @@ struct State {
     /// A moving average.
     round_trip_time: Duration,
     min_round_trip_time: Option<Duration>,
-    /// When the node will have run the cheap jobs that it last reported.
-    queue_end_time: Duration,
+    /// When the node will have run the jobs that it last reported.
+    queue_end_times: QueueDelays,
     job_times: JobTimes,
 }
 
@@ -159,20 +160,18 @@ impl Peer {
         self.state.lock().round_trip_time
     }
 
-    /// Returns how long a cheap task would wait for a thread. It falls with time, so a node that
-    /// queries avoid gets a task again.
-    pub fn predict_queue_delay(&self) -> Duration {
-        self.state
-            .lock()
-            .queue_end_time
-            .saturating_sub(self.environment.now())
+    /// The delays fall with time, so a node that queries avoid gets a task again.
+    pub fn predict_queue_delays(&self) -> QueueDelays {
+        let (end_times, now) = (self.state.lock().queue_end_times, self.environment.now());
+        end_times.map(|time| time.saturating_sub(now))
     }
 
-    pub fn record_queue_delay(&self, delay: Duration) {
-        self.state.lock().queue_end_time = self.environment.now() + delay;
+    pub fn record_queue_delays(&self, delays: QueueDelays) {
+        let now = self.environment.now();
+        self.state.lock().queue_end_times = delays.map(|delay| now + delay);
     }
 
-    /// Returns the node's last sample of cheap jobs.
+    /// Returns the node's last sample of jobs.
     pub fn get_job_times(&self) -> JobTimes {
         self.state.lock().job_times.clone()
     }
@@ -259,12 +258,12 @@ impl Peer {
     pub async fn measure_network_delay(&self) -> Option<Duration> {
         let start_time = self.environment.now();
         let ping = self.send_request(&Request::Ping, false);
-        let queue_delay = self
+        let queue_delays = self
             .environment
             .timeout(SUSPICION_TIMEOUT, ping)
             .await?
             .ok()?;
-        self.record_queue_delay(queue_delay);
+        self.record_queue_delays(queue_delays);
         let (duration, mut state) = (self.environment.now() - start_time, self.state.lock());
         state.round_trip_time = (state.round_trip_time * 7 + duration) / 8;
         let least = state.min_round_trip_time.get_or_insert(duration);

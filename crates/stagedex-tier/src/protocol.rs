@@ -10,7 +10,7 @@ use stagedex_core::{Error, FileRef};
 use stagedex_table::{ManifestDelta, ObjectId, TransactionId, VersionId, VersionRecord};
 use twox_hash::XxHash3_64;
 
-use crate::admission::Cost;
+use crate::admission::{Cost, QueueDelays};
 use crate::health::Diagnosis;
 use crate::usage::JobTimes;
 
@@ -93,7 +93,7 @@ impl NodeStatus {
 /// `Option<Result<T>>`, which is `None` if the recipient is another process.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Returns the `queue_delay` of [`TaskResponse::Done`].
+    /// Returns the `queue_delays` of [`TaskResponse::Done`].
     Ping,
     /// Waits briefly for a status with another revision. Returns [`PollResponse`].
     PollStatus {
@@ -128,7 +128,7 @@ pub(crate) enum Request {
 pub(crate) struct PollResponse {
     /// `None` if the sender has this revision.
     pub status: Option<Arc<NodeStatus>>,
-    /// The last sample of cheap jobs. It changes too often to be in the status.
+    /// The last sample of jobs. It changes too often to be in the status.
     pub job_times: JobTimes,
 }
 
@@ -179,7 +179,7 @@ pub(crate) struct Progress {
     pub state: PreparationState,
     /// Increases while the node loads anything.
     pub loaded_bytes: u64,
-    /// The recent share of the node's threads that cheap queries used.
+    /// The recent share of the node's threads that queries used.
     pub utilization: f64,
     /// See [`crate::catalog::Table::count_unmerged_segments`]. It is 0 unless the node is busy.
     pub unmerged_count: u32,
@@ -206,8 +206,7 @@ pub(crate) enum TaskResponse<T> {
         result: T,
         /// How long the task waited for a thread.
         wait_time: Duration,
-        /// How long a further cheap task would wait for a thread.
-        queue_delay: Duration,
+        queue_delays: QueueDelays,
     },
     /// Names a manifest that the node has.
     MissingManifest(Option<ObjectId>),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::admission::{QueueDelays, get_queue_index};
 use crate::backend::Backend;
 use crate::health::Health;
 use crate::hedging::MIN_DELAY;
@@ -56,8 +57,8 @@ struct Candidate {
 
 /// What the choice among the replicas of a shard depends on.
 pub(crate) struct RoutingRequest<'a> {
-    /// The estimate of one shard, unless the task is too large to follow the queues of cheap jobs.
-    pub cheap_cpu_time: Option<Duration>,
+    /// The estimate of one shard, unless its result is too large to move it for a shorter queue.
+    pub cpu_time: Option<Duration>,
     pub earlier_attempts: &'a [Attempt],
     /// The nodes that answered an earlier step of the query.
     pub preferred_peers: &'a [Arc<Peer>],
@@ -75,7 +76,9 @@ impl<B: Backend> Node<B> {
         // No other replica can then have a lower `predict_delay`.
         let is_best_replica = request.earlier_attempts.is_empty()
             && own_status.diagnosis.impairments.is_empty()
-            && self.admission.predict_queue_delay() < MIN_DELAY;
+            && request.cpu_time.is_none_or(|it| {
+                self.admission.predict_queue_delays()[get_queue_index(it)] < MIN_DELAY
+            });
         let mut groups = Vec::<(Attempt, Vec<ShardKey>)>::new();
         let mut candidates = None;
         for shard in shards {
@@ -106,12 +109,12 @@ impl<B: Backend> Node<B> {
         Some(groups)
     }
 
-    /// Returns how long a cheap task would wait for a thread of `peer`, which may be this node.
-    pub fn predict_queue_delay(&self, peer: &Arc<Peer>) -> Duration {
+    /// Returns how long a task would wait for a thread of `peer`, which may be this node.
+    pub fn predict_queue_delays(&self, peer: &Arc<Peer>) -> QueueDelays {
         if Arc::ptr_eq(peer, &self.own_peer) {
-            self.admission.predict_queue_delay()
+            self.admission.predict_queue_delays()
         } else {
-            peer.predict_queue_delay()
+            peer.predict_queue_delays()
         }
     }
 
@@ -119,13 +122,13 @@ impl<B: Backend> Node<B> {
     fn predict_delay(
         &self,
         candidate: &Candidate,
-        cheap_cpu_time: Option<Duration>,
+        cpu_time: Option<Duration>,
         is_preferred: bool,
     ) -> Duration {
         let peer = &candidate.peer;
         let mut delay = Duration::ZERO;
-        if let Some(cpu_time) = cheap_cpu_time {
-            delay = self.predict_queue_delay(peer);
+        if let Some(cpu_time) = cpu_time {
+            delay = self.predict_queue_delays(peer)[get_queue_index(cpu_time)];
             if !candidate.is_healthy {
                 delay += MIN_DELAY + cpu_time;
             }
@@ -183,7 +186,7 @@ impl<B: Backend> Node<B> {
                 );
                 let leaves_zone = has_zone_replica && !candidate.is_in_own_zone;
                 let is_preferred = is_preferred(&attempt.peer);
-                let delay = self.predict_delay(candidate, request.cheap_cpu_time, is_preferred);
+                let delay = self.predict_delay(candidate, request.cpu_time, is_preferred);
                 (kind, leaves_zone, delay, !is_preferred)
             };
             attempts.min_by_key(get_order).map(|(_, attempt)| attempt)

@@ -33,7 +33,7 @@ impl<B: Backend> Node<B> {
             _ => return codec::encode(&None::<()>),
         };
         match request {
-            Request::Ping => encode_response(Ok(self.admission.predict_queue_delay())),
+            Request::Ping => encode_response(Ok(self.admission.predict_queue_delays())),
             Request::PollStatus {
                 sender,
                 known_revision,
@@ -235,7 +235,7 @@ impl<B: Backend> Node<B> {
         Ok(TaskResponse::Done {
             result,
             wait_time,
-            queue_delay: self.admission.predict_queue_delay(),
+            queue_delays: self.admission.predict_queue_delays(),
         })
     }
 }

@@ -10,11 +10,11 @@ use stagedex_core::{Error, ErrorKind, Result, codec};
 use stagedex_table::VersionRecord;
 use tokio::sync::OnceCell;
 
-use crate::admission::{Cost, MAX_CHEAP_CPU_TIME, Permit, compute_flow_key};
+use crate::admission::{Cost, Permit, compute_flow_key, get_queue_index};
 use crate::backend::Backend;
 use crate::catalog::{PUSHED_REVISION, Table, View};
 use crate::failover::run_with_fallback;
-use crate::hedging::HedgePolicy;
+use crate::hedging::HedgedTask;
 use crate::node::Node;
 use crate::peer::Peer;
 use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
@@ -45,11 +45,8 @@ struct Call<B: Backend> {
 }
 
 impl<B: Backend> Call<B> {
-    /// Returns the estimate of `shard_count` shards, if the task is small enough to move or repeat.
-    fn find_cheap_cpu_time(&self, shard_count: usize) -> Option<Duration> {
-        let cpu_time = self.cost.cpu_time * shard_count as u32;
-        (cpu_time <= MAX_CHEAP_CPU_TIME && self.cost.result_bytes <= MAX_SMALL_RESULT_BYTES)
-            .then_some(cpu_time)
+    fn has_large_result(&self) -> bool {
+        self.cost.result_bytes > MAX_SMALL_RESULT_BYTES
     }
 }
 
@@ -171,7 +168,7 @@ impl<B: Backend> Session<B> {
         earlier_attempts: &[Attempt],
     ) -> Option<Groups> {
         let request = RoutingRequest {
-            cheap_cpu_time: call.find_cheap_cpu_time(1),
+            cpu_time: (!call.has_large_result()).then_some(call.cost.cpu_time),
             earlier_attempts,
             preferred_peers: &self.answering_peers.lock(),
         };
@@ -182,11 +179,10 @@ impl<B: Backend> Session<B> {
         Arc::ptr_eq(&attempt.peer, &self.node.own_peer)
     }
 
-    fn get_hedge_policy(&self, attempt: &Attempt) -> &HedgePolicy {
-        if self.is_local(attempt) {
-            &self.node.local_hedge_policy
-        } else {
-            &self.node.remote_hedge_policy
+    fn describe_task(&self, call: &Call<B>, attempt: &Attempt, shards: &[ShardKey]) -> HedgedTask {
+        HedgedTask {
+            is_local: self.is_local(attempt),
+            cpu_time: call.cost.cpu_time * shards.len() as u32,
         }
     }
 
@@ -263,19 +259,24 @@ impl<B: Backend> Session<B> {
         attempts: &[Attempt],
     ) -> Option<Vec<B::TaskResult>> {
         let (node, late_attempt) = (&self.node, attempts.last()?);
-        let policy = self.get_hedge_policy(late_attempt);
-        let delay = policy.get_delay(call.find_cheap_cpu_time(shards.len())?)?;
+        let task = self.describe_task(call, late_attempt, shards);
+        let delay = node
+            .hedge_policy
+            .get_delay(task)
+            .filter(|_| !call.has_large_result())?;
         node.environment().sleep(delay).await;
         // If the hedge wins, the peer reports nothing.
-        let peer = &late_attempt.peer;
-        peer.record_queue_delay(peer.predict_queue_delay().max(2 * delay));
+        let (peer, queue_index) = (&late_attempt.peer, get_queue_index(task.cpu_time));
+        let mut delays = peer.predict_queue_delays();
+        delays[queue_index] = delays[queue_index].max(2 * delay);
+        peer.record_queue_delays(delays);
         let groups = self.route_shards(call, shards, attempts)?;
         // A partly loaded replica would read the store, and a busy one would only lose capacity.
         let can_help = groups.iter().all(|(attempt, _)| {
             attempt.route == Route::Replica(ShardState::Loaded)
-                && node.predict_queue_delay(&attempt.peer) <= delay / 4
+                && node.predict_queue_delays(&attempt.peer)[queue_index] <= delay / 4
         });
-        if !can_help || !policy.try_start_hedges(groups.len()) {
+        if !can_help || !node.hedge_policy.try_start_hedges(task, groups.len()) {
             return None;
         }
         node.peers.metrics.hedges.inc();
@@ -302,7 +303,8 @@ impl<B: Backend> Session<B> {
             permit.record_task_wait(wait_time);
         }
         let latency = self.node.environment().now() - start_time;
-        self.get_hedge_policy(attempt).record_latency(latency);
+        let task = self.describe_task(call, attempt, shards);
+        self.node.hedge_policy.record_latency(task, latency);
         Ok(result)
     }
 
@@ -327,14 +329,14 @@ impl<B: Backend> Session<B> {
                 timeout: self.get_remaining_time(),
                 is_forced: attempt.is_forced(),
             });
-            let is_large = call.cost.result_bytes > MAX_SMALL_RESULT_BYTES;
+            let is_large = call.has_large_result();
             match peer.send_request(&request, is_large).await? {
                 TaskResponse::Done {
                     result,
                     wait_time,
-                    queue_delay,
+                    queue_delays,
                 } => {
-                    peer.record_queue_delay(queue_delay);
+                    peer.record_queue_delays(queue_delays);
                     self.answering_peers.lock().push(peer.clone());
                     return Ok((result, wait_time));
                 }

@@ -10,13 +10,17 @@ use twox_hash::XxHash3_64;
 /// Slower loading counts as none.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
 
+/// Returns the logarithm to base 4 of the milliseconds in `cpu_time`.
+pub(crate) fn compute_cost_range(cpu_time: Duration) -> u32 {
+    cpu_time.as_millis().max(1).ilog(4)
+}
+
 /// Totals of a node's jobs.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Usage {
+struct Usage {
     /// The time for which threads had a job. Unlike latency, it does not grow with the queue.
-    pub busy_time: Duration,
-    pub job_count: u64,
-    pub failed_count: u64,
+    busy_time: Duration,
+    job_count: u64,
 }
 
 impl Sub for Usage {
@@ -26,43 +30,69 @@ impl Sub for Usage {
         Self {
             busy_time: self.busy_time - other.busy_time,
             job_count: self.job_count - other.job_count,
-            failed_count: self.failed_count - other.failed_count,
         }
     }
 }
 
-/// The thread time and the estimated time of jobs, by a hash of their table and kind. The error of an
-/// estimate depends on both, so only jobs with the same key show how fast a node is.
+/// The thread time and the estimated time of jobs, by a hash of their table and kind, and their range
+/// of cost. The error of an estimate depends on these, so only equal keys show how fast a node is.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct JobTimes(BTreeMap<u8, (Duration, Duration)>);
+pub(crate) struct JobTimes(BTreeMap<(u8, u8), JobTotals>);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct JobTotals {
+    estimated_seconds: f32,
+    seconds: f32,
+    /// An estimate of the part of `seconds` in which no job of a higher priority had the thread.
+    running_seconds: f32,
+}
 
 impl JobTimes {
     pub fn record_job(&mut self, table: &str, kind: u8, time: Duration, estimate: Duration) {
-        let key = XxHash3_64::oneshot(table.as_bytes()) as u8 ^ kind;
-        let totals = self.0.entry(key).or_default();
-        *totals = (totals.0 + time, totals.1.saturating_add(estimate));
+        let hash = XxHash3_64::oneshot(table.as_bytes()) as u8 ^ kind;
+        let totals = JobTotals {
+            estimated_seconds: estimate.as_secs_f32(),
+            seconds: time.as_secs_f32(),
+            running_seconds: time.as_secs_f32(),
+        };
+        self.add_totals((hash, compute_cost_range(estimate) as u8), totals, 1.0);
     }
 
-    /// Returns how many times as long these jobs took as they would at the speed of `other`, or
-    /// `None` if the two have no key in common.
+    /// The jobs of `other` had a thread for only `running_share` of their time.
+    pub fn add_times(&mut self, other: Self, running_share: f64) {
+        for (key, totals) in other.0 {
+            self.add_totals(key, totals, running_share as f32);
+        }
+    }
+
+    fn add_totals(&mut self, key: (u8, u8), added: JobTotals, running_share: f32) {
+        let totals = self.0.entry(key).or_default();
+        totals.estimated_seconds += added.estimated_seconds;
+        totals.seconds += added.seconds;
+        totals.running_seconds += running_share * added.running_seconds;
+    }
+
+    /// Returns at least how many times as long these jobs took as they would at the speed of `other`,
+    /// or `None` if the two have no key in common.
     pub fn compute_slowdown(&self, other: &Self) -> Option<f64> {
         let (mut own_seconds, mut other_seconds) = (0.0, 0.0);
-        for (key, (time, estimate)) in &self.0 {
-            if let Some((other_time, other_estimate)) = other.0.get(key) {
-                // A few jobs on one node must not decide about many on the other.
-                let weight = estimate.min(other_estimate).as_secs_f64();
-                own_seconds += weight * time.div_duration_f64(*estimate);
-                other_seconds += weight * other_time.div_duration_f64(*other_estimate);
+        for (key, own) in &self.0 {
+            if let Some(other) = other.0.get(key) {
+                // A few jobs must not decide about many, whether they are long or on the other node.
+                let weight =
+                    own.estimated_seconds.min(other.estimated_seconds) / 4_f32.powi(key.1.into());
+                own_seconds += weight * own.running_seconds / own.estimated_seconds;
+                other_seconds += weight * other.seconds / other.estimated_seconds;
             }
         }
-        (other_seconds > 0.0).then(|| own_seconds / other_seconds)
+        (other_seconds > 0.0).then(|| f64::from(own_seconds / other_seconds))
     }
 }
 
 /// The usage of one class of jobs.
 #[derive(Default)]
 pub(crate) struct UsageMeter {
-    pub total: Usage,
+    total: Usage,
     pub job_times: JobTimes,
     /// The thread time of a job that has always been running, if running jobs share the threads equally.
     pub service_time: Duration,

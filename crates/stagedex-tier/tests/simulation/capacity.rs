@@ -127,12 +127,11 @@ fn owner_without_the_store_keeps_the_served_version_during_a_rebuild() {
     });
 }
 
-/// Runs `event` while 4 clients of each node send queries of 10 ms back to back.
-async fn saturate_nodes(cluster: &Cluster, event: impl Future<Output = ()>) {
+/// Runs `event` while 4 clients of each node send queries of `cpu_time` back to back.
+async fn saturate_nodes(cluster: &Cluster, cpu_time: Duration, event: impl Future<Output = ()>) {
     let nodes = cluster.list_nodes();
     let run_client = async |index: usize| {
         loop {
-            let cpu_time = 10 * MILLISECOND;
             let query = nodes[index % nodes.len()].run_query(TABLE, cpu_time, cpu_time);
             query.await.unwrap().unwrap();
         }
@@ -166,6 +165,15 @@ async fn measure_append_wait(cluster: &Cluster, writer: &Writer, id: Transaction
 
 #[test]
 fn append_waits_in_proportion_to_the_unmerged_segments_only_while_an_owner_is_busy() {
+    check_append_waits(10 * MILLISECOND);
+}
+
+#[test]
+fn expensive_tasks_make_an_owner_busy() {
+    check_append_waits(50 * MILLISECOND);
+}
+
+fn check_append_waits(cpu_time: Duration) {
     run_scenario(async |cluster, writer| {
         warm_up(cluster).await;
         let (append_id, _) = writer.create_build(TABLE, 3, 0, "unused").await;
@@ -177,7 +185,7 @@ fn append_waits_in_proportion_to_the_unmerged_segments_only_while_an_owner_is_bu
             }
             cluster.simulation.sleep(3 * SECOND).await;
             assert!(measure_wait().await < SECOND);
-            saturate_nodes(cluster, async {
+            saturate_nodes(cluster, cpu_time, async {
                 let (wait, expected) = (
                     measure_wait().await,
                     Settings::default().lease_timeout * lease_count,
@@ -186,7 +194,7 @@ fn append_waits_in_proportion_to_the_unmerged_segments_only_while_an_owner_is_bu
             })
             .await;
         }
-        saturate_nodes(cluster, async {
+        saturate_nodes(cluster, cpu_time, async {
             let merge = async {
                 cluster.simulation.sleep(3 * SECOND).await;
                 writer.rebuild_index(TABLE, 3, 1000).await;

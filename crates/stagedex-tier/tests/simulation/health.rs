@@ -6,7 +6,7 @@ use stagedex_table::Settings;
 use stagedex_tier::{Health, Impairment};
 
 use crate::cluster::{Cluster, MILLISECOND, QueryNode, SECOND};
-use crate::load::{run_load, run_load_scenario, set_slowdown};
+use crate::load::{run_load, run_load_scenario, run_load_with_cost, set_slowdown};
 use crate::traffic::run_traffic;
 use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE};
 
@@ -61,6 +61,19 @@ fn check_fault(impairment: Impairment, load_percent: u32) {
 #[test]
 fn slow_node_is_ejected() {
     check_fault(Impairment::Slow, 60);
+}
+
+#[test]
+fn slow_node_is_ejected_if_all_tasks_are_expensive() {
+    run_load_scenario(async |cluster, _| {
+        let run = |duration| run_load_with_cost(cluster, 60, duration, 30 * MILLISECOND);
+        let usual_p99 = run(30 * SECOND).await.get_p99();
+        assert_eq!(list_readiness(cluster), [true; 3]);
+        set_slowdown(&cluster.get_node(0), 3);
+        assert_eq!(run(8 * SECOND).await.errors, []);
+        assert_eq!(list_readiness(cluster), [false, true, true]);
+        run(15 * SECOND).await.assert_p99_below(3 * usual_p99);
+    });
 }
 
 #[test]

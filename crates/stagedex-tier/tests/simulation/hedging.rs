@@ -7,6 +7,7 @@ use stagedex_simulation::{Simulation, run_seeds};
 
 use crate::cluster::{Cluster, MILLISECOND, QueryNode, SECOND};
 use crate::events::warm_up;
+use crate::load::run_load_with_cost;
 use crate::traffic::run_traffic;
 use crate::writer::{TABLE, Writer, run_scenario};
 
@@ -25,6 +26,17 @@ fn stall_of_one_replica_is_hedged() {
         let slow_id = slow_node.node.id();
         let report = run_traffic(cluster, &[TABLE], |it| it.node.id() != slow_id, stall);
         report.await.assert_undisturbed(TASK_DELAY / 4);
+    });
+}
+
+#[test]
+fn expensive_task_is_hedged() {
+    run_scenario(async |cluster, _| {
+        warm_up(cluster).await;
+        let run = |duration| run_load_with_cost(cluster, 50, duration, 50 * MILLISECOND);
+        run(60 * SECOND).await;
+        *cluster.get_node(0).backend.task_delay.lock() = 3 * SECOND;
+        run(2 * SECOND).await.assert_p99_below(SECOND / 2);
     });
 }
 

@@ -62,8 +62,18 @@ impl LoadReport {
 
 /// Sends `percent` of the highest rate to random ready nodes for `duration`.
 pub async fn run_load(cluster: &Cluster, percent: u32, duration: Duration) -> LoadReport {
+    run_load_with_cost(cluster, percent, duration, CPU_TIME).await
+}
+
+/// Like [`run_load`], with tasks of `cpu_time`.
+pub async fn run_load_with_cost(
+    cluster: &Cluster,
+    percent: u32,
+    duration: Duration,
+    cpu_time: Duration,
+) -> LoadReport {
     let (simulation, mut queries) = (&cluster.simulation, Vec::new());
-    let intervals: Range<_> = Duration::ZERO..2 * 100 * CPU_TIME / THREAD_COUNT as u32 / percent;
+    let intervals: Range<_> = Duration::ZERO..2 * 100 * cpu_time / THREAD_COUNT as u32 / percent;
     let end_time = simulation.now() + duration;
     while simulation.now() < end_time {
         let mut nodes = cluster.list_nodes();
@@ -72,7 +82,7 @@ pub async fn run_load(cluster: &Cluster, percent: u32, duration: Duration) -> Lo
         let node = nodes.swap_remove(simulation.draw_range(0..nodes.len()));
         let (clock, start_time) = (simulation.clone(), simulation.now());
         queries.push(simulation.spawn(async move {
-            let result = node.run_query(TABLE, CPU_TIME, CPU_TIME).await?;
+            let result = node.run_query(TABLE, cpu_time, cpu_time).await?;
             Some(result.map(|()| clock.now() - start_time))
         }));
         simulation
