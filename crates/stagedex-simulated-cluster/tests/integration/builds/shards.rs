@@ -44,14 +44,14 @@ fn shards_change_only_in_a_rebuild_of_all_indexes_for_a_different_count() {
     run_scenario(EMPTY, async |cluster| {
         append_fragments(cluster, 12).await;
         let expected = list_shard_indexes(&*cluster.build_shards(&INDEXES, Some(4)).await);
-        for (names, tier_count) in [(&INDEXES[..], 3), (&INDEXES, 5), (&["vector"], 24)] {
+        for (names, tier_count) in [(&INDEXES[..], 3), (&INDEXES, 4), (&["vector"], 24)] {
             cluster.tier.lock().max_shard_bytes = Some(2400 / tier_count);
             assert_eq!(
                 list_shard_indexes(&*cluster.build_shards(names, None).await),
                 expected
             );
         }
-        for tier_count in [6, 3] {
+        for tier_count in [5, 6, 3] {
             cluster.tier.lock().max_shard_bytes = Some(2400 / u64::from(tier_count));
             assert_eq!(
                 cluster.build_shards(&[], None).await.count_shards(),
