@@ -38,7 +38,3 @@ build on the version that already had it. A node now skips that preview.
 Two loaded replicas before and after an atomic commit need room for four. With room for three, the
 served version has one while the last new replica loads. With room for under two, as for 1.25 times
 the indexes in all, part of the new version is unloaded at the commit, unless a disk holds it. The dry run says so.
-
-`test_full_tier_survives_the_loss_of_a_node_after_a_rebuild` has caches of 40 MiB instead of 36. Its
-rebuilt table is 14% larger than the served one, so one old and two new replicas take 141 MiB, and four
-nodes of 36 MiB offer 135.

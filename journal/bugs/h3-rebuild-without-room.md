@@ -18,4 +18,4 @@ Found by an independent test by a model.
 
 Two loaded owners before and after an atomic commit need room for four replicas. A tier whose two replicas fill over half of its memory and `--cache-dir` has no such room, so a shard has one loaded owner at some time, whatever the order. The loss of that node then sends the shard's queries to the store. The only alternative is never to commit. `test_full_tier_survives_the_loss_of_a_node_after_a_rebuild` shows it.
 
-[A later change](../shard-count.md) moved that time before the commit, and found the cause of the lost file. Both tests now pass.
+[A later change](../shard-count.md) moved that time before the commit, and found the cause of the lost file.

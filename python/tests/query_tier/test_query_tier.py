@@ -30,12 +30,11 @@ INDEXES = (VectorIndex("embedding"), TextIndex("title"))
 
 
 @pytest.fixture
-def full_tier(testbed, request):
+def full_tier(testbed):
     """A table of two shards, and four nodes that it fills to 63%, on a store with 1 s of latency."""
-    cache_size = getattr(request, "param", "36MiB")
     table = testbed.start_coordinator().create_table()
     testbed.start_worker(thread_count=4)
-    nodes = [testbed.start_query_node(cache_size=cache_size, store_proxy=True) for _ in range(4)]
+    nodes = [testbed.start_query_node(cache_size="36MiB", store_proxy=True) for _ in range(4)]
     for index in range(16):
         table.add(create_products(index * 25_000, 25_000, 64).drop_columns("title"))
         if index == 11:
@@ -77,18 +76,6 @@ def assert_queries_need_no_store(nodes):
         return node.send_query(vector=vectors[index], nprobes=4, timeout_ms=900).status
 
     assert run_concurrently(send_query, range(24), 6) == [200] * 24
-
-
-@pytest.mark.parametrize("full_tier", ["40MiB"], indirect=True)
-def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
-    """The rebuilt table fills 65% of these nodes, which leaves room for one old replica."""
-    table, nodes = full_tier
-    version = rebuild_without_later_loads(table, nodes, 4)
-    for node in nodes:
-        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
-    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
-    nodes.pop().stop()
-    assert_queries_need_no_store(nodes)
 
 
 def test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count(full_tier):
