@@ -8,8 +8,10 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::bm25::Weights;
-use super::bound_units::{BoundUnits, round_up};
+use super::bound_units::BoundUnits;
 use super::candidates::Candidates;
 use super::clause::PartClauses;
 use super::factors::PartFactors;
@@ -17,7 +19,7 @@ use super::query::TextQuery;
 use super::selection::Selection;
 use super::source::{SelectiveFilter, Source, SourceChooser};
 use super::step::{ListBound, ListKind, Step};
-use super::window_sums::WindowSums;
+use super::window_sums::{MAX_WINDOW_LENGTH, WindowSums};
 use crate::format::part::PartHeader;
 use crate::memory::reserve_values;
 
@@ -299,9 +301,9 @@ impl<'a> BoundSearch<'a> {
     #[inline(always)]
     fn sum_lists(&mut self, clauses: &PartClauses<'_>, min_bound: u16, first_step: usize) -> usize {
         let steps = &self.buffers.steps[first_step..];
-        let posting_count = Step::count_postings(steps);
+        let posting_count = Step::compute_sum_cost(steps);
         let window = self.plan_window(
-            self.rest.clone(),
+            self.rest.start..self.rest.end.min(self.rest.start + MAX_WINDOW_LENGTH),
             posting_count,
             steps.len(),
             MAX_WINDOW_POSTING_COUNT,
@@ -315,20 +317,30 @@ impl<'a> BoundSearch<'a> {
             sums,
             ..
         } = &mut self.buffers;
+        let max_bound = match min_bound {
+            0 => ListBound::sum_steps(steps).evaluate_pair(factors.get_suffix_pair(window.start)),
+            _ => min_bound.into(),
+        };
+        sums.start_window(window.clone(), max_bound);
+        let (mut bitmap_steps, mut bitmaps) =
+            (SmallVec::<[_; 16]>::new(), SmallVec::<[_; 16]>::new());
         for step in &steps[first_step..] {
-            selection.select_window(step.with_terms(clauses), &window, factors, candidates);
-            let count = candidates.count;
-            sums.add_list(&candidates.documents[..count], &candidates.sums[..count]);
+            if let (ListKind::Documents, [term]) = (step.kind, step.with_terms(clauses).1)
+                && let Some(bitmap) = term.postings.documents.as_bitmap()
+            {
+                bitmap_steps.push(step);
+                bitmaps.push(bitmap.as_bytes());
+            } else {
+                selection.select_window(step.with_terms(clauses), &window, factors, candidates);
+                sums.add_list(&candidates.documents[..candidates.count], &candidates.sums);
+            }
         }
         let remaining = ListBound::sum_steps(&steps[..first_step]);
-        // Rounding up adds less than 2.
-        let max_sum = f32::from(min_bound) - 2.0;
         sums.take_candidates(
-            &window,
             factors,
+            (&bitmap_steps, &bitmaps),
+            (remaining, min_bound),
             candidates,
-            #[inline(always)]
-            |pair| round_up((max_sum - remaining.evaluate_pair(pair)).max(0.0)),
         );
         first_step
     }

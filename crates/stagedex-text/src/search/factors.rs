@@ -21,7 +21,7 @@ pub struct PartFactors {
     pub tracked_columns: [usize; 2],
     columns: Vec<ColumnFactors>,
     pub granule_shift: u8,
-    document_count: u32,
+    pub document_count: u32,
     has_granules: bool,
 }
 
@@ -79,6 +79,11 @@ impl PartFactors {
     #[inline(always)]
     pub fn get_max_factor(&self, column: u32) -> u16 {
         self.columns[column as usize].suffix_values[0]
+    }
+
+    #[inline(always)]
+    pub fn get_table(&self, column: u32) -> &FactorTable {
+        &self.columns[column as usize].values
     }
 
     /// Writes the factors of `documents` in `columns`, as [`gather_factors`] does.

@@ -3,18 +3,11 @@
 //! Virtual machines often forbid a load to pass a store whose address is not known yet. Loops
 //! therefore compute a mask of many results before they store any that depends on it.
 
-use wide::i8x16;
-
 use crate::format::norms::GRANULE_COUNT;
 use crate::instruction_set::return_if_supported;
 
 /// Kernels handle whole vectors, so their arrays extend this many values past their content.
 pub const PADDING_LENGTH: usize = 16;
-
-/// The number of sums that one mask describes.
-pub const SUM_GROUP_LENGTH: usize = 64;
-
-pub type SumGroup = [u16; SUM_GROUP_LENGTH];
 
 /// One permutation looks up the factors of this many consecutive granules.
 const NEAR_GRANULE_COUNT: usize = 64;
@@ -91,34 +84,6 @@ pub fn retain_candidates(arrays: [&mut [u32]; 3], test: CandidateTest) -> usize 
     count
 }
 
-/// Clears the sums of at most 64 `groups` that are below the positive minimum for the index of
-/// their group. Returns a bit for each group that has other sums.
-#[inline(always)]
-pub fn clear_low_sums(groups: &mut [SumGroup], get_min_sum: impl Fn(usize) -> u16) -> u64 {
-    return_if_supported!(512, avx512::clear_low_sums(groups, get_min_sum));
-    let mut mask = 0;
-    for (index, group) in groups.iter_mut().enumerate() {
-        let (min_sum, mut kept_bits) = (get_min_sum(index), 0);
-        for sum in group {
-            *sum &= u16::from(*sum >= min_sum).wrapping_neg();
-            kept_bits |= *sum;
-        }
-        mask |= u64::from(kept_bits != 0) << index;
-    }
-    mask
-}
-
-/// Returns a bit for each sum of `group` that is not zero.
-#[inline(always)]
-pub fn find_positive_sums(group: &SumGroup) -> u64 {
-    let mut zero_mask = 0;
-    for &sums in group.as_chunks::<16>().0.iter().rev() {
-        let bytes = i8x16::from_i16x16_saturate(bytemuck::cast(sums));
-        zero_mask = zero_mask << 16 | u64::from(bytes.simd_eq(i8x16::ZERO).to_bitmask());
-    }
-    !zero_mask
-}
-
 #[cfg(target_arch = "x86_64")]
 mod avx512 {
     use std::arch::x86_64::*;
@@ -193,23 +158,6 @@ mod avx512 {
         }
         count
     }
-
-    #[target_feature(enable = "avx512vbmi,avx512vbmi2,bmi1,bmi2,popcnt")]
-    pub fn clear_low_sums(groups: &mut [SumGroup], get_min_sum: impl Fn(usize) -> u16) -> u64 {
-        let mut mask = 0;
-        for (index, group) in groups.iter_mut().enumerate() {
-            let ([low, high], min_sum) =
-                (cast(*group), _mm512_set1_epi16(get_min_sum(index) as i16));
-            let low_lanes = _mm512_cmpge_epu16_mask(low, min_sum);
-            let high_lanes = _mm512_cmpge_epu16_mask(high, min_sum);
-            *group = cast([
-                _mm512_maskz_mov_epi16(low_lanes, low),
-                _mm512_maskz_mov_epi16(high_lanes, high),
-            ]);
-            mask |= u64::from(low_lanes | high_lanes != 0) << index;
-        }
-        mask
-    }
 }
 
 #[cfg(test)]
@@ -271,24 +219,6 @@ mod tests {
                 let count = retain_candidates(arrays.each_mut().map(Vec::as_mut_slice), test);
                 let get_row = |index| arrays.each_ref().map(|values| values[index]);
                 assert_eq!(Vec::from_iter((0..count).map(get_row)), expected);
-            });
-        }
-    }
-
-    #[test]
-    fn masks_have_the_sums_that_reach_their_minimum() {
-        for lane in 0..SUM_GROUP_LENGTH {
-            let min_sums = [40_000, 1, 7, u16::MAX];
-            let mut sums = min_sums.map(|min_sum| [min_sum - 1; SUM_GROUP_LENGTH]);
-            (sums[0][lane], sums[2][lane], sums[2][0]) = (40_000, u16::MAX, 7);
-            test_instruction_sets(|| {
-                let mut sums = sums;
-                assert_eq!(clear_low_sums(&mut sums, |index| min_sums[index]), 0b101);
-                assert_eq!(
-                    sums.each_ref().map(find_positive_sums),
-                    [1 << lane, 0, 1 << lane | 1, 0]
-                );
-                assert_eq!((sums[0][lane], sums[2][0]), (40_000, 7));
             });
         }
     }

@@ -28,6 +28,7 @@ mod source;
 mod statistics;
 mod step;
 mod stored_part;
+mod stripes;
 mod term_counter;
 mod term_counts;
 mod window_sums;

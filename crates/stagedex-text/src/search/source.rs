@@ -82,7 +82,7 @@ impl SourceChooser {
         let selectivity = filter.map_or(1.0, |filter| filter.selectivity as f32);
         let posting_cost = DRIVER_POSTING_COST + filter.map_or(0.0, |_| PREFILTER_POSTING_COST);
         let (mut bound, mut first_step, mut end) = (ListBound::default(), 0, documents.start);
-        let (mut driver_cost, mut total_driver_cost, mut posting_count) = (0.0, 0.0, 0.0);
+        let (mut driver_cost, mut total_driver_cost, mut summed_count) = (0.0, 0.0, 0.0);
         for (index, step) in steps.iter().enumerate() {
             bound += step.bound;
             let is_sufficient = |pair| bound.evaluate_pair(pair) >= min_bound.into();
@@ -98,7 +98,7 @@ impl SourceChooser {
             let test_cost = LIST_TEST_COST + count * selectivity * POSTING_TEST_COST;
             driver_cost = count * posting_cost + index as f32 * test_cost;
             total_driver_cost += driver_cost;
-            posting_count += count;
+            summed_count += step.sum_cost as f32 * fraction;
         }
         let (optional, essential) = steps.split_at(first_step);
         if essential.is_empty() {
@@ -107,16 +107,16 @@ impl SourceChooser {
         let document_count = (end - documents.start) as f32;
         let match_cost = selectivity * FILTER_MATCH_POSTING_COUNT * essential.len() as f32;
         if let Some(filter) = filter
-            && document_count * (FILTER_DOCUMENT_POSTING_COUNT + match_cost) < posting_count
+            && document_count * (FILTER_DOCUMENT_POSTING_COUNT + match_cost) < summed_count
         {
             return Some(Source::Filter(filter));
         }
-        let sum_cost = posting_count * SUM_POSTING_COST + document_count * SUM_DOCUMENT_COST;
+        let sum_cost = summed_count * SUM_POSTING_COST + document_count * SUM_DOCUMENT_COST;
         self.spent_cost += driver_cost;
         let is_initial = self.spent_cost < sum_cost * INITIAL_DRIVER_FRACTION;
         if self.is_phrase || is_initial || total_driver_cost < sum_cost {
             return Some(
-                match count_last_steps(essential, MAX_MERGED_POSTING_COUNT) {
+                match count_last_steps(essential, MAX_MERGED_POSTING_COUNT, |it| it.posting_count) {
                     0 | 1 => Source::Driver,
                     count => Source::MergedDrivers {
                         first_step: steps.len() - count,
@@ -126,18 +126,20 @@ impl SourceChooser {
         }
         self.spent_cost += sum_cost;
         // Summing the shortest optional lists costs less than the candidates that they exclude.
-        first_step -= count_last_steps(optional, Step::count_postings(essential));
+        first_step -= count_last_steps(optional, Step::compute_sum_cost(essential), |it| {
+            it.sum_cost
+        });
         Some(Source::Sums { first_step })
     }
 }
 
-/// Returns the length of the longest suffix of `steps` with at most `max_posting_count` postings.
+/// Returns the length of the longest suffix of `steps` whose costs sum to at most `max_cost`.
 #[inline(always)]
-fn count_last_steps(steps: &[Step], max_posting_count: u64) -> usize {
-    let mut posting_count = 0;
+fn count_last_steps(steps: &[Step], max_cost: u64, get_cost: impl Fn(&Step) -> u32) -> usize {
+    let mut cost = 0;
     let fitting = steps.iter().rev().take_while(|step| {
-        posting_count += u64::from(step.posting_count);
-        posting_count <= max_posting_count
+        cost += u64::from(get_cost(step));
+        cost <= max_cost
     });
     fitting.count()
 }

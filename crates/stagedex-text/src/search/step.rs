@@ -11,6 +11,9 @@ use super::clause::{ClauseTerm, PartClauses};
 use super::factors::PartFactors;
 use super::kernels::CandidateTest;
 
+/// Summing this many documents of a bitmap costs about as much as summing one posting.
+const BITMAP_POSTING_DOCUMENT_COUNT: u32 = 128;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ListKind {
     Documents,
@@ -26,6 +29,8 @@ pub struct Step {
     /// The index among the query's columns.
     pub column: u32,
     pub posting_count: u32,
+    /// The cost of summing the list, in postings.
+    pub sum_cost: u32,
     max_frequency: u32,
     pub weight: u16,
     pub bound: ListBound,
@@ -47,7 +52,14 @@ impl Step {
                 repeat_count = repeat_count.min(term.postings.header.repeat_count);
                 max_frequency = max_frequency.min(term.postings.header.max_frequency);
             }
+            let sum_cost = match terms {
+                [term] if term.postings.documents.as_bitmap().is_some() => factors
+                    .document_count
+                    .div_ceil(BITMAP_POSTING_DOCUMENT_COUNT),
+                _ => terms[0].postings.documents.length(),
+            };
             let step = Self {
+                sum_cost,
                 clause: index,
                 kind: ListKind::Documents,
                 column: weights.clauses[clause.clause_index].column as u32,
@@ -61,6 +73,7 @@ impl Step {
                 steps.push(Self {
                     kind: ListKind::Repeats,
                     posting_count: repeat_count,
+                    sum_cost: repeat_count,
                     ..step
                 });
             }
@@ -72,13 +85,13 @@ impl Step {
             let ListBound { weights, constant } = step.bound;
             // A short document has a factor of about a half.
             let bound = weights[0] + weights[1] + 2 * constant;
-            (bound as f32 / step.posting_count as f32).to_bits()
+            (bound as f32 / step.sum_cost as f32).to_bits()
         });
     }
 
     #[inline(always)]
-    pub fn count_postings(steps: &[Self]) -> u64 {
-        steps.iter().map(|step| u64::from(step.posting_count)).sum()
+    pub fn compute_sum_cost(steps: &[Self]) -> u64 {
+        steps.iter().map(|step| u64::from(step.sum_cost)).sum()
     }
 
     #[inline(always)]
