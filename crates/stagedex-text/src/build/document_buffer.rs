@@ -10,6 +10,7 @@ use stagedex_index::{KeyColumnBuilder, RowBatch};
 use super::inverter::Inverter;
 use super::occurrences::OccurrenceLayout;
 use super::token_stream::TokenStreamBuilder;
+use super::word_pairs::estimate_pair_bytes;
 use crate::format::addresses::AddressMap;
 use crate::format::part_writer::PartContent;
 use crate::tokenizer::Tokenizer;
@@ -121,8 +122,9 @@ impl DocumentBuffer {
             + terms.bytes.len() * 3;
         let layout =
             OccurrenceLayout::new(stream.column_count, row_count, stream.max_position_count);
-        let sort_bytes =
-            token_count * layout.get_size_bytes() + terms.term_count as usize * INVERTED_TERM_BYTES;
+        let sort_bytes = token_count * layout.get_size_bytes()
+            + estimate_pair_bytes(token_count, layout.get_size_bytes())
+            + terms.term_count as usize * INVERTED_TERM_BYTES;
         base_bytes + sort_bytes.max(vocabulary.get_table_bytes() * 2)
     }
 

@@ -7,6 +7,7 @@ use tantivy::fieldnorm::FieldNormReader;
 use super::occurrences::{Occurrence, OccurrenceLayout, OccurrenceSplitter, TokenBatch};
 use super::token_stream::TokenStream;
 use super::vocabulary::{ELEMENT_END_TOKEN, TermList, Token, split_terms};
+use super::word_pairs::WordPairs;
 use crate::format::addresses::AddressMap;
 use crate::format::bit_packing::create_mask;
 use crate::format::byte_coding::read_term;
@@ -169,6 +170,11 @@ impl Inverter<'_> {
         layout: OccurrenceLayout,
     ) -> Result<PartWriter> {
         let sorted_terms = sort_terms(&stream.terms);
+        let choose_pairs = || WordPairs::choose_pairs(&stream.terms, &cursors, stream.tokens.len());
+        // A single row may take all of a task's memory, and pairs would exclude no other.
+        let mut pairs = (self.has_positions && rows.len() > 1)
+            .then(choose_pairs)
+            .flatten();
         // The gaps, whose term id is 0, all overwrite the first occurrence.
         let mut ends = Vec::with_capacity(cursors.len());
         let mut end = std::mem::take(&mut cursors[0]).min(1);
@@ -179,7 +185,7 @@ impl Inverter<'_> {
         }
         let occurrences: Vec<T> = run_kernel(
             #[inline(always)]
-            || self.sort_tokens(&stream, cursors, end as usize, rows, layout),
+            || self.sort_tokens(&stream, cursors, end as usize, rows, layout, &mut pairs),
         )?;
         let TokenStream { terms, tokens, .. } = stream;
         let token_count = tokens.len();
@@ -212,6 +218,10 @@ impl Inverter<'_> {
                 Result::<()>::Ok(())
             },
         )?;
+        drop(occurrences);
+        if let Some(pairs) = pairs {
+            pairs.write_pairs(&mut writer, &mut splitter);
+        }
         Ok(writer)
     }
 
@@ -225,11 +235,19 @@ impl Inverter<'_> {
         occurrence_count: usize,
         rows: &[u32],
         layout: OccurrenceLayout,
+        pairs: &mut Option<WordPairs<T>>,
     ) -> Result<Vec<T>> {
         let mut occurrences = allocate_zeroed::<T>(occurrence_count);
         let position_mask = create_mask(layout.position_bits);
         let mut batch = TokenBatch::new(&stream.tokens);
         let mut batch_count = 0usize;
+        let mut flush_batch = |batch: &mut TokenBatch<T>| {
+            if let Some(pairs) = pairs {
+                let (tokens, occurrences) = batch.as_slices();
+                pairs.add_tokens(tokens, occurrences, batch.has_consecutive_positions);
+            }
+            batch.scatter_tokens(&mut cursors, &mut occurrences);
+        };
         for column in 0..stream.column_count {
             let get_index = |row: u32| row as usize * stream.column_count + column;
             for (document, &row) in rows.iter().enumerate() {
@@ -248,7 +266,7 @@ impl Inverter<'_> {
                         T::from_bits(high_bits | u64::from(position) & position_mask)
                     });
                     if batch.length >= BATCH_TOKEN_COUNT {
-                        batch.scatter_tokens(&mut cursors, &mut occurrences);
+                        flush_batch(&mut batch);
                         batch_count += 1;
                         if batch_count.is_multiple_of(PROGRESS_TOKEN_COUNT / BATCH_TOKEN_COUNT) {
                             self.report_progress()?;
@@ -257,7 +275,7 @@ impl Inverter<'_> {
                 }
             }
         }
-        batch.scatter_tokens(&mut cursors, &mut occurrences);
+        flush_batch(&mut batch);
         Ok(occurrences)
     }
 }

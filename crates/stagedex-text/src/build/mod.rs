@@ -11,6 +11,7 @@ mod run;
 mod task;
 mod token_stream;
 mod vocabulary;
+mod word_pairs;
 
 pub use self::document_buffer::TextColumn;
 pub use self::plan::plan_segment;

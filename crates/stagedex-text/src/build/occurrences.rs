@@ -63,7 +63,7 @@ pub struct TokenBatch<T> {
     occurrences: Vec<T>,
     pub length: usize,
     /// Whether every token of the part occupies exactly one position.
-    has_consecutive_positions: bool,
+    pub has_consecutive_positions: bool,
 }
 
 impl<T: Occurrence> TokenBatch<T> {
@@ -112,6 +112,13 @@ impl<T: Occurrence> TokenBatch<T> {
             *occurrence = create_occurrence(position);
         }
         position
+    }
+
+    pub fn as_slices(&self) -> (&[Token], &[T]) {
+        (
+            &self.tokens[..self.length],
+            &self.occurrences[..self.length],
+        )
     }
 
     /// Moves each occurrence to the cursor of its term id in `sorted`. That of the gaps stays.

@@ -129,10 +129,10 @@ impl<'a> Lookup<'a, '_> {
 /// Returns for each of `dictionaries` the payload of each of `terms`.
 pub fn find_payloads<'a>(
     dictionaries: impl Iterator<Item = &'a Dictionary>,
-    terms: &[String],
+    terms: &[impl AsRef<[u8]>],
 ) -> Vec<Option<Payload<'a>>> {
     let lookup_count = dictionaries.size_hint().0 * terms.len();
-    let terms = terms.iter().map(String::as_bytes);
+    let terms = terms.iter().map(AsRef::as_ref);
     let terms = Vec::from_iter(terms.map(|term| (term, compute_prefix(term))));
     let mut payloads = Vec::with_capacity(lookup_count);
     let mut batch = Vec::with_capacity(BATCH_LOOKUP_COUNT);

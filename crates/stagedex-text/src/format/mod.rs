@@ -24,3 +24,4 @@ pub mod postings_encoder;
 pub mod record;
 pub mod term_group;
 pub mod verification;
+pub mod word_pair;

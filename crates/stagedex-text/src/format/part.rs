@@ -69,9 +69,17 @@ pub enum KeysLocation {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct DictionarySections {
+    pub records: Section,
+    pub group_index: Section,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct PartSections {
     pub records: Section,
     pub group_index: Section,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub word_pairs: Option<DictionarySections>,
     pub positions: PositionsLocation,
     /// The row of each document, packed, and padding.
     pub rows: Section,
@@ -173,6 +181,8 @@ impl PartHeader {
 pub struct TextPart {
     pub header: PartHeader,
     pub dictionary: Dictionary,
+    /// Its terms are results of [`super::word_pair::encode_pair_term`].
+    pub word_pairs: Option<Dictionary>,
     /// The positions, unless they are absent or in another file.
     pub positions: Option<PositionBytes>,
     pub rows: Bytes,
@@ -187,6 +197,9 @@ impl TextPart {
         let header = PartHeader::open(container.read_footer(PART_MAGIC)?, container.file)?;
         let sections = &header.sections;
         let dictionary = Dictionary::open(container, &sections.records, &sections.group_index)?;
+        let open_pairs =
+            |it: &DictionarySections| Dictionary::open(container, &it.records, &it.group_index);
+        let word_pairs = sections.word_pairs.as_ref().map(open_pairs).transpose()?;
         let positions = match &sections.positions {
             PositionsLocation::Section(section) => Some(PositionBytes {
                 offset: 0,
@@ -208,6 +221,7 @@ impl TextPart {
             },
             header,
             dictionary,
+            word_pairs,
             positions,
         })
     }

@@ -15,7 +15,8 @@ use super::frequency_table::{TermCount, compute_min_listed_frequency};
 use super::lengths::LengthRemainders;
 use super::norms::NormRuns;
 use super::part::{
-    BLOCK_BYTES, KeysLocation, PART_MAGIC, PartFooter, PartSections, PositionsLocation,
+    BLOCK_BYTES, DictionarySections, KeysLocation, PART_MAGIC, PartFooter, PartSections,
+    PositionsLocation,
 };
 use super::postings::PostingsHeader;
 use super::postings_encoder::{PostingsEncoder, RawPostings};
@@ -51,6 +52,8 @@ pub struct PartWriter {
     positions_offset: usize,
     scratch: ByteWriter,
     groups: GroupWriter,
+    /// The groups of the words, once `groups` has those of their pairs.
+    word_groups: Option<GroupWriter>,
     frequent_terms: ByteWriter,
 }
 
@@ -67,8 +70,15 @@ impl PartWriter {
             positions_offset: 0,
             scratch: ByteWriter::default(),
             groups: GroupWriter::with_capacity(expected_record_bytes),
+            word_groups: None,
             frequent_terms: ByteWriter::default(),
         }
+    }
+
+    /// Makes all later terms those of the dictionary of word pairs.
+    pub fn start_word_pairs(&mut self) {
+        let pair_groups = self.groups.create_successor();
+        self.word_groups = Some(std::mem::replace(&mut self.groups, pair_groups));
     }
 
     /// Adds one column of the current term. Columns must ascend.
@@ -96,7 +106,7 @@ impl PartWriter {
                 count.encode(&mut self.scratch);
             }
         }
-        if self.scratch.byte_count() > 0 {
+        if self.scratch.byte_count() > 0 && self.word_groups.is_none() {
             write_record(term, [self.scratch.as_bytes()], &mut self.frequent_terms);
         }
         self.headers.clear();
@@ -110,7 +120,10 @@ impl PartWriter {
         rows: PartRows,
         max_inline_position_bytes: usize,
     ) -> Result<PartContent> {
-        let records = self.groups.finish_records();
+        let (records, pair_records) = match self.word_groups {
+            Some(groups) => (groups.finish_records(), Some(self.groups.finish_records())),
+            None => (self.groups.finish_records(), None),
+        };
         if u32::try_from(self.positions_offset.max(records.len())).is_err() {
             return Err(Error::invalid_input(
                 "the text of one row needs more than 4 GiB of postings or positions",
@@ -146,6 +159,10 @@ impl PartWriter {
             sections: PartSections {
                 records,
                 group_index: container.add_section(group_index),
+                word_pairs: pair_records.map(|records| DictionarySections {
+                    group_index: container.add_section(encode_group_index(&records)),
+                    records: container.add_section(records),
+                }),
                 positions: location,
                 rows: container.add_section(pack_array(
                     rows.rows,

@@ -164,6 +164,14 @@ impl GroupWriter {
         }
     }
 
+    /// Returns an empty writer for terms whose positions follow those of this one's.
+    pub fn create_successor(&self) -> Self {
+        Self {
+            position_bytes: self.position_bytes,
+            ..Self::default()
+        }
+    }
+
     /// Adds a term whose payload is the concatenation of `payload`. Terms must ascend.
     #[inline(always)]
     pub fn add_term(&mut self, term: &[u8], payload: [&[u8]; 2], position_bytes: u32) {

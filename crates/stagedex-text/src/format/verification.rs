@@ -20,13 +20,13 @@ pub fn verify_part(part: &TextPart, positions: Option<&PositionBytes>) -> Option
     let mut token_counts = vec![0; part.header.columns.len()];
     let (mut reader, mut columns, mut buffers) =
         (PayloadReader::default(), Vec::new(), Default::default());
-    part.dictionary.visit_terms(|term, payload| {
+    let mut verify_term = |payload, is_token: bool| {
         reader.visit_postings(payload, document_count, |postings| columns.push(postings))?;
         for postings in columns.drain(..) {
             verify_postings(&postings, document_count, &mut buffers)?;
             let header = postings.header;
             *token_counts.get_mut(header.column_index as usize)? +=
-                u64::from(header.occurrence_count) * u64::from(find_skip_term(term).is_none());
+                u64::from(header.occurrence_count) * u64::from(is_token);
             // Any bits are a valid position, so it is enough to read the last.
             if header.last_width > 0 {
                 positions?.decode_positions(
@@ -37,7 +37,12 @@ pub fn verify_part(part: &TextPart, positions: Option<&PositionBytes>) -> Option
             }
         }
         Some(())
-    })?;
+    };
+    part.dictionary
+        .visit_terms(|term, payload| verify_term(payload, find_skip_term(term).is_none()))?;
+    if let Some(dictionary) = &part.word_pairs {
+        dictionary.visit_terms(|_, payload| verify_term(payload, false))?;
+    }
     let expected_counts = part.header.columns.iter().map(|totals| totals.token_count);
     (expected_counts.eq(token_counts) && !has_document.contains(&false)).then_some(())
 }

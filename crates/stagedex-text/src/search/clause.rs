@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::open_part::OpenPart;
 use super::query::{PhraseToken, TextQuery};
+use crate::format::dictionary::find_payloads;
 use crate::format::postings::{PayloadReader, Postings};
 use crate::tokenizer::SKIP_TERMS;
 
@@ -13,7 +14,10 @@ const LIST_PREFETCH_BYTES: usize = 2048;
 #[derive(Clone, Copy)]
 pub struct ClauseTerm<'a> {
     pub postings: Postings<'a>,
-    pub token: PhraseToken,
+    /// Locates the positions in a part that is not loaded, whose word pairs are not used.
+    pub term_index: u32,
+    /// The position in its phrase.
+    pub position: u32,
 }
 
 pub struct Clause {
@@ -32,6 +36,8 @@ pub struct PartClauses<'a> {
     terms: Vec<ClauseTerm<'a>>,
     /// For each column of the query and each term, an index of `terms`.
     term_indexes: Vec<Option<usize>>,
+    /// Likewise for each pair term.
+    pair_indexes: Vec<Option<usize>>,
     reader: PayloadReader,
 }
 
@@ -41,6 +47,7 @@ impl<'a> PartClauses<'a> {
             clauses: Vec::with_capacity(query.count_lookups()),
             terms: Vec::with_capacity(query.count_lookups()),
             term_indexes: Vec::new(),
+            pair_indexes: Vec::new(),
             reader: PayloadReader::default(),
         }
     }
@@ -94,17 +101,45 @@ impl<'a> PartClauses<'a> {
                     });
                     self.terms.push(ClauseTerm {
                         postings,
-                        token: PhraseToken {
-                            term_index,
-                            position: 0,
-                            alternative_index: None,
-                        },
+                        term_index: term_index as u32,
+                        position: 0,
                     });
                 },
             )?;
         }
         if !query.phrases.is_empty() {
+            self.load_word_pairs(query, part)?;
             self.join_phrases(query);
+        }
+        Some(())
+    }
+
+    /// Appends the postings of the query's word pairs to `terms`, and sets `pair_indexes`.
+    fn load_word_pairs(&mut self, query: &TextQuery, part: &OpenPart<'a>) -> Option<()> {
+        let pair_count = query.pair_terms.len();
+        self.pair_indexes.clear();
+        self.pair_indexes
+            .resize(query.columns.len() * pair_count, None);
+        let dictionary = part.loaded.and_then(|part| part.word_pairs.as_ref());
+        if dictionary.is_none() || self.clauses.is_empty() {
+            return Some(());
+        }
+        let payloads = find_payloads(dictionary.into_iter(), &query.pair_terms);
+        for (pair_index, payload) in payloads.into_iter().enumerate() {
+            let Some(payload) = payload else { continue };
+            self.reader
+                .visit_postings(payload, part.header.document_count, |postings| {
+                    if let Some(column) = query.find_column(postings.header.column_index) {
+                        postings.documents.prefetch_start(LIST_PREFETCH_BYTES);
+                        self.pair_indexes[column * pair_count + pair_index] =
+                            Some(self.terms.len());
+                        self.terms.push(ClauseTerm {
+                            postings,
+                            term_index: 0,
+                            position: 0,
+                        });
+                    }
+                })?;
         }
         Some(())
     }
@@ -126,14 +161,24 @@ impl<'a> PartClauses<'a> {
                 let (mut end, mut has_all_tokens) = (start, true);
                 let required = tokens.iter().filter(|it| it.alternative_index.is_none());
                 let others = tokens.iter().filter(|it| it.alternative_index.is_some());
+                let find_pair = |token: PhraseToken| {
+                    self.pair_indexes[column * query.pair_terms.len() + token.pair_index?]
+                };
+                let mut is_second_word = false;
                 for &token in required.chain(others) {
+                    // A pair replaces both of its words.
+                    let pair = find_pair(token);
+                    if std::mem::replace(&mut is_second_word, pair.is_some()) && pair.is_none() {
+                        continue;
+                    }
                     let term_count = self.terms.len();
                     let choices = [token.term_index]
                         .into_iter()
                         .chain(token.alternative_index);
-                    for index in choices.filter_map(|term_index| term_indexes[term_index]) {
+                    for index in choices.filter_map(|term_index| pair.or(term_indexes[term_index]))
+                    {
                         let mut term = self.terms[index];
-                        term.token.position = token.position;
+                        term.position = token.position;
                         self.terms.push(term);
                     }
                     has_all_tokens &= self.terms.len() > term_count;

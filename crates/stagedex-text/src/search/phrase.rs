@@ -57,8 +57,7 @@ impl PhraseMatcher {
         self.candidates.clear();
         self.candidates
             .extend((0..documents.len()).map(|index| (index, 0..0)));
-        let groups =
-            alternatives.chunk_by(|left, right| left.token.position == right.token.position);
+        let groups = alternatives.chunk_by(|left, right| left.position == right.position);
         for group in groups.clone() {
             self.candidates.retain(|&(index, _)| {
                 group
@@ -70,7 +69,7 @@ impl PhraseMatcher {
             }
         }
         for (rank, term) in terms.iter().enumerate() {
-            let loaded = part.find_positions(term.token.term_index);
+            let loaded = part.find_positions(term.term_index as usize);
             self.locate_spans(term, documents);
             let contents = if loaded.is_some() {
                 Vec::new()
@@ -86,7 +85,7 @@ impl PhraseMatcher {
                     span.offset.wrapping_sub(content.offset) as usize,
                 );
             }
-            let distance = i64::from(term.token.position) - i64::from(terms[0].token.position);
+            let distance = i64::from(term.position) - i64::from(terms[0].position);
             for ((index, starts), span) in self.candidates.iter_mut().zip(&self.spans) {
                 let result = get_bytes(span).decode_positions(
                     &term.postings,
@@ -116,8 +115,7 @@ impl PhraseMatcher {
         }
         if !alternatives.is_empty() {
             for group in groups {
-                let distance =
-                    i64::from(group[0].token.position) - i64::from(terms[0].token.position);
+                let distance = i64::from(group[0].position) - i64::from(terms[0].position);
                 self.retain_alternative_matches(part, group, distance, documents)?;
             }
             for (index, starts) in &self.candidates {
@@ -149,7 +147,7 @@ impl PhraseMatcher {
             })?;
         }
         let mut terms = Vec::from_iter(terms);
-        terms.sort_by_key(|term| term.token.position);
+        terms.sort_by_key(|term| term.position);
         // For each document, the ascending positions of the latest and of the first term of a match.
         let mut matches = vec![Vec::new(); documents.len()];
         self.candidates = all_candidates.collect();
@@ -157,7 +155,7 @@ impl PhraseMatcher {
             matches[index].extend(positions.iter().map(|&position| (position, position)));
         })?;
         for [previous, term] in terms.array_windows() {
-            let distance = term.token.position - previous.token.position;
+            let distance = term.position - previous.position;
             self.visit_positions(part, term, documents, |index, positions| {
                 matches[index] =
                     extend_matches(&matches[index], positions, distance, &skips[index]);
@@ -180,7 +178,7 @@ impl PhraseMatcher {
         documents: &[u32],
         mut visit: impl FnMut(usize, &[u32]),
     ) -> Result<()> {
-        let loaded = part.find_positions(term.token.term_index);
+        let loaded = part.find_positions(term.term_index as usize);
         self.locate_spans(term, documents);
         let contents = if loaded.is_some() || self.candidates.is_empty() {
             Vec::new()
@@ -216,7 +214,7 @@ impl PhraseMatcher {
             if self.candidates.is_empty() {
                 continue;
             }
-            let loaded = part.find_positions(term.token.term_index);
+            let loaded = part.find_positions(term.term_index as usize);
             self.locate_spans(term, documents);
             let contents = if loaded.is_some() {
                 Vec::new()

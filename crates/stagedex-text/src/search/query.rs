@@ -5,10 +5,13 @@
 //! 3. A term or phrase has a **clause** in each column, and takes the sum or the maximum of their
 //!    weighted scores.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, IndexKind, Result};
 
 use crate::definition::{TextDefinition, check_column_list};
+use crate::format::word_pair::encode_pair_term;
 use crate::tokenizer::{ELEMENT_GAP, SKIP_TERMS, TextRole, Tokenizer};
 
 const MAX_QUERY_TOKEN_COUNT: usize = 1024;
@@ -40,6 +43,8 @@ pub(crate) struct PhraseToken {
     pub position: u32,
     /// The index of a second term that may stand at `position` instead.
     pub alternative_index: Option<usize>,
+    /// The index among [`TextQuery::pair_terms`] of this token and the next.
+    pub pair_index: Option<usize>,
 }
 
 /// A term, its position, and a second term that may stand there instead.
@@ -54,6 +59,8 @@ pub struct TextQuery {
     pub(crate) terms: Vec<String>,
     /// Empty if any term matches. Otherwise the phrase, and its alternative stems and spellings.
     pub(crate) phrases: Vec<Vec<PhraseToken>>,
+    /// The terms of the consecutive tokens of `phrases` in a part's dictionary of word pairs.
+    pub(crate) pair_terms: Vec<Vec<u8>>,
     /// The term indexes of each token, if there are several tokens and a row must match all.
     pub(crate) required_tokens: Vec<Vec<usize>>,
     /// For each of `columns`.
@@ -152,8 +159,11 @@ impl TextQuery {
             term_index: find_term_index(term),
             position: *position,
             alternative_index: alternative.as_ref().map(find_term_index),
+            pair_index: None,
         };
         let phrases = variants.iter().filter(|_| is_phrase);
+        let mut phrases =
+            Vec::from_iter(phrases.map(|tokens| tokens.iter().map(create_token).collect()));
         let mut required_tokens = Vec::new();
         if mode == MatchMode::AllWords {
             required_tokens = list_required_tokens(&mut tokenizer, text, &terms);
@@ -166,9 +176,13 @@ impl TextQuery {
                 .filter(|&index| columns.contains(&indexed[index]))
                 .collect(),
             indexed_column_count: indexed.len(),
-            phrases: phrases
-                .map(|tokens| tokens.iter().map(create_token).collect())
-                .collect(),
+            // With skips, the distance of two tokens varies.
+            pair_terms: if tokenizer.emits_skip_terms() {
+                Vec::new()
+            } else {
+                link_word_pairs(&mut phrases, &terms)
+            },
+            phrases,
             terms,
         })
     }
@@ -186,6 +200,27 @@ impl TextQuery {
             ..self
         }
     }
+}
+
+/// Sets the `pair_index` of the tokens of `phrases`, and returns [`TextQuery::pair_terms`].
+fn link_word_pairs(phrases: &mut [Vec<PhraseToken>], terms: &[String]) -> Vec<Vec<u8>> {
+    let (mut pair_terms, mut pair_indexes) = (Vec::new(), BTreeMap::new());
+    for tokens in phrases {
+        for index in 1..tokens.len() {
+            let pair = [tokens[index - 1], tokens[index]];
+            if pair[0].position + 1 == pair[1].position
+                && pair.iter().all(|token| token.alternative_index.is_none())
+                && let Some(term) = encode_pair_term(pair.map(|it| terms[it.term_index].as_bytes()))
+            {
+                let entry = pair_indexes.entry(pair.map(|token| token.term_index));
+                tokens[index - 1].pair_index = Some(*entry.or_insert_with(|| {
+                    pair_terms.push(term);
+                    pair_terms.len() - 1
+                }));
+            }
+        }
+    }
+    pair_terms
 }
 
 /// Returns [`TextQuery::required_tokens`] for `text`, which has the sorted `terms`.
