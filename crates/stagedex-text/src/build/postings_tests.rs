@@ -146,7 +146,7 @@ fn assert_same_index(buffer: DocumentBuffer, (reader, field): &(SegmentReader, F
     let mut terms = index.terms().stream().unwrap();
     while let Some((term, info)) = terms.next() {
         let term = str::from_utf8(term).unwrap();
-        let payload = find_payloads([&part.dictionary].into_iter(), &[term.into()])[0];
+        let payload = find_payloads([&part.dictionary].into_iter(), &[term])[0];
         let mut list = None;
         PayloadReader::default().visit_postings(
             payload.expect(term),

@@ -10,7 +10,7 @@ use super::vocabulary::{TermList, Token, split_terms};
 use crate::format::part_writer::PartWriter;
 use crate::format::word_pair::{MAX_PAIRED_WORD_BYTES, encode_pair_term};
 use crate::instruction_set::run_kernel;
-use crate::memory::{allocate_zeroed, request_huge_pages, reserve_values};
+use crate::memory::{allocate_zeroed, request_huge_pages};
 
 /// Two words form a pair if the product of their shares of the tokens is at least 1 divided by this.
 const MAX_SHARE_DIVISOR: u64 = 30_000;

@@ -14,6 +14,10 @@ use super::kernels::CandidateTest;
 /// Summing this many documents of a bitmap costs about as much as summing one posting.
 const BITMAP_POSTING_DOCUMENT_COUNT: u32 = 128;
 
+/// The lists of a query with this many terms are ordered by the cost of their sums. That order makes
+/// bitmaps essential, which is 6 times slower for a single word.
+const MIN_LONG_QUERY_TERM_COUNT: usize = 5;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ListKind {
     Documents,
@@ -81,11 +85,18 @@ impl Step {
         for step in &mut *steps {
             step.set_units(clauses, units, factors);
         }
+        let is_long_query =
+            weights.clauses.len() >= MIN_LONG_QUERY_TERM_COUNT * weights.average_lengths.len();
         steps.sort_unstable_by_key(|step| {
             let ListBound { weights, constant } = step.bound;
             // A short document has a factor of about a half.
             let bound = weights[0] + weights[1] + 2 * constant;
-            (bound as f32 / step.sum_cost as f32).to_bits()
+            let cost = if is_long_query {
+                step.sum_cost
+            } else {
+                step.posting_count
+            };
+            (bound as f32 / cost as f32).to_bits()
         });
     }
 

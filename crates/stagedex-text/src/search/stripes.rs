@@ -78,7 +78,9 @@ pub fn finish_stripes(stripes: &mut [Stripe], start: usize, inputs: &StripeInput
             for (sums, &[low, high]) in stripe.as_chunks_mut::<16>().0.iter_mut().zip(bits) {
                 let masks: u8x16 =
                     bytemuck::cast([BYTE_MASKS[usize::from(low)], BYTE_MASKS[usize::from(high)]]);
-                *sums = u8x16::new(*sums).saturating_add(masks & bound).to_array();
+                *sums = u8x16::from_array(*sums)
+                    .saturating_add(masks & bound)
+                    .to_array();
             }
         }
         let mut max_sum = 0;
@@ -100,7 +102,7 @@ pub fn find_high_sums(stripe: &Stripe, min_sum: u8) -> StripeMask {
     return_if_supported!(512, avx512::find_high_sums(stripe, min_sum));
     let mut masks = [0u16; STRIPE_LENGTH / 16];
     for (mask, &sums) in masks.iter_mut().zip(stripe.as_chunks().0) {
-        let shortfalls = u8x16::splat(min_sum).saturating_sub(u8x16::new(sums));
+        let shortfalls = u8x16::splat(min_sum).saturating_sub(u8x16::from_array(sums));
         *mask = shortfalls.simd_eq(u8x16::splat(0)).to_bitmask() as u16;
     }
     bytemuck::cast(masks)

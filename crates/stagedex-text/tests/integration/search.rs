@@ -459,3 +459,54 @@ fn pruning_keeps_the_best_rows_under_skewed_lengths_and_frequencies() {
         }
     }
 }
+
+/// Only a loaded part uses its word pairs.
+#[test]
+fn word_pairs_do_not_change_the_results_of_phrases() {
+    let random = &mut StdRng::seed_from_u64(8);
+    let words = [
+        "the",
+        "élèves",
+        "eleve",
+        "été",
+        "note¹",
+        "note",
+        "of",
+        "数据库",
+        "red",
+        "red",
+    ];
+    let generate_words = |random: &mut StdRng, count: usize| {
+        let generate_word = |_| match words.get(random.random_range(0..2 * words.len())) {
+            Some(&word) => word.to_owned(),
+            None => generate_text(random, 1, 1..5000),
+        };
+        Vec::from_iter((0..count).map(generate_word)).join(" ")
+    };
+    let generate_row =
+        |index: usize| [index % 4, index % 50].map(|count| Some(generate_words(random, count)));
+    let table = create_table(&Vec::from_iter((0..8000).map(generate_row)), 8000);
+    for tokenizer in [
+        "default",
+        "whitespace",
+        "english",
+        "french+ascii_folding",
+        "chinese",
+    ] {
+        let mut build = Build::new(&table);
+        build.spec = create_spec(&COLUMNS, Some(tokenizer), true);
+        let stored = build.store_parts();
+        let (loaded, mut hit_count) = (stored.clone().load_files().unwrap(), 0);
+        for word_count in [2, 2, 3, 4].repeat(25) {
+            let text = generate_words(random, word_count);
+            let query = TextQuery::new(&build.spec.kind, MatchMode::Phrase, &text, None).unwrap();
+            let hits = search_all(&loaded, &query, 8000);
+            assert!(
+                hits == search_all(&stored, &query, 8000),
+                "{tokenizer}: {text}"
+            );
+            hit_count += hits.len();
+        }
+        assert!(hit_count > 1000);
+    }
+}
