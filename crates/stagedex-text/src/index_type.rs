@@ -49,9 +49,9 @@ impl IndexType for TextIndex {
             .map(|(index, _)| sum_fragments(&|fragment| fragment.column_bytes[index]))
             .sum();
         QueryBytes {
-            resident_bytes: text_bytes / 4
+            resident_bytes: text_bytes * 11 / 40
                 + sum_fragments(&|fragment| u64::from(fragment.row_count) * RESIDENT_ROW_BYTES),
-            range_bytes: text_bytes / 7,
+            range_bytes: text_bytes * 4 / 25,
         }
     }
 

@@ -12,9 +12,8 @@ use super::selection::ShardSelection;
 use super::task_context::TaskContext;
 use crate::deleted_terms::{DeletedTerms, SegmentFragments};
 
-/// A query of a version that its node has not loaded spends at most about this many nanoseconds on the
-/// term counts of a segment.
-const MAX_COUNTING_COST: u64 = 16 << 20;
+/// Bounds the work of a query on the term counts of one segment, if its node has not loaded its version.
+const MAX_COUNTING_COST: u64 = 4 << 20;
 
 /// Omits the rows that are not live in the task's shards, so that the tasks of a step count each live
 /// row once, and none needs the deletion files of another.

@@ -22,6 +22,9 @@ const TYPICAL_PART_BYTES: u64 = 256 * MIB;
 /// Once each thread has this many parts to build, parts grow up to [`MAX_PART_BYTES`].
 const MAX_ROUND_COUNT: u64 = 2;
 
+/// They also grow once a segment has this many, however many threads build them.
+const MAX_TYPICAL_PART_COUNT: u64 = 50;
+
 const MAX_PART_BYTES: u64 = 1024 * MIB;
 
 /// The memory for input batches and vocabularies.
@@ -133,7 +136,8 @@ impl Planner<'_> {
 
     fn choose_part_bytes(&self, total_bytes: u64) -> u64 {
         let parallelism = u64::from(self.request.parallelism.max(1));
-        let large_part_bytes = total_bytes.div_ceil(MAX_ROUND_COUNT * parallelism);
+        let large_part_bytes =
+            total_bytes.div_ceil(MAX_TYPICAL_PART_COUNT.min(MAX_ROUND_COUNT * parallelism));
         let max_bytes = large_part_bytes.clamp(TYPICAL_PART_BYTES, MAX_PART_BYTES);
         let memory_bytes = self.request.task_memory_bytes;
         let text_memory_bytes = memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2);

@@ -42,7 +42,7 @@ pub struct TermCounter<'a> {
     /// Both sources yield deleted rows too. This one fails with `NotCached` instead of reading the store.
     pub cached_rows: &'a dyn RowSource,
     pub stored_rows: Option<&'a dyn RowSource>,
-    /// The most work of one call, in scanned bytes of parts. Each takes about a nanosecond.
+    /// The most work of one call, in scanned bytes of parts. Each takes a few nanoseconds.
     pub max_cost: u64,
 }
 
