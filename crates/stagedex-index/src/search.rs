@@ -1,5 +1,6 @@
 //! Types that searches of all index types share.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,31 @@ pub struct Hit {
     pub key: Key,
     /// A vector search's ranking value or a text search's score.
     pub value: f64,
+}
+
+impl Hit {
+    /// Orders hits that tie in any ranking.
+    #[inline]
+    pub fn break_tie(&self, other: &Self) -> Ordering {
+        (&self.key, self.address).cmp(&(&other.key, other.address))
+    }
+
+    /// The order of distances.
+    #[inline]
+    pub fn compare_ascending(&self, other: &Self) -> Ordering {
+        self.value
+            .total_cmp(&other.value)
+            .then_with(|| self.break_tie(other))
+    }
+
+    /// The order of scores.
+    #[inline]
+    pub fn compare_descending(&self, other: &Self) -> Ordering {
+        other
+            .value
+            .total_cmp(&self.value)
+            .then_with(|| self.break_tie(other))
+    }
 }
 
 /// The rows of one segment that a search may return: live rows of the queried version that match

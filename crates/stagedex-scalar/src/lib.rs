@@ -16,10 +16,11 @@ mod order_encoder;
 mod row_set;
 mod select;
 mod value;
+mod value_type;
 
 pub use blocks::{ColumnValues, KeyHashes, LoadedColumn, NULL_CODE, RowBlock, RowBlocks};
 pub use buckets::{BucketFilter, RowBuckets, SegmentColumn};
-pub use filter::Filter;
+pub use filter::{Filter, Literal, TextMatch};
 pub use index::ScalarIndex;
 pub use key_order::KeyOrder;
 pub use matcher::{
@@ -28,3 +29,4 @@ pub use matcher::{
 pub use row_set::{RowSet, create_slices};
 pub use select::{ColumnIndex, select_rows};
 pub use value::Value;
+pub use value_type::ValueType;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{FileSource, Fragment, Result, Schema, Segment};
+use stagedex_core::{Error, FileSource, Fragment, Result, Schema, Segment};
 use stagedex_index::{Coverage, FragmentSet, MemoryContext, RowSource};
 
 use crate::filter::Filter;
@@ -26,6 +26,11 @@ pub fn select_rows(
     files: &dyn FileSource,
     rows: &dyn RowSource,
 ) -> Result<RowSet> {
+    if !filter.text_matches().is_empty() {
+        return Err(Error::invalid_input(
+            "invalid filter: only the filter of a query may call text_match; query the keys first",
+        ));
+    }
     let fragments = Arc::new(FragmentSet::new(fragments.to_vec()));
     let is_needed = |segment: &&&Segment| {
         let mut ids = segment.fragment_ids.iter();
@@ -44,6 +49,7 @@ pub fn select_rows(
         rows,
         cached_rows: rows,
         thread_count: 1,
+        text_match_rows: &[],
     };
     Matcher::new(filter, &scope, sources)?.collect_matches()
 }

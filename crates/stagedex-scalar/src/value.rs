@@ -63,6 +63,16 @@ impl Value<'_> {
         Self::Text([&[0][..], &bytes].concat().into())
     }
 
+    /// The inverse of [`Self::from_wide_units`].
+    pub(crate) fn decode_wide_units(bytes: &[u8]) -> Option<i256> {
+        Some(i256::from_be_bytes(*bytes.last_chunk()?).wrapping_add(i256::MIN))
+    }
+
+    /// The inverse of [`Self::from_float`].
+    pub(crate) fn decode_float(rank: i128) -> f64 {
+        f64::from_bits(rank.unsigned_abs() as u64).copysign(rank as f64)
+    }
+
     /// Returns the least value that is greater than `self`.
     pub fn get_successor(&self) -> Value<'static> {
         match self {

@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 use stagedex_core::{Error, Metric, QuantizerKind, Result, TargetRecall};
 use utoipa::ToSchema;
 
+pub use crate::collector_api::{FacetCount, FacetRequest, SortColumn};
 pub use crate::profile::{PlanProfile, QueryProfile, SharedProfile, StepProfile};
 
 /// The largest `limit` of a query.
@@ -18,11 +19,17 @@ pub const MAX_LIMIT: u32 = 100_000;
 pub const MAX_CANDIDATE_COUNT: u32 = 1_000_000;
 /// The largest size of a query's `text` or `phrase`.
 pub const MAX_TEXT_BYTES: usize = 16 * 1024;
+/// The largest length of a query's `order_by`.
+pub const MAX_SORT_COLUMN_COUNT: usize = 3;
 /// The largest `timeout_ms` of a query: one day.
 pub const MAX_TIMEOUT_MS: u64 = 86_400_000;
 
 /// Keeps every score positive and finite as an `f32`.
 const TEXT_WEIGHT_RANGE: std::ops::RangeInclusive<f64> = 1e-6..=1e6;
+
+const MAX_FACET_COUNT: u64 = 64;
+const MAX_FACET_LIMIT: u64 = 10_000;
+const MAX_BOUND_COUNT: u64 = 1000;
 
 const DEFAULT_LIMIT: u32 = 10;
 const DEFAULT_TIMEOUT_MS: u64 = 30_000;
@@ -75,7 +82,8 @@ pub struct QueryRequest {
     /// A SQL predicate, applied before ranking.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
-    /// The number of rows to return: 10 by default, and at most 100,000.
+    /// The number of rows to return: 10 by default, and at most 100,000. With `count` or `facets` it may
+    /// be 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
     /// The number of rows to skip first. Its sum with `limit` is at most 1,000,000. Pages of one
@@ -86,6 +94,18 @@ pub struct QueryRequest {
     /// ranking. By default it grows with `offset + limit`, and is at least 100 in a hybrid query.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub candidate_count: Option<u32>,
+    /// Adds `match_count`, the exact number of matches, to the response.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<bool>,
+    /// Adds `facets`, with exact counts of all matches, to the response.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<Vec<FacetRequest>>,
+    /// Sorts all matches by up to three columns, and then by key, instead of ranking them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order_by: Option<Vec<SortColumn>>,
+    /// Keeps only the first row of each value of this column, and every row where it is null.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collapse: Option<String>,
     /// Columns to return in addition to the key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub columns: Option<Vec<String>>,
@@ -147,15 +167,45 @@ impl QueryRequest {
         Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS))
     }
 
+    /// Whether the response has `match_count` or `facets`.
+    pub(crate) fn has_totals(&self) -> bool {
+        self.count == Some(true) || self.facets.is_some()
+    }
+
+    /// Whether the response depends on more matches than it has rows.
+    pub(crate) fn uses_all_matches(&self) -> bool {
+        self.has_totals() || self.order_by.is_some() || self.collapse.is_some()
+    }
+
+    /// Returns one of several searches that together give this page. Only the first has its totals.
+    pub(crate) fn create_window(
+        &self,
+        candidate_count: usize,
+        limit: usize,
+        is_first: bool,
+    ) -> Self {
+        Self {
+            candidate_count: Some(candidate_count as u32),
+            limit: Some(limit as u32),
+            offset: None,
+            columns: None,
+            count: self.count.filter(|_| is_first),
+            facets: self.facets.clone().filter(|_| is_first),
+            ..self.clone()
+        }
+    }
+
     /// Checks everything that does not depend on the table.
     pub fn validate(&self) -> Result<()> {
-        check_range("limit", self.limit.map(u64::from), MAX_LIMIT.into())?;
+        let limit = self.limit.filter(|&limit| limit > 0 || !self.has_totals());
+        check_range("limit", limit.map(u64::from), MAX_LIMIT.into())?;
+        self.validate_collectors()?;
         let (candidate_count, max_count) = (self.candidate_count, MAX_CANDIDATE_COUNT.into());
         check_range("candidate_count", candidate_count.map(u64::from), max_count)?;
         let end = self
             .offset
             .map(|offset| u64::from(offset) + self.get_limit() as u64);
-        check_range("offset + limit", end, max_count)?;
+        check_range("offset + limit", end.filter(|&end| end > 0), max_count)?;
         check_range("nprobes", self.nprobes.map(u64::from), u32::MAX.into())?;
         check_range("timeout_ms", self.timeout_ms, MAX_TIMEOUT_MS)?;
         let mut components = self.vector.iter().flatten();
@@ -185,6 +235,40 @@ impl QueryRequest {
             }
             _ => Ok(()),
         }
+    }
+
+    fn validate_collectors(&self) -> Result<()> {
+        let column_count = self.order_by.as_ref().map(|columns| columns.len() as u64);
+        check_range(
+            "the length of order_by",
+            column_count,
+            MAX_SORT_COLUMN_COUNT as u64,
+        )?;
+        let facets = self.facets.as_deref().unwrap_or_default();
+        check_range(
+            "the length of facets",
+            Some(facets.len().max(1) as u64),
+            MAX_FACET_COUNT,
+        )?;
+        for (index, facet) in facets.iter().enumerate() {
+            let bound_count = facet.bounds.as_ref().map(|bounds| bounds.len() as u64);
+            check_range(
+                &format!("facets[{index}].limit"),
+                facet.limit.map(u64::from),
+                MAX_FACET_LIMIT,
+            )?;
+            check_range(
+                &format!("the length of facets[{index}].bounds"),
+                bound_count,
+                MAX_BOUND_COUNT,
+            )?;
+            if facet.limit.is_some() && facet.bounds.is_some() {
+                return Err(Error::invalid_input(format!(
+                    "facets[{index}] has both limit and bounds"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn validate_text_scoring(&self) -> Result<()> {
@@ -232,6 +316,12 @@ pub struct QueryResponse {
     /// A JSON array of objects: the key, `_distance` or `_score`, and the requested columns.
     #[schema(value_type = Vec<Object>)]
     pub rows: Box<RawValue>,
+    /// Present if the request has `count`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub match_count: Option<u64>,
+    /// One list for each of the request's `facets`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<Vec<Vec<FacetCount>>>,
     /// Present if the request has `profile`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub profile: Option<Box<QueryProfile>>,

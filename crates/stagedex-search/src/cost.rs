@@ -17,6 +17,8 @@ const HIT_NANOSECONDS: f64 = 300.0;
 /// About the rows that a search tests against a filter, and the time of each of the filter's tests.
 const TESTED_ROWS_PER_HIT: u64 = 100;
 const TEST_NANOSECONDS: f64 = 10.0;
+/// The fraction of the rows that is assumed to match a filter or a text.
+const MATCHED_FRACTION: f64 = 1.0 / 32.0;
 const POINT_READ_NANOSECONDS: f64 = 2000.0;
 /// A returned value is held as read, assembled, and encoded as JSON, which is longer.
 const COLUMN_COPY_COUNT: u64 = 6;
@@ -36,26 +38,37 @@ impl Cost {
             .max_by_key(|view| view.fragments.row_count());
         let view = view.expect("a version has a shard");
         let mut cost = Self::default();
-        let hit_count = view.live_row_count.min(plan.candidate_count as u64);
+        let hit_count = view.live_row_count.min(plan.source.candidate_count as u64);
         cost.add_rows(hit_count, HIT_NANOSECONDS);
         let schema = snapshot.schema();
         let key_bytes = sum_column_bytes(schema, &view.column_bytes, &[&schema.key]);
         let mean_key_bytes = key_bytes / view.fragments.row_count().max(1);
         cost.result_bytes = hit_count * (HIT_BYTES + mean_key_bytes);
         cost.add_nanoseconds((hit_count * mean_key_bytes) as f64);
-        if let Some(vector) = &plan.vector {
+        if let Some(vector) = &plan.source.vector {
             cost.add_vector_search(view, vector)?;
         }
-        if let Some(text) = &plan.text {
+        if let Some(text) = &plan.source.text {
             cost.add_text_search(view, text);
         }
+        for text in &plan.source.text_matches {
+            cost.add_text_search(view, text);
+        }
+        let matched_fraction = match (&plan.source.vector, &plan.source.text, &plan.source.filter) {
+            (Some(_), None, _) => 0.0,
+            (None, None, None) => 1.0,
+            _ => MATCHED_FRACTION,
+        };
+        let match_count = view.live_row_count as f64 * matched_fraction;
+        cost.add_nanoseconds(match_count * plan.collectors.estimate_match_nanoseconds());
         cost.add_filter(snapshot, view, plan);
         // A task that has all shards also reads the columns.
-        let row_count = snapshot.count_live_rows().min(plan.limit as u64);
-        let shard_bytes = sum_column_bytes(snapshot.schema(), &view.column_bytes, &plan.columns);
+        let row_count = snapshot.count_live_rows().min(plan.fetch.limit as u64);
+        let shard_bytes =
+            sum_column_bytes(snapshot.schema(), &view.column_bytes, &plan.fetch.columns);
         let column_bytes = shard_bytes / view.fragments.row_count().max(1) * row_count;
         cost.add_columns(
-            row_count * plan.columns.len() as u64,
+            row_count * plan.fetch.columns.len() as u64,
             column_bytes.min(MAX_COLUMN_BYTES),
         );
         Ok(cost)
@@ -110,9 +123,12 @@ impl Cost {
     /// The selectivity is not known here. A filter without any index is charged for its worst case,
     /// a scan.
     fn add_filter(&mut self, snapshot: &Snapshot, view: &ShardView, plan: &Plan) {
-        let Some(filter) = &plan.filter else { return };
+        let Some(filter) = &plan.source.filter else {
+            return;
+        };
         let (schema, row_count) = (snapshot.schema(), view.fragments.row_count());
-        let tested_row_count = row_count.min(TESTED_ROWS_PER_HIT * plan.candidate_count as u64);
+        let tested_row_count =
+            row_count.min(TESTED_ROWS_PER_HIT * plan.source.candidate_count as u64);
         self.add_nanoseconds(
             (tested_row_count * filter.count_tests() as u64) as f64 * TEST_NANOSECONDS,
         );

@@ -7,14 +7,19 @@
 //! | List and load what a shard's queries need | `resource_list`, `resource`, `deleted_terms` |
 //! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `text_plan`, `cost` |
 //! | Search some shards, or read their rows | `task`, `shard` |
-//! | Merge the shards' results and encode the response | `query`, `ranking`, `text_ranking`, `pages`, `output` |
+//! | Count, facet and sort all matches | `collector` |
+//! | Merge the shards' results and encode the response | `query`, `ranking`, `text_ranking`, `pages`, `collapse`, `output` |
 
 pub mod api;
 mod block_deletions;
+mod collapse;
+mod collector;
+mod collector_api;
 mod context;
 mod cost;
 mod deleted_terms;
 mod describe;
+mod hit_list;
 mod local_segment;
 mod output;
 mod pages;
@@ -26,6 +31,7 @@ mod resource;
 mod resource_list;
 mod result_limit;
 mod routing;
+mod row_slices;
 mod searcher;
 mod shard;
 mod snapshot;

@@ -6,14 +6,15 @@
 //! node keeps state. `journal/pages.md` has the alternatives.
 
 use foldhash::HashSet;
-use stagedex_core::RowAddress;
+use stagedex_core::{Result, RowAddress};
 use stagedex_index::Hit;
+use stagedex_table::Manifest;
 
 use crate::api::{MAX_CANDIDATE_COUNT, QueryRequest};
-use crate::plan::{MIN_FUSED_ROW_COUNT, Plan};
+use crate::plan::{FetchPlan, MIN_FUSED_ROW_COUNT, Plan};
 
 /// The ratio of the lengths of consecutive windows.
-const WINDOW_GROWTH_FACTOR: usize = 4;
+pub(crate) const WINDOW_GROWTH_FACTOR: usize = 4;
 
 pub(crate) struct PageWindows {
     offset: usize,
@@ -30,18 +31,20 @@ pub(crate) struct PageWindows {
 impl PageWindows {
     /// Returns `None` if the one search of `plan` gives the page.
     pub fn new(plan: &Plan, request: &QueryRequest) -> Option<Self> {
-        let min_candidate_count = match (plan.vector.as_ref()?.index_position, &plan.text) {
-            (_, Some(_)) => MIN_FUSED_ROW_COUNT.max(plan.limit),
-            (Some(_), None) => plan.limit,
-            (None, None) => return None,
+        let (vector, FetchPlan { offset, limit, .. }) = (plan.source.vector.as_ref()?, &plan.fetch);
+        let min_candidate_count = match (vector.index_position, &plan.source.text) {
+            _ if request.candidate_count.is_some() || !plan.needs_ranking() => return None,
+            (None, None) if !request.has_totals() => return None,
+            (Some(_), None) if !request.has_totals() => *limit,
+            _ => MIN_FUSED_ROW_COUNT.max(*limit),
         };
-        let window_length = min_candidate_count / plan.limit * plan.limit;
-        let needs_windows = request.candidate_count.is_none()
-            && plan.offset.is_multiple_of(plan.limit)
-            && plan.offset >= window_length;
+        let window_length = min_candidate_count / limit * limit;
+        // Totals are those of the first window at any offset.
+        let needs_windows = offset + limit > window_length
+            && (offset.is_multiple_of(*limit) || request.has_totals());
         needs_windows.then(|| Self {
-            offset: plan.offset,
-            page_end: plan.offset + plan.limit,
+            offset: plan.fetch.offset,
+            page_end: plan.fetch.offset + plan.fetch.limit,
             min_candidate_count,
             window_length,
             listed_addresses: HashSet::default(),
@@ -49,18 +52,17 @@ impl PageWindows {
         })
     }
 
-    /// Returns the search of the current window of the page `request`.
-    pub fn create_request(&self, request: &QueryRequest) -> QueryRequest {
-        QueryRequest {
-            candidate_count: Some(self.window_length.max(self.min_candidate_count) as u32),
-            limit: Some(self.get_list_length() as u32),
-            offset: None,
-            columns: None,
-            ..request.clone()
-        }
+    /// Plans the current window of the page `request`.
+    pub fn create_plan(&self, manifest: &Manifest, request: &QueryRequest) -> Result<Plan> {
+        let candidate_count = self.window_length.max(self.min_candidate_count);
+        let is_first = self.listed_addresses.is_empty();
+        Plan::new(
+            manifest,
+            &request.create_window(candidate_count, self.get_list_length(), is_first),
+        )
     }
 
-    /// Takes the hits of [`Self::create_request`]. Returns the page, or `None` if it needs the next
+    /// Takes the hits of [`Self::create_plan`]. Returns the page, or `None` if it needs the next
     /// window.
     pub fn add_window(&mut self, hits: Vec<Hit>) -> Option<Vec<Hit>> {
         let list_length = self.get_list_length();

@@ -2,31 +2,48 @@
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Column, ColumnType, Error, IndexKind, Metric, Result, Schema};
-use stagedex_scalar::Filter;
+use stagedex_scalar::{Filter, TextMatch};
 use stagedex_table::Manifest;
 use stagedex_text::MatchMode;
 use stagedex_vector::{Route, VectorQuery};
 
-use crate::api::QueryRequest;
+use crate::api::{QueryRequest, TextOperator};
+use crate::collector::Collectors;
 use crate::output::ValueField;
 use crate::text_plan::{TextPlan, TextSource};
 
-/// The default `candidate_count` of a hybrid query is at least this.
+/// The default `candidate_count` of a hybrid query, and of one that counts, sorts or collapses its
+/// matches, is at least this.
 pub(crate) const MIN_FUSED_ROW_COUNT: usize = 100;
 const VECTOR_TYPE_HINT: &str = "for a column of embeddings, create the table with a schema that gives \
                                 it the type vector[DIMENSION]";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Plan {
+    pub source: SourcePlan,
+    pub collectors: Collectors,
+    pub fetch: FetchPlan,
+}
+
+/// Which rows match, and how they rank.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SourcePlan {
     pub vector: Option<VectorPlan>,
     pub text: Option<TextPlan>,
     pub filter: Option<Filter>,
+    /// The search for each of [`Filter::text_matches`].
+    pub text_matches: Vec<TextPlan>,
+    /// The number of rows that each ranking needs.
+    pub candidate_count: usize,
+}
+
+/// Which of the ordered rows the response has, and what of each.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchPlan {
     /// The requested columns, without the key and without repeats.
     pub columns: Vec<String>,
     pub offset: usize,
     pub limit: usize,
-    /// The number of rows that each ranking needs.
-    pub candidate_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +68,7 @@ impl Plan {
         let (offset, limit) = (request.offset.unwrap_or(0) as usize, request.get_limit());
         let candidate_count = match (&request.vector, text, request.candidate_count) {
             (Some(_), _, Some(count)) => count as usize,
+            (Some(_), _, None) if request.uses_all_matches() => MIN_FUSED_ROW_COUNT.max(limit),
             (Some(_), Some(_), None) => MIN_FUSED_ROW_COUNT.max(offset + limit),
             _ => offset + limit,
         };
@@ -68,34 +86,61 @@ impl Plan {
             .filter
             .as_deref()
             .map(|text| Filter::parse(text, schema));
+        let (vector, text, filter) = (vector.transpose()?, text.transpose()?, filter.transpose()?);
+        let calls = filter.iter().flat_map(Filter::text_matches);
+        let text_matches = calls
+            .map(|call| plan_text_match(manifest, call))
+            .collect::<Result<_>>()?;
         let mut plan = Self {
-            vector: vector.transpose()?,
-            text: text.transpose()?,
-            filter: filter.transpose()?,
-            columns: Vec::new(),
-            offset,
-            limit,
-            candidate_count,
+            source: SourcePlan {
+                vector,
+                text,
+                filter,
+                text_matches,
+                candidate_count,
+            },
+            collectors: Collectors::new(
+                schema,
+                request,
+                if limit == 0 { 0 } else { offset + limit },
+            )?,
+            fetch: FetchPlan {
+                columns: Vec::new(),
+                offset,
+                limit,
+            },
         };
         for name in request.columns.iter().flatten() {
             let is_value = plan.get_value_field().map(ValueField::get_name) == Some(name);
-            if !is_value && *name != schema.key && !plan.columns.contains(name) {
+            if !is_value && *name != schema.key && !plan.fetch.columns.contains(name) {
                 schema
                     .find_column(name)
                     .map_err(|error| error.with_context("columns"))?;
-                plan.columns.push(name.clone());
+                plan.fetch.columns.push(name.clone());
             }
         }
         Ok(plan)
     }
 
+    /// Whether the response has rows in the order of the source.
+    pub fn needs_ranking(&self) -> bool {
+        self.fetch.limit > 0 && !self.collectors.has_order()
+    }
+
+    /// Returns the text search, if the response needs its scores.
+    pub fn find_ranked_text(&self) -> Option<&TextPlan> {
+        self.source.text.as_ref().filter(|_| self.needs_ranking())
+    }
+
     pub fn get_value_field(&self) -> Option<ValueField> {
-        let field = self.text.as_ref().map(|_| ValueField::Score);
-        field.or(self.vector.as_ref().map(|_| ValueField::Distance))
+        match self.source.text {
+            Some(_) => (!self.collectors.has_order()).then_some(ValueField::Score),
+            None => self.source.vector.as_ref().map(|_| ValueField::Distance),
+        }
     }
 
     pub fn get_text_sources(&self) -> &[TextSource] {
-        self.text.as_ref().map_or(&[], |text| &text.sources)
+        self.source.text.as_ref().map_or(&[], |text| &text.sources)
     }
 
     /// Returns each column of the filter, with the positions of its scalar indexes.
@@ -107,9 +152,22 @@ impl Plan {
             };
             (0..manifest.indexes.len()).filter(is_match).collect()
         };
-        let columns = self.filter.iter().flat_map(Filter::columns);
+        let columns = self.source.filter.iter().flat_map(Filter::columns);
         columns.map(|name| (name, find_positions(name))).collect()
     }
+}
+
+fn plan_text_match(manifest: &Manifest, call: &TextMatch) -> Result<TextPlan> {
+    let request = QueryRequest {
+        text: Some(call.text.clone()),
+        text_columns: Some(vec![call.column.clone()]),
+        operator: Some(TextOperator::And),
+        ..QueryRequest::default()
+    };
+    let plan = request
+        .validate()
+        .and_then(|()| TextPlan::new(manifest, &request, (MatchMode::Words, &call.text), 0));
+    plan.map_err(|error| error.with_context("invalid filter: text_match"))
 }
 
 struct Planner<'a> {

@@ -5,16 +5,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stagedex_cache::Cache;
-use stagedex_core::Result;
+use stagedex_core::{Result, RowAddress};
 use stagedex_index::Hit;
 
-use crate::api::QueryRequest;
+use crate::api::{FacetCount, QueryRequest};
+use crate::collapse::CollapseWindows;
+use crate::collector::{Collected, RowValues, create_empty_facet};
 use crate::cost::Cost;
+use crate::hit_list::list_sorted_addresses;
 use crate::output::{EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary};
 use crate::pages::PageWindows;
 use crate::plan::Plan;
 use crate::profile::{PlanProfile, SharedProfile, StepProfile};
-use crate::ranking::{Ranking, list_sorted_addresses};
+use crate::ranking::Ranking;
 use crate::result_limit::check_column_bytes;
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
@@ -35,6 +38,21 @@ pub enum Step {
     Done(QueryOutput),
 }
 
+/// The searches of a page that one search does not give.
+enum Windows {
+    Pages(PageWindows),
+    Collapse(CollapseWindows),
+}
+
+/// What the query waits for.
+enum Stage {
+    Search(Option<Windows>),
+    /// The values by which to collapse the hits of a window.
+    Values(CollapseWindows, Vec<Hit>),
+    /// The columns of the rows of the response.
+    Columns(Vec<Hit>),
+}
+
 pub struct Query {
     cache: Cache,
     snapshot: Arc<Snapshot>,
@@ -45,10 +63,10 @@ pub struct Query {
     plan: Option<Arc<Plan>>,
     /// The columns of the response, which the plan of a window lacks.
     columns: Vec<String>,
-    windows: Option<PageWindows>,
+    stage: Stage,
     ranking: Ranking,
-    /// The rows of the response, once they are known.
-    hits: Option<Vec<Hit>>,
+    match_count: Option<u64>,
+    facets: Option<Vec<Vec<FacetCount>>>,
     profile: SharedProfile,
     step_start_time: Instant,
 }
@@ -84,9 +102,10 @@ impl Query {
             staleness,
             plan: None,
             columns: Vec::new(),
-            windows: None,
+            stage: Stage::Search(None),
             ranking: Ranking::default(),
-            hits: None,
+            match_count: None,
+            facets: None,
         }
     }
 
@@ -107,16 +126,28 @@ impl Query {
                 &self.request.phrase,
             ];
             let length: usize = texts.into_iter().flatten().map(String::len).sum();
-            return length <= MAX_CHEAP_REQUEST_BYTES
+            let facets = self.request.facets.iter().flatten();
+            let bound_count: usize = facets.flat_map(|facet| &facet.bounds).map(Vec::len).sum();
+            return length + bound_count <= MAX_CHEAP_REQUEST_BYTES
                 && is_routing_cheap(&self.snapshot, &self.request);
         };
-        let parts = results.iter().flat_map(|result| match &result.output {
-            ShardOutput::Complete(_, parts) | ShardOutput::Columns(parts) => &parts[..],
-            ShardOutput::Candidates(_) => &[],
-        });
-        self.windows.is_none()
-            && plan.candidate_count * results.len() <= MAX_CHEAP_HIT_COUNT
-            && parts.map(|part| part.content.len()).sum::<usize>() <= MAX_CHEAP_COLUMN_BYTES
+        let (mut hit_count, mut column_bytes) = (plan.source.candidate_count * results.len(), 0);
+        let count_bytes =
+            |parts: &[EncodedRows]| parts.iter().map(|part| part.content.len()).sum::<usize>();
+        for result in results {
+            match &result.output {
+                ShardOutput::Candidates(it) => hit_count += it.collected.count_facet_entries(),
+                ShardOutput::Complete(_, collected, parts) => {
+                    hit_count += collected.count_facet_entries();
+                    column_bytes += count_bytes(parts);
+                }
+                ShardOutput::Values(_) => return false,
+                ShardOutput::Columns(parts) => column_bytes += count_bytes(parts),
+            }
+        }
+        !matches!(self.stage, Stage::Search(Some(_)))
+            && hit_count <= MAX_CHEAP_HIT_COUNT
+            && column_bytes <= MAX_CHEAP_COLUMN_BYTES
     }
 
     /// Returns the next step. The first call gets no results. Each later one gets results that
@@ -126,54 +157,94 @@ impl Query {
             return self.plan_search();
         };
         self.record_step("wait_for_shards", 0);
-        let (mut candidates, mut parts) = (Vec::new(), Vec::new());
+        let (mut candidates, mut values, mut parts) = (Vec::new(), RowValues::new(), Vec::new());
+        let mut complete = None;
         for result in results {
             self.profile.lock().steps.extend(result.steps);
             match result.output {
                 ShardOutput::Candidates(shard_candidates) => candidates.push(shard_candidates),
-                ShardOutput::Complete(hits, rows) => (self.hits, parts) = (Some(hits), rows),
+                ShardOutput::Complete(hits, collected, rows) => {
+                    (complete, parts) = (Some((hits, collected)), rows)
+                }
+                ShardOutput::Values(shard_values) => values.extend(shard_values),
                 ShardOutput::Columns(rows) => parts.extend(rows),
             }
         }
-        let mut hits = self.hits.take();
-        if hits.is_none() {
-            hits = self.ranking.merge_candidates(&plan, candidates)?;
+        if matches!(self.stage, Stage::Search(_)) && complete.is_none() {
+            let hits = self.ranking.merge_candidates(&plan, candidates)?;
             self.record_step("merge", hits.as_ref().map_or(0, Vec::len));
-        } else if let (Some(hits), None) = (&hits, &self.windows) {
-            return self.finish_query(&plan, hits, &parts);
-        }
-        let Some(mut hits) = hits else {
-            return self.create_search_step(plan);
-        };
-        if let Some(mut windows) = self.windows.take() {
-            let Some(page) = windows.add_window(hits) else {
-                return self.start_window(windows);
+            let Some(hits) = hits else {
+                return self.create_search_step(plan);
             };
-            hits = page;
+            complete = Some((hits, std::mem::take(&mut self.ranking.collected)));
         }
-        if hits.is_empty() || self.columns.is_empty() {
-            return self.finish_query(&plan, &hits, &[]);
+        let (hits, collected) = complete.unwrap_or_default();
+        self.record_totals(&plan, &collected)?;
+        let page = match std::mem::replace(&mut self.stage, Stage::Search(None)) {
+            Stage::Search(None) => hits,
+            Stage::Search(Some(Windows::Pages(mut windows))) => match windows.add_window(hits) {
+                Some(page) => page,
+                None => return self.start_window(Windows::Pages(windows)),
+            },
+            Stage::Search(Some(Windows::Collapse(windows))) => {
+                return self.create_value_step(windows, hits);
+            }
+            Stage::Values(mut windows, hits) => match windows.add_window(hits, values)? {
+                Some(page) => page,
+                None => return self.start_window(Windows::Collapse(windows)),
+            },
+            Stage::Columns(page) => return self.finish_query(&plan, &page, &parts),
+        };
+        if page.is_empty() || self.columns.is_empty() || !parts.is_empty() {
+            return self.finish_query(&plan, &page, &parts);
         }
-        self.create_column_step(hits)
+        self.create_column_step(page)
+    }
+
+    /// Keeps the totals of the first search.
+    fn record_totals(&mut self, plan: &Plan, collected: &Collected) -> Result<()> {
+        if self.request.count == Some(true) {
+            self.match_count.get_or_insert(collected.match_count);
+        }
+        if self.request.facets.is_some() && self.facets.is_none() {
+            self.facets = Some(plan.collectors.describe_facets(
+                self.snapshot.schema(),
+                &self.request,
+                collected,
+            )?);
+        }
+        Ok(())
     }
 
     fn plan_search(&mut self) -> Result<Step> {
-        self.request.validate()?;
+        let (manifest, request) = (self.snapshot.manifest(), &self.request);
+        request.validate()?;
         // Before the first append there is no schema to check the query against.
-        if self.snapshot.schema().columns.is_empty() {
+        if manifest.schema.columns.is_empty() {
+            self.match_count = (request.count == Some(true)).then_some(0);
+            self.facets = request
+                .facets
+                .as_ref()
+                .map(|facets| facets.iter().map(create_empty_facet).collect());
             return self.encode_response(&ResponseRows::default());
         }
-        let plan = Plan::new(self.snapshot.manifest(), &self.request)?;
-        self.columns.clone_from(&plan.columns);
-        match PageWindows::new(&plan, &self.request) {
+        let plan = Plan::new(manifest, request)?;
+        self.columns.clone_from(&plan.fetch.columns);
+        let windows = CollapseWindows::new(manifest, &plan, request)?.map(Windows::Collapse);
+        match windows.or_else(|| PageWindows::new(&plan, request).map(Windows::Pages)) {
             Some(windows) => self.start_window(windows),
             None => self.start_search(plan),
         }
     }
 
-    fn start_window(&mut self, windows: PageWindows) -> Result<Step> {
-        let request = self.windows.insert(windows).create_request(&self.request);
-        self.start_search(Plan::new(self.snapshot.manifest(), &request)?)
+    fn start_window(&mut self, windows: Windows) -> Result<Step> {
+        let (manifest, request) = (self.snapshot.manifest(), &self.request);
+        let plan = match &windows {
+            Windows::Pages(windows) => windows.create_plan(manifest, request)?,
+            Windows::Collapse(windows) => windows.create_plan(manifest, request)?,
+        };
+        self.stage = Stage::Search(Some(windows));
+        self.start_search(plan)
     }
 
     fn start_search(&mut self, mut plan: Plan) -> Result<Step> {
@@ -195,18 +266,42 @@ impl Query {
         Ok(self.create_step(operation, (0..self.snapshot.shard_count()).collect(), cost))
     }
 
+    fn create_value_step(&mut self, windows: CollapseWindows, hits: Vec<Hit>) -> Result<Step> {
+        let (column, addresses) = (windows.column.clone(), list_sorted_addresses(&hits));
+        self.stage = Stage::Values(windows, hits);
+        if addresses.is_empty() {
+            return self.advance_query(Vec::new());
+        }
+        let cost = Cost::for_columns(&self.snapshot, std::slice::from_ref(&column), &addresses)?;
+        let shard_indexes = self.list_shards(&addresses);
+        Ok(self.create_step(
+            Operation::ReadValues {
+                column,
+                addresses: addresses.into(),
+            },
+            shard_indexes,
+            cost,
+        ))
+    }
+
     fn create_column_step(&mut self, hits: Vec<Hit>) -> Result<Step> {
-        let addresses = list_sorted_addresses(self.hits.insert(hits));
+        let addresses = list_sorted_addresses(&hits);
+        self.stage = Stage::Columns(hits);
         let cost = Cost::for_columns(&self.snapshot, &self.columns, &addresses)?;
-        let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
-        let shard_indexes: BTreeSet<_> = groups
-            .filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()))
-            .collect();
+        let shard_indexes = self.list_shards(&addresses);
         let operation = Operation::ReadColumns {
             columns: self.columns[..].into(),
             addresses: addresses.into(),
         };
-        Ok(self.create_step(operation, shard_indexes.into_iter().collect(), cost))
+        Ok(self.create_step(operation, shard_indexes, cost))
+    }
+
+    /// Returns the indexes of the shards that have any of the ascending `addresses`.
+    fn list_shards(&self, addresses: &[RowAddress]) -> Vec<u32> {
+        let groups = addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id());
+        let indexes =
+            groups.filter_map(|group| self.snapshot.find_shard_index(group[0].fragment_id()));
+        BTreeSet::from_iter(indexes).into_iter().collect()
     }
 
     fn create_step(&self, operation: Operation, shard_indexes: Vec<u32>, cost: Cost) -> Step {
@@ -242,6 +337,8 @@ impl Query {
                 .plan
                 .as_ref()
                 .map_or(0, |plan| self.count_uncovered_rows(plan)),
+            match_count: self.match_count,
+            facets: self.facets.take(),
             profile: profile.map(Box::new),
         };
         Ok(Step::Done(self.format.encode_response(
@@ -255,7 +352,11 @@ impl Query {
     /// filter it.
     fn count_uncovered_rows(&self, plan: &Plan) -> u64 {
         let snapshot = &self.snapshot;
-        let vector_position = plan.vector.iter().map(|vector| vector.index_position);
+        let vector_position = plan
+            .source
+            .vector
+            .iter()
+            .map(|vector| vector.index_position);
         let text_position = plan.get_text_sources().iter().map(|it| it.index_position);
         let mut positions: Vec<_> = vector_position.chain(text_position).collect();
         if positions.is_empty() {
@@ -287,6 +388,7 @@ impl Query {
         };
         let get_name = |position: usize| manifest.indexes[position].spec.name.clone();
         profile.vector_index = plan
+            .source
             .vector
             .as_ref()
             .and_then(|it| it.index_position)
@@ -295,7 +397,7 @@ impl Query {
         let mut text_indexes = sources.filter_map(|it| it.index_position).map(get_name);
         profile.text_index = text_indexes.next();
         profile.other_text_indexes = text_indexes.collect();
-        profile.candidate_count = plan.candidate_count as u64;
+        profile.candidate_count = plan.source.candidate_count as u64;
         for (column, positions) in plan.list_filter_indexes(manifest) {
             if positions.is_empty() && column != manifest.schema.key {
                 profile.unindexed_filter_columns.push(column.into());

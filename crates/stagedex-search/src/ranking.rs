@@ -8,6 +8,8 @@ use stagedex_index::Hit;
 use stagedex_text::TextRequest;
 use stagedex_vector::{RepeatOptions, ShardEstimates};
 
+use crate::collector::Collected;
+use crate::hit_list::{keep_lowest_hits, list_sorted_addresses};
 use crate::plan::Plan;
 use crate::text_ranking::{TextCandidates, TextRanking};
 
@@ -21,21 +23,27 @@ pub(crate) struct Candidates {
     /// With the index of each shard, if a vector index was searched.
     pub estimates: Vec<(u32, ShardEstimates)>,
     pub text: TextCandidates,
+    pub collected: Collected,
 }
 
-/// A search that must run again, because the merged results of the shards do not decide the hits.
+/// A search that must follow, because the merged results of the shards do not decide the response.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RepeatedRequest {
     Vector(RepeatOptions),
     /// The request of each source, with exact statistics.
     Text(Vec<TextRequest>),
+    /// The collectors of a query with a vector need its nearest rows, here in ascending order.
+    Collect(Vec<RowAddress>),
 }
 
 #[derive(Default)]
 pub(crate) struct Ranking {
     hits: Vec<Hit>,
     text: TextCandidates,
+    text_hits: Option<Vec<Hit>>,
     vector_options: RepeatOptions,
+    /// It is finished once the hits are known.
+    pub collected: Collected,
     pub repeated_request: Option<RepeatedRequest>,
 }
 
@@ -51,30 +59,42 @@ impl Ranking {
         for candidates in shards {
             self.hits.extend(candidates.hits);
             estimates.extend(candidates.estimates);
+            self.collected.add_results(candidates.collected);
             self.text.add_candidates(candidates.text);
         }
         if let Some(options) = self
             .vector_options
-            .find_next(&estimates, plan.candidate_count)
+            .find_next(&estimates, plan.source.candidate_count)
         {
             self.hits.clear();
             self.vector_options = options.clone();
             self.repeated_request = Some(RepeatedRequest::Vector(options));
             return Ok(None);
         }
-        let mut text_hits = None;
-        if let Some(text) = &plan.text {
-            match std::mem::take(&mut self.text).rank_rows(text, plan.candidate_count)? {
-                TextRanking::Hits(hits) => text_hits = Some(hits),
+        if let Some(text) = plan.find_ranked_text().filter(|_| self.text_hits.is_none()) {
+            match std::mem::take(&mut self.text).rank_rows(text, plan.source.candidate_count)? {
+                TextRanking::Hits(hits) => self.text_hits = Some(hits),
                 TextRanking::Repeat(requests) => {
                     self.repeated_request = Some(RepeatedRequest::Text(requests));
                     return Ok(None);
                 }
             }
         }
+        keep_lowest_hits(&mut self.hits, plan.source.candidate_count);
+        if plan.source.vector.is_some()
+            && !plan.collectors.is_empty()
+            && !matches!(self.repeated_request, Some(RepeatedRequest::Collect(_)))
+        {
+            self.repeated_request =
+                Some(RepeatedRequest::Collect(list_sorted_addresses(&self.hits)));
+            return Ok(None);
+        }
+        self.finish_ranking(plan).map(Some)
+    }
+
+    fn finish_ranking(&mut self, plan: &Plan) -> Result<Vec<Hit>> {
         let mut hits = std::mem::take(&mut self.hits);
-        keep_lowest_hits(&mut hits, plan.candidate_count);
-        match (&plan.vector, text_hits) {
+        match (&plan.source.vector, self.text_hits.take()) {
             (Some(_), Some(text_hits)) => hits = fuse_rankings([hits, text_hits]),
             (None, Some(text_hits)) => hits = text_hits,
             // Ranking by minus the inner product keeps small products apart.
@@ -83,28 +103,19 @@ impl Ranking {
             }
             (_, None) => {}
         }
-        Ok(Some(
-            hits.into_iter()
-                .skip(plan.offset)
-                .take(plan.limit)
-                .collect(),
-        ))
+        if let Some(sorted_hits) = plan.collectors.finish_results(&mut self.collected)? {
+            let values = BTreeMap::from_iter(hits.iter().map(|hit| (hit.address, hit.value)));
+            hits = sorted_hits;
+            for hit in &mut hits {
+                hit.value = values.get(&hit.address).copied().unwrap_or_default();
+            }
+        }
+        Ok(hits
+            .into_iter()
+            .skip(plan.fetch.offset)
+            .take(plan.fetch.limit)
+            .collect())
     }
-}
-
-/// Sorts `hits` by ascending value, then by key and address, and keeps the first `limit`.
-pub(crate) fn keep_lowest_hits(hits: &mut Vec<Hit>, limit: usize) {
-    hits.sort_by(|a, b| {
-        let by_key = || (&a.key, a.address).cmp(&(&b.key, b.address));
-        a.value.total_cmp(&b.value).then_with(by_key)
-    });
-    hits.truncate(limit);
-}
-
-pub(crate) fn list_sorted_addresses(hits: &[Hit]) -> Vec<RowAddress> {
-    let mut addresses: Vec<_> = hits.iter().map(|hit| hit.address).collect();
-    addresses.sort_unstable();
-    addresses
 }
 
 /// Scores each row by the sum of `1 / (60 + rank)` over the rankings, with ranks from 1.
@@ -122,8 +133,7 @@ fn fuse_rankings(rankings: [Vec<Hit>; 2]) -> Vec<Hit> {
     // Sums that are equal as fractions may differ in their last bits. Rows tie if their scores in the
     // response do.
     hits.iter_mut()
-        .for_each(|hit| hit.value = -f64::from(hit.value as f32));
-    keep_lowest_hits(&mut hits, usize::MAX);
-    hits.iter_mut().for_each(|hit| hit.value = -hit.value);
+        .for_each(|hit| hit.value = f64::from(hit.value as f32));
+    hits.sort_by(Hit::compare_descending);
     hits
 }

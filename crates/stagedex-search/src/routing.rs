@@ -34,7 +34,12 @@ pub(crate) fn is_routing_cheap(snapshot: &Snapshot, request: &QueryRequest) -> b
 
 /// Adds the route through the model of the largest segment, if this node has loaded that model.
 pub(crate) fn add_route(plan: &mut Plan, snapshot: &Snapshot, cache: &Cache) {
-    let Some(vector) = plan.vector.as_mut().filter(|_| snapshot.shard_count() > 1) else {
+    let Some(vector) = plan
+        .source
+        .vector
+        .as_mut()
+        .filter(|_| snapshot.shard_count() > 1)
+    else {
         return;
     };
     let Some(position) = vector.index_position else {
@@ -60,7 +65,7 @@ pub(crate) fn add_route(plan: &mut Plan, snapshot: &Snapshot, cache: &Cache) {
         &vector.query,
         &largest.segment,
         &metadata,
-        plan.filter.is_some(),
+        plan.source.filter.is_some(),
         &context,
     );
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Cancellation, RowAddress};
 use stagedex_index::Hit;
 
+use crate::collector::{Collected, RowValues};
 use crate::output::{EncodedRows, OutputFormat};
 use crate::plan::Plan;
 use crate::profile::StepProfile;
@@ -23,15 +24,16 @@ impl ShardTask {
     /// Returns a number that is equal for tasks with the same operation, rankings and use of a filter.
     pub fn compute_kind(&self) -> u8 {
         let (operation, plan) = match &self.operation {
-            Operation::ReadColumns { .. } => return 0,
+            Operation::ReadColumns { .. } | Operation::ReadValues { .. } => return 0,
             Operation::Search(plan) => (1, plan),
             Operation::Repeat(plan, _) => (2, plan),
         };
         let flags = [
-            plan.vector.is_some(),
-            plan.text.is_some(),
-            plan.filter.is_some(),
-            plan.columns.is_empty(),
+            plan.source.vector.is_some(),
+            plan.source.text.is_some(),
+            plan.source.filter.is_some(),
+            plan.collectors.is_empty(),
+            plan.fetch.columns.is_empty(),
         ];
         flags
             .into_iter()
@@ -43,6 +45,11 @@ impl ShardTask {
 pub(crate) enum Operation {
     Search(Arc<Plan>),
     Repeat(Arc<Plan>, Arc<RepeatedRequest>),
+    ReadValues {
+        column: String,
+        /// Ascending, and of all shards.
+        addresses: Arc<[RowAddress]>,
+    },
     ReadColumns {
         columns: Arc<[String]>,
         /// Ascending, and of all shards.
@@ -77,7 +84,8 @@ impl ShardResult {
 pub(crate) enum ShardOutput {
     Candidates(Candidates),
     /// The final hits and their columns, from a search of all shards.
-    Complete(Vec<Hit>, Vec<EncodedRows>),
+    Complete(Vec<Hit>, Collected, Vec<EncodedRows>),
+    Values(RowValues),
     Columns(Vec<EncodedRows>),
 }
 

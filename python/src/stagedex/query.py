@@ -1,9 +1,12 @@
 """The query builder."""
 
+import datetime
 import json
+import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import TYPE_CHECKING, Any, Literal, Protocol
 
 import pyarrow as pa
@@ -32,6 +35,22 @@ class _Array(Protocol):
 Vector = Sequence[float] | _Array
 
 
+def _convert_bound(bound: object) -> object:
+    """Return the JSON form of a facet's bound."""
+    if type(bound).__name__ == "datetime64":
+        return str(bound)
+    if isinstance(bound, datetime.date | datetime.time):
+        return bound.isoformat()
+    value = bound.item() if hasattr(bound, "item") else bound
+    if isinstance(value, int | str):
+        return value
+    if isinstance(value, float | Decimal) and math.isfinite(value):
+        if isinstance(value, Decimal) and Decimal(repr(float(value))) != value:
+            raise InvalidInputError(f"bounds has {value}, which has more digits than a float")
+        return float(value)
+    raise InvalidInputError(f"bounds has {bound!r}; expected a finite number, a string or a time")
+
+
 @dataclass(frozen=True)
 class QueryResult:
     """The rows of a query, with the version and the index builds that produced them."""
@@ -42,6 +61,8 @@ class QueryResult:
     staleness_ms: int
     flat_scan_row_count: int
     profile: dict[str, Any] | None = None
+    match_count: int | None = None
+    facets: list[list[dict[str, Any]]] | None = None
 
 
 class Query:
@@ -146,6 +167,31 @@ class Query:
         """
         return self._replace_fields(candidate_count=row_count)
 
+    def count(self) -> "Query":
+        """Set `QueryResult.match_count`: the exact number of matches. `limit` may then be 0."""
+        return self._replace_fields(count=True)
+
+    def facet(
+        self, column: str, *, limit: int | None = None, bounds: Iterable[object] | None = None
+    ) -> "Query":
+        """Add a list to `QueryResult.facets`, with exact counts of all matches.
+
+        It has the `limit` most frequent values of `column` (10 by default), or the ranges between
+        the ascending `bounds`. Its values have their JSON form, so a time is a string.
+        """
+        values = None if bounds is None else [_convert_bound(bound) for bound in bounds]
+        facet = {"column": column, "limit": limit, "bounds": values}
+        return self._replace_fields(facets=[*self._fields.get("facets", ()), facet])
+
+    def order_by(self, column: str, *, descending: bool = False) -> "Query":
+        """Sort all matches by `column`, with nulls last. Up to two more calls break ties."""
+        entry = {"column": column, "descending": descending}
+        return self._replace_fields(order_by=[*self._fields.get("order_by", ()), entry])
+
+    def collapse(self, column: str) -> "Query":
+        """Keep only the first row of each value of `column`, and every row where it is null."""
+        return self._replace_fields(collapse=column)
+
     def profile(self) -> "Query":
         """Set `QueryResult.profile`: the plan, and each step's time, rows and bytes."""
         return self._replace_fields(profile=True)
@@ -238,6 +284,8 @@ class Query:
             summary["staleness_ms"],
             summary["flat_scan_row_count"],
             summary.get("profile"),
+            summary.get("match_count"),
+            summary.get("facets"),
         )
 
 

@@ -209,8 +209,15 @@ class Table:
         self._tracker.record_version(description["version"])
         return description
 
-    def count_rows(self) -> int:
-        return self.describe()["row_count"]
+    def count_rows(self, filter: str | None = None, *values: object) -> int:
+        """Count the rows of the latest version, or those that match the SQL predicate `filter`.
+
+        Each `?` in it stands for one of `values`.
+        """
+        if filter is None:
+            return self.describe()["row_count"]
+        query = self.search().where(filter, *values).count().limit(0).consistency("strong")
+        return query.execute().match_count or 0
 
     def list_versions(self) -> list[VersionDescription]:
         """Return the retained versions, oldest first."""

@@ -61,6 +61,14 @@ impl FragmentFooter {
         plain.chain(parquet).sum::<usize>() as u64
     }
 
+    /// Returns the offsets of the nulls of the string column `column`, if the footer has them.
+    pub fn find_null_rows(&self, column: &Column) -> Option<&roaring::RoaringBitmap> {
+        let plain = self.layout.columns[self.layout.find_column(column)?]
+            .plain
+            .as_ref()?;
+        (column.column_type == stagedex_core::ColumnType::Text).then_some(&plain.null_rows)
+    }
+
     /// Returns the range of the file's content that contains every read of `column`, or `None` if
     /// reading it needs no bytes.
     pub fn get_column_range(&self, column: &Column) -> Option<Range<u64>> {

@@ -1,6 +1,7 @@
 //! The values of one column in row order, as integer codes that have the order of the values.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 
 use arrow_array::{Array, ArrayRef};
 use arrow_buffer::{BooleanBuffer, Buffer};
@@ -10,6 +11,7 @@ use wide::u8x16;
 
 use super::row_blocks::RowBlock;
 use crate::dictionary::{DictionaryBuilder, NULL_ID, SortedDictionary};
+use crate::filter::convert_to_instant;
 use crate::value::{
     Domain, Value, ValueSet, cast_lists, convert_to_numbers, find_element_type, fits_64_bits,
 };
@@ -26,6 +28,7 @@ pub struct ColumnValues {
     list_starts: Option<Vec<u32>>,
     encoding: Encoding,
     max_code: u64,
+    has_time_texts: OnceLock<bool>,
 }
 
 enum Encoding {
@@ -136,6 +139,7 @@ impl ColumnScan<'_> {
             list_starts,
             encoding: Encoding::Distance { base, is_float },
             max_code,
+            has_time_texts: OnceLock::new(),
         }))
     }
 
@@ -155,6 +159,7 @@ impl ColumnScan<'_> {
             list_starts,
             encoding: Encoding::Dictionary(dictionary),
             max_code,
+            has_time_texts: OnceLock::new(),
         })
     }
 }
@@ -239,6 +244,31 @@ impl ColumnValues {
     #[inline]
     pub fn get_code(&self, index: u32) -> u64 {
         with_codes!(&self.codes, codes => widen_code(codes[index as usize]))
+    }
+
+    /// Passes the codes of `rows` to `visit`, in order.
+    #[inline]
+    pub fn visit_codes(&self, rows: &[u32], mut visit: impl FnMut(u64)) {
+        with_codes!(&self.codes, codes => match &self.list_starts {
+            None => rows.iter().for_each(|&row| visit(widen_code(codes[row as usize]))),
+            Some(starts) => for &row in rows {
+                let indexes = starts[row as usize] as usize..starts[row as usize + 1] as usize;
+                codes[indexes].iter().for_each(|&code| visit(widen_code(code)));
+            },
+        });
+    }
+
+    /// Whether any value is the text of a date or a timestamp.
+    pub(crate) fn has_time_texts(&self) -> bool {
+        let is_time = |code| {
+            self.decode_value(code)
+                .is_some_and(|it| convert_to_instant(&it).is_some())
+        };
+        *self.has_time_texts.get_or_init(|| {
+            let [before, last] =
+                [b"0", b":"].map(|bound| self.find_last_code_below(&Value::Text(bound.into())));
+            (before..last).any(|code| is_time(code + 1))
+        })
     }
 
     /// Returns the indexes of the codes of `rows`.

@@ -138,7 +138,7 @@ impl Operands {
                 }
                 _ => {}
             },
-            Predicate::Compare { .. } => {}
+            Predicate::Compare { .. } | Predicate::TextMatch(_) => {}
         }
     }
 

@@ -19,8 +19,8 @@ impl<'a> ArrayFunction<'a> {
         let (takes_one_value, needs_all_values) = (name == "array_has", name == "array_has_all");
         if !takes_one_value && !needs_all_values && name != "array_has_any" {
             return Err(Error::invalid_input(format!(
-                "function {name} is not supported; the functions are array_has, array_has_any and \
-                 array_has_all"
+                "function {name} is not supported; the functions are array_has, array_has_any, \
+                 array_has_all and text_match"
             )));
         }
         let (column, values) = match find_arguments(function) {
@@ -49,7 +49,7 @@ impl<'a> ArrayFunction<'a> {
 }
 
 /// Returns the arguments of a call that has exactly two, and no clause such as `DISTINCT` or `OVER`.
-fn find_arguments(function: &Function) -> Option<(&Expr, &Expr)> {
+pub(super) fn find_arguments(function: &Function) -> Option<(&Expr, &Expr)> {
     let FunctionArguments::List(list) = &function.args else {
         return None;
     };

@@ -37,7 +37,7 @@ impl Predicate {
                     )
                 }))
             }
-            Self::All(_) | Self::Any(_) => Err(Error::internal("the predicate has operands")),
+            _ => Err(Error::internal("the predicate tests no column")),
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::value::{Domain, Value};
 const MAX_NUMBER_DIGITS: u64 = 400;
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Literal {
+pub enum Literal {
     Null,
     Boolean(bool),
     Number(String),
@@ -30,10 +30,10 @@ pub(super) enum Literal {
 
 /// The half-open range of a column's values that equal a literal. It is empty if the column's
 /// type cannot represent the literal, as for 2.5 and an integer column.
-pub(super) type EqualRange = (Value<'static>, Value<'static>);
+pub(crate) type EqualRange = (Value<'static>, Value<'static>);
 
 impl Literal {
-    pub fn from_expression(expression: &Expr) -> Result<Self> {
+    pub(crate) fn from_expression(expression: &Expr) -> Result<Self> {
         let unsupported =
             || Error::invalid_input(format!("expected a literal, found {expression}"));
         let value = match expression {
@@ -66,7 +66,7 @@ impl Literal {
 
     /// Returns the range for a text column of dates, if this is a timestamp. As text, `2024-01-31`
     /// would be less than `2024-01-31 00:00:00`.
-    pub fn find_date_text_range(&self) -> Option<EqualRange> {
+    pub(crate) fn find_date_text_range(&self) -> Option<EqualRange> {
         let (Value::Number(start), Value::Number(end)) =
             self.find_equal_range(&DataType::Date32).ok()??
         else {
@@ -76,7 +76,7 @@ impl Literal {
     }
 
     /// Returns `None` for `NULL`, with which every comparison is unknown.
-    pub fn find_equal_range(&self, data_type: &DataType) -> Result<Option<EqualRange>> {
+    pub(crate) fn find_equal_range(&self, data_type: &DataType) -> Result<Option<EqualRange>> {
         let create_point = |value: Value<'static>| (value.clone(), value.get_successor());
         let range = match (self, Domain::from_type(data_type)) {
             (Self::Null, _) => return Ok(None),

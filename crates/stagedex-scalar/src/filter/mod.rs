@@ -7,6 +7,7 @@ mod literal;
 mod parse;
 mod pattern;
 mod simplify;
+mod text_match;
 mod time_text;
 mod tokens;
 
@@ -14,9 +15,13 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Key, Result, Schema};
 
 pub(crate) use self::evaluate::{MAX_COMPARED_RANGE_COUNT, compare_columns};
+pub use self::literal::Literal;
 pub(crate) use self::pattern::Pattern;
-pub(crate) use self::time_text::{TimeTextTest, convert_to_instant};
-use crate::value::ValueSet;
+pub use self::text_match::TextMatch;
+pub(crate) use self::time_text::{
+    TimeTextTest, convert_to_instant, find_nearby_texts, normalize_time_text,
+};
+use crate::value::{Value, ValueSet};
 
 /// Fails if the work must stop.
 pub(crate) type CheckCancellation<'a> = &'a dyn Fn() -> Result<()>;
@@ -26,6 +31,7 @@ pub(crate) type CheckCancellation<'a> = &'a dyn Fn() -> Result<()>;
 pub struct Filter {
     columns: Vec<String>,
     pub(crate) root: Predicate,
+    text_matches: Vec<TextMatch>,
 }
 
 /// A predicate with every `NOT` pushed into its leaves. In that form, SQL's unknown can be
@@ -37,6 +43,8 @@ pub(crate) enum Predicate {
     /// False if it has no operands.
     Any(Vec<Predicate>),
     Column(usize, Test),
+    /// An index into [`Filter::text_matches`].
+    TextMatch(usize),
     /// False if either column is null. `results` are those for less, equal and greater.
     Compare {
         columns: [usize; 2],
@@ -65,6 +73,7 @@ impl Default for Filter {
     fn default() -> Self {
         Self {
             columns: Vec::new(),
+            text_matches: Vec::new(),
             root: Predicate::All(Vec::new()),
         }
     }
@@ -72,7 +81,7 @@ impl Default for Filter {
 
 impl Filter {
     /// Parses comparisons, `AND`, `OR`, `NOT`, `IN`, `BETWEEN`, `IS NULL`, `LIKE`, `ILIKE`,
-    /// `array_has`, `array_has_any` and `array_has_all`.
+    /// `array_has`, `array_has_any`, `array_has_all` and `text_match`.
     pub fn parse(text: &str, schema: &Schema) -> Result<Self> {
         let parse = || parse::convert_filter(&tokens::parse_expression(text)?, schema);
         parse().map_err(|error| error.with_context("invalid filter"))
@@ -88,9 +97,32 @@ impl Filter {
         values.list_keys(matches!(example, Key::Unsigned(_)))
     }
 
+    /// Makes the filter false for the rows whose `column` has one of `values`.
+    pub fn exclude_values(&mut self, column: &str, values: impl Iterator<Item = Value<'static>>) {
+        let index = self.add_column(column);
+        let ranges = values.map(|value| (value.clone(), value.get_successor()));
+        let others = ValueSet::from_ranges(ranges.collect()).complement_if(true);
+        let tests = [Test::In(others), Test::IsNull].map(|test| Predicate::Column(index, test));
+        self.root = simplify::combine(true, vec![self.root.clone(), Predicate::Any(tests.into())]);
+    }
+
+    /// Returns the index of `name` in [`Self::columns`].
+    fn add_column(&mut self, name: &str) -> usize {
+        let index = self.columns.iter().position(|known| known == name);
+        index.unwrap_or_else(|| {
+            self.columns.push(name.into());
+            self.columns.len() - 1
+        })
+    }
+
     /// The distinct columns that the filter reads.
     pub fn columns(&self) -> Vec<&str> {
         self.columns.iter().map(String::as_str).collect()
+    }
+
+    /// The calls whose rows the caller must find. Their columns are not among [`Self::columns`].
+    pub fn text_matches(&self) -> &[TextMatch] {
+        &self.text_matches
     }
 
     /// Returns the number of tests that remain after those of one column have been merged.
@@ -121,7 +153,7 @@ impl Predicate {
         match self {
             Self::Column(column, _) => std::slice::from_ref(column),
             Self::Compare { columns, .. } => columns,
-            Self::All(_) | Self::Any(_) => &[],
+            Self::All(_) | Self::Any(_) | Self::TextMatch(_) => &[],
         }
     }
 

@@ -11,6 +11,7 @@ use super::array_function::ArrayFunction;
 use super::column_operand::{ColumnOperand, FALSE};
 use super::literal::{EqualRange, Literal, parse_number};
 use super::simplify::combine;
+use super::text_match::{MAX_TEXT_MATCH_COUNT, TextMatch};
 use super::tokens::is_empty_list;
 use super::{Filter, Pattern, Predicate, Test};
 use crate::value::{Domain, ValueSet, find_element_type};
@@ -18,16 +19,15 @@ use crate::value::{Domain, ValueSet, find_element_type};
 pub(super) fn convert_filter(expression: &Expr, schema: &Schema) -> Result<Filter> {
     let mut converter = Converter {
         schema,
-        columns: Vec::new(),
+        filter: Filter::default(),
     };
-    let root = converter.convert(expression, false)?;
-    let columns = converter.columns;
-    Ok(Filter { columns, root })
+    converter.filter.root = converter.convert(expression, false)?;
+    Ok(converter.filter)
 }
 
 struct Converter<'a> {
     schema: &'a Schema,
-    columns: Vec<String>,
+    filter: Filter,
 }
 
 impl Converter<'_> {
@@ -92,6 +92,11 @@ impl Converter<'_> {
             } => {
                 let ignores_case = matches!(expression, Expr::ILike { .. });
                 self.convert_like(expr, pattern, ignores_case, is_negated != *negated)
+            }
+            Expr::Function(function)
+                if function.name.to_string().eq_ignore_ascii_case("text_match") =>
+            {
+                self.convert_text_match(function, is_negated)
             }
             Expr::Function(function) => self.convert_function(function, is_negated),
             Expr::Identifier(_) => {
@@ -190,6 +195,19 @@ impl Converter<'_> {
         })
     }
 
+    fn convert_text_match(&mut self, function: &Function, is_negated: bool) -> Result<Predicate> {
+        let index = self.filter.text_matches.len();
+        if index == MAX_TEXT_MATCH_COUNT {
+            return Err(Error::invalid_input(format!(
+                "it has more than {MAX_TEXT_MATCH_COUNT} calls of text_match"
+            )));
+        }
+        self.filter
+            .text_matches
+            .push(TextMatch::parse(function, is_negated)?);
+        Ok(Predicate::TextMatch(index))
+    }
+
     fn convert_null_test(&mut self, operand: &Expr, is_negated: bool) -> Result<Predicate> {
         let test = [Test::IsNull, Test::IsNotNull][usize::from(is_negated)].clone();
         Ok(Predicate::Column(self.resolve_column(operand)?.index, test))
@@ -235,11 +253,7 @@ impl Converter<'_> {
             Error::invalid_input(format!("expected a column name, found {expression}"))
         })?;
         let (_, column) = self.schema.find_column(name)?;
-        let index = self.columns.iter().position(|known| known == name);
-        let index = index.unwrap_or_else(|| {
-            self.columns.push(name.into());
-            self.columns.len() - 1
-        });
+        let index = self.filter.add_column(name);
         Ok(ColumnOperand {
             index,
             name: name.into(),

@@ -54,6 +54,25 @@ pub(crate) fn convert_to_instant(value: &Value<'_>) -> Option<Value<'static>> {
     parse_standard_instant(str::from_utf8(text).ok()?).map(Value::Number)
 }
 
+/// Returns the time `value` as text in UTC, whose order is that of the times. Midnight is a date.
+pub(crate) fn normalize_time_text(value: &Value<'_>) -> Option<Value<'static>> {
+    let Value::Number(instant) = convert_to_instant(value)? else {
+        return None;
+    };
+    let day_length = i128::from(NANOSECONDS_IN_DAY);
+    match (
+        format_day(instant.div_euclid(day_length))?,
+        instant.rem_euclid(day_length),
+    ) {
+        (Value::Text(date), nanoseconds @ 1..) => Some(Value::Text(
+            [&date, format!("T{nanoseconds:014}").as_bytes()]
+                .concat()
+                .into(),
+        )),
+        (date, _) => Some(date),
+    }
+}
+
 /// Compares two values of one type, as times if both are the texts of times.
 pub(super) fn compare_values(left: &Value<'_>, right: &Value<'_>) -> Ordering {
     let instants = convert_to_instant(left).zip(convert_to_instant(right));
@@ -61,7 +80,7 @@ pub(super) fn compare_values(left: &Value<'_>, right: &Value<'_>) -> Ordering {
 }
 
 /// Returns the texts whose order relative to the time `text` may differ from that of their times.
-pub(super) fn find_nearby_texts(text: &str) -> Option<EqualRange> {
+pub(crate) fn find_nearby_texts(text: &str) -> Option<EqualRange> {
     let day = parse_instant(text.get(..DATE_LENGTH)?)? / i128::from(NANOSECONDS_IN_DAY);
     // A year before 0 starts with `-`, as no time does.
     let start = format_day(day - NEARBY_DAY_COUNT)?.max(Value::Text(b"0".into()));

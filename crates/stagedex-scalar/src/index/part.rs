@@ -232,11 +232,13 @@ impl Part {
     }
 
     /// Returns the groups that `test` names, as ascending and disjoint ranges. `column_type` is the
-    /// type with which `test` was parsed.
+    /// type with which `test` was parsed. `expected_groups` are tried first, which saves the cache
+    /// misses of a search.
     pub fn find_groups(
         &self,
         test: &Test,
         column_type: &DataType,
+        expected_groups: &[Range<u32>],
         check_cancellation: CheckCancellation<'_>,
     ) -> Result<Vec<Range<u32>>> {
         let value_count = self.header.value_count;
@@ -270,7 +272,8 @@ impl Part {
             Test::TimeText(test) => return self.find_time_groups(test, check_cancellation),
             Test::In(values) | Test::HasAny { values, .. } => values,
         };
-        let mut groups = self.find_value_groups(values, column_flags, check_cancellation)?;
+        let mut groups =
+            self.find_value_groups(values, column_flags, expected_groups, check_cancellation)?;
         groups.retain_mut(|range| {
             range.start = range.start.max(has_empty_time.into());
             range.start < range.end
@@ -282,6 +285,7 @@ impl Part {
         &self,
         values: &ValueSet,
         column_flags: u32,
+        expected_groups: &[Range<u32>],
         check_cancellation: CheckCancellation<'_>,
     ) -> Result<Vec<Range<u32>>> {
         let mut groups = Vec::new();
@@ -289,8 +293,13 @@ impl Part {
             if count % RANGES_PER_CHECK == 0 {
                 check_cancellation()?;
             }
-            let start = self.count_values_below(range.start, column_flags)?;
-            let end = self.count_values_below(range.end, column_flags)?;
+            let expected = expected_groups.get(groups.len()).unwrap_or(&(0..1));
+            let start = self.count_values_below(range.start, column_flags, expected.start)?;
+            let end = self.count_values_below(
+                range.end,
+                column_flags,
+                start.saturating_add(expected.len() as u32),
+            )?;
             groups.extend((start < end).then_some(start..end));
         }
         Ok(groups)
@@ -302,7 +311,7 @@ impl Part {
         check_cancellation: CheckCancellation<'_>,
     ) -> Result<Vec<Range<u32>>> {
         let find_groups =
-            |texts: &_| self.find_value_groups(texts, Header::TEXT_FLAG, check_cancellation);
+            |texts: &_| self.find_value_groups(texts, Header::TEXT_FLAG, &[], check_cancellation);
         let dictionary = TextDictionary {
             get_text: &|group| Ok(Value::Text(self.get_value(group)?.into())),
             check_cancellation,
@@ -326,7 +335,12 @@ impl Part {
         Ok(groups)
     }
 
-    fn count_values_below(&self, bound: &Value<'_>, column_flags: u32) -> Result<u32> {
+    fn count_values_below(
+        &self,
+        bound: &Value<'_>,
+        column_flags: u32,
+        expected_count: u32,
+    ) -> Result<u32> {
         let flags = self.header.flags;
         let is_converted = |from, to| flags & from != 0 && column_flags & to != 0;
         let part_unit = Header::find_unit_nanoseconds(flags);
@@ -353,9 +367,19 @@ impl Part {
         if let (true, Some(unit), &Value::Number(bound)) = (is_text, column_unit, bound) {
             return self.count_dates_below(bound.saturating_mul(unit));
         }
-        find_partition_point(0..self.header.value_count, |group| {
-            Ok(is_below(decode_value(self.get_value(group)?, is_text)))
-        })
+        let is_group_below =
+            |group| -> Result<_> { Ok(is_below(decode_value(self.get_value(group)?, is_text))) };
+        let (value_count, count) = (
+            self.header.value_count,
+            expected_count.min(self.header.value_count),
+        );
+        if count > 0 && !is_group_below(count - 1)? {
+            find_partition_point(0..count - 1, is_group_below)
+        } else if count < value_count && is_group_below(count)? {
+            find_partition_point(count + 1..value_count, is_group_below)
+        } else {
+            Ok(count)
+        }
     }
 
     /// Returns an index that divides the dates in a part of text at `nanoseconds`. Other text is

@@ -42,13 +42,18 @@ struct GroupSelection {
 }
 
 impl GroupSelection {
+    /// `previous_groups` are those of `test` in the previous part, which often has the same values.
     fn new(
         part: &Part,
         test: &Test,
         column_type: &DataType,
+        previous_groups: &mut Vec<Range<u32>>,
         context: &dyn SearchContext,
     ) -> Result<Self> {
-        let groups = part.find_groups(test, column_type, &|| context.check_cancellation())?;
+        let groups = part.find_groups(test, column_type, previous_groups, &|| {
+            context.check_cancellation()
+        })?;
+        previous_groups.clone_from(&groups);
         let (included, excluded) = match test {
             Test::HasAny {
                 is_negated: true, ..
@@ -199,10 +204,13 @@ pub(crate) fn match_parts(
     column_type: &DataType,
     context: &dyn SearchContext,
 ) -> Result<Vec<Vec<PartMatch>>> {
-    let select_groups = |part: &Part| -> Result<Vec<_>> {
+    let mut previous_groups = vec![Vec::new(); tests.len()];
+    let mut select_groups = |part: &Part| -> Result<Vec<_>> {
         context.check_cancellation()?;
-        let select = |test: &&Test| GroupSelection::new(part, test, column_type, context);
-        tests.iter().map(select).collect()
+        let select = |(test, previous): (&&Test, _)| {
+            GroupSelection::new(part, test, column_type, previous, context)
+        };
+        tests.iter().zip(&mut previous_groups).map(select).collect()
     };
     let mut matches: Vec<Vec<_>> = files.iter().map(|_| Vec::new()).collect();
     let mut missing_indexes = Vec::new();

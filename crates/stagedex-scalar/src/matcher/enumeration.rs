@@ -87,6 +87,7 @@ impl Matcher<'_> {
             match test {
                 Node::Test(Lookup::Index(test), _) => queue.add_indexed_rows(test)?,
                 Node::Test(Lookup::Key(test), _) => queue.add_ordered_rows(test)?,
+                Node::Test(Lookup::Included(rows), _) => queue.add_row_set(rows)?,
                 _ => {}
             }
             queue.test_candidates()?;
@@ -130,7 +131,8 @@ impl Matcher<'_> {
                     .positions
                     .extend(positions.map(|position| position as u32));
             }
-            Node::All(_) | Node::Test(Lookup::None, _) => {
+            Node::Test(Lookup::Included(_), _) => candidates.tests.push((node, conditions)),
+            Node::All(_) | Node::Test(Lookup::Excluded(_) | Lookup::None, _) => {
                 let fragment_count = self.scope.fragments.fragments().len() as u32;
                 candidates.positions.insert_range(0..fragment_count);
             }
@@ -183,6 +185,15 @@ impl CandidateQueue<'_, '_> {
                         self.add_offsets(position, offsets, Truth::True)
                     })
                 })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_row_set(&mut self, rows: &RowSet) -> Result<()> {
+        for (id, offsets) in rows.iter_fragments() {
+            if let Some(position) = self.matcher.scope.fragments.find_position(id) {
+                self.add_offsets(position, &mut offsets.iter().collect(), Truth::True)?;
             }
         }
         Ok(())

@@ -23,7 +23,7 @@ const MAX_BATCH_LENGTH: usize = 1024;
 pub struct FirstMatches<'a> {
     pub limit: usize,
     pub max_key: Option<&'a Key>,
-    pub is_live: &'a dyn Fn(RowAddress) -> bool,
+    pub is_live: &'a (dyn Fn(RowAddress) -> bool + Sync),
 }
 
 impl FirstMatches<'_> {
@@ -86,9 +86,7 @@ impl<'a> Matcher<'a> {
                 .is_some_and(|test| test.listed_positions.is_some());
         let mut listed_positions = Vec::new();
         if is_listed {
-            let matches = self.get_matches()?.iter_fragments();
-            listed_positions.extend(matches.filter_map(|(id, _)| fragments.find_position(id)));
-            listed_positions.sort_by_key(|&position| &ranges.get_range(position).min);
+            listed_positions = self.scope.sort_fragments_by_key(self.get_matches()?);
         }
         let all_positions =
             (!is_listed).then(|| ranges.iterate_positions(|range| self.root.classify_keys(range)));

@@ -53,6 +53,9 @@ pub struct FilterSources<'a> {
     pub cached_rows: &'a dyn RowSource,
     /// The number of threads that a scan may use.
     pub thread_count: usize,
+    /// For each of [`Filter::text_matches`], the rows that have the tokens. For a negated one, also
+    /// the rows that are null.
+    pub text_match_rows: &'a [RowSet],
 }
 
 #[derive(Clone, Copy)]
@@ -128,7 +131,7 @@ impl<'a> Matcher<'a> {
         scope: &'a FilterScope,
         sources: FilterSources<'a>,
     ) -> Result<Self> {
-        let (root, counts) = Node::new(filter, scope, sources.context)?;
+        let (root, counts) = Node::new(filter, scope, sources.context, sources.text_match_rows)?;
         let position = scope.find_typical_position();
         let loaded_scan = position.and_then(|position| root.estimate_loaded_scan(position));
         let costs = match loaded_scan {

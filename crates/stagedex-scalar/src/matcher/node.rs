@@ -14,10 +14,13 @@ use super::scope::FilterScope;
 use super::value_test::ValueTest;
 use crate::blocks::LoadedColumn;
 use crate::filter::{Filter, Predicate, Test};
+use crate::row_set::RowSet;
 use crate::value::Truth;
 
 /// Later operands are seldom evaluated, or test the same columns.
 const PREFETCHED_OPERAND_COUNT: usize = 3;
+/// The time of a scan for each row that it tests against a set of rows.
+const ROW_SET_NANOSECONDS: f64 = 0.5;
 
 pub(super) enum Node<'a> {
     /// The first operand has the fewest candidates.
@@ -31,6 +34,10 @@ pub(super) enum Node<'a> {
 pub(super) enum Lookup<'a> {
     Index(IndexedTest<'a>),
     Key(KeyTest<'a>),
+    /// All matches.
+    Included(&'a RowSet),
+    /// All rows that do not match.
+    Excluded(&'a RowSet),
     None,
 }
 
@@ -49,6 +56,7 @@ impl<'a> Node<'a> {
         filter: &'a Filter,
         scope: &'a FilterScope,
         context: &'a dyn SearchContext,
+        text_match_rows: &'a [RowSet],
     ) -> Result<(Self, RowCounts)> {
         let columns = filter.columns();
         let look_up = |column| IndexedTest::look_up_column(filter, column, scope, context);
@@ -61,6 +69,8 @@ impl<'a> Node<'a> {
             ))
         };
         let mut builder = NodeBuilder {
+            filter,
+            text_match_rows,
             columns: columns.iter().map(open_column).collect::<Result<_>>()?,
             scope,
             context,
@@ -93,6 +103,14 @@ impl<'a> Node<'a> {
             Self::Any(operands) => RowCounts::unite_operands(&count_operands(operands), row_count),
             Self::Test(Lookup::Index(test), _) => test.count_rows(),
             Self::Test(Lookup::Key(test), _) => test.count_rows_repeatably(),
+            Self::Test(Lookup::Included(rows), _) => RowCounts::for_listed_rows(rows.count_rows()),
+            Self::Test(Lookup::Excluded(rows), _) => {
+                let match_count = row_count - rows.count_rows();
+                RowCounts {
+                    scanned_count: row_count,
+                    ..RowCounts::for_fragments(match_count, match_count)
+                }
+            }
             Self::Test(Lookup::None, _) => RowCounts::for_fragments(0, row_count),
         }
     }
@@ -106,6 +124,8 @@ impl<'a> Node<'a> {
         let truth = match lookup {
             Lookup::Index(test) => test.classify_row(position, address),
             Lookup::Key(test) => test.classify_row(position, address.offset()),
+            Lookup::Included(rows) => rows.contains(address).into(),
+            Lookup::Excluded(rows) => (!rows.contains(address)).into(),
             Lookup::None => Truth::Undecided,
         };
         if truth == Truth::Undecided {
@@ -126,6 +146,7 @@ impl<'a> Node<'a> {
             Self::Test(Lookup::Index(_), test) => test
                 .estimate_scan(position)
                 .or(Some(LISTED_ROW_NANOSECONDS)),
+            Self::Test(Lookup::Included(_) | Lookup::Excluded(_), _) => Some(ROW_SET_NANOSECONDS),
             Self::Test(Lookup::None, test) => test.estimate_scan(position),
         }
     }
@@ -141,7 +162,7 @@ impl<'a> Node<'a> {
                 }
             }
             Self::Test(Lookup::None, test) => test.prefetch_row(position, address.offset()),
-            Self::Test(Lookup::Key(_), _) => {}
+            Self::Test(..) => {}
         }
     }
 
@@ -176,6 +197,8 @@ struct NodeBuilder<'a, 'c> {
     scope: &'a FilterScope,
     context: &'c dyn SearchContext,
     columns: Arc<[LoadedColumn<'a>]>,
+    filter: &'a Filter,
+    text_match_rows: &'a [RowSet],
     key_index: Option<usize>,
     /// The remaining tests of each column of the filter. A column without an index has none.
     tests: Vec<std::vec::IntoIter<IndexedTest<'a>>>,
@@ -200,6 +223,17 @@ impl<'a> NodeBuilder<'a, '_> {
                 let (operands, operand_counts) = self.convert_operands(operands)?;
                 let counts = RowCounts::unite_operands(&operand_counts, row_count);
                 (Node::Any(operands), counts)
+            }
+            &Predicate::TextMatch(index) => {
+                let rows = &self.text_match_rows[index];
+                let lookup = if self.filter.text_matches()[index].is_negated {
+                    Lookup::Excluded(rows)
+                } else {
+                    Lookup::Included(rows)
+                };
+                let node = self.create_test(lookup, predicate);
+                let counts = node.count_rows_repeatably(row_count);
+                (node, counts)
             }
             Predicate::Column(index, Test::In(values)) if Some(*index) == self.key_index => {
                 let (test, counts) = KeyTest::new(values, self.scope, self.context)?;

@@ -22,6 +22,14 @@ impl RowCounts {
         }
     }
 
+    pub fn for_listed_rows(row_count: u64) -> Self {
+        Self {
+            listed_count: row_count,
+            scanned_count: 0,
+            ..Self::for_fragments(row_count, row_count)
+        }
+    }
+
     /// The first of `operands` lists the candidates.
     pub fn intersect_operands(operands: &[Self], row_count: u64) -> Self {
         let first = operands.first().copied();

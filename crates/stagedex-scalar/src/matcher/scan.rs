@@ -46,6 +46,23 @@ impl Batch<'_> {
         }
     }
 
+    fn find_members(&self, set: &RowSet) -> BooleanBuffer {
+        let Some(offsets) = set.get_offsets(self.fragment_id) else {
+            return BooleanBuffer::new_unset(self.count_rows());
+        };
+        if let Some(addresses) = self.sparse_addresses {
+            return BooleanBuffer::collect_bool(addresses.len(), |row| {
+                offsets.contains(addresses[row].offset())
+            });
+        }
+        let mut bytes = vec![0u8; self.offsets.len().div_ceil(8)];
+        offsets.range(self.offsets.clone()).for_each(|offset| {
+            let row = (offset - self.offsets.start) as usize;
+            bytes[row / 8] |= 1 << (row % 8);
+        });
+        BooleanBuffer::new(bytes.into(), 0, self.offsets.len())
+    }
+
     /// Returns those of `rows` for which `node` is true.
     fn select_rows(
         &self,
@@ -68,6 +85,8 @@ impl Batch<'_> {
                 }
                 return Ok(&rows ^ &rejected);
             }
+            Node::Test(Lookup::Included(set), _) => return Ok(&rows & &self.find_members(set)),
+            Node::Test(Lookup::Excluded(set), _) => return Ok(&rows & &!&self.find_members(set)),
             Node::Test(lookup, test) => (lookup, test),
         };
         match lookup.classify_fragment(self.position) {

@@ -7,6 +7,8 @@ use stagedex_index::{Coverage, FragmentSet};
 
 use super::key_ranges::KeyRanges;
 use crate::blocks::RowBlocks;
+use crate::row_set::RowSet;
+use crate::value::Value;
 
 pub struct FilterScope {
     pub(super) schema: Arc<Schema>,
@@ -51,6 +53,22 @@ impl FilterScope {
             let blocks = self.get_blocks().blocks().iter();
             Some(blocks.max_by_key(|block| block.row_count)?.positions.start)
         })
+    }
+
+    /// Returns inclusive bounds on the keys of the fragment at `position`.
+    pub fn get_key_bounds(&self, position: usize) -> [&Value<'static>; 2] {
+        let range = self.get_key_ranges().get_range(position);
+        [&range.min, &range.max]
+    }
+
+    /// Returns the positions of the fragments of `rows`, in ascending order of their smallest key.
+    pub fn sort_fragments_by_key(&self, rows: &RowSet) -> Vec<usize> {
+        let positions = rows
+            .iter_fragments()
+            .filter_map(|(id, _)| self.fragments.find_position(id));
+        let mut positions = Vec::from_iter(positions);
+        positions.sort_by_key(|&position| self.get_key_bounds(position)[0]);
+        positions
     }
 
     pub(super) fn get_key_ranges(&self) -> &KeyRanges {

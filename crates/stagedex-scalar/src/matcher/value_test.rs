@@ -68,7 +68,7 @@ impl ValueTest<'_> {
                     *has_key,
                 ))
             }
-            Predicate::All(_) | Predicate::Any(_) => None,
+            Predicate::All(_) | Predicate::Any(_) | Predicate::TextMatch(_) => None,
         }
     }
 

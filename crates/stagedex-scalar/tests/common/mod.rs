@@ -126,6 +126,7 @@ fn run_matchers(
         context,
         rows: table,
         cached_rows: table,
+        text_match_rows: &[],
         thread_count: 1,
     };
     let create_matcher = || Matcher::new(filter, scope, sources);

@@ -66,6 +66,8 @@ impl OutputFormat {
                 staleness_ms: summary.staleness_ms,
                 flat_scan_row_count: summary.flat_scan_row_count,
                 rows: json::encode_objects(&schema.key, rows)?,
+                match_count: summary.match_count,
+                facets: summary.facets,
                 profile: summary.profile,
             }),
             Self::Arrow => QueryOutput::Arrow(ArrowQueryResponse {

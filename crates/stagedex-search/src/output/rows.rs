@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result, RowAddress};
 use stagedex_index::Hit;
 
+use crate::collector_api::FacetCount;
 use crate::profile::QueryProfile;
 
 /// The fields of a response apart from its rows.
@@ -17,6 +18,10 @@ pub(crate) struct Summary {
     pub indexes: BTreeMap<String, String>,
     pub staleness_ms: u64,
     pub flat_scan_row_count: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub match_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<Vec<Vec<FacetCount>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub profile: Option<Box<QueryProfile>>,
 }

@@ -2,25 +2,29 @@
 
 mod columns;
 mod key_order;
+mod matches;
 mod segment_filter;
 mod selection;
 mod task_context;
 mod text;
 mod text_deletions;
+mod text_match;
 mod vector;
 
 use stagedex_core::Result;
 use stagedex_index::SearchContext;
-use stagedex_scalar::Filter;
+use stagedex_scalar::{Filter, RowSet};
 use stagedex_vector::RepeatOptions;
 
 use self::selection::ShardSelection;
 use self::task_context::{StepCounts, TaskContext};
+use crate::collector::read_values;
 use crate::context::JobState;
 use crate::cost::Cost;
+use crate::hit_list::list_sorted_addresses;
 use crate::output::OutputFormat;
 use crate::plan::Plan;
-use crate::ranking::{Candidates, Ranking, RepeatedRequest, list_sorted_addresses};
+use crate::ranking::{Candidates, Ranking, RepeatedRequest};
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -39,6 +43,18 @@ pub(crate) fn run_task(
         Operation::Search(plan) => ShardOutput::Candidates(find_candidates(&context, plan, None)?),
         Operation::Repeat(plan, request) => {
             ShardOutput::Candidates(find_candidates(&context, plan, Some(request))?)
+        }
+        Operation::ReadValues { column, addresses } => {
+            let mut values = Vec::new();
+            for &index in shard_indexes {
+                read_values(
+                    context.get_shard_rows(&snapshot.views[index as usize]),
+                    column,
+                    addresses,
+                    &mut values,
+                )?;
+            }
+            ShardOutput::Values(values)
         }
         Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
             columns::read_columns(&context, columns, addresses, task.format)?,
@@ -61,13 +77,13 @@ fn complete_query(
             break hits;
         }
     };
-    if plan.columns.is_empty() {
-        return Ok(ShardOutput::Complete(hits, Vec::new()));
+    if plan.fetch.columns.is_empty() {
+        return Ok(ShardOutput::Complete(hits, ranking.collected, Vec::new()));
     }
     let addresses = list_sorted_addresses(&hits);
-    Cost::for_columns(context.snapshot, &plan.columns, &addresses)?;
-    let parts = columns::read_columns(context, &plan.columns, &addresses, format)?;
-    Ok(ShardOutput::Complete(hits, parts))
+    Cost::for_columns(context.snapshot, &plan.fetch.columns, &addresses)?;
+    let parts = columns::read_columns(context, &plan.fetch.columns, &addresses, format)?;
+    Ok(ShardOutput::Complete(hits, ranking.collected, parts))
 }
 
 /// With `repeated_request`, it repeats only one of the searches.
@@ -77,22 +93,40 @@ fn find_candidates(
     repeated_request: Option<&RepeatedRequest>,
 ) -> Result<Candidates> {
     let all_rows = Filter::default();
-    let shards = &select_rows(context, plan.filter.as_ref(), &all_rows)?;
+    let find_rows = |&index: &u32| text_match::find_text_match_rows(context, index, &plan.source);
+    let text_match_rows: Vec<_> = context
+        .shard_indexes
+        .iter()
+        .map(find_rows)
+        .collect::<Result<_>>()?;
+    let shards = &select_rows(
+        context,
+        plan.source.filter.as_ref(),
+        &all_rows,
+        &text_match_rows,
+    )?;
     let default_options = RepeatOptions::default();
-    let vector_options = match repeated_request {
-        None => Some(&default_options),
-        Some(RepeatedRequest::Vector(options)) => Some(options),
-        Some(RepeatedRequest::Text(_)) => None,
+    let (vector_options, nearest_rows) = match repeated_request {
+        None => (
+            Some(&default_options),
+            plan.source.vector.is_none().then_some(&[][..]),
+        ),
+        Some(RepeatedRequest::Vector(options)) => (Some(options), None),
+        Some(RepeatedRequest::Text(_)) => (None, None),
+        Some(RepeatedRequest::Collect(rows)) => (None, Some(&rows[..])),
     };
     let mut candidates = Candidates::default();
-    if let Some((vector, options)) = plan.vector.as_ref().zip(vector_options) {
+    if let Some((vector, options)) = plan.source.vector.as_ref().zip(vector_options) {
         candidates = vector::search_vectors(context, shards, vector, options)?;
     }
-    if let Some(text) = &plan.text {
-        candidates.text = text::search_sources(context, shards, text, repeated_request)?;
+    if let Some(nearest_rows) = nearest_rows.filter(|_| !plan.collectors.is_empty()) {
+        candidates.collected = matches::collect_matches(context, shards, plan, nearest_rows)?;
     }
-    if plan.vector.is_none() && plan.text.is_none() {
-        candidates.hits = key_order::list_smallest_keys(context, shards, plan)?;
+    if let Some(text) = plan.find_ranked_text() {
+        candidates.text = text::search_sources(context, shards, text, repeated_request)?;
+    } else if plan.source.vector.is_none() && plan.needs_ranking() {
+        candidates.hits =
+            key_order::list_smallest_keys(context, shards, plan.source.candidate_count)?;
     }
     // A filter that failed has rejected rows which may match.
     context.cache.check_cancellation()?;
@@ -103,14 +137,13 @@ fn select_rows<'a>(
     context: &'a TaskContext<'a>,
     filter: Option<&'a Filter>,
     all_rows: &'a Filter,
+    text_match_rows: &'a [Vec<RowSet>],
 ) -> Result<Vec<ShardSelection<'a>>> {
     let step = context.start_step();
-    let select = |&index: &u32| ShardSelection::new(context, index, filter, all_rows);
-    let shards: Vec<_> = context
-        .shard_indexes
-        .iter()
-        .map(select)
-        .collect::<Result<_>>()?;
+    let shards = context.shard_indexes.iter().zip(text_match_rows);
+    let shards =
+        shards.map(|(&index, rows)| ShardSelection::new(context, index, filter, all_rows, rows));
+    let shards = shards.collect::<Result<Vec<_>>>()?;
     if filter.is_some() {
         context.finish_step(step, "filter", || {
             let counts = shards

@@ -6,20 +6,16 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
-use stagedex_core::{Fragment, FragmentId, FragmentSlice, Result, RowAddress};
+use stagedex_core::{Fragment, FragmentId, Result, RowAddress};
 use stagedex_index::{RowFilter, SearchContext, get_deletion_key};
 use stagedex_rows::FragmentMetadata;
-use stagedex_scalar::{
-    Filter, FilterSources, MatchEstimate, Matcher, RowSet, TEST_BATCH_LENGTH, create_slices,
-};
+use stagedex_scalar::{Filter, FilterSources, MatchEstimate, Matcher, RowSet, TEST_BATCH_LENGTH};
 
 use super::task_context::TaskContext;
 use crate::block_deletions::BlockDeletions;
 use crate::context::CacheContext;
 use crate::snapshot::ShardView;
 
-/// Reading a single row costs about as much as scanning this many.
-const POINT_READ_ROW_COUNT: u64 = 16;
 const MAX_CHEAP_TEST_COUNT: usize = 16;
 const MAX_SINGLE_DELETION_READ_COUNT: usize = 4;
 
@@ -38,7 +34,7 @@ pub(super) struct ShardSelection<'a> {
     /// The deleted offsets of all fragments, once those of several were not in the cache.
     all_deletions: OnceLock<Result<HashMap<FragmentId, Arc<RoaringBitmap>>>>,
     listed_rows: OnceLock<Result<Vec<RowAddress>>>,
-    /// The result of [`Self::count_live_matches`].
+    /// The result of [`Self::count_rows`].
     live_match_count: OnceLock<u64>,
     repeatable_estimate: OnceLock<MatchEstimate>,
     tested_row_count: AtomicUsize,
@@ -51,6 +47,7 @@ impl<'a> ShardSelection<'a> {
         shard_index: u32,
         filter: Option<&'a Filter>,
         all_rows: &'a Filter,
+        text_match_rows: &'a [RowSet],
     ) -> Result<Self> {
         let view = &*context.snapshot.views[shard_index as usize];
         let sources = FilterSources {
@@ -58,6 +55,7 @@ impl<'a> ShardSelection<'a> {
             rows: &context.scanned_rows,
             cached_rows: &context.local_rows,
             thread_count: context.thread_count,
+            text_match_rows,
         };
         let has_deletions = view.live_row_count < view.fragments.row_count();
         let block_count = if has_deletions {
@@ -201,15 +199,16 @@ impl<'a> ShardSelection<'a> {
             && self.tested_row_count.fetch_add(row_count, Relaxed) + row_count
                 >= estimate.max_test_count
         {
-            self.count_live_matches()?;
+            self.count_rows()?;
         }
         Ok(())
     }
 
-    /// Makes the selectivity and the candidate count exact. Their estimates depend on the cache.
-    fn count_live_matches(&self) -> Result<()> {
+    /// Counts the selected rows. That makes the selectivity and the candidate count exact, whose
+    /// estimates depend on the cache.
+    pub fn count_rows(&self) -> Result<u64> {
         if self.filter.is_none() {
-            return Ok(());
+            return Ok(self.view.live_row_count);
         }
         let mut count = 0;
         for (fragment_id, offsets) in self.matcher.get_matches()?.iter_fragments() {
@@ -219,6 +218,39 @@ impl<'a> ShardSelection<'a> {
             }
         }
         self.live_match_count.get_or_init(|| count);
+        Ok(count)
+    }
+
+    /// Returns the ascending positions of the fragments that may have selected rows.
+    pub fn list_matching_positions(&self) -> Result<Vec<usize>> {
+        let fragments = &self.view.fragments;
+        if self.filter.is_none() {
+            return Ok((0..fragments.fragments().len()).collect());
+        }
+        let matches = self.matcher.get_matches()?.iter_fragments();
+        Ok(matches
+            .filter_map(|(id, _)| fragments.find_position(id))
+            .collect())
+    }
+
+    /// Appends the offsets of the selected rows of the fragment at `position`, in ascending order.
+    pub fn append_offsets(&self, position: usize, offsets: &mut Vec<u32>) -> Result<()> {
+        let fragment = &self.view.fragments.fragments()[position];
+        let deleted = self.find_deletions(position)?.unwrap_or_default();
+        if self.filter.is_none() {
+            let mut start = 0;
+            for end in deleted
+                .range(..fragment.row_count)
+                .chain([fragment.row_count])
+            {
+                offsets.extend(start..end);
+                start = end + 1;
+            }
+        } else if let Some(matches) = self.matcher.get_matches()?.get_offsets(fragment.id) {
+            (matches - &*deleted)
+                .iter()
+                .for_each(|offset| offsets.push(offset));
+        }
         Ok(())
     }
 
@@ -330,25 +362,4 @@ impl RowFilter for ShardSelection<'_> {
     fn list_rows(&self) -> Result<Vec<RowAddress>> {
         Ok(self.get_listed_rows()?.to_vec())
     }
-}
-
-/// Returns slices that hold the rows of `fragments` that are in `matches`, and others where that reads
-/// faster. Without `matches`, they hold all rows.
-pub(super) fn cover_matches(
-    fragments: &[&Arc<Fragment>],
-    matches: Option<&RowSet>,
-) -> Vec<FragmentSlice> {
-    let mut slices = Vec::new();
-    for &fragment in fragments {
-        match matches.map(|matches| matches.get_offsets(fragment.id)) {
-            Some(None) => {}
-            Some(Some(offsets))
-                if offsets.len() * POINT_READ_ROW_COUNT < fragment.row_count.into() =>
-            {
-                slices.extend(create_slices(fragment, offsets));
-            }
-            _ => slices.push(fragment.clone().into()),
-        }
-    }
-    slices
 }

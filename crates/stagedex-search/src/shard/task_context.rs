@@ -8,9 +8,10 @@ use parking_lot::Mutex;
 use stagedex_cache::StoreAccess;
 use stagedex_core::{Error, Result};
 
+use crate::collector::ShardRows;
 use crate::context::{CacheContext, CachedRows, JobState};
 use crate::profile::StepProfile;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{ShardView, Snapshot};
 use crate::task::Job;
 
 pub(super) struct TaskContext<'a> {
@@ -83,6 +84,16 @@ impl<'a> TaskContext<'a> {
             tested_row_count: AtomicU64::new(0),
             steps: Mutex::default(),
         })
+    }
+
+    pub fn get_shard_rows<'b>(&'b self, view: &'b ShardView) -> ShardRows<'b> {
+        ShardRows {
+            schema: self.snapshot.schema(),
+            view,
+            cache: &self.cache,
+            rows: &self.scanned_rows,
+            thread_count: self.thread_count,
+        }
     }
 
     pub fn has_all_shards(&self) -> bool {

@@ -114,7 +114,6 @@ pub(super) fn visit_matches<'a>(
 }
 
 /// Counts the rows of [`visit_matches`].
-#[expect(dead_code, reason = "the collectors of all matches are its callers")]
 pub(super) fn count_matches<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],

@@ -8,10 +8,12 @@ use stagedex_vector::{
 };
 
 use super::segment_filter::SegmentFilter;
-use super::selection::{ShardSelection, cover_matches};
+use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
+use crate::hit_list::keep_lowest_hits;
 use crate::plan::VectorPlan;
-use crate::ranking::{Candidates, keep_lowest_hits};
+use crate::ranking::Candidates;
+use crate::row_slices::cover_matches;
 
 pub(super) fn search_vectors<'a>(
     context: &'a TaskContext<'a>,

@@ -2,6 +2,8 @@
 mod common;
 
 mod brute_force;
+mod collectors;
+mod differential;
 mod filters;
 mod fixture;
 mod ordering;

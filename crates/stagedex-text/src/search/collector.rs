@@ -8,7 +8,7 @@ use stagedex_index::{Hit, StoredKeyColumn, read_stored_keys};
 
 use super::bm25::RowMatches;
 use super::open_part::OpenPart;
-use super::request::{TextHit, compare_hits};
+use super::request::TextHit;
 use crate::format::part::KeysLocation;
 
 /// Covers the rounding of `f32` scores, so that pruning never drops a row that ties.
@@ -262,7 +262,7 @@ impl HitCollector {
         }
         if self.hits.len() > max_count {
             self.hits.select_nth_unstable_by(max_count, |left, right| {
-                compare_hits(&left.hit, &right.hit)
+                left.hit.compare_descending(&right.hit)
             });
             // A score of zero would mean that no row is omitted.
             self.omitted_score = self
@@ -278,7 +278,7 @@ impl HitCollector {
         self.hits.sort_unstable_by(|left, right| {
             left.matches
                 .cmp(&right.matches)
-                .then_with(|| compare_hits(&left.hit, &right.hit))
+                .then_with(|| left.hit.compare_descending(&right.hit))
         });
         let groups = self
             .hits

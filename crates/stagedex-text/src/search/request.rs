@@ -111,15 +111,9 @@ pub struct TextHit {
     pub matches: RowMatches,
 }
 
-/// The order of results: by descending score, then key, then address.
-pub fn compare_hits(left: &Hit, right: &Hit) -> std::cmp::Ordering {
-    let by_score = right.value.total_cmp(&left.value);
-    by_score.then_with(|| (&left.key, left.address).cmp(&(&right.key, right.address)))
-}
-
 /// Sorts `hits` by descending score, then key, then address, and keeps the first `limit`.
 pub fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) {
-    hits.sort_unstable_by(compare_hits);
+    hits.sort_unstable_by(Hit::compare_descending);
     hits.truncate(limit);
 }
 

@@ -6,7 +6,6 @@
 use stagedex_core::{Metric, Result};
 use stagedex_index::{Hit, RowBatch, RowFilter, read_key};
 
-use super::request::compare_hits;
 use crate::simd::{Kernels, LANE_COUNT};
 use crate::vectors::{VectorColumn, check_query_dimension, check_query_values};
 
@@ -73,13 +72,15 @@ impl ExactSearch {
     /// Returns the best `limit` hits by ascending value and then key.
     pub fn finish(mut self) -> Vec<Hit> {
         self.truncate_hits();
-        self.hits.sort_unstable_by(compare_hits);
+        self.hits.sort_unstable_by(Hit::compare_ascending);
         self.hits
     }
 
     fn truncate_hits(&mut self) {
         if self.hits.len() > self.limit {
-            let (_, next, _) = self.hits.select_nth_unstable_by(self.limit, compare_hits);
+            let (_, next, _) = self
+                .hits
+                .select_nth_unstable_by(self.limit, Hit::compare_ascending);
             self.max_value = next.value;
             self.hits.truncate(self.limit);
         }

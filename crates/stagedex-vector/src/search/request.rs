@@ -1,7 +1,5 @@
 //! The inputs and the result of a search.
 
-use std::cmp::Ordering;
-
 use serde::{Deserialize, Serialize};
 use stagedex_core::{DerivedFile, Error, Metric, Result, RowAddress, Segment};
 use stagedex_index::{Hit, RowBatch, RowFilter};
@@ -100,9 +98,4 @@ pub fn check_query(query: &VectorQuery, metric: Metric, dimension: usize) -> Res
         ));
     }
     check_query_values(&query.vector, metric)
-}
-
-pub(super) fn compare_hits(a: &Hit, b: &Hit) -> Ordering {
-    let by_value = a.value.total_cmp(&b.value);
-    by_value.then_with(|| (&a.key, a.address).cmp(&(&b.key, b.address)))
 }

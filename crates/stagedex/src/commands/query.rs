@@ -10,7 +10,10 @@ use stagedex_core::Metric;
 
 use super::ClientArgs;
 use super::output::{format_row_count, format_table, print_line};
-use crate::api::{Consistency, QueryProfile, QueryRequest, TextCombination, TextOperator};
+use crate::api::{
+    Consistency, FacetCount, FacetRequest, QueryProfile, QueryRequest, SortColumn, TextCombination,
+    TextOperator,
+};
 
 /// The longest value that the table of results shows in full.
 const MAX_CELL_CHARACTERS: usize = 80;
@@ -39,6 +42,19 @@ pub(crate) struct QueryArgs {
     /// The rows that a vector query searches for, or a hybrid query fuses of each ranking
     #[arg(long, value_name = "COUNT")]
     candidate_count: Option<u32>,
+    /// Also show the exact number of matches
+    #[arg(long)]
+    count: bool,
+    /// Also count the matches by the values of these columns, each as COLUMN or COLUMN:LIMIT, or by
+    /// ranges, as COLUMN=BOUND;BOUND
+    #[arg(long, value_name = "FACETS", value_delimiter = ',', value_parser = parse_facet)]
+    facets: Option<Vec<FacetRequest>>,
+    /// Sort all matches by up to three columns, each as COLUMN or COLUMN:desc
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    order_by: Option<Vec<String>>,
+    /// Keep only the first row of each value of this column
+    #[arg(long, value_name = "COLUMN")]
+    collapse: Option<String>,
     /// Columns to return in addition to the key
     #[arg(long, value_delimiter = ',')]
     columns: Option<Vec<String>>,
@@ -110,6 +126,12 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         limit: args.limit,
         offset: args.offset,
         candidate_count: args.candidate_count,
+        count: args.count.then_some(true),
+        facets: args.facets,
+        order_by: args
+            .order_by
+            .map(|columns| columns.iter().map(|it| parse_sort_column(it)).collect()),
+        collapse: args.collapse,
         columns: args.columns,
         nprobes: args.nprobes,
         exhaustive: args.exhaustive.then_some(true),
@@ -138,6 +160,9 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         &response,
         &request.columns.unwrap_or_default(),
     ))?;
+    for (facet, counts) in request.facets.iter().flatten().zip(&response.facets) {
+        print_line(&format_facet(&facet.column, counts)?)?;
+    }
     response
         .profile
         .map_or(Ok(()), |profile| print_line(&format_profile(&profile)))
@@ -180,6 +205,41 @@ fn parse_vector(text: &str) -> Result<Box<[f32]>, String> {
     components.map(parse).collect()
 }
 
+/// A bound that is no JSON number, boolean or string is a string.
+fn parse_facet(text: &str) -> Result<FacetRequest, String> {
+    let parse_bound = |bound: &str| serde_json::from_str(bound).unwrap_or_else(|_| bound.into());
+    let (column, limit, bounds) = match (text.split_once('='), text.rsplit_once(':')) {
+        (Some((column, bounds)), _) => (
+            column,
+            None,
+            Some(bounds.split(';').map(parse_bound).collect()),
+        ),
+        (None, Some((column, limit))) => {
+            let limit = limit
+                .parse()
+                .map_err(|_| format!("the limit {limit:?} is not a number"))?;
+            (column, Some(limit), None)
+        }
+        (None, None) => (text, None, None),
+    };
+    Ok(FacetRequest {
+        column: column.into(),
+        limit,
+        bounds,
+    })
+}
+
+fn parse_sort_column(text: &str) -> SortColumn {
+    let descending_column = text.strip_suffix(":desc");
+    let column = descending_column
+        .or(text.strip_suffix(":asc"))
+        .unwrap_or(text);
+    SortColumn {
+        column: column.into(),
+        descending: descending_column.is_some(),
+    }
+}
+
 /// The fields of a query's response that are printed. Values stay text, since most are cut short.
 #[derive(serde::Deserialize)]
 struct PrintedResponse<'a> {
@@ -187,6 +247,9 @@ struct PrintedResponse<'a> {
     flat_scan_row_count: u64,
     #[serde(borrow)]
     rows: Vec<BTreeMap<String, &'a RawValue>>,
+    match_count: Option<u64>,
+    #[serde(default)]
+    facets: Vec<Vec<FacetCount>>,
     profile: Option<QueryProfile>,
 }
 
@@ -197,6 +260,9 @@ fn format_rows(response: &PrintedResponse<'_>, requested_columns: &[String]) -> 
         format_row_count(rows.len() as u64),
         response.version
     );
+    if let Some(match_count) = response.match_count {
+        summary += &format!("; {} matched", format_row_count(match_count));
+    }
     if response.flat_scan_row_count > 0 {
         let scanned_rows = format_row_count(response.flat_scan_row_count);
         summary += &format!("; {scanned_rows} scanned without an index");
@@ -215,6 +281,33 @@ fn format_rows(response: &PrintedResponse<'_>, requested_columns: &[String]) -> 
         values.map(|value| value.map_or_else(String::new, |value| format_value(value)))
     });
     format!("{}\n\n{summary}", format_table(&header, cells))
+}
+
+fn format_facet(column: &str, counts: &[FacetCount]) -> Result<String> {
+    let format_json =
+        |value: &Value| -> Result<_> { Ok(format_value(&serde_json::value::to_raw_value(value)?)) };
+    let mut cells = Vec::new();
+    for entry in counts {
+        let (label, count) = match entry {
+            FacetCount::Value { value, count } => (format_json(value)?, count),
+            FacetCount::Range {
+                from: Value::Null,
+                to,
+                count,
+            } => (format!("< {}", format_json(to)?), count),
+            FacetCount::Range {
+                from,
+                to: Value::Null,
+                count,
+            } => (format!(">= {}", format_json(from)?), count),
+            FacetCount::Range { from, to, count } => (
+                format!(">= {} and < {}", format_json(from)?, format_json(to)?),
+                count,
+            ),
+        };
+        cells.push([label, count.to_string()]);
+    }
+    Ok(format!("\n{}", format_table(&[column, "count"], cells)))
 }
 
 fn format_profile(QueryProfile { plan, steps }: &QueryProfile) -> String {

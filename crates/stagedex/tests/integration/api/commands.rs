@@ -104,6 +104,7 @@ async fn flags_of_builds_and_queries_take_effect() {
         ("--text red --text-columns b --version 2", vec![2]),
         ("--text hat+wool --operator and --version 2", vec![1]),
         ("--text red --version 2", vec![2, 1]),
+        ("--text red --order-by a:desc,id --collapse b", vec![1, 2]),
         (
             "--text red --text-weights a=2,b=0.1 --combine max --version 2",
             vec![1, 2],
@@ -113,6 +114,16 @@ async fn flags_of_builds_and_queries_take_effect() {
         let rows = response["rows"].as_array().unwrap();
         let ids: Vec<_> = rows.iter().map(|row| row["id"].as_u64().unwrap()).collect();
         assert_eq!(ids, expected_ids, "{flags}");
+    }
+    let output = fixture.run_command(&["query", "t", "--count", "--facets", "b:1,id=2;5"]);
+    let text = String::from_utf8(output.stdout).unwrap();
+    let words = Vec::from_iter(text.split_whitespace()).join(" ");
+    for expected in [
+        "2 rows matched",
+        "red 1 id count",
+        "< 2 1 >= 2 and < 5 1 >= 5 0",
+    ] {
+        assert!(words.to_lowercase().contains(expected), "{text}");
     }
     for (flags, expected_text) in [
         ("--phrase red+hat --text-index b_text", "positions"),

@@ -1,0 +1,109 @@
+//! `collapse`: the first row of each value of a column.
+//!
+//! Like [`crate::pages`], it builds one list from a sequence of growing searches, the windows. Each
+//! excludes the values that the list has, so one value with many rows costs at most one window.
+
+use foldhash::{HashMap, HashSet};
+use stagedex_core::{Error, Result, RowAddress};
+use stagedex_index::Hit;
+use stagedex_scalar::{Value, ValueType};
+use stagedex_table::Manifest;
+
+use crate::api::{MAX_CANDIDATE_COUNT, QueryRequest};
+use crate::pages::WINDOW_GROWTH_FACTOR;
+use crate::plan::Plan;
+
+pub(crate) struct CollapseWindows {
+    pub column: String,
+    offset: usize,
+    page_end: usize,
+    window_length: usize,
+    /// Set if the matches are those of one vector search, which every window repeats.
+    fixed_candidate_count: Option<usize>,
+    listed_values: HashSet<Value<'static>>,
+    listed_null_rows: HashSet<RowAddress>,
+    list: Vec<Hit>,
+}
+
+impl CollapseWindows {
+    /// Returns `None` if the one search of `plan` gives the page.
+    pub fn new(manifest: &Manifest, plan: &Plan, request: &QueryRequest) -> Result<Option<Self>> {
+        let Some(column) = request.collapse.clone() else {
+            return Ok(None);
+        };
+        ValueType::for_scalar_column(&manifest.schema, &column)
+            .map_err(|error| error.with_context("collapse"))?;
+        let (has_vector, candidate_count) =
+            (plan.source.vector.is_some(), plan.source.candidate_count);
+        let is_fixed =
+            has_vector && (request.candidate_count.is_some() || plan.collectors.has_order());
+        let page_end = plan.fetch.offset + plan.fetch.limit;
+        // The windows of an approximate ranking must be the same for every page.
+        let window_length = if has_vector {
+            candidate_count
+        } else {
+            2 * page_end
+        };
+        Ok((plan.fetch.limit > 0).then(|| Self {
+            column,
+            offset: plan.fetch.offset,
+            page_end,
+            window_length: window_length.min(MAX_CANDIDATE_COUNT as usize),
+            fixed_candidate_count: is_fixed.then_some(candidate_count),
+            listed_values: HashSet::default(),
+            listed_null_rows: HashSet::default(),
+            list: Vec::new(),
+        }))
+    }
+
+    /// Plans the current window of the page `request`.
+    pub fn create_plan(&self, manifest: &Manifest, request: &QueryRequest) -> Result<Plan> {
+        let candidate_count = self.fixed_candidate_count.unwrap_or(self.window_length);
+        let request =
+            request.create_window(candidate_count, self.window_length, self.list.is_empty());
+        let mut plan = Plan::new(manifest, &request)?;
+        if self.fixed_candidate_count.is_none() && !self.listed_values.is_empty() {
+            let filter = plan.source.filter.get_or_insert_default();
+            filter.exclude_values(&self.column, self.listed_values.iter().cloned());
+        }
+        Ok(plan)
+    }
+
+    /// Takes the hits of [`Self::create_plan`], and their values that are not null. Returns the page, or
+    /// `None` if it needs the next window.
+    pub fn add_window(
+        &mut self,
+        hits: Vec<Hit>,
+        values: Vec<(RowAddress, Value<'static>)>,
+    ) -> Result<Option<Vec<Hit>>> {
+        let (is_exhausted, mut values) =
+            (hits.len() < self.window_length, HashMap::from_iter(values));
+        let previous_length = self.list.len();
+        self.list.extend(
+            hits.into_iter()
+                .filter(|hit| match values.remove(&hit.address) {
+                    Some(value) => self.listed_values.insert(value),
+                    None => self.listed_null_rows.insert(hit.address),
+                }),
+        );
+        if is_exhausted || self.list.len() >= self.page_end {
+            return Ok(Some(
+                self.list
+                    .drain(..)
+                    .take(self.page_end)
+                    .skip(self.offset)
+                    .collect(),
+            ));
+        }
+        if self.window_length == MAX_CANDIDATE_COUNT as usize && self.list.len() == previous_length
+        {
+            return Err(Error::invalid_input(format!(
+                "collapse: the first {MAX_CANDIDATE_COUNT} matches have too few values of column {:?} for this page",
+                self.column
+            )));
+        }
+        self.window_length =
+            (self.window_length * WINDOW_GROWTH_FACTOR).min(MAX_CANDIDATE_COUNT as usize);
+        Ok(None)
+    }
+}

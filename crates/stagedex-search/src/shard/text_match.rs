@@ -1,0 +1,88 @@
+//! Finds the rows that decide each `text_match` of a filter.
+
+use arrow_array::Array;
+use stagedex_core::{Fragment, Result};
+use stagedex_index::RowSource;
+use stagedex_rows::FragmentMetadata;
+use stagedex_scalar::{Filter, RowSet};
+
+use super::selection::ShardSelection;
+use super::task_context::{StepCounts, TaskContext};
+use super::text;
+use crate::plan::SourcePlan;
+use crate::snapshot::ShardView;
+
+/// The number of fragments whose footers are held at once.
+const FOOTER_GROUP_LENGTH: usize = 128;
+
+/// Returns [`stagedex_scalar::FilterSources::text_match_rows`] for one shard.
+pub(super) fn find_text_match_rows(
+    context: &TaskContext<'_>,
+    shard_index: u32,
+    plan: &SourcePlan,
+) -> Result<Vec<RowSet>> {
+    let Some(filter) = plan
+        .filter
+        .as_ref()
+        .filter(|_| !plan.text_matches.is_empty())
+    else {
+        return Ok(Vec::new());
+    };
+    let (step, all_rows, mut row_sets) = (context.start_step(), Filter::default(), Vec::new());
+    let shards = [ShardSelection::new(
+        context,
+        shard_index,
+        None,
+        &all_rows,
+        &[],
+    )?];
+    for (call, text) in filter.text_matches().iter().zip(&plan.text_matches) {
+        let mut rows = RowSet::default();
+        text::visit_matches(context, &shards, text, &mut |addresses| {
+            rows.insert_addresses(addresses);
+            Ok(())
+        })?;
+        if call.is_negated {
+            add_null_rows(context, shards[0].view, &call.column, &mut rows)?;
+        }
+        row_sets.push(rows);
+    }
+    context.finish_step(step, "text_match", || {
+        StepCounts::from_rows(row_sets.iter().map(RowSet::count_rows).sum::<u64>() as usize)
+    });
+    Ok(row_sets)
+}
+
+/// The footers have the null rows of a string column. A list column is read.
+fn add_null_rows(
+    context: &TaskContext<'_>,
+    view: &ShardView,
+    name: &str,
+    rows: &mut RowSet,
+) -> Result<()> {
+    let ((_, column), mut slices) = (context.snapshot.schema().find_column(name)?, Vec::new());
+    for group in view.fragments.fragments().chunks(FOOTER_GROUP_LENGTH) {
+        let fragments: Vec<&Fragment> = group.iter().map(|fragment| &**fragment).collect();
+        for (fragment, footer) in group
+            .iter()
+            .zip(context.cache.load_footers(&fragments, &context.cache)?)
+        {
+            match footer.find_null_rows(column) {
+                Some(offsets) => rows.insert_offsets(fragment.id, offsets.clone()),
+                None => slices.push(fragment.clone().into()),
+            }
+        }
+    }
+    context
+        .scanned_rows
+        .scan_rows(&slices, &[name], &mut |mut batch| {
+            let mut indexes = 0..;
+            batch.addresses.retain(|_| {
+                indexes
+                    .next()
+                    .is_some_and(|index| batch.columns[0].is_null(index))
+            });
+            rows.insert_addresses(&batch.addresses);
+            Ok(())
+        })
+}

@@ -1,0 +1,90 @@
+//! Compares random combinations of a query's fields with an oracle, through the life of a table.
+//!
+//! A new field needs a line in `requests`, and its step in `oracle`.
+
+mod catalog;
+mod oracle;
+mod requests;
+
+use rand::prelude::*;
+use serde_json::{Value, json};
+use stagedex_core::Metric;
+
+use self::catalog::Catalog;
+use crate::common::*;
+
+const QUERY_COUNT: usize = 80;
+
+fn compare_queries(catalog: &Catalog, state: &str, random: &mut StdRng) {
+    let mut nodes = [
+        TestNode::create_warm(&catalog.table),
+        TestNode::create_cold(&catalog.table, 64 << 20),
+    ];
+    let mut row_count = 0;
+    for _ in 0..QUERY_COUNT {
+        let (request, filter) = requests::generate_request(random);
+        let expected = oracle::answer_query(&catalog.list_live_rows(), &request, &filter);
+        // Only the cold node keeps the text segments that it builds for a query.
+        let needs_text_scan = !catalog.has_text_index() && request.to_string().contains("text");
+        for node in &mut nodes[usize::from(needs_text_scan)..] {
+            (node.may_read_store, node.group_length) =
+                (true, *[1, 2, usize::MAX].choose(random).unwrap());
+            let response = node.run_query(&request);
+            let rows: Vec<Value> = response.decode_rows().unwrap();
+            let ids = Vec::from_iter(rows.iter().map(|row| &row["id"]));
+            let actual =
+                json!({"ids": ids, "match_count": response.match_count, "facets": response.facets});
+            assert_eq!(actual, expected, "{state}: {request}");
+            row_count += rows.len();
+        }
+    }
+    assert!(
+        row_count > 3 * QUERY_COUNT,
+        "{state}: only {row_count} rows"
+    );
+}
+
+fn run_history(seed: u64, shard_count: usize, fragment_row_count: usize) {
+    let (random, mut catalog) = (&mut StdRng::seed_from_u64(seed), Catalog::new());
+    let mut ids = Vec::from_iter(0..2400);
+    ids[800..].shuffle(random);
+    catalog.append_rows(&ids, fragment_row_count, random);
+    compare_queries(&catalog, "unindexed", random);
+
+    let mut specs = Vec::from(["brand", "stock", "tags"].map(create_scalar_spec));
+    specs.push(create_text_spec("words", &["title"], true));
+    specs.push(create_vector_spec("vectors", "embedding", Metric::L2));
+    catalog.table.build_indexes(&specs, shard_count);
+    compare_queries(&catalog, "indexed", random);
+
+    catalog.delete_rows(|id| id % 7 == 1 || (100..500).contains(&id));
+    for (ids, is_indexed) in [
+        (Vec::from_iter((0..2600).step_by(11)), true),
+        (vec![5, 2700, -1], false),
+    ] {
+        catalog.delete_rows(|id| ids.contains(&id));
+        catalog.append_rows(&ids, usize::MAX, random);
+        if is_indexed {
+            catalog.table.index_last_fragment(0);
+        }
+    }
+    compare_queries(&catalog, "after deletes and upserts", random);
+
+    catalog.table.build_indexes(&specs[1..], shard_count + 1);
+    compare_queries(&catalog, "rebuilt", random);
+}
+
+#[test]
+fn queries_of_one_shard_match_the_oracle() {
+    run_history(1, 1, 600);
+}
+
+#[test]
+fn queries_of_several_shards_match_the_oracle() {
+    run_history(2, 3, 150);
+}
+
+#[test]
+fn queries_of_tiny_fragments_match_the_oracle() {
+    run_history(3, 1, 5);
+}

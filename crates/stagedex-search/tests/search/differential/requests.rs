@@ -1,0 +1,144 @@
+//! Random requests for the catalog.
+
+use std::cmp::Ordering;
+
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use super::catalog::TIME_TEXTS;
+use super::oracle::{FilterModel, compare_values, list_tokens};
+use crate::fixture::{generate_vector, generate_words};
+
+const SCALAR_COLUMNS: [&str; 9] = [
+    "id", "title", "brand", "price", "stock", "views", "is_new", "released", "updated",
+];
+
+type OrderingTest = fn(Ordering) -> bool;
+
+fn generate_comparison(random: &mut StdRng) -> (String, FilterModel) {
+    let (column, literal) = match random.random_range(0..6) {
+        0 => ("id", json!(random.random_range(0..2400))),
+        1 => ("brand", json!(format!("b{}", random.random_range(1..9)))),
+        2 => ("price", json!(random.random_range(-10..100))),
+        3 => ("stock", json!(random.random_range(-2..6))),
+        4 => ("updated", json!(TIME_TEXTS.choose(random).unwrap().0)),
+        _ => ("released", json!("2024-05-14")),
+    };
+    let operators: [(_, OrderingTest); 4] = [
+        ("=", Ordering::is_eq),
+        ("<>", Ordering::is_ne),
+        ("<", Ordering::is_lt),
+        (">=", Ordering::is_ge),
+    ];
+    let &(operator, accepts) = operators.choose(random).unwrap();
+    let sql = format!("{column} {operator} {literal}").replace('"', "'");
+    let model = move |row: &Value| {
+        (!row[column].is_null()).then(|| accepts(compare_values(&row[column], &literal)))
+    };
+    (sql, Box::new(model))
+}
+
+fn generate_text_match(random: &mut StdRng) -> (String, FilterModel) {
+    let calls = [
+        ("title", "w1"),
+        ("title", "w2 w1"),
+        ("title", "w9"),
+        ("title", ""),
+        ("tags", "t1 t2"),
+        ("brand", "b1"),
+    ];
+    let &(column, text) = calls.choose(random).unwrap();
+    let model = move |row: &Value| {
+        let tokens = list_tokens(&row[column]);
+        (!row[column].is_null()).then(|| text.split(' ').all(|word| tokens.contains(&word)))
+    };
+    (format!("text_match({column}, '{text}')"), Box::new(model))
+}
+
+fn generate_filter(random: &mut StdRng, depth: u32) -> (String, FilterModel) {
+    match random.random_range(if depth == 0 { 4..10 } else { 0..10 }) {
+        0 | 1 => {
+            let [(left_sql, left), (right_sql, right)] =
+                [(); 2].map(|()| generate_filter(random, depth - 1));
+            let &(operator, dominant) = [("AND", false), ("OR", true)].choose(random).unwrap();
+            let model = move |row: &Value| match [left(row), right(row)] {
+                results if results.contains(&Some(dominant)) => Some(dominant),
+                [left, right] => left.and(right),
+            };
+            (
+                format!("({left_sql} {operator} {right_sql})"),
+                Box::new(model),
+            )
+        }
+        2 | 3 => {
+            let (sql, model) = generate_filter(random, depth - 1);
+            (
+                format!("NOT ({sql})"),
+                Box::new(move |row| Some(!model(row)?)),
+            )
+        }
+        4 | 5 => generate_text_match(random),
+        6 => (
+            "array_has(tags, 't3')".into(),
+            Box::new(|row| Some(row["tags"].as_array()?.contains(&"t3".into()))),
+        ),
+        _ => generate_comparison(random),
+    }
+}
+
+fn generate_facet(random: &mut StdRng) -> Value {
+    match random.random_range(0..9) {
+        0 => json!({"column": "price", "bounds": [-100, 0, 10.25, 50]}),
+        1 => json!({"column": "stock", "bounds": [0, 1.2, 1.5]}),
+        2 => json!({"column": "released", "bounds": ["2024-03-01", "2024-06-15"]}),
+        3 => json!({"column": "updated", "bounds": ["2024-01-31 13:00:00"]}),
+        4 => json!({"column": "tags"}),
+        _ => json!({"column": SCALAR_COLUMNS.choose(random), "limit": random.random_range(1..30)}),
+    }
+}
+
+/// Also returns the model of the request's filter.
+pub fn generate_request(random: &mut StdRng) -> (Value, FilterModel) {
+    let (mut request, mut filter): (_, FilterModel) = (json!({}), Box::new(|_| Some(true)));
+    if random.random_bool(0.6) {
+        let (sql, model) = generate_filter(random, 2);
+        (request["filter"], filter) = (sql.into(), model);
+    }
+    if random.random_bool(0.5) {
+        let word_count = random.random_range(1..3);
+        request["text"] = generate_words(random, word_count).into();
+        request["text_columns"] = json!(["title"]);
+        request["operator"] = json!(["or", "or", "and"].choose(random));
+    }
+    if random.random_bool(0.3) {
+        // With these, a vector search is exact.
+        request["vector"] = generate_vector(random).into();
+        request["exhaustive"] = true.into();
+        request["candidate_count"] = random.random_range(1..150).into();
+    }
+    request["limit"] = random.random_range(1..40).into();
+    request["offset"] = json!([0, 0, 0, 7, 300].choose(random));
+    if random.random_bool(0.5) {
+        request["count"] = true.into();
+        if random.random_bool(0.2) {
+            request["limit"] = 0.into();
+        }
+    }
+    if random.random_bool(0.5) {
+        request["facets"] = (0..random.random_range(0..4))
+            .map(|_| generate_facet(random))
+            .collect();
+    }
+    if random.random_bool(0.5) {
+        let columns = 0..random.random_range(1..4);
+        let generate_column = |_| json!({"column": SCALAR_COLUMNS.choose(random), "descending": random.random_bool(0.5)});
+        request["order_by"] = columns.map(generate_column).collect();
+    }
+    if random.random_bool(0.25) {
+        request["collapse"] = json!(SCALAR_COLUMNS.choose(random));
+    }
+    if random.random_bool(0.3) {
+        request["columns"] = json!(["brand"]);
+    }
+    (request, filter)
+}
