@@ -42,7 +42,7 @@ impl TextCandidates {
             return Ok(
                 match merge_text_results(&source.request, self.source_results.remove(0))? {
                     TextOutcome::Hits(hits) => TextRanking::Hits(hits),
-                    TextOutcome::Repeat(request) => TextRanking::Repeat(vec![request]),
+                    TextOutcome::Repeat(request) => TextRanking::Repeat(vec![*request]),
                 },
             );
         }

@@ -48,7 +48,7 @@ pub enum TextOutcome {
     /// By descending score, then key, then address.
     Hits(Vec<Hit>),
     /// The search must run again with this request, whose outcome is always `Hits`.
-    Repeat(TextRequest),
+    Repeat(Box<TextRequest>),
 }
 
 /// `results` must together cover every segment of the version.
@@ -75,10 +75,10 @@ pub fn merge_text_results(request: &TextRequest, results: Vec<TextResult>) -> Re
             let estimated_weights = Weights::new(&request.query, &estimate.statistics)?;
             if bound_omitted_score(estimate, &estimated_weights, &weights) >= last_score {
                 let statistics = Some(statistics);
-                return Ok(TextOutcome::Repeat(TextRequest {
+                return Ok(TextOutcome::Repeat(Box::new(TextRequest {
                     statistics,
                     ..request.clone()
-                }));
+                })));
             }
         }
     }

@@ -109,7 +109,7 @@ impl Segments {
                 .map(|shard| search_text(&request, shard, scope, self));
             match merge_text_results(&request, results.collect::<Result<_>>()?)? {
                 TextOutcome::Hits(hits) => return Ok((hits, round_count)),
-                TextOutcome::Repeat(next_request) => request = next_request,
+                TextOutcome::Repeat(next_request) => request = *next_request,
             }
         }
         panic!("a repeated request was repeated again");

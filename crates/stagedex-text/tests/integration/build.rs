@@ -49,9 +49,12 @@ fn part_count_does_not_depend_on_task_count() {
     let small_tasks = count_stage_tasks(10_000_000, 1000, Some(500));
     assert!(small_tasks[0] >= 20_000);
     assert_eq!(small_tasks[1..], [16, 1]);
-    assert_eq!(count_stage_tasks(2_000_000_000, 3200, None)[0] / 100, 30);
-    // Parts grow until each thread has two, up to their largest size.
-    assert_eq!(count_stage_tasks(250_000_000, 126, None), [252, 1]);
+    // Parts grow once a segment has 50, however many threads build them.
+    assert_eq!(count_stage_tasks(60_000_000, 3200, None), [50, 1]);
+    assert_eq!(count_stage_tasks(2_000_000_000, 3200, None), [775, 1]);
+    // They also grow until each thread has two, up to their largest size.
+    assert_eq!(count_stage_tasks(40_000_000, 12, None), [24, 1]);
+    assert_eq!(count_stage_tasks(250_000_000, 126, None), [97, 1]);
     assert_eq!(count_stage_tasks(2_000_000_000, 16, None), [775, 1]);
 }
 
