@@ -1,7 +1,5 @@
 """Events that take capacity from a loaded tier, or add load to it."""
 
-import os
-import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -10,13 +8,13 @@ from contextlib import contextmanager
 from itertools import count
 
 from ..fleet.api import FleetError, is_ready
+from ..fleet.faults import throttle_process
 from ..fleet.load import send_rows
 from ..fleet.queries import run_query_load
 from ..fleet.roles import find_role_pid, get_role_url
 from .cluster import Cluster
 from .session import Session, get_phase
 
-THROTTLE_PERIOD_SECONDS = 0.03
 EJECTION_SECONDS = 5
 MAX_P99_MS = 250
 WRITER_COUNT, WRITE_ROW_COUNT = 4, 10
@@ -33,24 +31,11 @@ def measure_baseline_at(session: Session, share: float) -> int:
 
 @contextmanager
 def throttle_query_node(cluster: Cluster, host: str, speed: float) -> Iterator[None]:
-    """Lets the process run for only the share `speed` of each period."""
-    pid, stop_event = find_role_pid(cluster.describe_process("query-node", host)), threading.Event()
+    pid = find_role_pid(cluster.describe_process("query-node", host))
     if pid is None:
         raise FleetError(f"query node {host} is not running")
-
-    def repeat_pauses() -> None:
-        while not stop_event.wait(THROTTLE_PERIOD_SECONDS * speed):
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(THROTTLE_PERIOD_SECONDS * (1 - speed))
-            os.kill(pid, signal.SIGCONT)
-
-    with ThreadPoolExecutor() as pool:
-        pauses = pool.submit(repeat_pauses)
-        try:
-            yield
-        finally:
-            stop_event.set()
-    pauses.result()
+    with throttle_process(pid, speed):
+        yield
 
 
 def measure_slow_node(session: Session) -> None:

@@ -15,7 +15,7 @@ AddParser = Callable[..., argparse.ArgumentParser]
 RETRY_TIMEOUT_SECONDS = 60
 RETRY_DELAY_SECONDS = 0.2
 REQUEST_TIMEOUT_SECONDS = 900
-WAIT_TIMEOUT_SECONDS = 300
+WAIT_TIMEOUT_SECONDS = 600
 PROBE_TIMEOUT_SECONDS = 5
 POLL_INTERVAL_SECONDS = 0.1
 
@@ -83,9 +83,9 @@ def wait_until(get_value: Callable[[], Any], condition: str) -> Any:
     return value
 
 
-def is_ready(url: str) -> bool:
+def is_ready(url: str, probe: str = "readyz") -> bool:
     try:
-        send_request(f"{url}/readyz", None, None, 0, PROBE_TIMEOUT_SECONDS)
+        send_request(f"{url}/{probe}", None, None, 0, PROBE_TIMEOUT_SECONDS)
     except FleetError:
         return False
     return True

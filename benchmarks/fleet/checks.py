@@ -36,7 +36,8 @@ def add_commands(add_parser: AddParser) -> None:
 
 def verify_version(arguments: argparse.Namespace) -> None:
     start_time = time.monotonic()
-    node_url = next(filter(is_ready, list_query_urls(arguments)), None)
+    # The workers read the files, so a node that holds none of the table will do.
+    node_url = next((url for url in list_query_urls(arguments) if is_ready(url, "healthz")), None)
     url, body = f"{get_table_url(arguments, node_url)}/verify", {"version": arguments.version}
     response = send_request(url, body, timeout_seconds=VERIFY_TIMEOUT_SECONDS)
     seconds = round(time.monotonic() - start_time, 1)

@@ -4,7 +4,7 @@ import argparse
 import re
 from pathlib import Path
 
-from . import checks, faults, load, measure, roles
+from . import checks, faults, load, machine, measure, roles
 
 
 def parse_hosts(text: str) -> list[str]:
@@ -31,6 +31,8 @@ def parse_arguments(command: list[str]) -> argparse.Namespace:
     for role in ("store", "worker", "query"):
         add(f"--{role}-hosts", type=parse_hosts, default=[], help="such as a,b[1-9],c:FIRST_PORT")
     add("--table", default="stagedex_benchmark")
+    add("--rows", type=int, default=0, help="the rows that `upload` loads, on all machines")
+    add("--deleted-percent", type=int, default=0, help="of --rows; `delete` removes them")
     add("--dimension", type=int, default=64)
     add("--distribution", choices=["mixture", "manifold"], default="mixture")
     add("--float16", action="store_true")
@@ -40,7 +42,7 @@ def parse_arguments(command: list[str]) -> argparse.Namespace:
     add("--upload-concurrency", type=int, default=4, help="of each machine")
     add("--writer-urls", help="the nodes that receive rows, with commas; by default --url")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (roles, load, measure, faults, checks):
+    for module in (roles, load, measure, faults, checks, machine):
         module.add_commands(commands.add_parser)
     arguments = parser.parse_args(command)
     arguments.output_directory = arguments.output_directory or arguments.directory

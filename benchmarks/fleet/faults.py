@@ -1,10 +1,14 @@
-"""Pauses or kills this machine's worker, leader or query node during the next build."""
+"""Pauses, slows or kills this machine's worker, leader or query node during the next build."""
 
 import argparse
 import os
 import signal
 import socket
+import threading
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 from .api import (
@@ -20,16 +24,39 @@ from .roles import find_role_pid, get_role_url
 
 # A completion that the worker sent just before it stopped reaches the leader in this time.
 CONFIRMATION_DELAY_SECONDS = 0.1
+THROTTLE_PERIOD_SECONDS = 0.03
 
 
 def add_commands(add_parser: AddParser) -> None:
-    parser = add_parser("fault", help="pause or kill a local process during the next build")
-    parser.add_argument("action", choices=["pause", "kill", "freeze"], help="freeze never resumes")
+    parser = add_parser("fault", help="pause, slow or kill a local process in the next build")
+    actions = ["pause", "slow", "kill", "freeze"]
+    parser.add_argument("action", choices=actions, help="freeze never resumes")
     parser.add_argument("role", choices=["worker", "coordinator", "query-node"])
     parser.add_argument("--host", default=socket.gethostname(), help="that of `start`")
     parser.add_argument("--delay", type=float, default=0, help="seconds into the build")
-    parser.add_argument("--pause-duration", type=float, default=40, help="in seconds")
+    parser.add_argument("--duration", type=float, default=40, help="of pause or slow, in seconds")
+    parser.add_argument("--speed", type=float, default=1 / 3, help="of slow")
     parser.set_defaults(run=inject_fault)
+
+
+@contextmanager
+def throttle_process(pid: int, speed: float) -> Iterator[None]:
+    """Lets the process run for only the share `speed` of each period."""
+    stop_event = threading.Event()
+
+    def repeat_pauses() -> None:
+        while not stop_event.wait(THROTTLE_PERIOD_SECONDS * speed):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(THROTTLE_PERIOD_SECONDS * (1 - speed))
+            os.kill(pid, signal.SIGCONT)
+
+    with ThreadPoolExecutor() as pool:
+        pauses = pool.submit(repeat_pauses)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    pauses.result()
 
 
 def stop_busy_worker(arguments: argparse.Namespace, pid: int, build_id: str) -> dict[str, Any]:
@@ -81,8 +108,10 @@ def inject_fault(arguments: argparse.Namespace) -> None:
         details = stop_server(arguments, pid)
     if arguments.action == "kill":
         os.kill(pid, signal.SIGKILL)
-    elif arguments.action == "pause":
-        time.sleep(arguments.pause_duration)
+    elif arguments.action != "freeze":
+        is_slowed = arguments.action == "slow"
+        with throttle_process(pid, arguments.speed) if is_slowed else nullcontext():
+            time.sleep(arguments.duration)
         os.kill(pid, signal.SIGCONT)
         details["unix_times"].append(round(time.time(), 2))
     event = {"build_id": build_id, "action": arguments.action, "role": arguments.role}

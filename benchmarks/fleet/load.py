@@ -1,4 +1,4 @@
-"""Loads generated rows from many machines into one version, and appends rows to it."""
+"""Loads generated rows from many machines into one version, and appends and deletes rows."""
 
 import argparse
 import json
@@ -19,19 +19,22 @@ from .api import (
     wait_until,
 )
 
-NEIGHBOR_COUNT = 10
+NEIGHBOR_COUNT = 20
+# Their filter stays under the limit of 512 KiB.
+DELETE_ID_COUNT = 40_000
 SMALL_APPEND_COUNT = 30
 
 
 def add_commands(add_parser: AddParser) -> None:
     upload = add_parser("upload", help="generate and upload this machine's share of the rows")
-    commit = add_parser("commit", help="commit all uploads, and merge their exact neighbors")
+    commit = add_parser("commit", help="commit all uploads")
+    merge = add_parser("merge-neighbors", help="merge their exact neighbors; needs a query node")
     append = add_parser("append", help="append this machine's share of rows during the next build")
-    for parser, run in ((upload, upload_rows), (commit, commit_rows), (append, append_share)):
+    delete = add_parser("delete", help="delete this machine's share of --deleted-percent")
+    commit.set_defaults(run=commit_rows)
+    merge.set_defaults(run=merge_neighbors)
+    for parser, run in ((upload, upload_rows), (append, append_share), (delete, delete_share)):
         parser.set_defaults(run=run)
-    for parser in (upload, commit):
-        parser.add_argument("--rows", type=int, required=True, help="of all machines")
-    for parser in (upload, append):
         parser.add_argument("--machine-index", type=int, default=0, help="from 0, without gaps")
         parser.add_argument("--machine-count", type=int, default=1)
     upload.add_argument("--recall-queries", type=int, default=200)
@@ -105,7 +108,9 @@ def create_table(arguments: argparse.Namespace, name: str) -> None:
 
 
 def upload_rows(arguments: argparse.Namespace) -> None:
-    """A temporary table carries each machine's nearest rows to the machine that commits."""
+    """A temporary table carries each machine's nearest rows to `merge_neighbors`."""
+    if not arguments.rows:
+        raise FleetError("upload needs --rows")
     create_table(arguments, arguments.table)
     index, flag = arguments.machine_index, f"--recall-queries={arguments.recall_queries}"
     transaction = Transaction(arguments, range(arguments.rows))
@@ -130,6 +135,9 @@ def write_ground_truth(arguments: argparse.Namespace, row_count: int, shares: li
 
 def commit_rows(arguments: argparse.Namespace) -> None:
     report_result(arguments, Transaction(arguments, range(arguments.rows)).commit_parts())
+
+
+def merge_neighbors(arguments: argparse.Namespace) -> None:
     url = f"{get_table_url(arguments)}_neighbors"
     table = send_request(url)
 
@@ -144,9 +152,39 @@ def commit_rows(arguments: argparse.Namespace) -> None:
     send_request(url, method="DELETE")
 
 
+def list_deleted_ids(arguments: argparse.Namespace) -> list[range]:
+    """They are spread evenly over all fragments. `stagedex-bench traffic` has the same rule."""
+    return [range(first_id, arguments.rows, 100) for first_id in range(arguments.deleted_percent)]
+
+
+def delete_share(arguments: argparse.Namespace) -> None:
+    batches = [
+        ids[start : start + DELETE_ID_COUNT]
+        for ids in list_deleted_ids(arguments)
+        for start in range(0, len(ids), DELETE_ID_COUNT)
+    ]
+    url = f"{get_table_url(arguments, (arguments.writer_urls or '').partition(',')[0])}/delete"
+
+    def delete_batch(ids: range) -> tuple[int, float]:
+        body, start_time = {"filter": f"id IN ({','.join(map(str, ids))})"}, time.monotonic()
+        response = send_request(url, body, {"Idempotency-Key": f"delete-{ids.start}-{ids.stop}"})
+        return response["row_count"], round(time.monotonic() - start_time, 2)
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(arguments.upload_concurrency) as pool:
+        share = batches[arguments.machine_index :: arguments.machine_count]
+        results = list(pool.map(delete_batch, share))
+    result = {
+        "row_count": sum(row_count for row_count, _ in results),
+        "seconds": round(time.monotonic() - start_time, 2),
+        "request_seconds": [seconds for _, seconds in results],
+    }
+    report_result(arguments, {"action": "delete", **result})
+
+
 def list_new_ids(arguments: argparse.Namespace, table: dict[str, Any]) -> range:
-    row_count = table["row_count"]
-    return range(row_count, row_count + int(row_count * arguments.append_percent / 100))
+    first_id = table["row_count"] + sum(map(len, list_deleted_ids(arguments)))
+    return range(first_id, first_id + int(table["row_count"] * arguments.append_percent / 100))
 
 
 def append_rows(arguments: argparse.Namespace, ids: range, version: int) -> dict[str, Any]:

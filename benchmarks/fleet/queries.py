@@ -11,6 +11,7 @@ from typing import Any
 from .api import FleetError, is_ready, wait_until
 from .load import get_ground_truth_path, list_generator_flags
 from .roles import list_query_urls
+from .summary import merge_errors, summarize_profiles
 from .usage import UsageReader
 
 MIN_RECALL = 0.95
@@ -26,6 +27,7 @@ def add_query_arguments(parser: argparse.ArgumentParser, after_seconds: float) -
     add("--after", type=float, default=after_seconds, help="seconds of queries after the event")
     add("--ready-count", type=int, help="the query nodes to wait for; by default all")
     add("--skip-recall", action="store_true")
+    add("--profile-queries", type=int, default=0, help="of each kind, after the load")
 
 
 @contextmanager
@@ -43,6 +45,9 @@ def run_query_load(
         arguments.bench_executable,
         "traffic",
         f"--table={arguments.table}",
+        f"--deleted-percent={arguments.deleted_percent}",
+        f"--deleted-end-id={arguments.rows}",
+        f"--profile-queries={arguments.profile_queries}",
         *list_generator_flags(arguments),
     ]
     command += [f"--url={','.join(urls)}", f"--mix={arguments.mix}", f"--rate={arguments.rate}"]
@@ -75,6 +80,9 @@ def run_query_load(
             process.kill()
     report |= json.loads(output)
     loads = report.pop("phases")
+    for load in loads.values():
+        load["errors"] = merge_errors(load["errors"])
+    report["profiles"] = {kind: summarize_profiles(it) for kind, it in report["profiles"].items()}
     report["measurements"] = [phase | loads[phase["name"]] for phase in phases]
     report["peak_memory_bytes"] = list(tier.peak_memory_bytes.values())
 

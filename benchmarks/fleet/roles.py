@@ -65,10 +65,13 @@ def list_role_flags(arguments: argparse.Namespace) -> list[str]:
     return [*flags, f"--store={arguments.store}"]
 
 
+def get_pid_path(directory: Path, role: str) -> Path:
+    return directory / f"{role}.pid"
+
+
 def open_pid_file(arguments: argparse.Namespace) -> IO[str]:
     """The role's process inherits a lock on this file, so a stale process id is never signalled."""
-    path: Path = arguments.directory / f"{arguments.role}.pid"
-    return path.open("a+")
+    return get_pid_path(arguments.directory, arguments.role).open("a+")
 
 
 def try_lock(pid_file: IO[str]) -> bool:

@@ -1,11 +1,12 @@
 """Condenses a build's attempts, and formats a result."""
 
+import re
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from .usage import sum_usages
+from .usage import Usage, sum_usages
 
 ACTIVITY_INTERVAL_MS = 250
 STATUS_LABELS = {200: "wrong answer", None: "no response"}
@@ -30,6 +31,32 @@ def summarize_timeline(timeline: dict[str, Any]) -> dict[str, Any]:
             stage: [round(value / ACTIVITY_INTERVAL_MS) for value in values]
             for stage, values in busy_ms.items()
         },
+    }
+
+
+def merge_errors(errors: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Merges the errors that differ only in their request id. `errors` are earliest first."""
+    merged: dict[tuple[int | None, str], dict[str, Any]] = {}
+    for error in errors:
+        key = (error["status"], re.sub(r'"request_id":"[^"]*"', "", error["body"]))
+        total = merged.setdefault(key, error | {"count": 0})
+        total["count"] += error["count"]
+        total["last_second"] = max(total["last_second"], error["last_second"])
+    return list(merged.values())
+
+
+def summarize_profiles(profiles: list[dict[str, Any]]) -> dict[str, dict[str, float]]:
+    """Returns each step's figures for the mean query, summed over its shards and rounds."""
+    totals: defaultdict[str, Usage] = defaultdict(lambda: Usage(float))
+    for profile in profiles:
+        for step in profile["steps"]:
+            totals[step["name"]]["step_count"] += 1
+            for name, value in step.items():
+                if isinstance(value, int | float):
+                    totals[step["name"]][name] += value
+    return {
+        step: {name: round(total / len(profiles), 2) for name, total in figures.items() if total}
+        for step, figures in totals.items()
     }
 
 
@@ -116,6 +143,8 @@ def format_queries(report: dict[str, Any]) -> Iterator[str]:
         f" node peak {min(memory) >> 20}-{max(memory) >> 20} MiB"
     )
     yield from format_errors(report)
+    for kind, steps in report["profiles"].items():
+        yield f"{kind}, ms: " + ", ".join(f"{n} {s.get('time_ms', 0)}" for n, s in steps.items())
 
 
 def format_result(result: dict[str, Any]) -> str:

@@ -15,7 +15,8 @@ use stagedex_generator::{NeighborSearch, split_range};
 
 use crate::table_args::TableArgs;
 
-const NEIGHBOR_COUNT: usize = 10;
+/// Ten of them remain after a few percent of the rows are deleted.
+const NEIGHBOR_COUNT: usize = 20;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct UploadArgs {

@@ -22,8 +22,9 @@ ENVIRONMENT = {
     "STAGEDEX_LATENCY": "20ms",
 }
 SCENARIO_COMMAND = (
-    "run scenario --name=rebuild --task-row-count=50 --mix=full --rate=50 --duration=1"
-    " --after=4 --competing-build-delay=0.5 --append-percent=20 --append-interval=0.01"
+    "--deleted-percent=10 run scenario --name=rebuild --task-row-count=50 --mix=full --rate=50"
+    " --profile-queries=2 --duration=1 --after=4"
+    " --competing-build-delay=0.5 --append-percent=20 --append-interval=0.01"
 )
 MACHINE_COUNTS = {"store": 2, "coordinator": 1, "query-node": 2, "worker": 4}
 
@@ -43,7 +44,7 @@ def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path: Pat
         f"--worker-hosts={','.join(hosts['worker'])}",
         f"--query-hosts={','.join(hosts['query-node'])}",
         f"--output-directory={tmp_path}",
-        *("--distribution=manifold", "--float16", "--part-row-count=400"),
+        *("--distribution=manifold", "--float16", "--part-row-count=400", "--rows=9000"),
     ]
     with ExitStack() as stack:
 
@@ -58,25 +59,31 @@ def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path: Pat
         for role, role_hosts in hosts.items():
             stack.callback(run_commands, *((host, f"stop {role}") for host in role_hosts))
             run_commands(*((host, f"start {role} --host={host}") for host in role_hosts))
-        upload = "upload --rows=9000 --machine-count=2 --machine-index"
+        upload = "upload --machine-count=2 --machine-index"
         run_commands(("loader", f"{upload}=0"), ("loader", f"{upload}=1"))
-        for command in ("commit --rows=9000", "build"):
+        for command in ("commit", "merge-neighbors", "build", "--deleted-percent=10 delete"):
             run_commands(("client", command))
         run_commands(
-            (hosts["worker"][0], "fault pause worker --pause-duration=1"),
+            (hosts["worker"][0], "fault pause worker --duration=1"),
+            (hosts["query-node"][0], "fault slow query-node --duration=1"),
             (hosts["worker"][1], "fault kill worker"),
+            (hosts["store"][0], "monitor --interval=0.2 --duration=2"),
             ("client", SCENARIO_COMMAND),
         )
+        run_commands(("client", f"summarize-machines {tmp_path / 'machine.jsonl'}"))
 
     output = tmp_path / "results.jsonl"
     records = [json.loads(line) for line in output.read_text().splitlines()]
     results = {record.get("action") or record.get("name"): record for record in records}
     rebuild = results["rebuild"]
-    assert (rebuild["row_count"], rebuild["appended_row_count"]) == (9000, 1800)
+    assert (rebuild["row_count"], rebuild["appended_row_count"]) == (8100, 1620)
+    assert rebuild["queries"]["profiles"]["vector"]["vector_index"]["scanned_row_count"] > 0
+    assert results["delete"]["row_count"] == 900 and len(results["slow"]["unix_times"]) == 2
     assert rebuild["queries"]["recall"] >= 0.95 and results["verify"]["ok"]
     assert rebuild["competing_build"]["state"] == "conflict"
     assert results["pause"]["stages"] and results["kill"]["stages"]
     assert rebuild["attempt_outcomes"]["lost"] >= 1
     queries = rebuild["queries"]["measurements"][-1]
     assert queries["failed_count"] == 0 and len(queries["seconds"]) >= rebuild["seconds"] + 3
+    assert results["summarize-machines"]["roles"]["store"]["store_cores"]["max"] > 0
     assert results["find-orphans"]["object_count"] >= 11

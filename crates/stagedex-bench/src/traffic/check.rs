@@ -9,6 +9,7 @@ use serde::Deserialize;
 use stagedex::commands::demo::answer::{Answer, Recall, ResultRow};
 use stagedex_generator::Generator;
 
+use super::deleted_rows::DeletedRows;
 use super::mix::{FilterTerm, Kind, LIMIT, Query};
 
 #[derive(Default, Deserialize)]
@@ -26,15 +27,25 @@ pub(super) struct AnswerChecker {
     generator: Arc<Generator>,
     index_count: usize,
     ground_truth: GroundTruth,
+    deleted_rows: DeletedRows,
     first_answers: Mutex<HashMap<AnswerKey, Vec<i64>>>,
 }
 
 impl AnswerChecker {
-    pub fn new(generator: Arc<Generator>, index_count: usize, ground_truth: GroundTruth) -> Self {
+    pub fn new(
+        generator: Arc<Generator>,
+        index_count: usize,
+        mut ground_truth: GroundTruth,
+        deleted_rows: DeletedRows,
+    ) -> Self {
+        for neighbors in &mut ground_truth.neighbors {
+            neighbors.retain(|&id| !deleted_rows.contains(id as u64));
+        }
         Self {
             generator,
             index_count,
             ground_truth,
+            deleted_rows,
             first_answers: Mutex::default(),
         }
     }
@@ -69,6 +80,7 @@ impl AnswerChecker {
 
     fn check_row(&self, query: &Query, row: &ResultRow) -> Result<()> {
         let (id, request) = (row.id as u64, &query.request);
+        ensure!(!self.deleted_rows.contains(id), "row {id} is deleted");
         let matches_term = |term: &FilterTerm| match term {
             FilterTerm::Ranges { categories, ids } => {
                 categories.contains(&self.generator.generate_category(id))
@@ -119,8 +131,13 @@ mod tests {
     #[test]
     fn wrong_answers_are_rejected() {
         let generator = Arc::new(Generator::new(GeneratorOptions::default()).unwrap());
-        let mix = Mix::new(generator.clone(), 1, MixName::Full, &[]).unwrap();
-        let checker = AnswerChecker::new(generator.clone(), 0, GroundTruth::default());
+        let deleted_rows = DeletedRows {
+            deleted_percent: 1,
+            deleted_end_id: 200,
+        };
+        let mix = Mix::new(generator.clone(), 1, deleted_rows, MixName::Full, &[]).unwrap();
+        let checker =
+            AnswerChecker::new(generator.clone(), 0, GroundTruth::default(), deleted_rows);
         let create_row = |id: u64, text_id| {
             let [title, body] = generator.generate_texts(text_id);
             json!({"id": id, "title": title, "body": body})
@@ -131,14 +148,15 @@ mod tests {
                 .check_response(&mix.create_query(kind, 0), body.as_bytes())
                 .map(drop)
         };
-        check_rows(Kind::Phrase, &[create_row(0, 0)]).unwrap();
+        check_rows(Kind::Phrase, &[create_row(1, 1)]).unwrap();
         for (kind, rows, expected) in [
             (Kind::Phrase, vec![], "row count"),
-            (Kind::Phrase, vec![create_row(1, 1)], "lacks the phrase"),
-            (Kind::Words, vec![create_row(0, 0)], "has no word"),
-            (Kind::Vector, vec![create_row(0, 1)], "wrong title"),
-            (Kind::Vector, vec![create_row(0, 0); 2], "repeated"),
-            (Kind::Rare, vec![create_row(0, 0)], "fails the filter"),
+            (Kind::Phrase, vec![create_row(200, 200)], "lacks the phrase"),
+            (Kind::Words, vec![create_row(1, 1)], "has no word"),
+            (Kind::Vector, vec![create_row(1, 2)], "wrong title"),
+            (Kind::Vector, vec![create_row(100, 100)], "is deleted"),
+            (Kind::Vector, vec![create_row(1, 1); 2], "repeated"),
+            (Kind::Rare, vec![create_row(1, 1)], "fails the filter"),
         ] {
             let message = check_rows(kind, &rows).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");

@@ -11,6 +11,8 @@ use rand::{Rng, SeedableRng};
 use stagedex::api::QueryRequest;
 use stagedex_generator::{CATEGORY_COUNT, Generator};
 
+use super::deleted_rows::DeletedRows;
+
 /// Half of the queries of each kind repeat: they are one of this many, chosen by Zipf's law.
 const REPEATED_QUERY_COUNT: u64 = 10_000;
 /// The number of rows that a query returns by default.
@@ -133,8 +135,9 @@ pub(super) struct Query {
 
 pub(super) struct Mix {
     generator: Arc<Generator>,
-    /// The table has at least the ids below this one.
+    /// The table has at least the ids below this one, except for `deleted_rows`.
     row_count: u64,
+    deleted_rows: DeletedRows,
     returns_text: bool,
     kinds: Vec<Kind>,
     shares: WeightedIndex<f64>,
@@ -146,6 +149,7 @@ impl Mix {
     pub fn new(
         generator: Arc<Generator>,
         row_count: u64,
+        deleted_rows: DeletedRows,
         name: MixName,
         kinds: &[Kind],
     ) -> Result<Self> {
@@ -157,6 +161,7 @@ impl Mix {
         Ok(Self {
             generator,
             row_count,
+            deleted_rows,
             returns_text: name == MixName::Full,
             kinds,
             shares: WeightedIndex::new(shares)?,
@@ -164,6 +169,10 @@ impl Mix {
                 (1..=REPEATED_QUERY_COUNT).map(|rank| 1.0 / rank as f64),
             )?,
         })
+    }
+
+    pub fn get_kinds(&self) -> &[Kind] {
+        &self.kinds
     }
 
     pub fn choose_query(&self, random: &mut SmallRng) -> Query {
@@ -186,8 +195,9 @@ impl Mix {
             }
             Kind::Paragraph => request.text = Some(generator.generate_sentence(index, 200)),
             Kind::Phrase => {
-                request.phrase =
-                    Some(generator.generate_phrase(random.random_range(0..self.row_count)))
+                let mut ids = random.random_range(0..self.row_count)..;
+                let id = ids.find(|&id| !self.deleted_rows.contains(id));
+                request.phrase = id.map(|id| generator.generate_phrase(id));
             }
             Kind::FrequentPhrase => {
                 let words =
@@ -271,7 +281,14 @@ mod tests {
     #[test]
     fn half_of_the_queries_never_repeat_and_filters_use_rare_categories() {
         let generator = Arc::new(Generator::new(GeneratorOptions::default()).unwrap());
-        let mix = Mix::new(generator, 1_000_000, MixName::Standard, &[]).unwrap();
+        let mix = Mix::new(
+            generator,
+            1_000_000,
+            DeletedRows::default(),
+            MixName::Standard,
+            &[],
+        )
+        .unwrap();
         let random = &mut SmallRng::seed_from_u64(1);
         let (mut counts, mut filters) = (HashMap::<_, usize>::new(), HashSet::new());
         for _ in 0..20_000 {

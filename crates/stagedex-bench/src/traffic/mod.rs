@@ -4,6 +4,7 @@
 //! lasts until the next line. At the end of the input it prints the report as JSON.
 
 mod check;
+mod deleted_rows;
 mod mix;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
-use serde_json::json;
+use serde_json::{Value, json};
 use stagedex::client::Client;
 use stagedex::commands::demo::answer::Recall;
 use stagedex::commands::demo::load::{CheckedQuery, QueryLoad, QuerySource};
@@ -22,6 +23,7 @@ use stagedex::commands::output::print_line;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use self::check::{AnswerChecker, GroundTruth};
+use self::deleted_rows::DeletedRows;
 use self::mix::{Kind, Mix, MixName};
 use crate::table_args::TableArgs;
 
@@ -50,6 +52,11 @@ pub(crate) struct TrafficArgs {
     /// Exact neighbors, for measuring recall: JSON with `row_count` and `neighbors`
     #[arg(long, value_name = "FILE")]
     ground_truth: Option<PathBuf>,
+    #[command(flatten)]
+    deleted_rows: DeletedRows,
+    /// After the last phase, report the profiles of this many new queries of each kind
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    profile_queries: usize,
 }
 
 struct Traffic {
@@ -91,6 +98,29 @@ impl Traffic {
         }
         Ok(total.compute_ratio())
     }
+
+    /// Sends one query at a time.
+    async fn collect_profiles(
+        &self,
+        clients: &[Client],
+        table: &str,
+        query_count: usize,
+    ) -> Result<BTreeMap<&'static str, Vec<Value>>> {
+        let mut profiles = BTreeMap::<_, Vec<_>>::new();
+        for &kind in self.mix.get_kinds() {
+            for client in clients.iter().cycle().take(query_count) {
+                let mut request = self.mix.create_query(kind, rand::random()).request;
+                request.profile = Some(true);
+                let mut response: Value =
+                    serde_json::from_slice(&client.query_raw(table, &request).await?)?;
+                profiles
+                    .entry(kind.into())
+                    .or_default()
+                    .push(response["profile"].take());
+            }
+        }
+        Ok(profiles)
+    }
 }
 
 pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
@@ -107,8 +137,19 @@ pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
     let table = clients[0].get_table(name, None).await?;
     ensure!(table.row_count > 0, "table {name} has no rows");
     let traffic = Arc::new(Traffic {
-        mix: Mix::new(generator.clone(), table.row_count, args.mix, &args.kinds)?,
-        checker: AnswerChecker::new(generator, table.indexes.len(), ground_truth),
+        mix: Mix::new(
+            generator.clone(),
+            table.row_count,
+            args.deleted_rows,
+            args.mix,
+            &args.kinds,
+        )?,
+        checker: AnswerChecker::new(
+            generator,
+            table.indexes.len(),
+            ground_truth,
+            args.deleted_rows,
+        ),
     });
     print_line("ready")?;
 
@@ -139,6 +180,7 @@ pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
         .await;
     let report = json!({
         "phases": phases,
+        "profiles": traffic.collect_profiles(&clients, name, args.profile_queries).await?,
         "failover_count": target.get_failover_count(),
         "recall_query_count": recall_query_count,
         "recall": recall.as_ref().ok(),
