@@ -1,6 +1,7 @@
 //! The `stagedex-bench` binary.
 
 mod coordinator;
+mod metadata;
 mod operations;
 mod queries;
 mod table_args;
@@ -25,6 +26,8 @@ enum Command {
     Coordinator(coordinator::CoordinatorBenchArgs),
     /// Write generated rows as `stagedex generate` does, whichever release is measured
     Generate(generate::GenerateArgs),
+    /// Measure appends, queries and commits on a table of many tiny fragments, with many processes
+    Metadata(metadata::MetadataArgs),
     /// Time append, upsert, delete, auto_index, verify and cleanup on a temporary cluster
     Operations(operations::OperationsArgs),
     /// Measure the rates and latencies of a fixed set of queries, on a temporary or an existing cluster
@@ -41,6 +44,7 @@ impl Command {
             Self::Build(args) => main_job::run(args).await,
             Self::Coordinator(args) => coordinator::run(args).await,
             Self::Generate(args) => generate::run(args),
+            Self::Metadata(args) => metadata::run(args).await,
             Self::Operations(args) => operations::run(args).await,
             Self::Queries(args) => queries::run(args).await,
             Self::Traffic(args) => traffic::run(args).await,

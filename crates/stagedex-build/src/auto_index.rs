@@ -33,7 +33,8 @@ pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
 }
 
 fn iterate_due_indexes(manifest: &Manifest) -> impl Iterator<Item = &Index> {
-    let mut shard_map = ShardMap::from_manifest(manifest);
+    // An uncovered fragment makes its index due in any shard.
+    let mut shard_map = ShardMap::new(1);
     manifest.indexes.iter().filter(move |index| {
         !select_fragments(manifest, index, index.count_shards(), &mut shard_map).is_empty()
     })

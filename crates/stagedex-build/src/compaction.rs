@@ -80,9 +80,9 @@ impl<'a> CompactedFragments<'a> {
     fn replace_sources(&self, manifest: &Manifest, shard_map: &mut ShardMap) -> Result<Manifest> {
         let source_ids = &self.job.fragment_ids;
         let mut compacted = manifest.clone();
-        compacted
-            .fragments
-            .retain(|fragment| !source_ids.contains(fragment.id));
+        for id in source_ids {
+            compacted.fragments.remove(id);
+        }
         for index in &mut compacted.indexes {
             index
                 .segments

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roaring::RoaringBitmap;
+use roaring::MultiOps;
 use stagedex_core::{Fragment, split_by_bytes};
 use stagedex_table::Manifest;
 
@@ -79,25 +79,36 @@ pub(crate) fn select_rebuild_groups(
 /// Selects only fragments whose segments are all of the lowest tier, which `auto_index` builds again
 /// every few appends anyway.
 pub(crate) fn select_tiny_groups(manifest: &Manifest) -> Vec<SourceGroup> {
-    let mut excluded_ids = RoaringBitmap::new();
-    for index in &manifest.indexes {
+    let layout = manifest.compute_layout();
+    let collect_candidates = |(position, index)| {
+        let mut ids = layout.collect_uncovered_ids(position);
+        for (segment, row_count) in count_segment_rows(manifest, index) {
+            if is_lowest_tier(row_count) {
+                ids |= &segment.fragment_ids;
+            }
+        }
         for segment in list_dominant_segments(manifest, index) {
-            excluded_ids |= &segment.fragment_ids;
+            ids -= &segment.fragment_ids;
         }
-    }
-    for entry in manifest.indexes.iter().flat_map(|index| &index.segments) {
-        if !is_lowest_tier(count_segment_rows(manifest, &entry.segment)) {
-            excluded_ids |= &entry.segment.fragment_ids;
-        }
-    }
-    let is_tiny = |fragment: &&Arc<Fragment>| {
-        !excluded_ids.contains(fragment.id) && is_lowest_tier(fragment.count_live_rows())
+        ids
     };
-    let sources = Vec::from_iter(manifest.fragments.iter().filter(is_tiny).cloned());
-    if manifest.indexes.is_empty() || sources.len() < MIN_TINY_FRAGMENT_COUNT {
-        return Vec::new();
+    let ids = manifest
+        .indexes
+        .iter()
+        .enumerate()
+        .map(collect_candidates)
+        .intersection();
+    let fragments = ids.iter().filter_map(|id| manifest.find_fragment(id));
+    let sources = Vec::from_iter(
+        fragments
+            .filter(|it| is_lowest_tier(it.count_live_rows()))
+            .cloned(),
+    );
+    let mut shard_map = ShardMap::new(manifest.count_shards());
+    for source in &sources {
+        shard_map.insert_fragment(source, layout.find_shard_index(source.id).unwrap_or(0));
     }
-    let mut groups = group_sources(&sources, &mut ShardMap::from_manifest(manifest));
+    let mut groups = group_sources(&sources, &mut shard_map);
     for group in &mut groups {
         let limit_bytes = find_size_limit(
             group.iter().map(|it| count_live_bytes(it)),

@@ -90,7 +90,7 @@ impl IndexBuild {
             return Ok(None);
         }
         let mut shard_map = self.choose_shards(options, manifest);
-        let groups = select_rebuild_groups(&manifest.fragments, &mut shard_map, purge);
+        let groups = select_rebuild_groups(&manifest.fragments.to_vec(), &mut shard_map, purge);
         Ok(plan_rewrites(&manifest.schema, &groups))
     }
 
@@ -121,7 +121,7 @@ impl IndexBuild {
         mut shard_map: ShardMap,
         logged: &LoggedBuild,
     ) -> Result<Vec<JobPlan>> {
-        let all_shards = shard_map.group_fragments(&manifest.fragments);
+        let all_shards = shard_map.group_fragments(&manifest.fragments.to_vec());
         let (planner, mut plans) = (self.create_planner(options, fleet, manifest), Vec::new());
         for spec in self.list_specs(manifest) {
             let jobs = logged
@@ -154,7 +154,7 @@ impl IndexBuild {
         compaction: &JobPlan,
     ) -> Result<Vec<JobPlan>> {
         let mut shard_map = self.choose_shards(view.options, &view.latest);
-        let all_shards = shard_map.group_fragments(&view.latest.fragments);
+        let all_shards = shard_map.group_fragments(&view.latest.fragments.to_vec());
         let source_ids = compaction.fragments.iter().map(|it| it.id).collect();
         let (shards, mut plans) = (exclude_fragments(&all_shards, &source_ids), Vec::new());
         // Later jobs take their shards from these, so none may be missing.
@@ -211,7 +211,7 @@ impl IndexBuild {
         if current.is_suitable(shard_count, is_exact) {
             return current;
         }
-        current.reshard_fragments(&manifest.fragments, shard_count)
+        current.reshard_fragments(&manifest.fragments.to_vec(), shard_count)
     }
 
     /// Returns what the table will need of the query tier, and the shard count that the build chooses.

@@ -15,7 +15,7 @@ impl RoundPlanner<'_> {
         let groups = self
             .options
             .planner
-            .plan_key_lookups(self.schema, &manifest.fragments);
+            .plan_key_lookups(self.schema, &manifest.fragments.to_vec());
         let compute_memory = |group: &[Arc<Fragment>]| {
             size_of::<u64>() as u64 * group.iter().map(|it| u64::from(it.row_count)).sum::<u64>()
         };

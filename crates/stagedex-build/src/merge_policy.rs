@@ -34,8 +34,8 @@ pub(crate) fn list_dominant_segments<'a>(
     index: &'a Index,
 ) -> Vec<&'a Segment> {
     let mut shards = BTreeMap::<u32, Vec<(&Segment, u64)>>::new();
-    for segment in index.segments.iter().map(|entry| &*entry.segment) {
-        if is_lowest_tier(count_segment_rows(manifest, segment)) {
+    for (segment, row_count) in count_segment_rows(manifest, index) {
+        if is_lowest_tier(row_count) {
             let sizes = iterate_live_fragments(manifest, segment).map(|it| count_live_bytes(it));
             let segments = shards.entry(segment.shard_index).or_default();
             segments.push((segment, sizes.sum()));
@@ -87,10 +87,19 @@ pub(crate) fn iterate_live_fragments<'a>(
         .filter_map(|id| manifest.find_fragment(id))
 }
 
-pub(crate) fn count_segment_rows(manifest: &Manifest, segment: &Segment) -> u64 {
-    iterate_live_fragments(manifest, segment)
-        .map(|fragment| fragment.count_live_rows())
-        .sum()
+/// Returns each segment of `index`, which is one of `manifest`, with its live row count.
+pub(crate) fn count_segment_rows<'a>(
+    manifest: &Manifest,
+    index: &'a Index,
+) -> Vec<(&'a Segment, u64)> {
+    let layout = manifest.compute_layout();
+    let row_counts = layout.count_segment_rows(manifest.locate_index(index));
+    index
+        .segments
+        .iter()
+        .map(|entry| &*entry.segment)
+        .zip(row_counts)
+        .collect()
 }
 
 /// Returns the fragments of the next segment of `index`, for each shard that needs one.
@@ -101,28 +110,27 @@ pub(crate) fn select_fragments(
     shard_count: u32,
     shard_map: &mut ShardMap,
 ) -> Vec<ShardFragments> {
-    let mut shards = BTreeMap::<u32, (Vec<Arc<Fragment>>, Vec<&Segment>)>::new();
+    let mut shards = BTreeMap::<u32, (Vec<Arc<Fragment>>, Vec<(&Segment, u64)>)>::new();
     let uncovered = manifest.list_uncovered_fragments(index);
     for group in fold_shards(shard_map.group_fragments(&uncovered), shard_count) {
         shards.insert(group.shard_index, (group.fragments, Vec::new()));
     }
     let dominant_segments = list_dominant_segments(manifest, index);
-    for entry in &index.segments {
-        if dominant_segments
+    for (segment, row_count) in count_segment_rows(manifest, index) {
+        if !dominant_segments
             .iter()
-            .any(|it| std::ptr::eq(*it, &*entry.segment))
+            .any(|it| std::ptr::eq(*it, segment))
         {
-            continue;
+            let (_, segments) = shards.entry(segment.shard_index).or_default();
+            segments.push((segment, row_count));
         }
-        let (_, segments) = shards.entry(entry.segment.shard_index).or_default();
-        segments.push(&entry.segment);
     }
     let mut selection = Vec::new();
     for (shard_index, (mut fragments, segments)) in shards {
         let uncovered_row_count = fragments.iter().map(|f| f.count_live_rows()).sum();
-        let row_counts = Vec::from_iter(segments.iter().map(|s| count_segment_rows(manifest, s)));
+        let row_counts = Vec::from_iter(segments.iter().map(|&(_, row_count)| row_count));
         for position in select_merged_segments(uncovered_row_count, &row_counts) {
-            fragments.extend(iterate_live_fragments(manifest, segments[position]).cloned());
+            fragments.extend(iterate_live_fragments(manifest, segments[position].0).cloned());
         }
         if !fragments.is_empty() {
             fragments.sort_unstable_by_key(|fragment| fragment.id);

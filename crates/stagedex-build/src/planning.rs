@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stagedex_core::{Error, IndexSpec, PlanRequest, Result, RowSpace, Schema, Segment, TaskGraph};
 use stagedex_table::{Index, Manifest};
 
-use crate::merge_policy::count_segment_rows;
+use crate::merge_policy::iterate_live_fragments;
 use crate::scheduler::FleetSummary;
 use crate::sharding::ShardFragments;
 use crate::{CoordinatorOptions, JobPlan, JobShard, SegmentPlanner};
@@ -70,7 +70,11 @@ impl RoundPlanner<'_> {
         shards: &[ShardFragments],
     ) -> Result<Vec<JobPlan>> {
         let segments = index.iterate_base_segments().map(Arc::as_ref);
-        let largest = segments.max_by_key(|segment| count_segment_rows(manifest, segment));
+        let largest = segments.max_by_key(|segment| {
+            iterate_live_fragments(manifest, segment)
+                .map(|it| it.count_live_rows())
+                .sum::<u64>()
+        });
         let mut plans = self.plan_segments(&index.spec, shards, largest)?;
         for plan in &mut plans {
             plan.extended_build = Some(index.build_id);

@@ -359,7 +359,7 @@ fn main() {
     let deleted_rows = table
         .manifest
         .fragments
-        .clone()
+        .to_vec()
         .into_iter()
         .flat_map(|fragment| {
             (0..fragment.row_count)

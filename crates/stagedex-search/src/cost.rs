@@ -32,11 +32,7 @@ pub struct Cost {
 impl Cost {
     /// Returns the cost of searching the largest shard.
     pub(crate) fn for_search(snapshot: &Snapshot, plan: &Plan) -> Result<Self> {
-        let view = snapshot
-            .views
-            .iter()
-            .max_by_key(|view| view.fragments.row_count());
-        let view = view.expect("a version has a shard");
+        let view = snapshot.get_largest_view();
         let mut cost = Self::default();
         let hit_count = view.live_row_count.min(plan.source.candidate_count as u64);
         cost.add_rows(hit_count, HIT_NANOSECONDS);

@@ -45,11 +45,9 @@ pub(crate) fn add_route(plan: &mut Plan, snapshot: &Snapshot, cache: &Cache) {
     let Some(position) = vector.index_position else {
         return;
     };
-    let shards = snapshot.views.iter();
-    let segments = shards
-        .max_by_key(|it| it.live_row_count)
-        .into_iter()
-        .flat_map(|it| &it.indexes[position].segments);
+    let segments = snapshot.get_largest_view().indexes[position]
+        .segments
+        .iter();
     let Some(largest) = segments.max_by(|a, b| a.shard_fraction.total_cmp(&b.shard_fraction))
     else {
         return;

@@ -1,15 +1,16 @@
 //! What queries need to know about one version, computed once and without I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use foldhash::HashMap;
-use stagedex_core::{FileRef, Fragment, FragmentId, IndexKind, Result, Schema, Segment};
+use roaring::{MultiOps, RoaringBitmap};
+use stagedex_core::{FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Result, Schema, Segment};
 use stagedex_index::{
     Coverage, FileAccess, FragmentSet, IndexType, compute_object_key, get_file_key,
 };
 use stagedex_scalar::{FilterScope, ScalarIndex};
-use stagedex_table::{Index, IndexSegment, Manifest, SegmentId, Shard};
+use stagedex_table::{Index, IndexSegment, Manifest, SegmentId, Shard, ShardLayout};
 use stagedex_text::TextIndex;
 use stagedex_vector::{SegmentMetadata, VectorIndex};
 
@@ -19,14 +20,23 @@ use crate::deleted_terms::SegmentFragments;
 pub struct Snapshot {
     pub(crate) table: Arc<str>,
     manifest: Arc<Manifest>,
-    shards: Vec<Shard>,
-    pub(crate) views: Vec<Arc<ShardView>>,
+    layout: Arc<ShardLayout>,
+    /// A node computes those of the shards that it searches, and that of the largest.
+    pub(crate) views: Vec<Arc<LazyShardView>>,
+    /// For each index, the fragments that it does not cover.
+    uncovered_ids: Vec<RoaringBitmap>,
+    live_row_count: u64,
+    largest_shard_index: usize,
     pub(crate) build_ids: BTreeMap<String, String>,
     /// For each index, the distinct files that every shard needs.
     pub(crate) replicated_files: Vec<Vec<FileRef>>,
+    /// The part of `replicated_files` that each shard has, by index.
+    shard_replicated_files: Vec<Arc<[Vec<FileRef>]>>,
     /// The first shard that lists each segment.
     pub(crate) first_shards: HashMap<SegmentId, u32>,
 }
+
+type LazyShardView = LazyLock<ShardView, Box<dyn FnOnce() -> ShardView + Send>>;
 
 /// The lookup tables of one shard.
 pub(crate) struct ShardView {
@@ -45,7 +55,6 @@ pub(crate) struct IndexView {
     pub coverage: Arc<Coverage>,
     /// In the order of `coverage`.
     pub segments: Vec<SegmentView>,
-    replicated_files: BTreeSet<FileRef>,
 }
 
 pub(crate) struct SegmentView {
@@ -84,23 +93,32 @@ impl Snapshot {
     }
 
     fn with_predecessor(table: &str, manifest: Arc<Manifest>, predecessor: Option<&Self>) -> Self {
-        let shards = manifest.compute_shards();
+        let layout = manifest.compute_layout();
         let (mut views, mut first_shards) = (Vec::new(), HashMap::default());
-        for (index, shard) in shards.iter().enumerate() {
-            views.push(
-                match predecessor.filter(|old| old.shards.get(index) == Some(shard)) {
-                    Some(predecessor) => predecessor.views[index].clone(),
-                    None => Arc::new(ShardView::new(&manifest, shard)),
-                },
-            );
+        let mut shard_replicated_files = Vec::new();
+        for (index, shard) in layout.shards().iter().enumerate() {
+            let unchanged = predecessor.filter(|old| old.shards().get(index) == Some(shard));
+            views.push(match unchanged {
+                Some(old) => old.views[index].clone(),
+                None => ShardView::create_lazily(&manifest, shard.clone()),
+            });
+            let has_same_segments = |old: &&Self| {
+                old.shards()
+                    .get(index)
+                    .is_some_and(|it| it.segments == shard.segments)
+            };
+            shard_replicated_files.push(match predecessor.filter(has_same_segments) {
+                Some(old) => old.shard_replicated_files[index].clone(),
+                None => list_replicated_files(&manifest, shard),
+            });
             for entry in shard.segments.iter().flatten() {
                 first_shards.entry(entry.id).or_insert(index as u32);
             }
         }
-        let list_replicated_files = |position: usize| {
-            let files = views
+        let unite_replicated_files = |position: usize| {
+            let files = shard_replicated_files
                 .iter()
-                .flat_map(|view| &view.indexes[position].replicated_files);
+                .flat_map(|files| &files[position]);
             files
                 .collect::<BTreeSet<_>>()
                 .into_iter()
@@ -108,14 +126,25 @@ impl Snapshot {
                 .collect()
         };
         let get_build_id = |index: &Index| (index.spec.name.clone(), index.build_id.to_string());
+        let totals = layout.shards().iter().map(|shard| shard.totals);
+        let largest = totals
+            .clone()
+            .enumerate()
+            .max_by_key(|(_, it)| it.row_count);
         Self {
             table: table.into(),
+            uncovered_ids: (0..manifest.indexes.len())
+                .map(|position| layout.collect_uncovered_ids(position))
+                .collect(),
+            live_row_count: totals.map(|it| it.live_row_count).sum(),
+            largest_shard_index: largest.map_or(0, |(index, _)| index),
             build_ids: manifest.indexes.iter().map(get_build_id).collect(),
             replicated_files: (0..manifest.indexes.len())
-                .map(list_replicated_files)
+                .map(unite_replicated_files)
                 .collect(),
             manifest,
-            shards,
+            layout,
+            shard_replicated_files,
             views,
             first_shards,
         }
@@ -129,12 +158,12 @@ impl Snapshot {
         &self.manifest
     }
 
-    pub fn shards(&self) -> &[Shard] {
-        &self.shards
+    pub fn shards(&self) -> &[Arc<Shard>] {
+        self.layout.shards()
     }
 
     pub fn shard_count(&self) -> u32 {
-        self.shards.len() as u32
+        self.views.len() as u32
     }
 
     pub(crate) fn schema(&self) -> &Arc<Schema> {
@@ -142,43 +171,72 @@ impl Snapshot {
     }
 
     pub(crate) fn count_live_rows(&self) -> u64 {
-        self.views.iter().map(|view| view.live_row_count).sum()
+        self.live_row_count
+    }
+
+    /// Returns the shard with the most rows, deleted rows included.
+    pub(crate) fn get_largest_view(&self) -> &ShardView {
+        &self.views[self.largest_shard_index]
     }
 
     /// Counts the live rows that at least one of the indexes at `index_positions` does not cover.
     pub(crate) fn count_uncovered_rows(&self, index_positions: &[usize]) -> u64 {
-        let count_shard_rows = |view: &Arc<ShardView>| -> u64 {
-            let coverages = index_positions
-                .iter()
-                .map(|&index| &view.indexes[index].coverage);
-            let positions: BTreeSet<_> =
-                coverages.flat_map(|it| it.uncovered_positions()).collect();
-            let fragments = positions
-                .into_iter()
-                .map(|&it| &view.fragments.fragments()[it]);
-            fragments.map(|fragment| fragment.count_live_rows()).sum()
-        };
-        self.views.iter().map(count_shard_rows).sum()
+        let ids = index_positions
+            .iter()
+            .map(|&position| &self.uncovered_ids[position]);
+        let fragments = ids
+            .union()
+            .into_iter()
+            .filter_map(|id| self.manifest.find_fragment(id));
+        fragments.map(|fragment| fragment.count_live_rows()).sum()
     }
 
     pub(crate) fn find_shard_index(&self, id: FragmentId) -> Option<u32> {
-        let has_fragment = |view: &Arc<ShardView>| view.fragments.find_position(id).is_some();
-        Some(self.views.iter().position(has_fragment)? as u32)
+        self.layout.find_shard_index(id)
     }
 }
 
+/// Returns the files of `shard` that every shard needs, for each index.
+fn list_replicated_files(manifest: &Manifest, shard: &Shard) -> Arc<[Vec<FileRef>]> {
+    let list_files = |(index, entries): (&Index, &Vec<IndexSegment>)| {
+        let index_type = get_index_type(&index.spec.kind);
+        let is_replicated = |file: &&FileRef| {
+            matches!(
+                index_type.get_file_access(file),
+                FileAccess::Replicated { .. }
+            )
+        };
+        let files = entries.iter().flat_map(|entry| &entry.segment.files);
+        files.filter(is_replicated).cloned().collect()
+    };
+    manifest
+        .indexes
+        .iter()
+        .zip(&shard.segments)
+        .map(list_files)
+        .collect()
+}
+
 impl ShardView {
-    fn new(manifest: &Manifest, shard: &Shard) -> Self {
-        let fragments = Arc::new(FragmentSet::new(shard.fragments.clone()));
+    fn create_lazily(manifest: &Manifest, shard: Arc<Shard>) -> Arc<LazyShardView> {
+        let schema = manifest.schema.clone();
+        let specs = Vec::from_iter(manifest.indexes.iter().map(|index| index.spec.clone()));
+        Arc::new(LazyLock::new(Box::new(move || {
+            Self::new(&schema, &specs, &shard)
+        })))
+    }
+
+    fn new(schema: &Arc<Schema>, specs: &[Arc<IndexSpec>], shard: &Shard) -> Self {
+        let fragments = Arc::new(FragmentSet::new(shard.fragments.to_vec()));
         let (mut indexes, mut scalar_indexes) = (Vec::new(), Vec::new());
-        for (index, segments) in manifest.indexes.iter().zip(&shard.segments) {
-            let view = IndexView::new(&index.spec.kind, &fragments, segments);
-            if let IndexKind::Scalar { column } = &index.spec.kind {
+        for (spec, segments) in specs.iter().zip(&shard.segments) {
+            let view = IndexView::new(&fragments, segments);
+            if let IndexKind::Scalar { column } = &spec.kind {
                 scalar_indexes.push((column.clone(), view.coverage.clone()));
             }
             indexes.push(view);
         }
-        let mut column_bytes = vec![0; manifest.schema.columns.len()];
+        let mut column_bytes = vec![0; schema.columns.len()];
         for fragment in &shard.fragments {
             let sizes = column_bytes.iter_mut().zip(&fragment.column_bytes);
             sizes.for_each(|(sum, bytes)| *sum += bytes);
@@ -189,12 +247,8 @@ impl ShardView {
                 .iter()
                 .map(|f| f.deletions.is_some())
                 .collect(),
-            live_row_count: shard.fragments.iter().map(|f| f.count_live_rows()).sum(),
-            filter_scope: FilterScope::new(
-                manifest.schema.clone(),
-                fragments.clone(),
-                scalar_indexes,
-            ),
+            live_row_count: shard.totals.live_row_count,
+            filter_scope: FilterScope::new(schema.clone(), fragments.clone(), scalar_indexes),
             fragments,
             column_bytes,
             indexes,
@@ -240,7 +294,7 @@ impl ShardView {
 }
 
 impl IndexView {
-    fn new(kind: &IndexKind, fragments: &FragmentSet, entries: &[IndexSegment]) -> Self {
+    fn new(fragments: &FragmentSet, entries: &[IndexSegment]) -> Self {
         let segments = entries.iter().map(|entry| entry.segment.clone());
         let coverage = Coverage::new(fragments, segments.collect());
         let mut sums = vec![(0.0, 0.0); entries.len()];
@@ -264,17 +318,9 @@ impl IndexView {
                 live_fraction: live_fraction_sum / entry.segment.fragment_ids.len().max(1) as f64,
             }
         };
-        let is_replicated = |file: &&FileRef| {
-            matches!(
-                get_index_type(kind).get_file_access(file),
-                FileAccess::Replicated { .. }
-            )
-        };
-        let files = entries.iter().flat_map(|entry| &entry.segment.files);
         Self {
             coverage: Arc::new(coverage),
             segments: entries.iter().zip(sums).map(create_view).collect(),
-            replicated_files: files.filter(is_replicated).cloned().collect(),
         }
     }
 }

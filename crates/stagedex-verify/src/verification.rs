@@ -79,7 +79,9 @@ impl Verification {
             .iter()
             .flat_map(|position| &position.get_segment(manifest).fragment_ids);
         let ids = ids.filter(|&id| grouping.find_group(RowAddress::new(id, 0)).is_some());
-        let fragments: BTreeSet<_> = ids.filter_map(|id| manifest.locate_fragment(id)).collect();
+        let fragments: BTreeSet<_> = ids
+            .filter_map(|id| manifest.fragments.find_position(id))
+            .collect();
         Some(plan_tasks(
             manifest,
             &segments,

@@ -73,7 +73,8 @@ impl SegmentPlanner for IndexPlanner {
 
     fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> (u64, u64) {
         let index_type = get_index_type(&spec.kind);
-        let bytes = index_type.estimate_query_bytes(spec, &manifest.schema, &manifest.fragments);
+        let bytes =
+            index_type.estimate_query_bytes(spec, &manifest.schema, &manifest.fragments.to_vec());
         (bytes.resident_bytes, bytes.range_bytes)
     }
 }

@@ -108,7 +108,7 @@ impl WriteTransaction<'_> {
                 let Manifest {
                     schema, fragments, ..
                 } = search.manifest;
-                check_stored_dates(schema, &widened, fragments, search.files)
+                check_stored_dates(schema, &widened, &fragments.to_vec(), search.files)
             });
             check.await?;
         }

@@ -242,13 +242,15 @@ impl WriteTransaction<'_> {
     ) -> Result<Vec<(FragmentId, DerivedFile)>> {
         let (schema, first_id) = (&manifest.schema, manifest.next_fragment_id);
         let Some(rows) = rows else {
-            return self.write_key_lookup(schema, &manifest.fragments).await;
+            return self
+                .write_key_lookup(schema, &manifest.fragments.to_vec())
+                .await;
         };
         let Ok(new_fragments) = rows.create_fragments(schema, first_id) else {
             // The table has no schema yet, or the commit will refuse the rows.
             return self.add_key_lookups(rows).await.map(|()| Vec::new());
         };
-        let fragments = [&manifest.fragments[..], &new_fragments].concat();
+        let fragments = Vec::from_iter(manifest.fragments.iter().cloned().chain(new_fragments));
         let mut files = self.write_key_lookup(schema, &fragments).await?;
         attach_lookups(
             rows,

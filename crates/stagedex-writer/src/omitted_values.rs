@@ -64,7 +64,7 @@ pub(crate) fn check_omitted_values(
             .map(|found| found.stored)
             .collect();
         for addresses in addresses.chunks(CHECKED_ROW_COUNT) {
-            let values = rows.take_rows(&manifest.fragments, addresses, &[name])?;
+            let values = rows.take_rows(&manifest.fragments.to_vec(), addresses, &[name])?;
             let Some(values) = find_field_values(&values[0], &path[1..]) else {
                 break;
             };
@@ -78,7 +78,11 @@ pub(crate) fn check_omitted_values(
     let Some(&(_, address)) = erased_values.first() else {
         return Ok(());
     };
-    let keys = rows.take_rows(&manifest.fragments, &[address], &[&manifest.schema.key])?;
+    let keys = rows.take_rows(
+        &manifest.fragments.to_vec(),
+        &[address],
+        &[&manifest.schema.key],
+    )?;
     let names: Vec<_> = erased_values.iter().map(|(name, _)| name).collect();
     Err(Error::invalid_input(format!(
         "the upsert omits the columns {names:?}, whose stored values are not null, for example in \

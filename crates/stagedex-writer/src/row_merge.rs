@@ -263,9 +263,9 @@ impl StoredRows {
             .collect();
         names.dedup();
         let addresses: Vec<_> = matches.iter().map(|found| found.stored).collect();
-        let stored_columns = self
-            .reader
-            .take_rows(&self.manifest.fragments, &addresses, &names)?;
+        let stored_columns =
+            self.reader
+                .take_rows(&self.manifest.fragments.to_vec(), &addresses, &names)?;
         for (path, is_omitted) in &batch.omissions {
             let name = path[0].as_str();
             let stored_values = &stored_columns[names.partition_point(|&other| other < name)];

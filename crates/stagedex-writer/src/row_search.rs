@@ -48,7 +48,7 @@ impl WriteTransaction<'_> {
                 manifest: &manifest,
                 rows: RowReader::new(manifest.schema.clone(), &files as &dyn FileSource, cache)
                     .with_prefetch(),
-                fragments: select_fragments(&manifest, first_id),
+                fragments: &Vec::from_iter(select_fragments(&manifest, first_id).cloned()),
                 files: &files,
                 thread_count,
             })
@@ -101,9 +101,11 @@ impl WriteTransaction<'_> {
     }
 }
 
-fn select_fragments(manifest: &Manifest, first_id: FragmentId) -> &[Arc<Fragment>] {
-    let fragments = &manifest.fragments;
-    &fragments[fragments.partition_point(|fragment| fragment.id < first_id)..]
+fn select_fragments(
+    manifest: &Manifest,
+    first_id: FragmentId,
+) -> impl Iterator<Item = &Arc<Fragment>> {
+    manifest.fragments.iterate_range(first_id..FragmentId::MAX)
 }
 
 /// Returns the size of the columns of `filter` in the fragments from `first_id` on.
@@ -111,7 +113,7 @@ fn count_column_bytes(manifest: &Manifest, first_id: FragmentId, filter: &Filter
     let mut size_bytes = 0;
     for (position, column) in manifest.schema.columns.iter().enumerate() {
         if filter.columns().contains(&column.name.as_str()) {
-            let fragments = select_fragments(manifest, first_id).iter();
+            let fragments = select_fragments(manifest, first_id);
             size_bytes += fragments
                 .filter_map(|it| it.column_bytes.get(position))
                 .sum::<u64>();

@@ -31,11 +31,9 @@ impl IndexTargets {
     fn new(manifest: Arc<Manifest>, builds_segments: bool) -> Self {
         let mut shard_indexes: Vec<u32> = (0..manifest.count_shards()).collect();
         if shard_indexes.len() > 1 {
-            let mut row_counts = vec![0; shard_indexes.len()];
-            for (fragment, shard_index) in manifest.fragments.iter().zip(manifest.assign_shards()) {
-                row_counts[shard_index as usize] += fragment.count_live_rows();
-            }
-            shard_indexes.sort_by_key(|&shard_index| row_counts[shard_index as usize]);
+            let layout = manifest.compute_layout();
+            shard_indexes
+                .sort_by_key(|&index| layout.shards()[index as usize].totals.live_row_count);
         }
         Self {
             manifest,

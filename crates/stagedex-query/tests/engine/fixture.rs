@@ -358,7 +358,12 @@ impl Fixture {
         let mut indexes = Vec::new();
         for spec in specs {
             let mut segments = Vec::new();
-            for (position, fragments) in manifest.fragments.chunks(segment_length).enumerate() {
+            for (position, fragments) in manifest
+                .fragments
+                .to_vec()
+                .chunks(segment_length)
+                .enumerate()
+            {
                 let memory = MemoryFiles::default();
                 let prefix = TableLayout::new(TABLE)
                     .get_file_path(transaction, &format!("{}-{position}", spec.name));

@@ -49,7 +49,7 @@ impl<'a> ShardSelection<'a> {
         all_rows: &'a Filter,
         text_match_rows: &'a [RowSet],
     ) -> Result<Self> {
-        let view = &*context.snapshot.views[shard_index as usize];
+        let view = &**context.snapshot.views[shard_index as usize];
         let sources = FilterSources {
             context: &context.cache,
             rows: &context.scanned_rows,

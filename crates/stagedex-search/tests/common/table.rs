@@ -74,11 +74,12 @@ impl TestTable {
                 schema: Arc::new(schema),
                 auto_index: false,
                 replica_count: 2,
-                fragments: Vec::new(),
+                fragments: stagedex_table::FragmentList::default(),
                 indexes: Vec::new(),
                 next_fragment_id: 0,
                 row_version: 1,
                 restore_version: 0,
+                layout_cache: stagedex_table::LayoutCache::default(),
             },
             task_row_count: Some(1000),
             parallelism: 1,
@@ -95,14 +96,14 @@ impl TestTable {
     pub fn append_batch(&mut self, batch: &RecordBatch) -> FragmentId {
         let id = self.manifest.next_fragment_id;
         let fragment = create_memory_fragment(&self.files, id, &self.manifest.schema, batch);
-        self.manifest.fragments.push(Arc::new(fragment.unwrap()));
+        self.manifest.fragments.insert(Arc::new(fragment.unwrap()));
         self.manifest.next_fragment_id += 1;
         id
     }
 
     /// Adds a segment of the last fragment to each index, with the ordinal 0, as a writer does.
     pub fn index_last_fragment(&mut self, shard_index: u32) {
-        let mut fragment = Fragment::clone(&self.manifest.fragments.pop().unwrap());
+        let mut fragment = Fragment::clone(self.manifest.fragments.iter().next_back().unwrap());
         let rows = RowSpace::new(vec![Arc::new(Fragment {
             id: 0,
             ..fragment.clone()
@@ -135,7 +136,7 @@ impl TestTable {
                 .segments
                 .push(IndexSegment { id, segment });
         }
-        self.manifest.fragments.push(Arc::new(fragment));
+        self.manifest.fragments.insert(Arc::new(fragment));
     }
 
     /// A fragment leaves the table with its last row.
@@ -147,7 +148,8 @@ impl TestTable {
                 .insert(address.offset());
         }
         let transaction = self.create_transaction_id();
-        for fragment in &mut self.manifest.fragments {
+        let mut fragments = self.manifest.fragments.to_vec();
+        for fragment in &mut fragments {
             if let Some(offsets) = self.deleted_offsets.get(&fragment.id) {
                 let path = format!("{transaction}/{}.deletions", fragment.id);
                 Arc::make_mut(fragment).deletions = Some(DeletionFile::new(
@@ -160,9 +162,8 @@ impl TestTable {
                 ));
             }
         }
-        self.manifest
-            .fragments
-            .retain(|fragment| fragment.count_live_rows() > 0);
+        fragments.retain(|fragment| fragment.count_live_rows() > 0);
+        self.manifest.fragments = fragments.into_iter().collect();
     }
 
     pub fn is_live(&self, address: RowAddress) -> bool {

@@ -71,8 +71,10 @@ fn what_a_preview_loads_serves_a_commit_that_assigns_other_fragment_ids() {
 
     let (mut manifest, shift) = (fixture.table.manifest.clone(), 5);
     manifest.version.number += 1;
-    for fragment in manifest.fragments.iter_mut().rev().take(2) {
-        Arc::make_mut(fragment).id += shift;
+    for mut fragment in manifest.fragments.to_vec().into_iter().rev().take(2) {
+        manifest.fragments.remove(fragment.id);
+        Arc::make_mut(&mut fragment).id += shift;
+        manifest.fragments.insert(fragment);
     }
     for index in &mut manifest.indexes {
         let segment = Arc::make_mut(&mut index.segments.last_mut().unwrap().segment);
@@ -143,16 +145,19 @@ fn cold_lookup_of_a_random_key_reads_only_its_fragment() {
         &**files,
         FragmentCache::new(1 << 20),
     );
-    let content = encode_key_lookup(&manifest.fragments, "id", &reader, false).unwrap();
+    let content = encode_key_lookup(&manifest.fragments.to_vec(), "id", &reader, false).unwrap();
     let file = files.insert("lookup", &[content]);
-    for fragment in &mut manifest.fragments {
-        Arc::make_mut(fragment).derived_files.push(DerivedFile {
-            column_id: 0,
-            encoding: KEY_LOOKUP_ENCODING.into(),
-            offsets: 0..1000,
-            file: file.clone(),
-        });
-    }
+    manifest.fragments.update_fragments(
+        |_| true,
+        |fragment| {
+            fragment.derived_files.push(DerivedFile {
+                column_id: 0,
+                encoding: KEY_LOOKUP_ENCODING.into(),
+                offsets: 0..1000,
+                file: file.clone(),
+            });
+        },
+    );
     fixture.delete_rows(|row| row.id % 10 == 0);
     for (filter, expected) in [
         ("id = 501", vec![501]),

@@ -13,7 +13,7 @@ use stagedex_core::format_1::{Error, Fragment, IndexSpec, List, Schema, Segment}
 use stagedex_core::{Result, codec};
 use stagedex_storage::Payload;
 
-use super::{MetadataObject, archive, manifest};
+use super::{MetadataObject, archive, manifest_record};
 use crate::{Fingerprint, ObjectId, SegmentId, TransactionId, VersionId};
 
 /// The logs of builds and the records of parts have no decoder of format 1.
@@ -35,7 +35,7 @@ impl MetadataObject for stagedex_core::Segment {
     type Format1 = Segment;
 }
 
-impl MetadataObject for manifest::ManifestRecord {
+impl MetadataObject for manifest_record::ManifestRecord {
     type Format1 = ManifestRecord;
 }
 
@@ -251,7 +251,7 @@ pub(crate) struct ManifestRecord {
     indexes: List<IndexRecord>,
 }
 
-impl From<ManifestRecord> for manifest::ManifestRecord {
+impl From<ManifestRecord> for manifest_record::ManifestRecord {
     fn from(stored: ManifestRecord) -> Self {
         Self {
             version: stored.version,
@@ -263,6 +263,9 @@ impl From<ManifestRecord> for manifest::ManifestRecord {
             restore_version: stored.restore_version,
             fragment_chunks: stored.fragment_chunks,
             inline_fragments: stored.inline_fragments.into(),
+            deletion_log: None,
+            log_positions: Vec::new(),
+            deletion_hash: None,
             indexes: stored.indexes.into(),
             chunk_hashes: Vec::new(),
             commit: None,
@@ -278,7 +281,7 @@ struct IndexRecord {
     segments: Vec<(SegmentId, ObjectId)>,
 }
 
-impl From<IndexRecord> for manifest::IndexRecord {
+impl From<IndexRecord> for manifest_record::IndexRecord {
     fn from(index: IndexRecord) -> Self {
         Self {
             spec: Arc::new(index.spec.into()),

@@ -11,7 +11,7 @@ use stagedex_storage::Store;
 use super::{ManifestDelta, MetadataStore, StoredManifest};
 use crate::{Manifest, ObjectId, VersionRecord};
 
-/// Versions share their fragments and segments, so an entry costs 8 bytes a fragment.
+/// Versions share the fragments and the segments that they do not change.
 const CACHE_CAPACITY: usize = 128;
 
 /// In order of last use, the most recent first.
@@ -77,13 +77,12 @@ impl ManifestLoader {
         )
     }
 
-    /// Caches the manifest that `delta` describes. Returns `None` if it needs a chunk of a base that
-    /// is not cached.
+    /// Caches the manifest that `delta` describes. Returns `None` if its base is not cached.
     pub fn import_manifest(&self, table: &str, delta: &ManifestDelta) -> Option<Arc<Manifest>> {
         if let Some(stored) = self.find_stored(table, delta.manifest_id()) {
             return Some(stored.manifest.clone());
         }
-        let base = self.find_closest(table, delta.base.unwrap_or(delta.manifest_id()));
+        let base = delta.base.and_then(|id| self.find_stored(table, id));
         let stored = Arc::new(StoredManifest::apply_delta(delta, base.as_deref())?);
         self.insert(table, stored.clone());
         Some(stored.manifest.clone())

@@ -2,10 +2,13 @@
 
 mod archive;
 mod checkpoint;
+mod deletion_log;
 mod format_1;
+mod fragment_chunks;
 mod lineage;
 mod loader;
 mod manifest;
+mod manifest_record;
 mod metadata;
 mod unbound_objects;
 
@@ -13,7 +16,8 @@ pub(crate) use archive::{Archive, find_version, is_damage, list_versions};
 pub(crate) use checkpoint::{Checkpoint, list_obsolete_checkpoints};
 pub use loader::ManifestLoader;
 pub use manifest::ManifestDelta;
-pub(crate) use manifest::{CommitRecord, ManifestRecord, StoredManifest};
+pub(crate) use manifest::StoredManifest;
+pub(crate) use manifest_record::{CommitRecord, ManifestRecord};
 pub(crate) use metadata::{
     MetadataObject, MetadataStore, NewObjects, StoredHead, decode_object, list_head_names,
     list_head_paths, list_table_names, map_concurrently, read_listed_head,

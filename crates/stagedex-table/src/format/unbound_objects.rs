@@ -1,15 +1,25 @@
 //! Checks that an object of format 1 or 2, which is not bound to its key, has the right content.
 
 use std::hash::Hasher;
+use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use stagedex_core::{FileRef, Result};
+use stagedex_core::{Error, FileRef, Result, Segment};
 use twox_hash::XxHash3_64;
 
 use super::{MetadataStore, StoredManifest};
 use crate::{IndexSegment, ObjectId};
 
 impl MetadataStore {
+    pub(super) fn create_contradiction_error(&self, id: ObjectId, other_id: ObjectId) -> Error {
+        let other_path = self.layout.get_metadata_path(other_id);
+        let cause = format!(
+            "its fragment ids contradict those of {other_path}, so one of the two has the content \
+             of another object"
+        );
+        self.create_damage_error(id, cause)
+    }
+
     pub(super) fn check_file_paths<'a>(
         &self,
         id: ObjectId,
@@ -45,11 +55,14 @@ impl StoredManifest {
 
     /// Returns the hash of each chunk's file paths and column counts.
     fn hash_chunks(&self) -> impl Iterator<Item = (ObjectId, u64)> {
-        let fragment_hashes = self.fragment_chunks.iter().map(|(id, range)| {
-            let fragments = self.manifest.fragments[range.clone()].iter();
+        let fragment_hashes = self.fragments.chunks.iter().map(|chunk| {
+            let fragments = self
+                .manifest
+                .fragments
+                .iterate_range(chunk.fragment_ids.clone());
             let column_count: u64 = fragments.clone().map(|f| f.column_bytes.len() as u64).sum();
             (
-                *id,
+                chunk.id,
                 hash_paths(fragments.flat_map(|f| f.iterate_files())) ^ column_count,
             )
         });
@@ -57,30 +70,25 @@ impl StoredManifest {
         fragment_hashes.chain(segments.map(|(id, segment)| (*id, hash_paths(segment.files.iter()))))
     }
 
-    /// Fails if a chunk violates an invariant of every commit, and so has another chunk's content.
-    pub(super) fn check_chunks(&self, metadata: &MetadataStore) -> Result<()> {
-        let (fragments, end_id) = (&self.manifest.fragments, self.manifest.next_fragment_id);
-        let create_error = |id, other_id| {
-            let other_path = metadata.layout.get_metadata_path(other_id);
-            let cause = format!(
-                "its fragment ids contradict those of {other_path}, so one of the two has the \
-                 content of another object"
-            );
-            Err(metadata.create_damage_error(id, cause))
+    /// Fails if one of `read_segments` violates an invariant of every commit, and so has another
+    /// chunk's content.
+    pub(super) fn check_segments<'a>(
+        &self,
+        metadata: &MetadataStore,
+        read_segments: impl Iterator<Item = &'a Arc<Segment>>,
+    ) -> Result<()> {
+        let Some(min_id) = read_segments.filter_map(|it| it.fragment_ids.min()).min() else {
+            return Ok(());
         };
-        let find_chunk_id = |index: usize| {
-            let mut chunks = self.fragment_chunks.iter();
-            let chunk = chunks.find(|(_, range)| range.contains(&index));
-            chunk.map_or(self.id, |(id, _)| *id)
-        };
-        for (index, fragment) in fragments.iter().enumerate() {
-            if fragment.id >= fragments.get(index + 1).map_or(end_id, |next| next.id) {
-                return create_error(find_chunk_id(index), find_chunk_id(index + 1));
-            }
-        }
+        let end_id = self.manifest.next_fragment_id;
+        let create_error = |id, other_id| Err(metadata.create_contradiction_error(id, other_id));
         for index in &self.manifest.indexes {
             let mut coverage = RoaringBitmap::new();
-            for entry in &index.segments {
+            for entry in index
+                .segments
+                .iter()
+                .filter(|it| it.segment.fragment_ids.max() >= Some(min_id))
+            {
                 let (id, fragment_ids) = (
                     self.segment_chunks[&entry.id].0,
                     &entry.segment.fragment_ids,

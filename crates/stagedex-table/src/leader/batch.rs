@@ -255,8 +255,7 @@ impl<'a> Batch<'a> {
         if let Some(manifest) = manifest {
             // A cached chunk may be damaged in the store, so a restore writes its chunks again.
             let is_restore = matches!(request.change, Change::Restore { .. });
-            let predecessors = self.latest.iter().filter(|_| !is_restore);
-            let predecessors: Vec<_> = predecessors.map(Arc::as_ref).collect();
+            let predecessor = self.latest.as_deref().filter(|_| !is_restore);
             let outcome = self.head.recent_outcomes.last().filter(|outcome| {
                 outcome.get_bound_key().is_some() || outcome.transaction.operation.is_listed_build()
             });
@@ -266,7 +265,7 @@ impl<'a> Batch<'a> {
                 transaction: Some(request.transaction),
                 outcome: outcome.cloned(),
             };
-            let stored = StoredManifest::encode(commit, manifest, &predecessors, &mut self.objects);
+            let stored = StoredManifest::encode(commit, manifest, predecessor, &mut self.objects);
             self.latest = Some(Arc::new(stored));
             self.latest_error = None;
             self.new_manifests.extend(self.latest.clone());

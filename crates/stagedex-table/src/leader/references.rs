@@ -213,7 +213,10 @@ async fn read_references(
             chunks.extend(fragment_chunks.map(|&id| (id, ObjectType::FragmentChunk)));
             let segment_chunks = record.iterate_segment_chunks();
             chunks.extend(segment_chunks.map(|(_, id)| (id, ObjectType::SegmentChunk)));
-            hash_fragment_paths(&record.inline_fragments)
+            let mut hashes = hash_fragment_paths(&record.inline_fragments);
+            let log_objects = record.deletion_log.iter().flat_map(|log| &log.objects);
+            hashes.extend(log_objects.map(|&id| ObjectHash::from_id(id)));
+            hashes
         }
         ObjectType::FragmentChunk => hash_fragment_paths(&metadata.read_fragment_chunk(id).await?),
         ObjectType::SegmentChunk => {

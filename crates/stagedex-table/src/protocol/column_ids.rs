@@ -36,10 +36,12 @@ impl Manifest {
                 index.segments.clear();
             }
         }
-        for fragment in &mut self.fragments {
-            let files = &mut Arc::make_mut(fragment).derived_files;
-            files.retain(|file| !ambiguous_ids.contains(&file.column_id));
-        }
+        let is_ambiguous =
+            |file: &stagedex_core::DerivedFile| ambiguous_ids.contains(&file.column_id);
+        self.fragments.update_fragments(
+            |fragment| fragment.derived_files.iter().any(is_ambiguous),
+            |fragment| fragment.derived_files.retain(|file| !is_ambiguous(file)),
+        );
         let schema = Arc::make_mut(&mut self.schema);
         let ids = schema.columns.iter().map(|column| column.id + 1);
         schema.next_column_id = ids.fold(schema.next_column_id, u32::max);

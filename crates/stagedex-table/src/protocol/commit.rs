@@ -8,9 +8,9 @@ use stagedex_core::{Error, ErrorKind, IndexSpec, Result, Schema};
 use super::head::create_key_error;
 use super::rebase::{Rebase, check_build_conflict};
 use crate::{
-    ArchivedOutcomes, Change, CommitRequest, CommitResponse, Committed, Compaction, Head,
-    IndexRestore, Manifest, ObjectId, Operation, Rejection, Transaction, TransactionState,
-    VersionId, VersionRecord,
+    ArchivedOutcomes, Change, CommitRequest, CommitResponse, Committed, Compaction, FragmentList,
+    Head, IndexRestore, LayoutCache, Manifest, ObjectId, Operation, Rejection, Transaction,
+    TransactionState, VersionId, VersionRecord,
 };
 
 /// Above the number of columns of any table.
@@ -367,11 +367,12 @@ impl Head {
             schema: Arc::new(schema.clone()),
             auto_index,
             replica_count: Manifest::get_default_replica_count(),
-            fragments: Vec::new(),
+            fragments: FragmentList::default(),
             indexes: Vec::new(),
             next_fragment_id: self.next_fragment_id,
             row_version: 1,
             restore_version: 0,
+            layout_cache: LayoutCache::default(),
         })
     }
 

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 use stagedex_core::{
     ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Result,
     Schema, Segment,
 };
 
-use crate::{TransactionId, VersionId};
+use crate::{FragmentList, LayoutCache, TransactionId, VersionId};
 
 const MAX_REPLICA_COUNT: u32 = 64;
 
@@ -45,9 +45,7 @@ pub struct Index {
 impl Index {
     pub fn compute_coverage(&self) -> RoaringBitmap {
         let segments = self.segments.iter();
-        segments.fold(RoaringBitmap::new(), |coverage, entry| {
-            coverage | &entry.segment.fragment_ids
-        })
+        segments.map(|entry| &entry.segment.fragment_ids).union()
     }
 
     /// Iterates over the segments whose model a new segment may reuse: those of the newest storage
@@ -72,8 +70,8 @@ pub struct Manifest {
     pub auto_index: bool,
     /// The number of query nodes that should hold each shard.
     pub replica_count: u32,
-    /// In ascending order of id. A fragment is removed when its last row is deleted.
-    pub fragments: Vec<Arc<Fragment>>,
+    /// A fragment is removed when its last row is deleted.
+    pub fragments: FragmentList,
     /// In ascending order of name.
     pub indexes: Vec<Index>,
     /// The id of the next fragment that is committed.
@@ -82,6 +80,7 @@ pub struct Manifest {
     pub row_version: u64,
     /// The number of the last version that a restore committed, or 0.
     pub restore_version: u64,
+    pub layout_cache: LayoutCache,
 }
 
 impl Manifest {
@@ -108,17 +107,11 @@ impl Manifest {
     }
 
     pub fn count_live_rows(&self) -> u64 {
-        let fragments = self.fragments.iter();
-        fragments.map(|fragment| fragment.count_live_rows()).sum()
+        self.fragments.compute_totals().live_row_count
     }
 
     pub fn find_fragment(&self, id: FragmentId) -> Option<&Arc<Fragment>> {
-        Some(&self.fragments[self.locate_fragment(id)?])
-    }
-
-    /// Returns the position in `fragments` of the fragment `id`.
-    pub fn locate_fragment(&self, id: FragmentId) -> Option<usize> {
-        self.fragments.binary_search_by_key(&id, |f| f.id).ok()
+        self.fragments.find(id)
     }
 
     /// Removes the derived files of vector columns without a vector index, which no rebuild would repair.
@@ -132,25 +125,34 @@ impl Manifest {
         });
         let column_ids = Vec::from_iter(unindexed.map(|column| column.id));
         let is_unused = |file: &DerivedFile| column_ids.contains(&file.column_id);
-        for fragment in &mut self.fragments {
-            if fragment.derived_files.iter().any(is_unused) {
-                Arc::make_mut(fragment)
-                    .derived_files
-                    .retain(|file| !is_unused(file));
-            }
-        }
+        self.fragments.update_fragments(
+            |fragment| fragment.derived_files.iter().any(is_unused),
+            |fragment| fragment.derived_files.retain(|file| !is_unused(file)),
+        );
     }
 
     pub fn find_index(&self, name: &str) -> Option<&Index> {
         self.indexes.iter().find(|index| index.spec.name == name)
     }
 
-    /// Returns the fragments that no segment of `index` covers.
+    /// Returns the position in `indexes` of `index`, which must be one of them.
+    pub fn locate_index(&self, index: &Index) -> usize {
+        let position = self
+            .indexes
+            .iter()
+            .position(|it| it.spec.name == index.spec.name);
+        position.expect("the manifest has the index")
+    }
+
+    /// Returns the fragments that no segment of `index`, one of `indexes`, covers.
     pub fn list_uncovered_fragments(&self, index: &Index) -> Vec<Arc<Fragment>> {
-        let coverage = index.compute_coverage();
-        let fragments = self.fragments.iter();
-        let uncovered = fragments.filter(|fragment| !coverage.contains(fragment.id));
-        uncovered.cloned().collect()
+        let ids = self
+            .compute_layout()
+            .collect_uncovered_ids(self.locate_index(index));
+        ids.iter()
+            .filter_map(|id| self.find_fragment(id))
+            .cloned()
+            .collect()
     }
 
     /// Applies [`crate::NewIndex::derived_files`], and returns the files that it attached.
@@ -159,18 +161,19 @@ impl Manifest {
         files: &'a [(FragmentId, DerivedFile)],
     ) -> Vec<&'a FileRef> {
         let targets = files.iter().filter_map(|(id, file)| {
-            let index = self.locate_fragment(*id)?;
-            let mut existing = self.fragments[index]
+            let mut existing = self
+                .find_fragment(*id)?
                 .find_derived_files(file.column_id, &file.encoding)
                 .peekable();
             let is_attached =
                 existing.peek().is_none() || existing.any(|other| other.offsets == file.offsets);
-            is_attached.then_some((index, file))
+            is_attached.then_some((*id, file))
         });
         let mut targets: Vec<_> = targets.collect();
         targets.sort_by_key(|(_, file)| file.offsets.start);
-        for &(index, file) in &targets {
-            let attached = &mut Arc::make_mut(&mut self.fragments[index]).derived_files;
+        for &(id, file) in &targets {
+            let fragment = self.fragments.find_mut(id).expect("a target exists");
+            let attached = &mut fragment.derived_files;
             let replaced = attached.iter_mut().find(|other| {
                 (other.column_id, &other.encoding, &other.offsets)
                     == (file.column_id, &file.encoding, &file.offsets)

@@ -23,16 +23,12 @@ pub fn compute_merge_tier(row_count: u64) -> u32 {
 impl Manifest {
     /// Returns the most segments that one shard of an index has beyond those that merges may leave.
     pub fn count_unmerged_segments(&self) -> u32 {
-        let mut max_count = 0;
-        for index in &self.indexes {
+        let (layout, mut max_count) = (self.compute_layout(), 0);
+        for (position, index) in self.indexes.iter().enumerate() {
             let mut tier_counts = BTreeMap::<(u32, u32), usize>::new();
             let mut unmerged_counts = BTreeMap::<u32, u32>::new();
-            for segment in index.segments.iter().map(|entry| &entry.segment) {
-                let fragments = segment
-                    .fragment_ids
-                    .iter()
-                    .filter_map(|id| self.find_fragment(id));
-                let row_count = fragments.map(|it| it.count_live_rows()).sum();
+            let segments = index.segments.iter().map(|entry| &entry.segment);
+            for (segment, row_count) in segments.zip(layout.count_segment_rows(position)) {
                 let key = (segment.shard_index, compute_merge_tier(row_count));
                 let tier_count = tier_counts.entry(key).or_default();
                 *tier_count += usize::from(row_count <= MAX_MERGED_SEGMENT_ROW_COUNT);

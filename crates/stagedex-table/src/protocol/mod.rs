@@ -7,6 +7,7 @@ mod commit;
 mod compaction;
 mod default_index;
 mod expiry;
+mod fragment_list;
 mod head;
 mod index_restore;
 mod manifest;
@@ -25,11 +26,12 @@ pub use change::{
 };
 pub use commit::{CommitContext, IndexCheck};
 pub use expiry::{ExpiryTimer, Observation};
+pub use fragment_list::{FragmentChange, FragmentList, FragmentTotals};
 pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
 pub use merge_tiers::{MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier};
-pub use shard::Shard;
+pub use shard::{LayoutCache, Shard, ShardLayout};
 pub use transaction::{
     ArchivedOutcomes, Committed, Operation, Outcome, Rejection, Transaction, TransactionState,
     VersionRecord,

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::sync::Arc;
 
+use roaring::MultiOps;
 use stagedex_core::{
     Column, ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, MAX_COLUMN_COUNT,
     MAX_LEAF_COUNT, Result, Schema, Segment,
@@ -135,11 +136,8 @@ impl<'a> Rebase<'a> {
             {
                 self.check_ownership(file)?;
             }
-            let fragments = &mut self.next.fragments;
-            let index = fragments
-                .binary_search_by_key(id, |fragment| fragment.id)
-                .map_err(|_| Error::invalid_input(format!("fragment {id} does not exist")))?;
-            let fragment = Arc::make_mut(&mut fragments[index]);
+            let fragment = (self.next.fragments.find_mut(*id))
+                .ok_or_else(|| Error::invalid_input(format!("fragment {id} does not exist")))?;
             let row_count = u64::from(fragment.row_count);
             let expected = row_count - fragment.count_live_rows()..=row_count;
             if !expected.contains(&deletions.rows.row_count) {
@@ -150,9 +148,15 @@ impl<'a> Rebase<'a> {
             }
             fragment.deletions = Some(deletions.clone());
         }
-        self.next
-            .fragments
-            .retain(|fragment| fragment.count_live_rows() > 0);
+        for &(id, _) in &update.deletions {
+            if self
+                .next
+                .find_fragment(id)
+                .is_some_and(|it| it.count_live_rows() == 0)
+            {
+                self.next.fragments.remove(id);
+            }
+        }
         self.next.row_version = self.next.version.number;
         Ok(())
     }
@@ -232,9 +236,9 @@ impl<'a> Rebase<'a> {
         schema.add_column(name, column_type.clone());
         schema.columns[position].is_optional = true;
         check_added_leaves(&self.latest.schema, schema)?;
-        for fragment in &mut self.next.fragments {
-            Arc::make_mut(fragment).column_bytes.push(0);
-        }
+        self.next
+            .fragments
+            .update_fragments(|_| true, |fragment| fragment.column_bytes.push(0));
         Ok(self.next)
     }
 
@@ -245,9 +249,9 @@ impl<'a> Rebase<'a> {
         change: &Change,
     ) -> Result<Manifest> {
         let (first_id, source_ids) = (self.next.next_fragment_id, compaction.collect_source_ids());
-        self.next
-            .fragments
-            .retain(|fragment| !source_ids.contains(fragment.id));
+        for id in source_ids {
+            self.next.fragments.remove(id);
+        }
         self.change_rows(&compaction.create_update(first_id)?)?;
         match change.assign_compacted_ids(first_id)? {
             Change::Build(indexes) => self.apply_build(&indexes),
@@ -344,7 +348,7 @@ impl<'a> Rebase<'a> {
                 self.check_ownership(file)?;
             }
             self.next.next_fragment_id = fragment.id + 1;
-            self.next.fragments.push(fragment);
+            self.next.fragments.insert(fragment);
         }
         self.add_row_segments(rows, first_id)
     }
@@ -384,7 +388,13 @@ impl<'a> Rebase<'a> {
 
     /// Like [`Self::insert_index`], for segments whose files have been checked.
     fn extend_index(&mut self, mut index: Index, segments: &[Segment]) -> Result<()> {
-        let mut coverage = index.compute_coverage();
+        // No existing segment reaches the ids of appended fragments.
+        let min_id = segments.iter().filter_map(|it| it.fragment_ids.min()).min();
+        let existing = index
+            .segments
+            .iter()
+            .filter(|it| it.segment.fragment_ids.max() >= min_id);
+        let mut coverage = existing.map(|entry| &entry.segment.fragment_ids).union();
         for segment in segments {
             if let Some(id) = (&coverage & &segment.fragment_ids).min() {
                 return Err(Error::conflict(format!(

@@ -71,7 +71,10 @@ fn build_rebases_over_rows_auto_index_and_other_indexes() {
         let manifest = cluster.load_latest().await;
         let index = manifest.find_index("index").unwrap();
         assert_eq!(index.build_id, build.transaction);
-        assert_eq!(manifest.list_uncovered_fragments(index), manifest.fragments);
+        assert_eq!(
+            manifest.list_uncovered_fragments(index),
+            manifest.fragments.to_vec()
+        );
         assert_eq!((manifest.count_live_rows(), manifest.indexes.len()), (5, 2));
     });
 }

@@ -4,6 +4,7 @@ mod cleanup;
 mod cluster;
 mod conflicts;
 mod damaged_metadata;
+mod deletion_log;
 mod failover;
 mod freshness;
 mod index_restore;

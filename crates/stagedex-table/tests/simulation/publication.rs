@@ -42,11 +42,16 @@ async fn build_shards(cluster: &Cluster, name: &str, shards: &[&[u32]]) {
 
 /// Returns the fragment ids of each shard, and its number of segments in each index.
 async fn describe_shards(cluster: &Cluster) -> Vec<(Vec<u32>, Vec<usize>)> {
-    let describe = |shard: Shard| {
+    let describe = |shard: std::sync::Arc<Shard>| {
         let ids = shard.fragments.iter().map(|fragment| fragment.id).collect();
         (ids, shard.segments.iter().map(Vec::len).collect())
     };
-    let shards = cluster.load_latest().await.compute_shards();
+    let shards = cluster
+        .load_latest()
+        .await
+        .compute_layout()
+        .shards()
+        .to_vec();
     shards.into_iter().map(describe).collect()
 }
 

@@ -87,20 +87,25 @@ fn get_resource_kind(file: &FileRef) -> ResourceKind {
 }
 
 impl Backend for FakeBackend {
-    type Snapshot = Vec<Shard>;
+    type Snapshot = Vec<Arc<Shard>>;
     type Source = FileRef;
     type Loaded = Arc<()>;
     /// The time for which the task computes.
     type Task = Duration;
     type TaskResult = Vec<FragmentId>;
 
-    fn open_snapshot(&self, _: &str, manifest: Arc<Manifest>) -> (Vec<Shard>, u32) {
-        let shards = manifest.compute_shards();
+    fn open_snapshot(&self, _: &str, manifest: Arc<Manifest>) -> (Vec<Arc<Shard>>, u32) {
+        let shards = manifest.compute_layout().shards().to_vec();
         let shard_count = shards.len() as u32;
         (shards, shard_count)
     }
 
-    fn list_resources(&self, shards: &Vec<Shard>, index: u32, _: bool) -> Vec<Resource<FileRef>> {
+    fn list_resources(
+        &self,
+        shards: &Vec<Arc<Shard>>,
+        index: u32,
+        _: bool,
+    ) -> Vec<Resource<FileRef>> {
         let create_resource = |file: &FileRef| Resource {
             id: XxHash3_64::oneshot(file.path.as_bytes()).into(),
             kind: get_resource_kind(file),
@@ -165,14 +170,14 @@ impl Backend for FakeBackend {
 
     fn run_task(
         &self,
-        shards: &Vec<Shard>,
+        shards: &Vec<Arc<Shard>>,
         task: &Arc<Duration>,
         shard_indexes: &[u32],
         permit: Permit,
     ) -> BoxFuture<'static, Result<Vec<FragmentId>>> {
         self.shard_task_count
             .fetch_add(shard_indexes.len() as u64, Relaxed);
-        let shards = shard_indexes.iter().map(|&index| &shards[index as usize]);
+        let shards = shard_indexes.iter().map(|&index| &*shards[index as usize]);
         let is_warm = shards
             .clone()
             .flat_map(iterate_files)

@@ -106,7 +106,12 @@ impl ImportAttempt<'_> {
                 .await
         })?;
         let (manifest, files) = (version.manifest(), FragmentFiles(&self.files));
-        check_stored_dates(&manifest.schema, widened, &manifest.fragments, &files)
+        check_stored_dates(
+            &manifest.schema,
+            widened,
+            &manifest.fragments.to_vec(),
+            &files,
+        )
     }
 
     /// Returns the fragments that hold the rows of `parts`, in order.

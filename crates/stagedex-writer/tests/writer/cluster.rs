@@ -114,7 +114,7 @@ impl Cluster {
                 checksum += batch.addresses.into_iter().collect();
                 Ok(())
             })?;
-            stagedex_core::RowSpace::new(manifest.fragments.clone()).check_coverage(checksum)?;
+            stagedex_core::RowSpace::new(manifest.fragments.to_vec()).check_coverage(checksum)?;
             Result::<Value>::Ok(rows.into())
         };
         tokio::task::spawn_blocking(scan).await.unwrap().unwrap()

@@ -36,7 +36,8 @@ fn import_commits_with_loaded_segments_in_every_shard() {
         assert_eq!(manifest.count_live_rows(), 2000);
         assert!(
             manifest
-                .compute_shards()
+                .compute_layout()
+                .shards()
                 .iter()
                 .all(|shard| shard.fragments.len() == 5)
         );

@@ -19,7 +19,7 @@ async fn append_fragments(cluster: &Fixture, count: usize) {
 /// Returns the shard of each fragment, after checking that no segment spans shards.
 fn list_shard_indexes(manifest: &Manifest) -> Vec<u32> {
     assert!(is_fully_covered(manifest));
-    for (shard_index, shard) in (0..).zip(manifest.compute_shards()) {
+    for (shard_index, shard) in (0..).zip(manifest.compute_layout().shards()) {
         let mut segments = shard.segments.iter().flatten();
         assert!(segments.all(|entry| entry.segment.shard_index == shard_index));
     }
@@ -106,7 +106,7 @@ fn check_merges_within_shards(fragment_bytes: u64, check_counts: fn(usize, usize
             let shard_indexes = list_shard_indexes(&manifest);
             assert!(shard_indexes.starts_with(&expected));
             expected = shard_indexes;
-            for shard in manifest.compute_shards() {
+            for shard in manifest.compute_layout().shards() {
                 for segments in &shard.segments {
                     check_counts(shard.fragments.len(), segments.len());
                 }

@@ -101,7 +101,7 @@ impl TableModel {
                 } else {
                     // A build covers fragment 0 even if its row is deleted, but not once it is compacted.
                     let indexed_id = if self.has_compaction {
-                        base.and_then(|base| Some(base.fragments.first()?.id))
+                        base.and_then(|base| Some(base.fragments.iter().next()?.id))
                     } else {
                         Some(0)
                     };

@@ -13,7 +13,7 @@ mod report;
 pub mod run_args;
 mod stores;
 pub mod target;
-mod usage;
+pub mod usage;
 pub mod workload;
 
 use anyhow::Result;

@@ -10,7 +10,7 @@ use crate::api::ProcessUsage;
 use crate::local_cluster::{LocalCluster, ProcessInfo, Role};
 
 #[derive(Debug, Default, Serialize)]
-pub(super) struct RoleUsage {
+pub struct RoleUsage {
     pub cpu_seconds: f64,
     /// The highest resident size of any one process since it started.
     pub peak_memory_bytes: u64,
@@ -20,7 +20,7 @@ pub(super) struct RoleUsage {
     pub written_bytes: u64,
 }
 
-pub(super) struct UsageSnapshot(BTreeMap<(Role, usize), ProcessUsage>);
+pub struct UsageSnapshot(BTreeMap<(Role, usize), ProcessUsage>);
 
 impl UsageSnapshot {
     /// Asks every process but the `excluded` ones, which cannot answer.

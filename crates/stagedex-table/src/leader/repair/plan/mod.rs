@@ -236,7 +236,7 @@ impl<'a> Planner<'a> {
             transaction: None,
             outcome: None,
         };
-        StoredManifest::encode(commit, manifest, &[], &mut self.objects);
+        StoredManifest::encode(commit, manifest, None, &mut self.objects);
         if version.id.number > number + 1 {
             self.report.losses.push(format!(
                 "any write that committed after version {number}, as a version up to {}",
