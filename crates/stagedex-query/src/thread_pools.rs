@@ -179,6 +179,8 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(30);
     /// Exceeds the slots of both classes, so leaked permits would block a job.
     const JOB_COUNT: usize = 8;
+    /// Of an [`Executor`], which has one thread.
+    const CHEAP_SLOT_COUNT: i32 = 2;
     /// Of a cheap and of an expensive job.
     const CPU_TIMES: [Duration; 2] = [Duration::ZERO, Duration::from_secs(1)];
 
@@ -226,9 +228,25 @@ mod tests {
         }
     }
 
+    /// A slot starts one more task before the merge of its last result is queued.
     #[tokio::test]
     async fn results_do_not_accumulate_behind_queued_tasks() {
+        assert_eq!(count_pending_results(1).await, 2);
+        assert!(count_pending_results(CHEAP_SLOT_COUNT).await <= 2 * CHEAP_SLOT_COUNT);
+    }
+
+    /// Returns the most results that wait for their merge at once.
+    async fn count_pending_results(free_slot_count: i32) -> i32 {
         let (executor, table) = (Executor::new(Duration::ZERO), "table".into());
+        let mut held_permits = Vec::new();
+        for _ in free_slot_count..CHEAP_SLOT_COUNT {
+            let (cost, get_permit) = (Cost::default(), async |permit| Ok(permit));
+            let job = executor
+                .admission
+                .run_job(&table, cost, Duration::MAX, || true, get_permit);
+            held_permits.push(job.await.unwrap());
+        }
+        let max_result_count = std::cell::Cell::new(0);
         let result_count = std::cell::Cell::new(0);
         let run_step = async |holds_input| {
             let cost = Cost {
@@ -238,7 +256,7 @@ mod tests {
             let run = async |_permit| {
                 tokio::task::yield_now().await;
                 result_count.set(result_count.get() + if holds_input { -1 } else { 1 });
-                assert!(result_count.get() <= 2);
+                max_result_count.set(max_result_count.get().max(result_count.get()));
                 Ok(())
             };
             let job = executor
@@ -251,6 +269,7 @@ mod tests {
             run_step(true).await;
         };
         futures::future::join_all((0..JOB_COUNT).map(run_query)).await;
+        max_result_count.get()
     }
 
     #[tokio::test]
