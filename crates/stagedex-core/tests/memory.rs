@@ -5,7 +5,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -162,4 +162,29 @@ async fn cache_is_evicted_only_as_far_as_a_job_needs() {
     assert!(job.await.is_ok());
     assert!((27..=32).contains(&cache.lock().len()));
     assert_eq!(pool.get_statistics().refusal_count, 0);
+}
+
+#[tokio::test]
+async fn waiting_job_has_priority_over_later_large_jobs_until_its_claim_expires() {
+    let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
+    let earlier_account = pool.create_account();
+    let buffer = earlier_account.charge_call(|| allocate_reserved(45 * MIB));
+    let start_time = Instant::now();
+    let start_attempt = async || allocate_reserved(20 * MIB).map(drop);
+    let mut waiting_job = Box::pin(pool.run_job(WAIT_TIMEOUT, start_attempt));
+    // The claim expires only while the job is polled.
+    assert!((&mut waiting_job).now_or_never().is_none());
+    let max_claim_duration = start_time.elapsed();
+
+    let grow_later_job = |size_mib| pool.create_account().try_grow(size_mib * MIB);
+    assert_eq!(grow_later_job(8).unwrap_err().kind, ErrorKind::Overloaded);
+    assert!(pool.reserve_account(8 * MIB).now_or_never().is_none());
+    assert_eq!(grow_later_job(2), Ok(()));
+    assert_eq!(earlier_account.try_grow(MIB), Ok(()));
+
+    tokio::time::sleep(max_claim_duration + Duration::from_millis(10)).await;
+    assert!((&mut waiting_job).now_or_never().is_none());
+    assert_eq!(grow_later_job(8), Ok(()));
+    drop((buffer, earlier_account));
+    assert_eq!(waiting_job.await, Ok(()));
 }

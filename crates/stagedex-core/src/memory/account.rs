@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use super::claims::JobId;
 use super::pool::{Refusal, Reservation};
 use super::{MemoryPool, allocator};
 use crate::Result;
@@ -30,6 +31,7 @@ impl Balance {
 
 struct Shared {
     pool: MemoryPool,
+    job_id: JobId,
     /// The allocator takes this lock, so neither the lock nor its holder may allocate.
     balance: Mutex<Balance>,
     refusal: OnceLock<Refusal>,
@@ -67,9 +69,10 @@ impl Drop for Shared {
 pub struct MemoryAccount(Arc<Shared>);
 
 impl MemoryAccount {
-    pub(super) fn new(pool: &MemoryPool, guaranteed_bytes: i64) -> Self {
+    pub(super) fn new(pool: &MemoryPool, job_id: JobId, guaranteed_bytes: i64) -> Self {
         let shared = Shared {
             pool: pool.clone(),
+            job_id,
             balance: Mutex::default(),
             refusal: OnceLock::new(),
         };
@@ -152,7 +155,11 @@ impl MemoryAccount {
     }
 
     fn check_size(&self, size_bytes: i64, uncharged_bytes: i64) -> Result<()> {
-        let Err(refusal) = self.0.pool.check_job(size_bytes, uncharged_bytes) else {
+        let Err(refusal) = self
+            .0
+            .pool
+            .check_job(self.0.job_id, size_bytes, uncharged_bytes)
+        else {
             return Ok(());
         };
         self.0.update_balance(|balance| balance.requested_bytes = 0);

@@ -9,6 +9,7 @@
 
 mod account;
 mod allocator;
+mod claims;
 mod pool;
 
 pub use account::MemoryAccount;
@@ -16,6 +17,9 @@ pub use allocator::{CountingAllocator, ExternalAllocation};
 pub use pool::{MemoryPool, MemoryStatistics};
 
 use crate::Result;
+
+/// Jobs that hold less than this fraction of another's size are not the cause of its shortage.
+const NEGLIGIBLE_SIZE_DIVISOR: i64 = 16;
 
 /// Reserves `additional_bytes`, which the current job is about to allocate. An error must end the job.
 #[inline]

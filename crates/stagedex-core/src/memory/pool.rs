@@ -1,6 +1,7 @@
 //! Decides which job may grow, and restarts the jobs that could not.
 
 use std::fmt;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
@@ -9,8 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
-use super::{MemoryAccount, allocator};
+use super::claims::{Claims, JobId};
+use super::{MemoryAccount, NEGLIGIBLE_SIZE_DIVISOR, allocator};
 use crate::{Error, ErrorKind, Result};
 
 const MIB: i64 = 1 << 20;
@@ -20,8 +23,6 @@ const MAX_SIZE_BYTES: u64 = 1 << 50;
 /// refused first, and smaller ones still have room. A unit is this fraction of the limit.
 const HEADROOM_UNIT_DIVISOR: i64 = 256;
 const MAX_HEADROOM_UNIT_BYTES: i64 = 16 * MIB;
-/// Waiting for other jobs is useless if together they hold less than this fraction of a job's size.
-const NEGLIGIBLE_SIZE_DIVISOR: i64 = 16;
 /// A job below this fraction of the limit, or below this size, is never the cause of a shortage.
 const MIN_OVERSIZED_DIVISOR: i64 = 8;
 const MIN_OVERSIZED_BYTES: i64 = 256 * MIB;
@@ -38,6 +39,8 @@ struct Shared {
     /// What is reserved and not yet allocated.
     reserved_bytes: AtomicI64,
     refusal_count: AtomicU64,
+    job_count: AtomicU64,
+    claims: Claims,
     reclaimers: RwLock<Vec<Reclaimer>>,
     released: Notify,
 }
@@ -126,7 +129,7 @@ impl MemoryPool {
 
     /// Returns the account of a job that starts at once, and that its caller does not restart.
     pub fn create_account(&self) -> MemoryAccount {
-        MemoryAccount::new(self, 0)
+        MemoryAccount::new(self, self.create_job_id(), 0)
     }
 
     /// Makes the result of a job, such as a response that is being sent, count as a job until it is
@@ -143,45 +146,24 @@ impl MemoryPool {
     /// Waits until `size_bytes` are free, and returns an account for which they stay
     /// reserved. If no other job's end would free them, it gets what is free.
     pub async fn reserve_account(&self, size_bytes: u64) -> MemoryAccount {
-        let size_bytes = Self::clamp_size(size_bytes).min(self.0.limit_bytes);
-        loop {
-            let released = self.0.released.notified();
-            if let Some(account) = self.try_reserve_account(size_bytes) {
-                return account;
-            }
-            let _ = tokio::time::timeout(POLL_INTERVAL, released).await;
-        }
+        let (job_id, size_bytes) = (self.create_job_id(), Self::clamp_size(size_bytes));
+        self.wait_for_account(job_id, size_bytes, Duration::ZERO)
+            .await
     }
 
-    /// Runs the future of `start_attempt` under a new account. See [`Self::run_reserved_job`].
-    pub fn run_job<T, F: Future<Output = Result<T>>>(
+    /// Runs the future of `start_attempt` under a new account. An attempt that fails because other jobs
+    /// hold the memory frees its own, so waiting cannot deadlock. The next one reserves twice its size.
+    /// The job fails with `Overloaded` if that takes longer than `wait_timeout`, and with `TooLarge` if
+    /// it would not fit alone.
+    pub async fn run_job<T, F: Future<Output = Result<T>>>(
         &self,
         wait_timeout: Duration,
-        start_attempt: impl FnMut() -> F,
-    ) -> impl Future<Output = Result<T>> {
-        let reserve_account = move |size_bytes| async move {
-            let reservation = self.reserve_account(size_bytes);
-            tokio::time::timeout(wait_timeout, reservation).await.ok()
-        };
-        self.run_reserved_job(self.create_account(), reserve_account, start_attempt)
-    }
-
-    /// Runs the future of `start_attempt` under `account`. An attempt that fails because other jobs
-    /// hold the memory frees its own, so waiting cannot deadlock. The next one gets twice its size
-    /// from `reserve_account`. The job fails with `Overloaded` if that returns `None`, and with
-    /// `TooLarge` if it would not fit alone.
-    pub async fn run_reserved_job<T, F, R>(
-        &self,
-        mut account: MemoryAccount,
-        reserve_account: impl Fn(u64) -> R,
         mut start_attempt: impl FnMut() -> F,
-    ) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-        R: Future<Output = Option<MemoryAccount>>,
-    {
-        let mut was_too_large = false;
+    ) -> Result<T> {
+        let job_id = self.create_job_id();
+        let (mut account, mut was_too_large) = (MemoryAccount::new(self, job_id, 0), false);
         loop {
+            let start_time = Instant::now();
             let attempt = account.charge_call(&mut start_attempt);
             let result = account.charge_future(attempt).await;
             let (error, mut refusal) = match (result, account.finish_job()) {
@@ -201,8 +183,10 @@ impl MemoryPool {
                 }
                 was_too_large = true;
             }
-            let reservation = reserve_account(2 * refusal.size_bytes as u64);
-            account = reservation.await.ok_or(refusal.error)?;
+            let restart =
+                self.wait_for_account(job_id, 2 * refusal.size_bytes, start_time.elapsed());
+            let restart = tokio::time::timeout(wait_timeout, restart).await;
+            account = restart.map_err(|_| refusal.error)?;
         }
     }
 
@@ -239,14 +223,21 @@ impl MemoryPool {
     }
 
     /// Decides whether a job may have `size_bytes`, of which the pool lacks only `uncharged_bytes`.
-    pub(super) fn check_job(&self, size_bytes: i64, uncharged_bytes: i64) -> Result<(), Refusal> {
-        let missing_bytes = self.reclaim_memory(size_bytes, uncharged_bytes);
+    pub(super) fn check_job(
+        &self,
+        job_id: JobId,
+        size_bytes: i64,
+        uncharged_bytes: i64,
+    ) -> Result<(), Refusal> {
+        let claimed_bytes = self.0.claims.find_claimed_bytes(job_id, size_bytes);
+        let missing_bytes = self.reclaim_memory(size_bytes, uncharged_bytes + claimed_bytes);
         if missing_bytes <= 0 {
             return Ok(());
         }
         self.0.refusal_count.fetch_add(1, Relaxed);
         let other_bytes = self.0.job_bytes.load(Relaxed) + uncharged_bytes - size_bytes;
-        let needs_others = other_bytes > missing_bytes.max(size_bytes / NEGLIGIBLE_SIZE_DIVISOR);
+        let needs_others = claimed_bytes > 0
+            || other_bytes > missing_bytes.max(size_bytes / NEGLIGIBLE_SIZE_DIVISOR);
         let (kind, cause) = if needs_others || !self.may_be_oversized(size_bytes) {
             (ErrorKind::Overloaded, " beside the other work in progress")
         } else {
@@ -261,7 +252,40 @@ impl MemoryPool {
         Err(Refusal { error, size_bytes })
     }
 
-    fn try_reserve_account(&self, size_bytes: i64) -> Option<MemoryAccount> {
+    fn create_job_id(&self) -> JobId {
+        self.0.job_count.fetch_add(1, Relaxed)
+    }
+
+    /// Later jobs leave `size_bytes` free for `claim_duration`. If the job still waits then, it
+    /// probably waits for a stalled one, and must not delay those that fit beside that.
+    async fn wait_for_account(
+        &self,
+        job_id: JobId,
+        size_bytes: i64,
+        claim_duration: Duration,
+    ) -> MemoryAccount {
+        let size_bytes = size_bytes.min(self.0.limit_bytes);
+        let mut reservation = pin!(async {
+            loop {
+                let released = self.0.released.notified();
+                if let Some(account) = self.try_reserve_account(job_id, size_bytes) {
+                    return account;
+                }
+                let _ = tokio::time::timeout(POLL_INTERVAL, released).await;
+            }
+        });
+        let claim = self.0.claims.add_claim(job_id, size_bytes);
+        if let Ok(account) = tokio::time::timeout(claim_duration, &mut reservation).await {
+            return account;
+        }
+        drop(claim);
+        reservation.await
+    }
+
+    fn try_reserve_account(&self, job_id: JobId, size_bytes: i64) -> Option<MemoryAccount> {
+        if self.0.claims.find_claimed_bytes(job_id, size_bytes) > 0 {
+            return None;
+        }
         // A tentative reservation would cause refusals of running jobs, so this checks first.
         let missing_bytes = self.reclaim_memory(size_bytes, size_bytes).max(0);
         let free_bytes = size_bytes - missing_bytes;
@@ -269,7 +293,7 @@ impl MemoryPool {
         if missing_bytes > 0 && !(is_alone && self.may_be_oversized(free_bytes)) {
             return None;
         }
-        let account = MemoryAccount::new(self, free_bytes);
+        let account = MemoryAccount::new(self, job_id, free_bytes);
         // Another thread may have reserved the same room.
         (self.get_used_bytes() <= self.0.limit_bytes).then_some(account)
     }
