@@ -150,11 +150,11 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | M18 | A damaged row address sizes an allocation | Fixed | [1](m18-offset-sizes-an-allocation.md) |
 | M19 | The n-grams of a long row exceed a worker's memory limit | Fixed | [1](m19-memory-of-ngram-rows.md) |
 | M20 | One Arrow response exceeds `--memory-limit` | Fixed | [1](m20-copies-of-an-arrow-response.md) |
-| M21 | Long keys are outside a query node's budgets | Partly fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md) |
+| M21 | Long keys are outside a query node's budgets | Fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md), [pool](../memory-pool.md) |
 | M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
 | M24 | Han text without separators exceeds a worker's memory limit | Partly fixed | [1](m24-chinese-without-separators.md) |
-| M25 | Loads take far more memory than their results | Partly fixed | [1](m25-loading-key-orders.md) |
+| M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md), [3](../shard-count.md) |
@@ -186,7 +186,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H30 | An invalid Python query waits for an unreachable store | Fixed | [1](h30-invalid-query-waits-for-the-store.md) |
 | H31 | Queries of near-duplicates fail during a store outage | Partly fixed | [1](h31-exact-ranking-in-an-outage.md) |
 | H32 | A merge with a long task never commits | Fixed | [1](h32-merge-with-a-long-task.md) |
-| H33 | Large uncached results block cached queries | Partly fixed | [1](h33-result-memory-blocked-cached-queries.md) |
+| H33 | Large uncached results block cached queries | Fixed | [1](h33-result-memory-blocked-cached-queries.md), [pool](../memory-pool.md) |
 | H34 | A short pause in an outage blocks cached queries | Fixed | [1](h34-pause-during-an-outage.md) |
 | H35 | A creation restarts its own wait for a dropped name | Fixed | [1](h35-creation-restarted-its-wait.md) |
 | H40 | One damaged listing refuses a healthy table's writes | Fixed | [1](h40-damaged-listing-refuses-writes.md) |
@@ -202,7 +202,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |
-| H55 | A stalled load of long keys delays the commits of other tables | Partly fixed | [1](h55-one-lock-for-long-keys.md) |
+| H55 | A stalled load of long keys delays the commits of other tables | Fixed | [1](h55-one-lock-for-long-keys.md), [pool](../memory-pool.md) |
 | H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md), [2](../node-health.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |
 | H58 | The repair of an older head fails if the table has an archive | Fixed | [1](h58-older-head-with-a-swept-archive.md) |

@@ -15,3 +15,5 @@ Found by a further independent test by a model, as a regression of [the fix for 
 **Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_loads_no_vectors_that_the_codes_rank`, `test_near_duplicates_are_found_during_a_store_outage`. `test_appended_copies_are_found_during_a_store_outage` is expected to fail, and so is `test_indexed_copies_are_found_during_a_store_outage` for rare copies and for a small cache. So is `test_independent_vectors_are_searched_during_a_store_outage`: the same 2 of its 2,000 queries fail in each run, and each has four rows within 0.2% of one another at its tenth hit.
 
 **Cost.** For a marked table, 4 bytes a dimension and row of spare cache, which a restart and a commit also wait for. WordNet and eight mixtures had at most 2 such rows of 512, and are not marked. The segment's metadata has a new optional field.
+
+**With the vector index of format 3,** all four cases still fail, the last for 1 of 2,000 queries.

@@ -19,3 +19,5 @@ Exempting all cheap queries failed: 400 clients that asked 8 nodes for 10,000 ke
 An expensive query, such as one for 1,000 rows with a column besides the key, can also wait behind a large uncached one in its own class. It did so before the fix of M10 too. `test_cached_query_with_columns_does_not_wait_for_an_uncached_one` is expected to fail.
 
 **Tried and failed.** Restarting a waiting query from the cache alone, in memory of the cheap class, once its queue has made no progress for 200 ms. It was rejected in review and not measured: any job of over 200 ms looks like such a stall, so expensive queries would exceed their slots and take the memory of cheap ones on a healthy store. Results of over 21 MiB would still wait.
+
+**The rest is fixed** by [the memory pool](../memory-pool.md), which replaced the estimates and budgets above. The tests that were expected to fail pass.

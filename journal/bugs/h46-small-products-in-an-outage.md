@@ -15,3 +15,5 @@ The final fix of A26 widened this for existing indexes. In an independent test b
 **Tests.** `node_loads_the_vectors_of_a_dot_index_only_if_they_are_long`, `test_filtered_dot_query_is_answered_during_a_store_outage`. The latter is expected to fail for short rows and long queries. So is `test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage` for long rows, and `dot_index_of_an_earlier_release_answers_filtered_queries_without_the_store`.
 
 **Cost.** For a marked table, 4 bytes a dimension and row of spare cache, which a restart and a commit also wait for. Under `dot`, each shard's last task reads the held-out rows. Not timed.
+
+**With the vector index of format 3,** the cases of long queries and of a small cache still fail.

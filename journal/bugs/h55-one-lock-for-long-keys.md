@@ -17,3 +17,5 @@ A timeout on the lock was rejected: on a slow store it would start all waiting l
 **Open.** A load still waits if both its file and the stalled one have more keys than the budget, or if stalled loads of several tables fill it. Admitting it would bring M21 back. A sort in several passes over slices of the keys would need no budget, and was not tried. The first test's case with 30 MB of keys on a small node is expected to fail.
 
 Another independent test by a model found that the delay needs no large file: with 8 files of 10 MB of keys in the stalled table and light queries, an append of 10 MB to another table takes 11 to 12 s. With 4 files, or without queries, it is not delayed. Probably the loads that wait in `acquire_permit` occupy all of the loader's slots. Acquiring the permit before the slot would change the interface between the loader and its backend, and was not tried. `test_stalled_load_of_many_files_of_long_keys_blocks_no_other_table` is expected to fail.
+
+**The rest is fixed** by [the memory pool](../memory-pool.md), which replaced the estimates and budgets above. The tests that were expected to fail pass.

@@ -19,3 +19,5 @@ The case above peaks at 481 to 512 MiB in a debug build. Five files of a million
 **Cost.** Unsorted keys take an indirect sort. Strings with long common prefixes are read in about ten passes, from the store if the cache has no room for them. Scans take more round trips. An independent test by a model timed 143 MiB of keys of 1,000 bytes, each twice in its file, with a cache of 64 MiB and a store latency of 50 ms. A node was ready after 19.3 s instead of 1.8 s, and read 1,071 MiB instead of 195 MiB. An append took 11.5 s instead of 2.5 s. That cost was kept, because larger passes take the memory that killed nodes. Other keys were not timed.
 
 **Open.** A node also builds a text segment for each data file that a text index does not cover. Each build may take 256 MiB, and seven run at once by default. Seven files of 24 MB of text under `ngram5` passed 1,280 MiB; four of 108 MB with the default tokenizer peaked at 991 of 1,024 MiB. Builds with tasks of 64 MiB were tried, and the node was still killed at 1,286 MiB. The likely reason is that an n-gram segment is far larger than its estimate, which is the size of the text. `test_text_that_no_index_covers_loads_within_the_limit` is expected to fail.
+
+**The rest is fixed** by [the memory pool](../memory-pool.md), which replaced the estimates and budgets above. The tests that were expected to fail pass.

@@ -1,19 +1,13 @@
 """Open bugs in the subject of `query_tier/test_query_tier.py`."""
 
-import random
 import shutil
-import threading
-import time
 
 import psutil
-import pyarrow as pa
-import pytest
 from harness import (
     REPOSITORY,
     create_products,
     create_vectors,
     poll_until,
-    wait_for,
 )
 from query_tier import test_query_tier
 from query_tier.test_query_tier import (
@@ -60,47 +54,6 @@ def test_appends_during_a_rebuild_leave_room_for_two_thirds_of_the_query_rate(te
     appends = testbed.start_thread(lambda: [table.add(part) for part in rows.to_batches(15)])
     poll_until(appends.done, 30)
     assert measure_cpu_seconds() <= 1.5 * idle_seconds
-
-
-@pytest.mark.parametrize(
-    "limit",
-    [
-        pytest.param(
-            6000, marks=mark_known_issue("H33: a large result waits behind an uncached one")
-        )
-    ],
-)
-def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(testbed, limit):
-    test_query_tier.test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(
-        testbed, limit
-    )
-
-
-@mark_known_issue("H33: an expensive cached query waits behind an uncached one of its class")
-def test_cached_query_with_columns_does_not_wait_for_an_uncached_one(testbed):
-    node, coordinator = testbed.start_cluster(store_proxy=True), testbed.coordinator
-    coordinator.create_table(create_products(0, 8000), INDEXES[1])
-    is_read_stalled = threading.Event()
-
-    def stall_file_read(request):
-        if "/files/" not in request.path:
-            return request.forward()
-        is_read_stalled.set()
-        time.sleep(1)
-        return None
-
-    node.store_proxy.intercept_requests("GET", "/archive/", stall_file_read)
-    bodies = [random.Random(key).randbytes(8000).hex() for key in range(3000)]
-    coordinator.create_table(pa.table({"id": range(3000), "body": bodies}), name="archive")
-    query = {"columns": ["title"], "limit": 500, "timeout_ms": 4000}
-    node.send_query(**query, consistency="strong").require_success()
-    export = {"columns": ["body"], "limit": 3000, "timeout_ms": 60_000}
-    testbed.start_thread(node.send_request, "POST", "/v1/tables/archive/query", export)
-    wait_for("a stalled read", is_read_stalled.is_set)
-    time.sleep(1)
-    node.send_query(**query | {"limit": 10}).require_success()
-    response = node.send_query(**query)
-    assert response.status == 200, response
 
 
 @mark_known_issue("H17: the blocks of a query's ranges cover most of a small part", strict=True)

@@ -1,5 +1,6 @@
 """`--memory-limit` and the limit of responses. The watchdog kills a process above its limit."""
 
+import contextlib
 import random
 import time
 from functools import partial
@@ -591,3 +592,65 @@ def test_query_node_with_a_cache_of_a_few_bytes_writes_and_searches(testbed, cac
     table = node.create_table([{"id": 1, "embedding": [1.0, 0.5]}], VectorIndex("embedding"))
     table.upsert([{"id": 2, "embedding": [0.5, 1.0]}])
     assert [row["id"] for row in table.search([0.0, 1.0]).to_list()] == [2, 1]
+
+
+def test_text_that_no_index_covers_loads_within_the_limit(testbed):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker()
+    index = TextIndex("body", tokenizer="ngram5")
+    table = coordinator.create_table([{"id": -1, "body": "a"}], index, auto_index=False)
+    worker.stop()
+    for first_key in range(0, 7 * 800_000, 800_000):
+        keys = range(first_key, first_key + 800_000)
+        table.add(pa.table({"id": keys, "body": create_strings(len(keys), 30, first_key)}))
+    node = testbed.start_query_node(thread_count=8, must_be_ready=False)
+    assert_within_memory_limit(node, 60)
+
+
+def test_search_of_long_keys_stays_within_the_limit(testbed, small_node):
+    create_long_keys(testbed, 70_000, 8000)
+    query = {"text": "item", "limit": 100_000, "columns": [], "timeout_ms": 60_000}
+    response = small_node.send_query(**query, consistency="strong")
+    assert_within_memory_limit(small_node)
+    assert response.status == 413
+
+
+def test_vector_search_of_long_keys_stays_within_the_limit(testbed, small_node):
+    create_long_keys(testbed, 70_000, 8000, embedding=create_vectors(5000, 8))
+    query = {"vector": [0.0] * 8, "limit": 100_000, "columns": [], "timeout_ms": 60_000}
+    response = small_node.send_query(**query, consistency="strong")
+    assert_within_memory_limit(small_node)
+    assert response.status == 413
+
+
+def test_list_of_long_keys_of_several_shards_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    testbed.start_worker()
+    create_long_keys(testbed, 70_000, 8000).create_index(TextIndex("title"), shard_count=7).wait()
+    node, *_ = [
+        testbed.start_query_node(memory_limit_mib=limit)
+        for limit in [MIN_NODE_MEMORY_MIB, 1280, 1280, 1280]
+    ]
+    query = {"columns": [], "consistency": "strong", "timeout_ms": 60_000}
+    node.send_query(**query).require_success()
+    response = node.send_query(**query, limit=100_000)
+    assert_within_memory_limit(node)
+    assert response.status == 413, response
+
+
+def test_json_response_that_barely_fits_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    create_long_rows(testbed, 100_000, 4600)
+    node = testbed.start_query_node()
+    query = {"limit": 100_000, "columns": ["body"], "consistency": "strong", "timeout_ms": 60_000}
+    # A kill by the watchdog closes the connection.
+    with contextlib.suppress(ConnectionError), node.start_post("query", query) as connection:
+        assert connection.getresponse().status in (200, 413)
+    assert_within_memory_limit(node)
+
+
+def test_response_that_barely_fits_stays_within_the_limit(testbed, small_node):
+    create_long_keys(testbed, 100_000, 2000)
+    query = {"limit": 100_000, "columns": [], "consistency": "strong", "timeout_ms": 60_000}
+    response = small_node.send_query(**query)
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 413)

@@ -168,7 +168,7 @@ def test_waiting_strong_queries_leave_room_for_bounded_ones(testbed):
 
 @pytest.mark.parametrize(
     "limit",
-    [1000],
+    [1000, 6000],
 )
 def test_cheap_query_does_not_wait_for_the_result_memory_of_an_uncached_one(testbed, limit):
     coordinator = testbed.start_coordinator()
@@ -335,3 +335,29 @@ def test_shards_of_a_node_that_cannot_load_them_get_two_other_owners(testbed):
     # If the other nodes already hold every shard, the slow node's loss leaves nothing to load.
     slow_node.stop()
     assert not poll_until(lambda: sum_loaded_bytes() > 1.1 * loaded_bytes, 15)
+
+
+def test_cached_query_with_columns_does_not_wait_for_an_uncached_one(testbed):
+    node, coordinator = testbed.start_cluster(store_proxy=True), testbed.coordinator
+    coordinator.create_table(create_products(0, 8000), INDEXES[1])
+    is_read_stalled = threading.Event()
+
+    def stall_file_read(request):
+        if "/files/" not in request.path:
+            return request.forward()
+        is_read_stalled.set()
+        time.sleep(1)
+        return None
+
+    node.store_proxy.intercept_requests("GET", "/archive/", stall_file_read)
+    bodies = [random.Random(key).randbytes(8000).hex() for key in range(3000)]
+    coordinator.create_table(pa.table({"id": range(3000), "body": bodies}), name="archive")
+    query = {"columns": ["title"], "limit": 500, "timeout_ms": 4000}
+    node.send_query(**query, consistency="strong").require_success()
+    export = {"columns": ["body"], "limit": 3000, "timeout_ms": 60_000}
+    testbed.start_thread(node.send_request, "POST", "/v1/tables/archive/query", export)
+    wait_for("a stalled read", is_read_stalled.is_set)
+    time.sleep(1)
+    node.send_query(**query | {"limit": 10}).require_success()
+    response = node.send_query(**query)
+    assert response.status == 200, response

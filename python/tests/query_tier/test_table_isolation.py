@@ -42,7 +42,7 @@ def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed
 
 @pytest.mark.parametrize(
     ("key_length", "memory_limit_mib"),
-    [(500, 1280)],
+    [(500, 1280), (1500, 768)],
 )
 def test_stalled_load_of_long_keys_blocks_no_other_table(testbed, key_length, memory_limit_mib):
     node = testbed.start_cluster(store_proxy=True, memory_limit_mib=memory_limit_mib)
@@ -101,3 +101,40 @@ def test_restarted_node_loads_a_new_index_although_another_head_is_denied(testbe
         return f'stagedex_share_bytes{{table="{TABLE}"'.encode() in metrics
 
     assert poll_until(has_share, 5)
+
+
+def test_stalled_load_of_many_files_of_long_keys_blocks_no_other_table(testbed):
+    coordinator, generator = testbed.start_coordinator(), random.Random(0)
+    node = testbed.start_query_node(store_proxy=True, cache_size="512MiB", memory_limit_mib=2048)
+
+    def append_rows(name):
+        rows = [{"id": generator.randbytes(250).hex()} for _ in range(20_000)]
+        coordinator.send_post(f"/v1/tables/{name}/append", rows).require_success()
+
+    for name in ("first", "second", TABLE):
+        coordinator.create_table([{"id": "key"}], name=name)
+    node.send_post("/v1/tables/second/query", {"consistency": "strong"}).require_success()
+    for _ in range(8):
+        append_rows("first")
+    key_read_paths, is_released = [], threading.Event()
+
+    def hold_first_key_read(request):
+        reply = request.forward()
+        if len(reply.body) > 512 << 10:
+            key_read_paths.append(request.path)
+            if request.path == key_read_paths[0]:
+                is_released.wait()
+        return reply
+
+    # A node that serves queries runs fewer concurrent loads.
+    testbed.repeat_call(0.02, lambda: node.send_query(filter="id = 'key'"))
+    time.sleep(2)
+    node.store_proxy.intercept_requests("GET", "/tables/first/", hold_first_key_read)
+    try:
+        query = {"filter": "id = 'key'", "timeout_ms": 1000, "consistency": "strong"}
+        node.send_post("/v1/tables/first/query", query)
+        wait_for("a stalled read", lambda: key_read_paths)
+        time.sleep(2)
+        assert poll_until(testbed.start_thread(append_rows, "second").done, 7)
+    finally:
+        is_released.set()
