@@ -67,16 +67,10 @@ impl Footprint {
         let has_room =
             other.memory_bytes <= self.memory_bytes && other.disk_bytes <= self.disk_bytes;
         if has_room {
-            *self = self.combine(other, |own, other| own - other);
+            self.memory_bytes -= other.memory_bytes;
+            self.disk_bytes -= other.disk_bytes;
         }
         has_room
-    }
-
-    fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
-        Self {
-            memory_bytes: operation(self.memory_bytes, other.memory_bytes),
-            disk_bytes: operation(self.disk_bytes, other.disk_bytes),
-        }
     }
 }
 
@@ -196,7 +190,7 @@ impl LoadPlan {
             },
         };
         let mut columns = Vec::new();
-        let [committed, announced] = [true, false].map(|is_first| {
+        for is_first in [true, false] {
             let (mut resources, more_columns): (Vec<_>, Vec<_>) = demands
                 .iter()
                 .filter(|demand| has_priority(demand) == is_first)
@@ -204,12 +198,9 @@ impl LoadPlan {
                 .partition(|resource| resource.kind != ResourceKind::Column);
             columns.push(more_columns);
             resources.sort_by_key(|resource| Priority::new(resource, capacity));
-            plan.place_resources(resources, find_current)
-        });
-        // Columns leave room for the next rebuild, which would otherwise evict them.
-        let rebuild = committed.combine(announced, u64::saturating_sub);
-        let reserved = rebuild.combine(plan.free, |rebuild, free| rebuild.min(free / 4 * 3));
-        plan.free.try_subtract(reserved);
+            plan.place_resources(resources, find_current);
+        }
+        // No room is kept for the next rebuild: its files displace columns once they are announced.
         // Vectors get only the room that the other columns of all demands leave.
         let (vector_columns, other_columns): (Vec<Vec<_>>, Vec<Vec<_>>) = columns
             .into_iter()
@@ -224,17 +215,10 @@ impl LoadPlan {
             });
             plan.place_resources(resources, find_current);
         }
-        plan.free = plan.free.combine(reserved, u64::saturating_add);
         plan
     }
 
-    /// Returns what the resources of kind `Index` took.
-    fn place_resources<S>(
-        &mut self,
-        resources: Vec<&Resource<S>>,
-        find_current: FindCurrent<'_>,
-    ) -> Footprint {
-        let mut index_footprint = Footprint::default();
+    fn place_resources<S>(&mut self, resources: Vec<&Resource<S>>, find_current: FindCurrent<'_>) {
         let mut is_memory_short = false;
         for resource in resources {
             let placement = self.placements.entry(resource.id).or_insert_with(|| {
@@ -249,19 +233,15 @@ impl LoadPlan {
                     _ => Some((placement, Footprint::estimate(resource, placement)?)),
                 };
                 let others = [Placement::Disk, Placement::Memory, Placement::Spilled];
-                let (placement, footprint) = current
+                let (placement, _) = current
                     .filter(|(placement, _)| *placement != Placement::Spilled)
                     .into_iter()
                     .chain(others.into_iter().filter_map(get_option))
                     .find(|(_, footprint)| self.free.try_subtract(*footprint))?;
-                if resource.kind == ResourceKind::Index {
-                    index_footprint = index_footprint.combine(footprint, u64::saturating_add);
-                }
                 Some(placement)
             });
             is_memory_short |= placement.is_none();
         }
-        index_footprint
     }
 }
 
