@@ -71,6 +71,18 @@ groups:
           summary: >-
             Index {{ $labels.index }} of table {{ $labels.table }} lacks {{ $value | humanize }} rows.
 
+      - alert: StagedexLowRecall
+        expr: >-
+          min by (table, index) (
+            stagedex_index_measured_query_recall < stagedex_index_target_recall
+            or stagedex_index_measured_recall < stagedex_index_target_recall
+          )
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            Index {{ $labels.index }} of table {{ $labels.table }} has a recall of
+            {{ $value | printf "%.3f" }}, which is below its target.
+
       - alert: StagedexStaleQueries
         expr: >-
           histogram_quantile(0.99,

@@ -82,3 +82,24 @@ tests:
       - { alertname: StagedexIndexOld, eval_time: 40h10m, exp_alerts: *old_index }
       - { alertname: StagedexIndexOld, eval_time: 49h, exp_alerts: [] }
       - { alertname: StagedexIndexOld, eval_time: 51h, exp_alerts: *old_index }
+
+  - name: only a recall below the index's own target is low
+    interval: 1m
+    input_series:
+      - series: stagedex_index_target_recall{table="products", index="strict"}
+        values: 0.95x2
+      - series: stagedex_index_measured_recall{table="products", index="strict"}
+        values: 0.97x2
+      - series: stagedex_index_measured_query_recall{table="products", index="strict"}
+        values: 0.9x2
+      - series: stagedex_index_target_recall{table="products", index="fast"}
+        values: 0.8x2
+      - series: stagedex_index_measured_recall{table="products", index="fast"}
+        values: 0.9x2
+    alert_rule_test:
+      - alertname: StagedexLowRecall
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, table: products, index: strict }
+            exp_annotations:
+              summary: Index strict of table products has a recall of 0.900, which is below its target.

@@ -14,4 +14,6 @@ Reading each file right after its upload would cost the same bytes and no time a
 
 **Tests.** `compaction_does_not_replace_an_intact_file_with_a_damaged_one` (faults); the third case of `final_file_that_is_corrupted_before_the_seal_is_recomputed` (builds).
 
+Index files have since been [checked while the build runs](../shuffle-speed.md#after-the-last-task).
+
 **Cost.** One more read of everything that a build publishes, by the workers, after the last task ([figures](costs.md)). A build of over 32 MiB needs a worker until then.

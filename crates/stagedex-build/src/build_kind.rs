@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stagedex_core::Result;
 use stagedex_table::{Change, Manifest};
 
+use crate::query_sample::QuerySamples;
 use crate::scheduler::FleetSummary;
 use crate::{CoordinatorOptions, JobPlan, LoggedBuild};
 
@@ -14,6 +15,7 @@ pub(crate) struct BuildView<'a> {
     pub fleet: FleetSummary,
     pub logged: &'a LoggedBuild,
     pub latest: Arc<Manifest>,
+    pub query_samples: &'a QuerySamples,
 }
 
 pub(crate) trait BuildKind: Send + Sync {
@@ -34,6 +36,11 @@ pub(crate) trait BuildKind: Send + Sync {
     /// if the leader cannot hold that many tasks.
     fn count_row_ranges(&self, _options: &CoordinatorOptions) -> Result<u32> {
         Ok(0)
+    }
+
+    /// Returns the columns of the vector indexes that the build trains, and that `logged` has not planned.
+    fn list_sampled_columns(&self, _logged: &LoggedBuild) -> Vec<&str> {
+        Vec::new()
     }
 
     /// Whether the build waits until it may compact.

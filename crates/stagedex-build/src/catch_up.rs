@@ -8,7 +8,7 @@ use stagedex_core::{Fragment, Result, Segment};
 
 use crate::build_kind::BuildView;
 use crate::job::Job;
-use crate::planning::RoundPlanner;
+use crate::planning::{ModelInputs, RoundPlanner};
 use crate::sharding::ShardMap;
 use crate::{JobInput, JobPlan};
 
@@ -59,7 +59,8 @@ pub(crate) fn plan_catch_up(
                 .map(|accepted| Segment::from_output(&[], 0, &accepted.output));
         }
         let shards = shard_map.group_fragments(&fragments);
-        for plan in planner.plan_segments(&first_job.plan.spec, &shards, model.as_ref())? {
+        let model = ModelInputs::from_base_segment(model.as_ref());
+        for plan in planner.plan_segments(&first_job.plan.spec, &shards, model)? {
             plans.push(JobPlan {
                 inputs: inputs.clone(),
                 is_catch_up: true,

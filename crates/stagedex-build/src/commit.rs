@@ -43,6 +43,7 @@ async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result
         rounds: FinalRounds::default(),
         stale_segments_count: 0,
     };
+    commit.driver.sample_queries().await;
     loop {
         commit.driver.complete_jobs(announcer).await?;
         commit.wait_for_turn(announcer).await;

@@ -16,6 +16,7 @@ use crate::compaction_order::wait_for_earlier_builds;
 use crate::coverage::ExpectedChecksums;
 use crate::final_files::FinalFiles;
 use crate::log::BuildLog;
+use crate::query_sample::{QuerySamples, store_query_samples};
 use crate::scheduler::{BuildKey, NewBuild, Scheduler};
 use crate::term::{OpenBuild, Term};
 use crate::{AttemptCounters, JobPlan, LogEntry, LoggedBuild};
@@ -34,6 +35,7 @@ pub(crate) struct Driver<'a> {
     /// Equal to the scheduler's, whose lock planning would hold for too long.
     logged: LoggedBuild,
     checksums: ExpectedChecksums,
+    query_samples: QuerySamples,
     /// The build's share of [`Term::row_range_permits`], from its first plan on.
     row_range_permit: Option<SemaphorePermit<'a>>,
 }
@@ -99,6 +101,7 @@ impl<'a> Driver<'a> {
             log: Mutex::new(log),
             logged,
             checksums,
+            query_samples: QuerySamples::new(),
             row_range_permit: permits.and_then(|it| it.try_acquire_many(row_range_count).ok()),
         })
     }
@@ -111,12 +114,22 @@ impl<'a> Driver<'a> {
             options: &self.term.options,
             fleet: self.term.dispatcher.inspect(Scheduler::summarize_fleet),
             logged: &self.logged,
+            query_samples: &self.query_samples,
             latest: latest.unwrap_or_else(|| self.base.clone()),
         }
     }
 
     pub fn create_change(&self) -> Result<Change> {
         add_compaction(&self.logged, self.kind.create_change(&self.create_view())?)
+    }
+
+    pub async fn sample_queries(&mut self) {
+        let (columns, incarnation) = (
+            self.kind.list_sampled_columns(&self.logged),
+            self.base.version.incarnation,
+        );
+        self.query_samples =
+            store_query_samples(self.term, &self.build.scope, incarnation, columns).await;
     }
 
     /// Plans and runs rounds until every job that the commit requires is complete.

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use stagedex_core::{Error, IndexSpec, Result};
+use stagedex_core::{Error, IndexKind, IndexSpec, Result};
 use stagedex_table::{Change, Manifest, TableDemand};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::catch_up::{create_shard_map, plan_catch_up};
 use crate::compaction::{plan_after_compaction, plan_rewrites};
 use crate::compaction_policy::select_rebuild_groups;
-use crate::planning::{RoundPlanner, count_row_ranges};
+use crate::planning::{ModelInputs, RoundPlanner, count_row_ranges};
+use crate::query_sample::QuerySamples;
 use crate::scheduler::FleetSummary;
 use crate::sharding::{ShardFragments, ShardMap};
 use crate::{BuildRequest, CoordinatorOptions, JobPlan, LoggedBuild};
@@ -75,6 +76,7 @@ impl IndexBuild {
             manifest,
             shard_map,
             &LoggedBuild::default(),
+            &QuerySamples::new(),
         )?);
         Ok(plans)
     }
@@ -120,6 +122,7 @@ impl IndexBuild {
         manifest: &Manifest,
         mut shard_map: ShardMap,
         logged: &LoggedBuild,
+        query_samples: &QuerySamples,
     ) -> Result<Vec<JobPlan>> {
         let all_shards = shard_map.group_fragments(&manifest.fragments.to_vec());
         let (planner, mut plans) = (self.create_planner(options, fleet, manifest), Vec::new());
@@ -138,7 +141,15 @@ impl IndexBuild {
             }
             // A leader of another release may have resolved the logged definition.
             let spec = jobs.first().map_or(spec, |job| &job.plan.spec);
-            plans.extend(planner.plan_segments(spec, &shards, None)?);
+            let model = ModelInputs {
+                base_segment: None,
+                query_sample: spec
+                    .kind
+                    .columns()
+                    .first()
+                    .and_then(|it| query_samples.get(it)),
+            };
+            plans.extend(planner.plan_segments(spec, &shards, model)?);
         }
         if self.replaces_all_indexes(manifest) {
             plans.extend(planner.plan_key_lookups(manifest));
@@ -166,7 +177,7 @@ impl IndexBuild {
         let planner = self.create_planner(view.options, view.fleet, &view.latest);
         let has_no_model = |spec: &&Arc<IndexSpec>| !view.options.planner.shares_model(spec);
         for spec in self.specs.iter().filter(has_no_model) {
-            let jobs = planner.plan_segments(spec, &shards, None)?;
+            let jobs = planner.plan_segments(spec, &shards, ModelInputs::default())?;
             if jobs
                 .iter()
                 .all(|job| job.graph.tasks.len() >= MIN_OVERLAPPED_TASK_COUNT)
@@ -290,6 +301,15 @@ impl BuildKind for IndexBuild {
         )
     }
 
+    fn list_sampled_columns(&self, logged: &LoggedBuild) -> Vec<&str> {
+        let is_planned = |name: &str| logged.list_jobs().any(|job| job.plan.spec.name == name);
+        let columns = self.specs.iter().filter_map(|spec| match &spec.kind {
+            IndexKind::Vector { column, .. } if !is_planned(&spec.name) => Some(column.as_str()),
+            _ => None,
+        });
+        Vec::from_iter(BTreeSet::from_iter(columns))
+    }
+
     fn must_compact(&self) -> bool {
         self.request.purge
     }
@@ -322,7 +342,14 @@ impl BuildKind for IndexBuild {
             return Ok(Vec::new());
         };
         plan_after_compaction(logged, &view.latest, shard_map, |manifest, shard_map| {
-            self.plan_indexes(view.options, view.fleet, manifest, shard_map, logged)
+            self.plan_indexes(
+                view.options,
+                view.fleet,
+                manifest,
+                shard_map,
+                logged,
+                view.query_samples,
+            )
         })
     }
 

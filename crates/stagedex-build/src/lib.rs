@@ -42,6 +42,7 @@ mod planner;
 mod planning;
 mod progress;
 mod protocol;
+mod query_sample;
 mod reachability;
 mod request;
 mod retry;

@@ -3,7 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use stagedex_core::{Error, IndexSpec, PlanRequest, Result, RowSpace, Schema, Segment, TaskGraph};
+use stagedex_core::{
+    Error, FileRef, IndexSpec, PlanRequest, Result, RowSpace, Schema, Segment, TaskGraph,
+};
 use stagedex_table::{Index, Manifest};
 
 use crate::merge_policy::iterate_live_fragments;
@@ -35,6 +37,22 @@ pub(crate) fn count_row_ranges(
     Ok(total_row_count.div_ceil(task_row_count) as u32)
 }
 
+/// What the model of a new segment comes from, beside its rows. See [`PlanRequest`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ModelInputs<'a> {
+    pub base_segment: Option<&'a Segment>,
+    pub query_sample: Option<&'a FileRef>,
+}
+
+impl<'a> ModelInputs<'a> {
+    pub fn from_base_segment(base_segment: Option<&'a Segment>) -> Self {
+        Self {
+            base_segment,
+            query_sample: None,
+        }
+    }
+}
+
 /// The inputs that all jobs of a round share.
 pub(crate) struct RoundPlanner<'a> {
     pub options: &'a CoordinatorOptions,
@@ -49,7 +67,7 @@ impl RoundPlanner<'_> {
         &self,
         spec: &Arc<IndexSpec>,
         shards: &[ShardFragments],
-        base_segment: Option<&Segment>,
+        model: ModelInputs<'_>,
     ) -> Result<Vec<JobPlan>> {
         let shards_per_job = if self.options.planner.shares_model(spec) {
             usize::MAX
@@ -58,7 +76,7 @@ impl RoundPlanner<'_> {
         };
         let jobs = shards.chunks(shards_per_job);
         let parallelism = self.fleet.parallelism.div_ceil(jobs.len().max(1) as u32);
-        jobs.map(|shards| self.plan_job(spec, shards, base_segment, parallelism))
+        jobs.map(|shards| self.plan_job(spec, shards, model, parallelism))
             .collect()
     }
 
@@ -75,7 +93,8 @@ impl RoundPlanner<'_> {
                 .map(|it| it.count_live_rows())
                 .sum::<u64>()
         });
-        let mut plans = self.plan_segments(&index.spec, shards, largest)?;
+        let mut plans =
+            self.plan_segments(&index.spec, shards, ModelInputs::from_base_segment(largest))?;
         for plan in &mut plans {
             plan.extended_build = Some(index.build_id);
         }
@@ -86,7 +105,7 @@ impl RoundPlanner<'_> {
         &self,
         spec: &Arc<IndexSpec>,
         shards: &[ShardFragments],
-        base_segment: Option<&Segment>,
+        model: ModelInputs<'_>,
         parallelism: u32,
     ) -> Result<JobPlan> {
         let (mut fragments, mut job_shards, mut start) = (Vec::new(), Vec::new(), 0);
@@ -104,7 +123,8 @@ impl RoundPlanner<'_> {
             schema: self.schema,
             rows: &RowSpace::new(fragments.clone()),
             shard_row_ranges: &Vec::from_iter(job_shards.iter().map(|shard| shard.rows.clone())),
-            base_segment,
+            base_segment: model.base_segment,
+            query_sample: model.query_sample,
             task_row_count: self.task_row_count,
             parallelism,
             task_memory_bytes: self.fleet.task_memory_bytes,
@@ -132,6 +152,7 @@ pub(crate) fn check_index(
         rows: &rows,
         shard_row_ranges: rows.as_single_shard(),
         base_segment: None,
+        query_sample: None,
         task_row_count: None,
         parallelism: 1,
         task_memory_bytes: 1 << 30,

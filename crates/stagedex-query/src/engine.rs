@@ -321,7 +321,12 @@ impl QueryEngine {
                 job.await?
             };
             match step {
-                Step::Done(output) => return Ok(output),
+                Step::Done(output) => {
+                    if let Some((column, vector)) = state.lock().0.get_searched_vector() {
+                        session.record_query_vector(column, vector);
+                    }
+                    return Ok(output);
+                }
                 Step::Run {
                     task,
                     shard_indexes,

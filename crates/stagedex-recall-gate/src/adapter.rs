@@ -147,6 +147,7 @@ impl<'a> Index<'a> {
                 (0..shard_count).map(|it| get_start(it)..get_start(it + 1)),
             ),
             base_segment,
+            query_sample: None,
             task_row_count: None,
             parallelism: if base_segment.is_some() { 1 } else { 4 },
             task_memory_bytes: 1 << 30,

@@ -357,7 +357,7 @@ pub struct VerifyResponse {
     pub errors: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TableDescription {
     pub name: String,
     pub version: u64,
@@ -385,7 +385,7 @@ pub struct ColumnDescription {
     pub dimension: Option<u32>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IndexDescription {
     pub name: String,
     /// `vector`, `text` or `scalar`.
@@ -412,6 +412,23 @@ pub struct IndexDescription {
     /// The revision of the tokenizers. A rebuild takes the current one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokenizer_version: Option<u32>,
+    /// Of a vector index: the recall@10 that its build measured on held-out rows. It is null if they
+    /// were too few, or the index is of 0.4.0 or earlier.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_present"
+    )]
+    #[schema(value_type = Option<f64>)]
+    pub measured_recall: Option<Option<f64>>,
+    /// The same for a sample of the queries before that build. It is also null without any.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_present"
+    )]
+    #[schema(value_type = Option<f64>)]
+    pub measured_query_recall: Option<Option<f64>>,
     /// Whether no index of its type is older.
     #[serde(default)]
     #[schema(required)]
@@ -421,6 +438,13 @@ pub struct IndexDescription {
     pub unindexed_row_count: u64,
     pub size_bytes: u64,
     pub segment_count: u64,
+}
+
+/// Tells a null field from an absent one.
+fn deserialize_present<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<f64>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use stagedex_core::{Column, ColumnType, IndexKind, IndexSpec};
 use stagedex_table::{Index, Manifest};
+use stagedex_vector::{Calibration, SegmentMetadata};
 
 use crate::{ColumnDescription, IndexDescription, TableDescription};
 
@@ -92,13 +93,32 @@ fn describe_definition(spec: &IndexSpec) -> IndexDescription {
     }
 }
 
+/// Returns the calibration of the largest measured segment of a vector index.
+pub fn find_calibration(index: &Index) -> Option<Calibration> {
+    let is_vector = matches!(index.spec.kind, IndexKind::Vector { .. });
+    let segments = index.segments.iter().filter(|_| is_vector);
+    let measured = segments
+        .filter_map(|it| SegmentMetadata::decode(&it.segment).ok())
+        .filter(|metadata| !metadata.is_legacy() && metadata.calibration.recall.is_some());
+    Some(measured.max_by_key(|it| it.row_count)?.calibration)
+}
+
 fn describe_index(manifest: &Manifest, index: &Index) -> IndexDescription {
     let uncovered = manifest.list_uncovered_fragments(index);
     let unindexed_row_count = uncovered.iter().map(|f| f.count_live_rows()).sum();
     let mut files: Vec<_> = index.iterate_files().collect();
     files.sort_unstable();
     files.dedup();
+    let calibration = find_calibration(index);
+    let describe_recall = |recall: Option<f32>| {
+        let rounded = recall.map(|it| (f64::from(it) * 1000.0).round() / 1000.0);
+        matches!(index.spec.kind, IndexKind::Vector { .. }).then_some(rounded)
+    };
     IndexDescription {
+        measured_recall: describe_recall(calibration.and_then(|it| it.recall)),
+        measured_query_recall: describe_recall(
+            calibration.and_then(|it| Some(it.sampled_queries?.recall)),
+        ),
         is_default: manifest.is_default_index(index),
         build_id: index.build_id.to_string(),
         indexed_row_count: manifest.count_live_rows() - unindexed_row_count,

@@ -41,7 +41,7 @@ mod text_ranking;
 
 pub use api::*;
 pub use cost::Cost;
-pub use describe::{describe_column, describe_manifest, get_indexed_columns};
+pub use describe::{describe_column, describe_manifest, find_calibration, get_indexed_columns};
 pub use output::{OutputFormat, QueryOutput};
 pub use query::{Query, Step};
 pub use resource::{Resource, ResourceKind};

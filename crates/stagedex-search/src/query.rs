@@ -109,6 +109,12 @@ impl Query {
         }
     }
 
+    /// Returns the column and the `f32` values of the vector that a finished query searched for.
+    pub fn get_searched_vector(&self) -> Option<(&str, &[u8])> {
+        let plan = self.plan.as_ref()?.source.vector.as_ref()?;
+        Some((&plan.column, bytemuck::cast_slice(&plan.query.vector)))
+    }
+
     /// Records the steps in `profile`. The first is the choice of the version, which took `version_time`.
     pub fn start_profile(&mut self, profile: SharedProfile, version_time: Duration) {
         self.profile = profile;

@@ -1,6 +1,7 @@
 //! The one path of every commit: write, announce, wait for the query tier, swap.
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use stagedex_core::Result;
 use stagedex_storage::EncodedFile;
 
@@ -26,7 +27,13 @@ pub struct TableDemand {
 }
 
 /// How writers and the leader reach the query tier. Safety never depends on it.
+#[async_trait]
 pub trait Publisher: Send + Sync + 'static {
+    /// Returns a sample of the vectors of recent queries of `column`, from the nodes that answer soon.
+    async fn sample_queries(&self, _table: &str, _incarnation: u64, _column: &str) -> Vec<Bytes> {
+        Vec::new()
+    }
+
     fn start_publication(&self, table: &str, transaction: TransactionId) -> Box<dyn Publication>;
 
     fn choose_shard_count(&self, demand: &TableDemand) -> u32;

@@ -10,6 +10,7 @@
 //! | Queue the jobs of one node | `admission` |
 //! | Send a task to one replica of each shard | `routing`, `session`, `failover`, `hedging` |
 //! | Delay a commit until its files are loaded | `publisher`, `readiness` |
+//! | Sample query vectors for the next build | `query_sample` |
 //! | End the service of a dropped table | `invalidation` |
 //!
 //! Assignment and readiness are hints: any node can answer any task from the store. The tier knows
@@ -39,6 +40,7 @@ mod placement;
 mod protocol;
 mod publisher;
 mod query_limit;
+mod query_sample;
 mod readiness;
 mod registration;
 mod routing;

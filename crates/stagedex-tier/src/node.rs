@@ -26,6 +26,7 @@ use crate::peer::Peer;
 use crate::peers::Peers;
 use crate::protocol::NodeStatus;
 use crate::query_limit::QueryLimiter;
+use crate::query_sample::QuerySamples;
 use crate::switchover::Switchovers;
 
 /// Events start a reconciliation at once. This interval covers what changes with time alone.
@@ -42,6 +43,7 @@ pub(crate) struct Node<B: Backend> {
     pub loader: Arc<Loader<B>>,
     pub memory: MemoryPool,
     pub admission: Admission,
+    pub query_samples: QuerySamples,
     pub query_limiter: Arc<QueryLimiter>,
     pub hedge_policy: HedgePolicy,
     pub status_lock: Mutex<()>,
@@ -153,6 +155,7 @@ impl<B: Backend> Node<B> {
             self.update_status(|status| status.is_ready = true);
         }
         self.export_progress(&progress);
+        self.query_samples.expire_vectors(now);
         let thread_count = self.get_status().capacity.thread_count as f64;
         let utilization = self.admission.measure_utilization();
         self.backend.record_query_load(utilization * thread_count);

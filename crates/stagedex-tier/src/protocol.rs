@@ -12,6 +12,7 @@ use twox_hash::XxHash3_64;
 
 use crate::admission::{Cost, QueueDelays};
 use crate::health::Diagnosis;
+use crate::query_sample::SampleRequest;
 use crate::usage::JobTimes;
 
 /// Identifies a node across its restarts, so that it keeps its shards: a hash of its URL.
@@ -122,6 +123,8 @@ pub(crate) enum Request {
         table: Arc<str>,
         incarnation: u64,
     },
+    /// Returns [`crate::query_sample::SampleResponse`].
+    GetQuerySample(SampleRequest),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -23,6 +23,7 @@ use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
 use crate::protocol::{PreparationState, PrepareRequest, Progress, Request, ShardKey};
+use crate::query_sample::{SampleRequest, collect_sample};
 use crate::readiness::{Report, WaitReason, compute_write_delay, find_wait_reason};
 use crate::usage::StallDetector;
 
@@ -39,7 +40,18 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct TierPublisher(pub Arc<Peers>);
 
+#[async_trait]
 impl Publisher for TierPublisher {
+    async fn sample_queries(&self, table: &str, incarnation: u64, column: &str) -> Vec<Bytes> {
+        let request = SampleRequest {
+            table: table.into(),
+            incarnation,
+            column: column.into(),
+            vector_count: 0,
+        };
+        collect_sample(&self.0, request).await
+    }
+
     fn start_publication(&self, table: &str, transaction: TransactionId) -> Box<dyn Publication> {
         let announcement = Arc::new(Announcement {
             peers: self.0.clone(),

@@ -74,13 +74,19 @@ impl<B: Backend> Node<B> {
                     .await;
                 result.unwrap_or_else(|error| encode_response(Err::<(), _>(error)))
             }
+            Request::GetQuerySample(request) => {
+                let now = self.environment().now();
+                encode_response(Ok(self.query_samples.read_sample(now, &request)))
+            }
             Request::InvalidateIncarnation { table, incarnation } => {
+                self.query_samples.remove_table(&table, Some(incarnation));
                 self.catalog
                     .reader
                     .invalidate_incarnation(&table, incarnation);
                 encode_response(Ok(()))
             }
             Request::InvalidateTable(table) => {
+                self.query_samples.remove_table(&table, None);
                 self.catalog.reader.invalidate_table(&table);
                 encode_response(Ok(()))
             }

@@ -69,6 +69,14 @@ impl<B: Backend> Session<B> {
         self.table.record_query();
     }
 
+    /// Offers an answered query's `vector` to the sample of `column`.
+    pub fn record_query_vector(&self, column: &str, vector: &[u8]) {
+        let (now, incarnation) = (self.node.environment().now(), self.version.id.incarnation);
+        self.node
+            .query_samples
+            .record_vector(now, &self.table.name, incarnation, column, vector);
+    }
+
     /// Runs work of the entry node, such as a large merge, under the same admission as tasks.
     pub async fn run_job<T, F: Future<Output = Result<T>>>(
         &self,

@@ -203,6 +203,7 @@ fn create_node<B: Backend>(
         backend,
         peers,
         hedge_policy: HedgePolicy::default(),
+        query_samples: Default::default(),
         status_lock: Mutex::default(),
         status_changed: Notify::new(),
         assignment: RwLock::default(),

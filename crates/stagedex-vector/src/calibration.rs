@@ -25,6 +25,15 @@ pub struct Calibration {
     /// Recall@10 of held-out rows at `scanned_fraction`, with the expected loss from the codes. It is
     /// `None` if the parameters were inherited.
     pub recall: Option<f32>,
+    /// The result for the users' queries, if the build of the model had a sample of them.
+    pub sampled_queries: Option<QueryCalibration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueryCalibration {
+    /// The factor by which the scanned fraction exceeds what held-out rows need.
+    pub widening: f32,
+    pub recall: f32,
 }
 
 impl Calibration {
@@ -40,6 +49,7 @@ impl Calibration {
             },
             has_undecided_queries: false,
             recall: None,
+            sampled_queries: None,
         }
     }
 

@@ -34,7 +34,7 @@ mod transform;
 mod vectors;
 
 pub use build::PlanSizes;
-pub use calibration::Calibration;
+pub use calibration::{Calibration, QueryCalibration};
 pub use index_type::VectorIndex;
 pub use legacy::RowPositions;
 pub use metadata::SegmentMetadata;

@@ -24,6 +24,7 @@ fn run_graph(files: &MemoryFiles, base_segment: Option<&Segment>) -> (TaskGraph,
         let request = PlanRequest {
             shard_row_ranges: &SHARDS,
             base_segment,
+            query_sample: None,
             parallelism: 1,
             ..*request
         };

@@ -73,8 +73,10 @@ function renderTable() {
     formatNumber(index.indexed_row_count),
     formatNumber(index.unindexed_row_count),
     formatBytes(index.size_bytes),
+    index.measured_recall?.toFixed(3) ?? "",
+    index.measured_query_recall?.toFixed(3) ?? "",
   ]);
-  const headings = ["Name", "Type", "Indexed rows", "Unindexed", "Size"];
+  const headings = ["Name", "Type", "Indexed rows", "Unindexed", "Size", "Recall", "Query recall"];
   updateChildren("indexes", createTable(headings, indexes, "No index. Queries scan the rows."));
   renderIndexChoices(table);
 }

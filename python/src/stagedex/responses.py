@@ -28,6 +28,8 @@ class IndexDescription(TypedDict):
     tokenizer: NotRequired[str]
     positions: NotRequired[bool]
     tokenizer_version: NotRequired[int]
+    measured_recall: NotRequired[float | None]
+    measured_query_recall: NotRequired[float | None]
     is_default: bool
     build_id: str
     indexed_row_count: int

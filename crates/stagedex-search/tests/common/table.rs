@@ -240,6 +240,7 @@ impl TestTable {
             rows,
             shard_row_ranges,
             base_segment,
+            query_sample: None,
             task_row_count: self.task_row_count,
             parallelism: self.parallelism,
             task_memory_bytes: 1 << 30,

@@ -1,22 +1,23 @@
 //! Chooses the fraction of the leaves that every search scans at least.
 //!
 //! It simulates searches that scan a fixed fraction. A real search goes on for as long as it finds near
-//! rows, so its recall is at least the simulated one.
+//! rows, so its recall is at least the simulated one. The users' sampled queries may then widen that.
 
 use foldhash::HashMap;
 use stagedex_core::Result;
 
 use super::neighbors::{Neighbor, Neighbors, PLANTING_TRIAL_COUNT, QueryNeighbors};
 use super::report::Report;
+use super::simulated_search::{IndexSize, RowScores, SimulatedSearch};
 use super::step::Step;
-use super::survey::{LeafSample, RouteSample, SurveyedCopy, prepare_queries};
-use crate::calibration::{CALIBRATED_LIMIT, Calibration, DEFAULT_MAX_CROWDING};
+use super::survey::{LeafSample, RouteSample, SurveyedCopy};
+use crate::calibration::{CALIBRATED_LIMIT, Calibration, DEFAULT_MAX_CROWDING, QueryCalibration};
 use crate::model::VectorModel;
-use crate::search::MIN_SCANNED_ROW_COUNT;
 use crate::search::prepared_query::PreparedQuery;
 use crate::search::query_vector::REFINE_ERROR;
 use crate::search::ranking::is_small_product_imprecise;
 use crate::search::uncertainty::{ValueEstimate, estimate_misranked_count, is_order_uncertain};
+use crate::search::{Anchors, MIN_SCANNED_ROW_COUNT, OUTLIER_QUERY_WIDENING};
 
 /// With fewer queries, the measurement says too little.
 const MIN_QUERY_COUNT: usize = 32;
@@ -29,6 +30,8 @@ const BOUND_LOSS_SHARE: f32 = 0.1;
 /// The table may have no families, so planted neighbors widen the searches only in proportion to what
 /// a family would lose, and by at most this factor.
 const MAX_PLANTED_WIDENING: f32 = 16.0;
+/// Every query pays for the widening that sampled queries cause.
+const MAX_SAMPLED_WIDENING: f32 = 4.0;
 const FRACTION_GROWTH: f32 = 1.15;
 /// If the 8-bit codes lose this share of what the target allows, the original vectors rank the hits.
 const MAX_CODE_LOSS_SHARE: f32 = 0.4;
@@ -37,46 +40,6 @@ const CROWDING_PER_LOSS: f32 = 200.0;
 
 /// The copies of each row, by query, shard and row number.
 type CopyMap<'a> = HashMap<(u32, u32, u32), Vec<&'a SurveyedCopy>>;
-/// The scores of the partition and the leaf of each copy of a row.
-type RowScores = Vec<(f32, f32)>;
-
-struct SimulatedSearch<'a> {
-    route: &'a [RouteSample],
-    /// The score, the index of the [`RouteSample`] and the weight of sampled leaves, in order of score.
-    leaves: Vec<(f32, u32, f32)>,
-    hits: Vec<RowScores>,
-    planted: Vec<RowScores>,
-}
-
-impl SimulatedSearch<'_> {
-    /// Returns how many hits and planted neighbors are not in the best `leaf_count` leaves of the first
-    /// `probe_count` partitions.
-    fn count_missed_rows(&self, probe_count: f32, leaf_count: f32) -> [usize; 2] {
-        let sample_count = self
-            .route
-            .partition_point(|it| it.end_rank as f32 <= probe_count)
-            .max(1);
-        let max_partition_score = self.route[..sample_count]
-            .iter()
-            .map(|it| it.max_score)
-            .fold(f32::MIN, f32::max);
-        let mut total_weight = 0.0;
-        let last_leaf = self
-            .leaves
-            .iter()
-            .filter(|it| (it.1 as usize) < sample_count)
-            .find(|it| {
-                total_weight += it.2;
-                total_weight > leaf_count
-            });
-        let max_leaf_score = last_leaf.map_or(f32::INFINITY, |it| it.0);
-        let is_missed = |row: &&RowScores| {
-            !row.iter()
-                .any(|it| it.0 <= max_partition_score && it.1 < max_leaf_score)
-        };
-        [&self.hits, &self.planted].map(|rows| rows.iter().filter(is_missed).count())
-    }
-}
 
 /// Returns `None` if too few held-out rows have neighbors.
 pub fn calibrate_segment(
@@ -104,7 +67,14 @@ pub fn calibrate_segment(
             .extend(scores.iter().map(|&score| (score, *route_index, *weight)));
     }
     let (mut searches, mut codes) = (Vec::new(), CodePrecision::default());
-    let queries = prepare_queries(step, model)?;
+    let (mut sampled_searches, mut sampled_codes) = (Vec::new(), CodePrecision::default());
+    let held_out = step.read_held_out_rows()?;
+    let queries = Vec::from_iter(held_out.iterate_queries());
+    let size = IndexSize {
+        partition_count: model.partition_count() as f32,
+        leaf_count: report.leaf_count as f32,
+        leaf_share: model.shape.get_leaf_share(),
+    };
     for (index, ((route, neighbors), mut leaves)) in routes
         .iter()
         .zip(&neighbors.0)
@@ -119,18 +89,29 @@ pub fn calibrate_segment(
                 .get(&(index as u32, it.shard, it.row))
                 .map_or(&[][..], Vec::as_slice)
         };
-        codes.add_query(&queries[index], neighbors, |it| {
+        let (query, is_sampled) = (
+            &PreparedQuery::new(model, queries[index].0),
+            queries[index].1.is_none(),
+        );
+        let is_outlier = is_sampled && is_outlier_query(query, route[0].partition);
+        let (searches, codes) = match is_sampled {
+            true => (&mut sampled_searches, &mut sampled_codes),
+            false => (&mut searches, &mut codes),
+        };
+        codes.add_query(query, neighbors, |it| {
             find_copies(it)
                 .iter()
                 .map(|copy| copy.radius)
                 .fold(f32::MAX, f32::min)
         });
-        // Outliers have a search of their own, and so widen nobody else's.
-        let get_scores = |it: &Neighbor| {
-            find_copies(it)
-                .iter()
-                .map(|copy| copy.scores)
-                .collect::<Option<RowScores>>()
+        let get_scores = |it: &Neighbor| -> Option<RowScores> {
+            let scores = find_copies(it).iter().map(|copy| copy.scores);
+            if !is_sampled {
+                // Outliers have a search of their own, and so widen nobody else's.
+                return scores.collect();
+            }
+            let outlier_scores = (is_outlier || query.is_dot).then_some((f32::MIN, f32::MIN));
+            Some(scores.filter_map(|it| it.or(outlier_scores)).collect())
         };
         leaves.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         let [hits, planted] =
@@ -140,6 +121,12 @@ pub fn calibrate_segment(
             leaves,
             hits,
             planted,
+            size,
+            widening: if is_outlier {
+                OUTLIER_QUERY_WIDENING
+            } else {
+                1.0
+            },
         });
     }
     if searches.len() < MIN_QUERY_COUNT {
@@ -160,7 +147,52 @@ pub fn calibrate_segment(
     let (fraction, routing_loss) = choose_fraction(step, model, report, &searches, allowed_loss)?;
     calibration.scanned_fraction = fraction;
     calibration.recall = Some(1.0 - routing_loss - code_loss - BOUND_LOSS_SHARE * allowed_loss);
+    let base = step.plan.base.as_ref();
+    calibration.sampled_queries = base.and_then(|it| it.metadata.calibration.sampled_queries);
+    if !sampled_searches.is_empty() {
+        let (widening, mut missed_count) =
+            choose_widening(&sampled_searches, fraction, allowed_loss);
+        if calibration.max_crowding > 0.0 {
+            missed_count += sampled_codes.misranked_count;
+        }
+        let loss = missed_count / (CALIBRATED_LIMIT * sampled_searches.len()) as f32;
+        let recall = (1.0 - loss - BOUND_LOSS_SHARE * allowed_loss).max(0.0);
+        calibration.sampled_queries = Some(QueryCalibration { widening, recall });
+    }
+    if let Some(sampled) = calibration.sampled_queries {
+        calibration.scanned_fraction = (sampled.widening * fraction).min(1.0);
+    }
     Ok(Some(calibration))
+}
+
+fn is_outlier_query(query: &PreparedQuery<'_>, nearest_partition: u32) -> bool {
+    let mut anchors = Anchors::new(query, 0.0, 1);
+    let indexes = anchors.find_indexes([nearest_partition].into_iter());
+    anchors.is_outlier(indexes[0])
+}
+
+/// Returns the smallest sufficient multiple of `fraction` for the `searches` of sampled queries, and the
+/// number of hits that they then miss.
+fn choose_widening(
+    searches: &[SimulatedSearch<'_>],
+    fraction: f32,
+    allowed_loss: f32,
+) -> (f32, f32) {
+    // A few unusual queries must not slow a table that has hardly any others yet.
+    let hit_count = CALIBRATED_LIMIT * searches.len().max(MIN_QUERY_COUNT);
+    let mut widening = 1.0;
+    loop {
+        let counts = searches
+            .iter()
+            .map(|it| it.count_missed_hits(widening * fraction));
+        let missed_count = counts.sum::<usize>() as f32;
+        if missed_count <= ROUTING_LOSS_SHARE * allowed_loss * hit_count as f32
+            || widening >= MAX_SAMPLED_WIDENING
+        {
+            return (widening, missed_count);
+        }
+        widening = MAX_SAMPLED_WIDENING.min(FRACTION_GROWTH * widening);
+    }
 }
 
 /// Returns the smallest sufficient fraction, and the share of the hits that it misses.
@@ -171,7 +203,7 @@ fn choose_fraction(
     searches: &[SimulatedSearch<'_>],
     allowed_loss: f32,
 ) -> Result<(f32, f32)> {
-    let (leaf_count, copy_count) = (report.leaf_count as f32, report.copy_count as f32);
+    let copy_count = report.copy_count as f32;
     let hit_count = searches
         .iter()
         .map(|it| it.hits.len())
@@ -184,12 +216,10 @@ fn choose_fraction(
     );
     while fraction < 1.0 {
         step.context.report_progress()?;
-        let probe_count =
-            (fraction / model.shape.get_leaf_share() * model.partition_count() as f32).ceil();
         // Even no miss leaves the uncertainty of one.
         let [mut hit_loss, mut planted_loss] = [hit_count.recip(), 0.0];
         for search in searches {
-            let [hits, planted] = search.count_missed_rows(probe_count, fraction * leaf_count);
+            let [hits, planted] = search.count_missed_rows(fraction);
             hit_loss += hits as f32 / hit_count;
             planted_loss += planted as f32 / trial_count;
         }

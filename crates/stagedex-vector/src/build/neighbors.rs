@@ -1,4 +1,4 @@
-//! Finds the exact neighbors of the held-out rows while a shuffle reads the table.
+//! Finds the exact neighbors of the held-out rows and the sampled queries while a shuffle reads the table.
 //!
 //! It also plants neighbors. A few rows may share an offset outside the principal axes, which decide
 //! their partitions, and no held-out row need be among them. So sampled rows are given a query's values
@@ -45,7 +45,7 @@ impl QueryNeighbors {
     }
 }
 
-/// One entry for each held-out row.
+/// One entry for each of [`HeldOutRows::iterate_queries`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Neighbors(pub Vec<QueryNeighbors>);
 
@@ -68,7 +68,8 @@ impl Neighbors {
 
 struct Query<'a> {
     vector: QueryVector<'a>,
-    address: RowAddress,
+    /// That of a held-out row, which is not its own neighbor.
+    address: Option<RowAddress>,
     /// The coordinates of `vector` on the planting axes.
     head: Vec<f32>,
     /// The distance that a row with the held-out row's tail has outside those axes.
@@ -79,6 +80,8 @@ pub struct NeighborSearch<'a> {
     model: &'a VectorModel,
     shard: u32,
     queries: Vec<Query<'a>>,
+    /// The first queries are held-out rows, and only those get planted neighbors.
+    held_out_count: usize,
     planting_axes: Vec<f32>,
     /// The mean number of queries for which one row is planted.
     trial_rate: f64,
@@ -100,24 +103,20 @@ impl<'a> NeighborSearch<'a> {
             Vec::from_iter(axes.rows().map(|axis| kernels.compute_dot(axis, vector)))
         };
         let (mut queries, mut vectors) = (Vec::new(), Vec::new());
-        for row in &held_out.rows {
-            let vector = QueryVector::new(
-                transform,
-                &model.origin,
-                model.shape.is_projected,
-                &row.vector,
-            );
+        for (values, address) in held_out.iterate_queries() {
+            let vector =
+                QueryVector::new(transform, &model.origin, model.shape.is_projected, values);
             let (head, mut tail_distance) = (project_vector(&vector.vector), 0.0);
             if vector.is_dot {
                 let mut own_row = Vec::new();
-                transform.append_row(kernels, &row.vector, &mut own_row);
+                transform.append_row(kernels, values, &mut own_row);
                 tail_distance = kernels.compute_dot(&head, &project_vector(&own_row))
                     - kernels.compute_dot(&vector.vector, &own_row);
             }
             vectors.extend_from_slice(&vector.vector);
             queries.push(Query {
                 vector,
-                address: row.address,
+                address,
                 head,
                 tail_distance,
             });
@@ -138,11 +137,12 @@ impl<'a> NeighborSearch<'a> {
         Some(Self {
             model,
             shard: step.range_index,
-            trial_rate: trial_count * queries.len() as f64 / step.plan.row_count as f64,
+            trial_rate: trial_count * held_out.rows.len() as f64 / step.plan.row_count as f64,
             random: step.create_random(),
             filter,
             neighbors: Neighbors(vec![QueryNeighbors::default(); queries.len()]),
             queries,
+            held_out_count: held_out.rows.len(),
             planting_axes: held_out.planting_axes,
         })
     }
@@ -153,7 +153,7 @@ impl<'a> NeighborSearch<'a> {
         self.filter.find_pairs(tile, &mut pairs);
         for (index, query) in pairs {
             let (row, address) = rows[index];
-            if self.queries[query].address != address {
+            if self.queries[query].address != Some(address) {
                 self.offer_neighbor(query, tile.vectors.get_row(index), row);
             }
         }
@@ -210,7 +210,7 @@ impl<'a> NeighborSearch<'a> {
         let axes = self.planting_axes.chunks_exact(vector.len());
         let head = Vec::from_iter(axes.map(|axis| self.model.kernels.compute_dot(axis, vector)));
         for _ in 0..trial_count {
-            let index = self.random.random_range(0..self.queries.len());
+            let index = self.random.random_range(0..self.held_out_count);
             let distance = self.compute_distance(&self.queries[index].head, &head)
                 + self.queries[index].tail_distance;
             self.neighbors.0[index].planted.push(Neighbor {

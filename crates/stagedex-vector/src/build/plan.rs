@@ -37,6 +37,7 @@ pub const MIN_PROJECTED_ROW_COUNT: u64 = 4096;
 /// are this many times smaller inherit its calibration.
 const MAX_MODEL_GROWTH: u64 = 4;
 pub const QUERY_COUNT: usize = 256;
+pub const SAMPLED_QUERY_COUNT: usize = 128;
 
 const MIB: u64 = 1 << 20;
 /// The limit on the memory of an opened model. It does not depend on the workers, because the
@@ -69,6 +70,7 @@ pub struct Plan {
     /// Those of the rows that have refine codes already.
     pub refined_row_count: u64,
     pub base: Option<BaseModel>,
+    pub query_sample: Option<FileRef>,
     /// An upper limit; duplicates and nulls give fewer partitions.
     pub partition_count: usize,
     /// A partition is trained from at least this many sampled rows, on average.
@@ -242,6 +244,7 @@ impl Plan {
                 .map(|rows| rows.start)
                 .collect(),
             base,
+            query_sample: request.query_sample.filter(|_| is_calibrated).cloned(),
             partition_count: partition_count as usize,
             min_partition_sample_count: if requested_count.is_some() { 1 } else { 16 },
             group_count: group_count as usize,
@@ -302,7 +305,8 @@ impl Plan {
 
     /// Returns the memory of the calibration queries in their several forms.
     pub fn get_query_bytes(&self) -> u64 {
-        6 * QUERY_COUNT as u64 * self.get_vector_bytes()
+        let sampled_count = usize::from(self.query_sample.is_some()) * SAMPLED_QUERY_COUNT;
+        6 * (QUERY_COUNT + sampled_count) as u64 * self.get_vector_bytes()
     }
 
     /// Returns the most sampled rows from which one group's centroids are trained.

@@ -55,6 +55,23 @@ pub struct HeldOutRows {
     /// The principal axes along which a planted neighbor keeps its own values, in the model's space. A
     /// segment that reuses a model has none.
     pub planting_axes: Vec<f32>,
+    /// Recent queries of the table's users.
+    pub sampled_queries: Vec<Vec<f32>>,
+}
+
+impl HeldOutRows {
+    /// Iterates over the rows, with their addresses, and then over the sampled queries.
+    pub fn iterate_queries(&self) -> impl Iterator<Item = (&[f32], Option<RowAddress>)> {
+        let rows = self
+            .rows
+            .iter()
+            .map(|row| (&row.vector[..], Some(row.address)));
+        rows.chain(
+            self.sampled_queries
+                .iter()
+                .map(|vector| (&vector[..], None)),
+        )
+    }
 }
 
 fn count_rows(step: Step<'_>) -> u64 {
@@ -89,6 +106,7 @@ pub fn write_queries(
     step: Step<'_>,
     mut rows: Vec<HeldOutRow>,
     planting_axes: Vec<f32>,
+    sampled_queries: Vec<Vec<f32>>,
 ) -> Result<FileRef> {
     // A frequent duplicate is an easy query, which would inflate the measured recall.
     let mut distinct_vectors = BTreeSet::new();
@@ -100,6 +118,7 @@ pub fn write_queries(
         &HeldOutRows {
             rows,
             planting_axes,
+            sampled_queries,
         },
     )
 }
@@ -108,6 +127,7 @@ pub fn draw_queries(step: Step<'_>) -> Result<TaskOutput> {
     write_queries(
         step,
         draw_held_out_rows(step, &mut step.create_random())?,
+        Vec::new(),
         Vec::new(),
     )
     .map(create_output)

@@ -1,4 +1,4 @@
-//! Measures where the searches for the held-out rows would find their neighbors.
+//! Measures where the searches for the calibration queries would find their neighbors.
 //!
 //! A partition task has its leaves in memory, so it scores those of the neighbors, and a sample of all
 //! leaves along each query's route, from which their ranks follow. No file is read again.
@@ -76,15 +76,11 @@ impl Survey {
     }
 }
 
-pub fn prepare_queries<'a>(
-    step: Step<'_>,
-    model: &'a VectorModel,
-) -> Result<Vec<PreparedQuery<'a>>> {
+fn prepare_queries<'a>(step: Step<'_>, model: &'a VectorModel) -> Result<Vec<PreparedQuery<'a>>> {
     Ok(step
         .read_held_out_rows()?
-        .rows
-        .iter()
-        .map(|row| PreparedQuery::new(model, &row.vector))
+        .iterate_queries()
+        .map(|(vector, _)| PreparedQuery::new(model, vector))
         .collect())
 }
 

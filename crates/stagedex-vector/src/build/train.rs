@@ -20,6 +20,7 @@ use super::sample::{
     HELD_OUT_SECTION, HeldOutRow, HeldOutRows, TOP_LEVEL_SECTION, visit_training_rows,
     write_queries,
 };
+use super::sampled_queries::read_sampled_queries;
 use super::segment::create_metadata;
 use super::step::{Step, convert_to_bytes, create_output};
 use crate::kernels::{CentroidMatrix, DistanceScratch};
@@ -107,7 +108,10 @@ pub fn train_top_level(step: Step<'_>) -> Result<TaskOutput> {
     }
     let model_file = step.context.write_intermediate_file("top-level", chunks)?;
     Ok(TaskOutput {
-        files: vec![model_file, write_queries(step, held_out, trained.planting)?],
+        files: vec![
+            model_file,
+            write_queries(step, held_out, trained.planting, Vec::new())?,
+        ],
         ..TaskOutput::default()
     })
 }
@@ -342,6 +346,7 @@ pub fn write_model(step: Step<'_>) -> Result<TaskOutput> {
         HeldOutRows {
             rows,
             planting_axes,
+            ..
         },
     ) = (parse_model(&chunks)?, step.read_held_out_rows()?);
     if let Some((test, parameters)) = model
@@ -359,7 +364,10 @@ pub fn write_model(step: Step<'_>) -> Result<TaskOutput> {
     }
     let model_file = step.context.write_file(MODEL_FILE_NAME, chunks)?;
     Ok(TaskOutput {
-        files: vec![model_file, write_queries(step, rows, planting_axes)?],
+        files: vec![
+            model_file,
+            write_queries(step, rows, planting_axes, read_sampled_queries(step)?)?,
+        ],
         metadata: create_metadata(step.plan, Some(&model)).encode(),
         ..TaskOutput::default()
     })

@@ -46,6 +46,7 @@ pub fn decode_metadata(segment: &Segment) -> Result<crate::SegmentMetadata> {
         row_count: search::cost::count_rows(segment, &legacy),
         copy_count: search::cost::count_rows(segment, &legacy),
         calibration: crate::Calibration {
+            sampled_queries: None,
             target_recall: parameters.target_recall,
             scanned_fraction: calibration.scanned_fraction,
             shard_count: parameters.shard_count,

@@ -37,6 +37,7 @@ pub use self::anchors::{Anchors, score_list_leaves};
 use self::open_segment::OpenSegment;
 use self::partition_order::PartitionOrder;
 use self::prepared_query::PreparedQuery;
+pub use self::probing::OUTLIER_QUERY_WIDENING;
 use self::ranking::Ranking;
 use self::request::{SearchResult, SearchScope, VectorQuery, check_query};
 pub use self::search_width::MIN_SCANNED_ROW_COUNT;

@@ -35,7 +35,7 @@ const WHOLE_PARTITION_COUNT: usize = 2;
 /// A search that lists its rows rescores at least this many for each hit.
 const MIN_LISTED_ROWS_PER_HIT: f32 = 32.0;
 /// Calibration saw no outlier query, so its minimum is this many times as large.
-const OUTLIER_QUERY_WIDENING: f32 = 4.0;
+pub const OUTLIER_QUERY_WIDENING: f32 = 4.0;
 /// The outliers that a search scans at least, relative to the other rows, if the query is an outlier.
 const OUTLIER_QUERY_WORK_RATIO: f32 = 1.0;
 /// The same for other queries under dot, whose hits may be the longest rows.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
 use arrow_schema::{DataType, Field};
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stagedex_core::{
@@ -103,6 +104,8 @@ pub struct BuildOptions<'a> {
     pub task_memory_bytes: u64,
     pub min_read_bytes: u64,
     pub base: Option<&'a TestIndex>,
+    /// The content of the file of sampled queries.
+    pub query_sample: Option<&'a Bytes>,
 }
 
 impl BuildOptions<'_> {
@@ -117,6 +120,7 @@ impl BuildOptions<'_> {
             task_memory_bytes: 1 << 30,
             min_read_bytes: 64 << 10,
             base: None,
+            query_sample: None,
         }
     }
 
@@ -148,6 +152,7 @@ impl BuildOptions<'_> {
                 (0..self.shard_count).map(|it| get_start(it)..get_start(it + 1)),
             ),
             base_segment: self.base.map(|base| &base.segment),
+            query_sample: None,
             task_row_count: self.task_row_count,
             parallelism: self.parallelism,
             task_memory_bytes: self.task_memory_bytes,
@@ -191,7 +196,14 @@ impl TestIndex {
         let prefix = &options.base.map_or("base".into(), |_| {
             format!("appended-{}", table.create_row_space().row_count())
         });
+        let sample_file = options
+            .query_sample
+            .map(|it| files.insert("sample", std::slice::from_ref(it)));
         let build = options.with_request(&table, |request| {
+            let request = &PlanRequest {
+                query_sample: sample_file.as_ref(),
+                ..*request
+            };
             build_segments_locally(index_type, request, &table, &layers, prefix).unwrap()
         });
         if options.base.is_none() {

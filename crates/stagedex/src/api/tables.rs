@@ -40,7 +40,7 @@ fn get_default_key() -> String {
     "id".into()
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TableList {
     /// In the order of their names.
     pub tables: Vec<TableDescription>,

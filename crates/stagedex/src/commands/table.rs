@@ -250,7 +250,19 @@ fn format_description(table: &TableDescription) -> String {
         ];
         sections.push(format_table(&header, rows));
     }
+    sections.extend(table.indexes.iter().filter_map(format_recall));
     sections.join("\n\n")
+}
+
+fn format_recall(index: &IndexDescription) -> Option<String> {
+    let mut text = format!(
+        "Recall@10 of {}: {:.3} on held-out rows",
+        index.name, index.measured_recall??
+    );
+    if let Some(recall) = index.measured_query_recall.flatten() {
+        text += &format!(", {recall:.3} on sampled queries");
+    }
+    Some(text)
 }
 
 /// Returns the columns of `index` and each option that it has.

@@ -129,6 +129,7 @@ fn plan_work(case: Case) -> BuildWork {
             rows: &rows,
             shard_row_ranges: &shards,
             base_segment: None,
+            query_sample: None,
             task_row_count: case.task_row_count,
             parallelism: case.thread_count,
             task_memory_bytes: TASK_MEMORY_BYTES,

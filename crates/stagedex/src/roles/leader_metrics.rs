@@ -3,12 +3,14 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use stagedex_build::{AttemptTotals, Coordinator, TableStatistics};
+use stagedex_search::find_calibration;
 use stagedex_table::{Index, Manifest};
+use stagedex_vector::Calibration;
 
 type TableGauge = (
     &'static str,
@@ -17,6 +19,26 @@ type TableGauge = (
 );
 
 type IndexGauge = (&'static str, &'static str, fn(&Manifest, &Index) -> u64);
+
+type RecallGauge = (&'static str, &'static str, fn(Calibration) -> Option<f32>);
+
+const RECALL_GAUGES: [RecallGauge; 3] = [
+    (
+        "index_target_recall",
+        "The recall@10 for which the vector index was calibrated",
+        |it| Some(it.target_recall),
+    ),
+    (
+        "index_measured_recall",
+        "The recall@10 that its build measured on held-out rows",
+        |it| it.recall,
+    ),
+    (
+        "index_measured_query_recall",
+        "The recall@10 that its build measured on sampled queries",
+        |it| Some(it.sampled_queries?.recall),
+    ),
+];
 
 const TABLE_GAUGES: [TableGauge; 8] = [
     ("table_version", "The latest version", |table| {
@@ -96,25 +118,37 @@ impl Collector for LeaderCollector {
                 }
             }
         }
-        for gauge in INDEX_GAUGES {
-            encode_index_gauge(&mut encoder, gauge, &statistics.tables)?;
+        let tables = &statistics.tables;
+        for (name, help, get_value) in INDEX_GAUGES {
+            encode_index_gauge(&mut encoder, name, help, tables, |manifest, index| {
+                Some(get_value(manifest, index) as i64)
+            })?;
+        }
+        for (name, help, get_value) in RECALL_GAUGES {
+            encode_index_gauge(&mut encoder, name, help, tables, |_, index| {
+                get_value(find_calibration(index)?)
+            })?;
         }
         encode_attempts(&mut encoder, statistics.attempts)
     }
 }
 
-fn encode_index_gauge(
+fn encode_index_gauge<T: EncodeGaugeValue>(
     encoder: &mut DescriptorEncoder<'_>,
-    (name, help, get_value): IndexGauge,
+    name: &str,
+    help: &str,
     tables: &[TableStatistics],
+    get_value: impl Fn(&Manifest, &Index) -> Option<T>,
 ) -> fmt::Result {
     let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
     for TableStatistics { name, manifest, .. } in tables {
         let Some(manifest) = manifest else { continue };
         for index in manifest.indexes.iter() {
-            let value = get_value(manifest, index);
+            let Some(value) = get_value(manifest, index) else {
+                continue;
+            };
             let labels = [("table", name.as_str()), ("index", &index.spec.name)];
-            ConstGauge::new(value as i64).encode(family.encode_family(&labels)?)?;
+            ConstGauge::new(value).encode(family.encode_family(&labels)?)?;
         }
     }
     Ok(())
