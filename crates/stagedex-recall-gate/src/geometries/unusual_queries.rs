@@ -15,6 +15,26 @@ pub fn list_cases() -> Vec<Case> {
             .expand_metrics(ALL_METRICS),
         Case::new("between_8_clusters", |it| generate_mean_queries(it, 8))
             .expand_metrics(&[Cosine]),
+        Case::new("between_families_of_20", |it| {
+            generate_family_queries(it, 32, 20)
+        })
+        .expand_metrics(ALL_METRICS),
+        Case::new("between_families_of_100", |it| {
+            generate_family_queries(it, 32, 100)
+        })
+        .expand_metrics(&[L2]),
+        Case::new("between_families_of_5", |it| {
+            generate_family_queries(it, 32, 5)
+        })
+        .expand_metrics(&[L2]),
+        Case::new("between_families_of_20_64d", |it| {
+            generate_family_queries(it, 64, 20)
+        })
+        .expand_metrics(&[L2]),
+        Case::new("between_families_of_20_20d", |it| {
+            generate_family_queries(it, 20, 20)
+        })
+        .expand_metrics(&[L2]),
         Case::new("scattered_brands", generate_brands).expand_metrics(ALL_METRICS),
         Case::new("scattered_neighbors", generate_scattered_neighbors).expand_metrics(ALL_METRICS),
         Case::new("scattered_neighbors", generate_scattered_neighbors)
@@ -43,6 +63,16 @@ fn generate_mean_queries(sampler: &Sampler, term_count: usize) -> Dataset {
     let draw_terms = || sampler.choose_rows(&draw_rows(cluster_count), sampler.query_count);
     let sums = (1..term_count).fold(draw_terms(), |sums, _| sums + draw_terms());
     Dataset::draw(sampler, 42_000, &draw_rows).with_affected_queries(sums / term_count as f32)
+}
+
+/// A row's neighbors are its own family. An affected query is about equally far from many families, so a
+/// search finds its near rows in few, large steps.
+fn generate_family_queries(sampler: &Sampler, dimension: usize, family_size: usize) -> Dataset {
+    let centers = sampler.draw_normal(sampler.scale_count(300_000 / family_size), dimension);
+    let draw_rows =
+        |count| sampler.choose_rows(&centers, count) + sampler.draw_normal(count, dimension) * 0.5;
+    Dataset::draw(sampler, 300_000, &draw_rows)
+        .with_affected_queries(sampler.draw_normal(sampler.query_count, dimension))
 }
 
 /// Imitates product titles. A row is one of about four variants of a product, which has a cluster and
