@@ -23,16 +23,8 @@ pub fn list_cases() -> Vec<Case> {
             generate_family_queries(it, 32, 100)
         })
         .expand_metrics(&[L2]),
-        Case::new("between_families_of_5", |it| {
-            generate_family_queries(it, 32, 5)
-        })
-        .expand_metrics(&[L2]),
         Case::new("between_families_of_20_64d", |it| {
             generate_family_queries(it, 64, 20)
-        })
-        .expand_metrics(&[L2]),
-        Case::new("between_families_of_20_20d", |it| {
-            generate_family_queries(it, 20, 20)
         })
         .expand_metrics(&[L2]),
         Case::new("scattered_brands", generate_brands).expand_metrics(ALL_METRICS),

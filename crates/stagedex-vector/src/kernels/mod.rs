@@ -20,4 +20,4 @@ pub use quantized_rows::QuantizedRows;
 pub use row_tiles::{MAX_TILED_CENTROID_COUNT, RowTiles, TiledCentroid};
 pub use scalar_code::quantize;
 pub use tile_format::{RecordFactors, TILE_PADDING_BYTES, TileFormat};
-pub use tile_scan::{Tile, TileQueries, TileTerms};
+pub use tile_scan::{ScannedRow, Tile, TileQueries, TileTerms};

@@ -3,6 +3,8 @@
 //! Only selected rows enter the pool, in an order that depends on nothing but the index and the query.
 //! Prefilters and the sizes of batches therefore change no result.
 
+use std::num::NonZero;
+
 use roaring::RoaringBitmap;
 use stagedex_core::RowAddress;
 
@@ -22,6 +24,8 @@ pub struct Candidate {
     /// An index into the segments of one model.
     pub segment: u32,
     pub row: u32,
+    /// Equal for the rows of one scanned leaf.
+    pub leaf: Option<NonZero<u32>>,
 }
 
 impl Candidate {
@@ -31,6 +35,7 @@ impl Candidate {
             margin: 0.0,
             segment,
             row,
+            leaf: None,
         }
     }
 }
@@ -67,6 +72,7 @@ pub struct Pool {
     near_rows: Vec<NearRow>,
     /// The number of the current round of probing.
     pub round: u32,
+    leaf_count: u32,
 }
 
 impl Pool {
@@ -89,6 +95,7 @@ impl Pool {
             near_distances: SmallestValues::new(near_row_count),
             near_rows: Vec::new(),
             round: 0,
+            leaf_count: 0,
         }
     }
 
@@ -135,6 +142,13 @@ impl Pool {
             .min(self.upper_estimates.limit.max(self.min_bound));
     }
 
+    /// Returns the first of `count` new numbers for [`Candidate::leaf`].
+    pub fn number_leaves(&mut self, count: usize) -> u32 {
+        let first = self.leaf_count.wrapping_add(1);
+        self.leaf_count = self.leaf_count.wrapping_add(count as u32);
+        first
+    }
+
     /// Removes the rows that the bound excludes.
     pub fn prune_neighbors(&mut self) {
         let mut neighbors = std::mem::take(&mut self.neighbors);
@@ -157,17 +171,20 @@ impl Pool {
         rows.map(compute_error).sum::<f32>() > MAX_BIAS_PER_MARGIN * count + count.sqrt()
     }
 
-    /// Returns the share of the nearest rows that were found in `first_round` or later. It counts only
-    /// rows that would still pass the scan, because later rounds find no others.
-    pub fn measure_recent_share(&mut self, first_round: u32) -> f32 {
+    /// Returns the share of the nearest rows that the last `round_count` rounds found. It counts only rows
+    /// that would still pass the scan, because later rounds find no others. Those of one leaf are found
+    /// together, and so count as one.
+    pub fn measure_recent_share(&mut self, round_count: u32) -> f32 {
         self.near_rows.retain(|it| {
             it.distance <= self.near_distances.limit && it.candidate.lower_bound <= self.bound
         });
-        let recent_count = self
+        self.near_rows.sort_by_key(|it| it.candidate.leaf);
+        let leaves = self
             .near_rows
-            .iter()
-            .filter(|it| it.round >= first_round)
-            .count();
-        recent_count as f32 / self.near_rows.len().max(1) as f32
+            .chunk_by(|a, b| a.candidate.leaf.is_some() && a.candidate.leaf == b.candidate.leaf);
+        let recent = leaves
+            .clone()
+            .filter(|rows| rows[0].round + round_count >= self.round);
+        recent.count() as f32 / leaves.count().max(1) as f32
     }
 }

@@ -23,7 +23,7 @@ use super::search_width::{
     choose_leaf_share, count_probes, estimate_widening, get_first_route_length, get_listed_share,
 };
 use super::selected_rows::{SelectedRows, rank_all_rows, rank_unencoded_rows};
-use super::stopping_rule::{NEAR_ROWS_PER_HIT, StoppingRule};
+use super::stopping_rule::{StoppingRule, count_near_rows};
 use super::uncertainty::{CROWDING_DEVIATION_COUNT, count_shard_hits};
 use crate::item::Item;
 use crate::list::List;
@@ -136,7 +136,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         }
         let pool = Pool::new(
             count_shard_hits(ranking.limit, ranking.hit_share),
-            NEAR_ROWS_PER_HIT * ranking.limit,
+            count_near_rows(ranking.limit),
             bounds,
             pool_deviation_count,
             segments.len(),
@@ -207,11 +207,11 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             * leaf_share
             / shape.get_leaf_share();
         let expected_fraction = min_fraction * estimate_widening(shape, limit, selectivity) as f32;
-        // The rule first applies after a doubling.
+        // The rule first applies after two doublings.
         let mut fraction = if min_fraction >= 1.0 {
             1.0
         } else {
-            min_fraction / 2.0
+            min_fraction / 4.0
         };
         while !self.search_listed_rows(expected_fraction.max(SQRT_2 * fraction).into())? {
             if self.probe_count == 0 && fraction < 1.0 {

@@ -1,5 +1,6 @@
 //! Scans leaves, and passes the selected rows whose lower bounds are within the bound to the rescorer.
 
+use std::num::NonZero;
 use std::ops::Range;
 
 use stagedex_core::Result;
@@ -8,8 +9,8 @@ use super::leaf_queue::{LeafQueue, OpenList};
 use super::open_segment::read_contents;
 use super::pool::Candidate;
 use super::rescore::Rescorer;
-use crate::kernels::Tile;
-use crate::list::{EXTRA_COPY_BIT, List};
+use crate::kernels::{ScannedRow, Tile};
+use crate::list::{EXTRA_COPY_BIT, LEAF_ROW_COUNT, List};
 use crate::simd::LANE_COUNT;
 
 /// The number of leaves that are scanned with one bound. A batch has at most three times as many
@@ -146,6 +147,8 @@ fn scan_ranges<'a>(
     let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
     let contents = read_contents(&ranges, rescorer.ranking.context.files(), &mut buffers)?;
     let record_bytes = anchors.format.rows.record_bytes;
+    // The segment of each leaf. A tile's tag is an index into this.
+    let mut leaves = Vec::with_capacity(selected.len());
     for (((list, row_count, start), anchor), content) in
         selected.into_iter().zip(indexes).zip(contents)
     {
@@ -155,10 +158,13 @@ fn scan_ranges<'a>(
         {
             let (mut mask, mut first) = (mask, first_row);
             while mask != 0 && first < row_count {
+                if first.is_multiple_of(LEAF_ROW_COUNT as usize) {
+                    leaves.push(list.segment);
+                }
                 let tile = Tile::new(content, first..row_count, record_bytes, anchor);
                 let tile = Tile {
                     mask: tile.mask & mask as u16,
-                    tag: list.segment,
+                    tag: leaves.len() as u32 - 1,
                     ..tile
                 };
                 if tile.mask != 0 {
@@ -179,14 +185,17 @@ fn scan_ranges<'a>(
         .scan_tiles(&anchors.get_row_queries(), &tiles, bound, &mut rows);
 
     // A filter tests the rows of one segment together, perhaps with one read.
-    rows.sort_by_key(|row| row.tag);
+    let get_segment = |row: &ScannedRow| leaves[row.tag as usize];
+    rows.sort_by_key(get_segment);
+    let first_leaf = rescorer.pool.number_leaves(leaves.len());
     let mut candidates = Vec::with_capacity(rows.len());
-    for rows in rows.chunk_by(|a, b| a.tag == b.tag) {
-        let segment = &rescorer.segments[rows[0].tag as usize];
+    for rows in rows.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
+        let segment = &rescorer.segments[get_segment(&rows[0]) as usize];
         let found = rows.iter().map(|it| Candidate {
             lower_bound: it.lower_bound,
             margin: it.margin,
-            segment: it.tag,
+            segment: get_segment(it),
+            leaf: NonZero::new(first_leaf.wrapping_add(it.tag)),
             row: it.row_word & !EXTRA_COPY_BIT,
         });
         if segment.rows.selectivity() < MAX_FILTER_FIRST_SELECTIVITY

@@ -1,6 +1,6 @@
 //! The one rule that ends a search.
 //!
-//! The calibrated minimum is scanned, and the last doubling of the work found only a small share of the
+//! The calibrated minimum is scanned, and the last doublings of the work found only a small share of the
 //! nearest rows. The rows that are still missing are then about as few, whatever the query, the filter and
 //! the limit are. `journal/vector-search-cost.md` has the measurements.
 
@@ -8,10 +8,12 @@ use super::open_segment::{OpenSegment, count_copies};
 use super::pool::Pool;
 use super::search_width::get_min_fraction;
 
-/// The rule follows this many rows for each hit, because the hits alone are too few for a stable share.
-pub const NEAR_ROWS_PER_HIT: usize = 6;
+/// The rule follows twice the hits and this many rows, because the hits alone are too few for a stable share.
+const EXTRA_NEAR_ROW_COUNT: usize = 40;
 /// The largest share of those rows that the last doubling may find, relative to the allowed loss.
 const RECENT_SHARE_PER_LOSS: f32 = 1.8;
+/// The last two doublings may find this many times that share. One alone can find little by chance.
+const TWO_DOUBLINGS_SHARE_FACTOR: f32 = 3.0;
 /// A shard's nearest rows are farther than the table's, and are found later, so that share grows with this
 /// power of the shard count.
 const SHARD_EXPONENT: f32 = 0.22;
@@ -21,6 +23,11 @@ const STRICT_RECENT_SHARE_PER_LOSS: f32 = 0.6;
 /// A search converges slowly if it needs this many times the expected work. The lower value applies if
 /// the held-out rows needed less than the fixed minimum, which then overstates the expected work.
 const SLOW_CONVERGENCE_EXCESSES: [f32; 2] = [2.5, 12.0];
+
+/// Returns the number of nearest rows that the rule follows.
+pub fn count_near_rows(limit: usize) -> usize {
+    2 * limit + EXTRA_NEAR_ROW_COUNT
+}
 
 pub struct StoppingRule {
     /// The fraction of the leaves that the search scans at least.
@@ -80,8 +87,11 @@ impl StoppingRule {
         };
         let recent_round_count = if is_slow { 5 } else { 2 };
         pool.round += 1;
-        pool.round > first_round + recent_round_count
+        let round_count = pool.round - first_round;
+        round_count > recent_round_count
             && pool.bound.is_finite()
-            && pool.measure_recent_share(pool.round - recent_round_count) < max_share
+            && pool.measure_recent_share(recent_round_count) < max_share
+            && (round_count <= 4
+                || pool.measure_recent_share(4) < TWO_DOUBLINGS_SHARE_FACTOR * max_share)
     }
 }
