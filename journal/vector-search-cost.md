@@ -51,12 +51,28 @@ Anchors now encode their rescore bands on first use, and row lookups interpolate
 
 **A row missed itself** in up to 42 of 400 queries, because its leaf's mean was far. The two nearest partitions are now scanned whole. Adding those leaves to each round's count, instead of starting from them, made the first doublings too small: a filter that keeps a remote region fell to 0.92.
 
+## Families make the rule stop by chance
+
+300,000 rows of 32 dimensions in families of 20 gave 0.943 for queries between the families, and 0.927 at 64 dimensions. Held-out rows find their own family at once, so the minimum is the fixed one, and the rule alone decides. Its 60 near rows were about a dozen independent observations, and a doubling often found none of them. Wider bounds changed nothing (0.945; 0.933), so the loss was in probing.
+
+| Rule | 32 dimensions | 64 | 1.8M rows of 32 | MB for ordinary queries, 8M x 768; 20M x 64 |
+| --- | --: | --: | --: | --- |
+| Before | 0.947 | 0.931 | 0.950 | 5.0; 3.1 |
+| The near rows of one leaf count as one | 0.956 | 0.952 | 0.952 | 5.4; 3.3 |
+| The last two doublings must also find under three times the share | 0.956 | 0.947 | 0.950 | 5.1; 3.2 |
+| **Both** | 0.964 | 0.968 | 0.961 | 5.5; 3.5 |
+| Slow convergence starts at half of the work | 0.964 | 0.969 | 0.944 | |
+
+Builds differ by about 0.005. With both, three seeds gave 0.956 to 0.971 on these two cases. The rule now follows twice the limit plus 40 rows, instead of six times the limit: for a limit of 100 that reads 9.3 MB instead of 13.0, at 0.977 instead of 0.987. The table under "Result" is from before these changes.
+
 ## What failed
 
 | Attempt | Result |
 | --- | --- |
 | A recent share of 0.16 for every query | 15% fewer bytes at 0.968, but filters fell to 0.93 |
 | A share that falls smoothly with the work | No gain at equal recall |
+| A quarter of the calibrated minimum, because queries of small clusters need less | 20M x 64 read 2.4 MB instead of 3.5, at 0.977. But families whose members are scattered fell to 0.85. |
+| Ending early once a partition is farther, relative to the last hit, than that of 99.8% of the measured neighbors | 2.9 MB, but those families fell to 0.87: in many dimensions the hit's distance varies more than the partitions' |
 | 200 near rows instead of 60 | The same |
 | No calibrated minimum | 0.966 at 177,000 codes, against 0.975 at 118,000 |
 | Leaf cosines of 0.2 to 0.6 | 0.957 to 0.960 |
