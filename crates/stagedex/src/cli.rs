@@ -109,6 +109,10 @@ impl Command {
 pub fn run() -> ExitCode {
     let matches = add_environment_variables(Command::command()).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    if let Command::Worker(args) = &command {
+        // Later threads inherit the priority. A refusal costs only the latency of other processes.
+        _ = rustix::process::nice(args.niceness.into());
+    }
     let thread_count = command.get_runtime_thread_count();
     run_command(command.run(), thread_count, "warn,stagedex=info")
 }

@@ -16,6 +16,9 @@ const CACHE_MEMORY_FRACTION: f64 = 0.25;
 const MIN_WORKER_MEMORY_BYTES: u64 = 512 << 20;
 /// A request to the file store costs far less than one to a cloud store.
 const FILE_STORE_MIN_READ_BYTES: u64 = 128 << 10;
+/// A query then gets nine tenths of a core that it shares with a task.
+const WORKER_NICENESS: &str = "10";
+const NICENESS_VARIABLE: &str = "STAGEDEX_NICENESS";
 
 pub(super) struct ProcessPlan {
     pub info: ProcessInfo,
@@ -123,6 +126,9 @@ pub(super) fn plan_cluster(
             command.env_remove("STAGEDEX_ADVERTISE");
             // It is the limit of the workers, which get a flag. A query node would read it too.
             command.env_remove("STAGEDEX_MEMORY_LIMIT");
+            if role == Role::Worker && std::env::var_os(NICENESS_VARIABLE).is_none() {
+                command.env(NICENESS_VARIABLE, WORKER_NICENESS);
+            }
             // The cluster's URLs are plain HTTP on loopback.
             for name in ["CERTIFICATE", "KEY", "CA"] {
                 command.env_remove(format!("STAGEDEX_TLS_{name}"));

@@ -25,6 +25,9 @@ pub(crate) struct WorkerArgs {
     /// The most memory that the worker uses [default: three quarters of the memory]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
+    /// Lowers the worker's CPU priority, as `nice -n N` does, for a machine that also serves queries
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=19))]
+    pub niceness: u8,
     #[command(flatten)]
     monitoring: MonitoringArgs,
     #[command(flatten)]
