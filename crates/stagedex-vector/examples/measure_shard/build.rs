@@ -1,6 +1,7 @@
 //! Runs the build's tasks on generated rows.
 
-use std::path::Path;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -24,6 +25,7 @@ pub const FRAGMENT_ROW_COUNT: u64 = 25_000;
 pub const MAX_LIMIT: usize = 100;
 pub const DESCRIPTION_FILE_NAME: &str = "description";
 const BATCH_ROW_COUNT: usize = 1024;
+const INDEX_FILE_PREFIXES: [&str; 5] = ["model", "directory", "partition-", "records-", "refine-"];
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct BuildArguments {
@@ -39,6 +41,9 @@ pub struct BuildArguments {
     partition_count: Option<u32>,
     #[arg(long, default_value_t = 500)]
     pub query_count: u64,
+    /// An existing directory for the intermediate files, which are twice as large as the index
+    #[arg(long)]
+    scratch_directory: Option<PathBuf>,
 }
 
 impl BuildArguments {
@@ -68,6 +73,7 @@ pub struct IndexDescription {
 
 struct BuildContext<'a> {
     files: DirectoryFiles<'a>,
+    scratch_directory: Option<PathBuf>,
     file_count: AtomicU32,
     generator: Generator,
     dimension: usize,
@@ -153,10 +159,13 @@ impl TaskContext for BuildContext<'_> {
     }
 
     fn write_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
-        self.files.write_file(
-            &format!("{}-{name}", self.file_count.fetch_add(1, Relaxed)),
-            &chunks,
-        )
+        let path = format!("{}-{name}", self.file_count.fetch_add(1, Relaxed));
+        if let Some(scratch) = &self.scratch_directory
+            && !INDEX_FILE_PREFIXES.iter().any(|it| name.starts_with(it))
+        {
+            symlink(scratch.join(&path), self.files.0.join(&path)).map_err(Error::internal)?;
+        }
+        self.files.write_file(&path, &chunks)
     }
 
     fn report_progress(&self) -> Result<()> {
@@ -169,6 +178,7 @@ pub fn build_index(directory: &Path, arguments: BuildArguments) -> Result<()> {
     let (generator, metric) = arguments.create_generator()?;
     let context = BuildContext {
         files: DirectoryFiles(directory),
+        scratch_directory: arguments.scratch_directory.clone(),
         file_count: AtomicU32::new(0),
         generator,
         dimension: arguments.dimension,
