@@ -18,6 +18,7 @@ pub(crate) struct Announcer<'a> {
     announced_change: Option<Change>,
     /// The end of `max_publish_wait`, which all waits of the build share.
     deadline: Option<Duration>,
+    is_staged: bool,
 }
 
 impl<'a> Announcer<'a> {
@@ -28,13 +29,21 @@ impl<'a> Announcer<'a> {
             publication: None,
             announced_change: None,
             deadline: None,
+            is_staged: false,
         }
     }
 
     fn get_publication(&mut self) -> &dyn Publication {
         let (publisher, scope) = (&self.term.options.publisher, self.scope);
         let start = || publisher.start_publication(&scope.table, scope.transaction);
-        &**self.publication.get_or_insert_with(start)
+        let publication = &**self.publication.get_or_insert_with(start);
+        publication.set_staged(self.is_staged);
+        publication
+    }
+
+    /// See [`Publication::set_staged`]. It also restarts `max_publish_wait`.
+    pub fn set_staged(&mut self, is_staged: bool) {
+        (self.is_staged, self.deadline) = (is_staged, None);
     }
 
     pub fn announce_change(&mut self, change: Change) {

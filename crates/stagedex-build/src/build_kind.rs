@@ -1,6 +1,7 @@
 //! What differs between a build of indexes, `auto_index` and an import.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stagedex_core::Result;
 use stagedex_table::{Change, Manifest};
@@ -16,6 +17,7 @@ pub(crate) struct BuildView<'a> {
     pub logged: &'a LoggedBuild,
     pub latest: Arc<Manifest>,
     pub query_samples: &'a QuerySamples,
+    pub is_staged: bool,
 }
 
 pub(crate) trait BuildKind: Send + Sync {
@@ -30,6 +32,11 @@ pub(crate) trait BuildKind: Send + Sync {
     /// Returns the `replica_count` that the commit gives the table.
     fn get_replica_count(&self) -> Option<u32> {
         None
+    }
+
+    /// Returns for how long the build may stay staged, or `None` if it commits without a client.
+    fn get_staged_timeout(&self) -> Result<Option<Duration>> {
+        Ok(None)
     }
 
     /// Returns the row ranges that the request's `task_row_count` makes of the base version. Fails

@@ -1,7 +1,8 @@
 //! The durable state of a build: a deterministic function of the entries of its log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{IndexSpec, Segment, TaskAssignment};
 use stagedex_table::{NewIndex, TransactionId};
@@ -179,6 +180,18 @@ impl LoggedBuild {
         self.list_jobs().filter(|job| job.plan.has_index())
     }
 
+    /// Returns the jobs that build segments, and that no later job replaces.
+    pub(crate) fn list_unreplaced_jobs(&self) -> impl Iterator<Item = &Job> {
+        let mut replaced_numbers = BTreeMap::<&str, RoaringBitmap>::new();
+        for Job { plan, .. } in self.list_index_jobs() {
+            let numbers = replaced_numbers.entry(&plan.spec.name).or_default();
+            numbers.insert_range(plan.replaced_jobs.clone());
+        }
+        self.list_index_jobs().filter(move |job| {
+            !(job.plan.is_catch_up && replaced_numbers[&*job.plan.spec.name].contains(job.number))
+        })
+    }
+
     /// Counts the rounds that have a current job for which `is_match` is true.
     pub(crate) fn count_rounds(&self, is_match: impl Fn(&JobPlan) -> bool) -> u32 {
         let jobs = self.list_jobs().filter(|job| is_match(&job.plan));
@@ -247,7 +260,7 @@ impl LoggedBuild {
             segments: Vec::new(),
             derived_files: Vec::new(),
         };
-        for job in self.list_jobs() {
+        for job in self.list_unreplaced_jobs() {
             if job.plan.spec.name == spec.name && job.plan.extended_build == extended_build {
                 index.segments.extend(job.list_segments());
                 index.derived_files.extend(job.list_derived_files());

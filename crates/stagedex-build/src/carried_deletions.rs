@@ -1,26 +1,25 @@
-//! Translates the rows that are deleted during a compaction to the addresses of its new fragments.
+//! Writes the deletion files of a compaction's new fragments.
 
 use std::collections::BTreeMap;
 
-use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use stagedex_core::{DeletionFile, Error, ErrorKind, FragmentId, Result};
 use stagedex_storage::{EncodedFile, Store};
-use stagedex_table::{CarriedDeletions, Compaction, Manifest, TableLayout};
+use stagedex_table::{
+    CarriedDeletions, Compaction, DeletionReader, Manifest, Rewrite, TableLayout,
+};
 
 use crate::BuildScope;
-use crate::compaction::Rewrite;
 use crate::retry::retry_until_available;
 
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 64;
 const FILE_NAME_PREFIX: &str = "deletions-";
 
-/// Everything that determines the deletion files of one rewrite. Without a restore, which ends the
-/// build, a fragment's deletions only grow, so their number identifies them.
+/// Everything that determines the deletion files of one rewrite.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct RewriteState {
-    /// The live rows of each source in the latest version.
+    /// See [`Rewrite::count_source_rows`].
     source_row_counts: Vec<(FragmentId, u64)>,
     first_fragment_index: u32,
     output_row_counts: Vec<u32>,
@@ -29,6 +28,7 @@ struct RewriteState {
 pub(crate) struct DeletionTranslator<'a> {
     store: &'a Store,
     scope: &'a BuildScope,
+    reader: DeletionReader,
     /// The files of the previous call, most of which the next one can use again.
     written_files: BTreeMap<RewriteState, Vec<CarriedDeletions>>,
 }
@@ -38,6 +38,7 @@ impl<'a> DeletionTranslator<'a> {
         Self {
             store,
             scope,
+            reader: DeletionReader::new(store.clone()),
             written_files: BTreeMap::new(),
         }
     }
@@ -50,20 +51,14 @@ impl<'a> DeletionTranslator<'a> {
         rewrites: &[Rewrite],
         latest: &Manifest,
     ) -> Result<()> {
-        let count_rows = |id| {
-            (
-                id,
-                latest.find_fragment(id).map_or(0, |f| f.count_live_rows()),
-            )
-        };
         let (mut updates, mut first_fragment_index) = (Vec::new(), 0);
         for rewrite in rewrites {
             let state = RewriteState {
-                source_row_counts: rewrite.sources.iter().map(|f| count_rows(f.id)).collect(),
+                source_row_counts: rewrite.count_source_rows(latest),
                 first_fragment_index,
-                output_row_counts: rewrite.outputs.iter().map(|f| f.row_count).collect(),
+                output_row_counts: rewrite.output_row_counts.clone(),
             };
-            first_fragment_index += rewrite.outputs.len() as u32;
+            first_fragment_index += rewrite.output_row_counts.len() as u32;
             updates.push(self.get_files(rewrite, state, latest).boxed());
         }
         let updates = stream::iter(updates).buffer_unordered(MAX_CONCURRENT_REWRITE_COUNT);
@@ -98,60 +93,21 @@ impl<'a> DeletionTranslator<'a> {
             return Ok((state, files.clone()));
         }
         let write = || async {
-            self.write_files(&self.find_deleted_rows(rewrite, latest).await?, &state)
-                .await
+            let offsets = self.reader.find_deleted_offsets(rewrite, latest).await?;
+            self.write_files(offsets, state.first_fragment_index).await
         };
         let files = retry_until_available(self.store.environment(), write).await?;
         Ok((state, files))
     }
 
-    /// Returns the positions, among the rows that `rewrite` wrote, of those that `latest` lacks.
-    async fn find_deleted_rows(
-        &self,
-        rewrite: &Rewrite,
-        latest: &Manifest,
-    ) -> Result<RoaringBitmap> {
-        let mut start = 0;
-        let reads = rewrite.sources.iter().map(|source| {
-            let row_count = source.count_live_rows() as u32;
-            let positions = start..start + row_count;
-            start += row_count;
-            async move {
-                let Some(current) = latest.find_fragment(source.id) else {
-                    return Ok(positions.collect());
-                };
-                if current.deletions == source.deletions {
-                    return Ok(RoaringBitmap::new());
-                }
-                let (omitted, deleted) = try_join(
-                    self.store.read_deleted_offsets(source),
-                    self.store.read_deleted_offsets(current),
-                )
-                .await?;
-                let translate =
-                    |offset: u32| positions.start + offset - omitted.rank(offset) as u32;
-                Result::Ok((deleted - &omitted).iter().map(translate).collect())
-            }
-        });
-        let positions = try_join_all(Vec::from_iter(reads)).await?;
-        Ok(positions.into_iter().flatten().collect())
-    }
-
     async fn write_files(
         &self,
-        positions: &RoaringBitmap,
-        state: &RewriteState,
+        deleted_offsets: Vec<RoaringBitmap>,
+        first_fragment_index: u32,
     ) -> Result<Vec<CarriedDeletions>> {
         let layout = TableLayout::new(&self.scope.table);
-        let (mut files, mut start) = (Vec::new(), 0);
-        for (fragment_index, row_count) in
-            (state.first_fragment_index..).zip(&state.output_row_counts)
-        {
-            let offsets: RoaringBitmap = positions
-                .range(start..start + row_count)
-                .map(|position| position - start)
-                .collect();
-            start += row_count;
+        let mut files = Vec::new();
+        for (fragment_index, offsets) in (first_fragment_index..).zip(deleted_offsets) {
             if offsets.is_empty() {
                 continue;
             }

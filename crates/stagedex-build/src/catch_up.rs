@@ -1,10 +1,12 @@
 //! Plans the jobs that index the rows that are appended during a build.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, Result, Segment};
+use stagedex_table::{MAX_MERGED_SEGMENT_ROW_COUNT, compute_merge_tier};
 
 use crate::build_kind::BuildView;
 use crate::job::Job;
@@ -16,13 +18,14 @@ use crate::{JobInput, JobPlan};
 const ROW_RANGE_DIVISOR: u32 = 1000;
 
 /// Returns a job for the fragments that each index lacks, provided that some index lacks at least
-/// `min_row_count` rows and that every model is trained.
+/// `min_row_count` rows and that every model is trained. In a staged build, which runs any number of
+/// rounds, the jobs also replace the latest ones that are not much larger.
 pub(crate) fn plan_catch_up(
     view: &BuildView<'_>,
     task_row_count: Option<u64>,
     min_row_count: u64,
 ) -> Result<Vec<JobPlan>> {
-    let gaps = list_uncovered_fragments(view);
+    let mut gaps = list_uncovered_fragments(view, &(0..0));
     let is_large = |fragments: &[Arc<Fragment>]| {
         fragments.iter().map(|f| f.count_live_rows()).sum::<u64>() >= min_row_count
     };
@@ -32,6 +35,14 @@ pub(crate) fn plan_catch_up(
         || !gaps.iter().all(|(job, _)| is_trained(job))
     {
         return Ok(Vec::new());
+    }
+    let mut replaced_jobs = 0..0;
+    if view.is_staged {
+        let row_counts = gaps
+            .iter()
+            .map(|(_, it)| it.iter().map(|f| f.count_live_rows()).sum());
+        replaced_jobs = select_replaced_jobs(view, row_counts.max().unwrap_or(0));
+        gaps = list_uncovered_fragments(view, &replaced_jobs);
     }
     // Appends can bring any number of rows after the build's tasks were counted.
     let fragments = gaps.iter().flat_map(|(_, fragments)| fragments);
@@ -64,6 +75,7 @@ pub(crate) fn plan_catch_up(
             plans.push(JobPlan {
                 inputs: inputs.clone(),
                 is_catch_up: true,
+                replaced_jobs: replaced_jobs.clone(),
                 ..plan
             });
         }
@@ -71,14 +83,50 @@ pub(crate) fn plan_catch_up(
     Ok(plans)
 }
 
-/// Returns the first job of each index, and the fragments that none of its jobs covers.
-fn list_uncovered_fragments<'a>(view: &BuildView<'a>) -> Vec<(&'a Job, Vec<Arc<Fragment>>)> {
+/// Returns the jobs that a round of `row_count` new rows replaces, so that one round of each merge tier
+/// remains.
+fn select_replaced_jobs(view: &BuildView<'_>, mut row_count: u64) -> Range<u32> {
+    let (mut rounds, mut end) = (BTreeMap::<usize, (u32, RoaringBitmap)>::new(), 0);
+    for job in view
+        .logged
+        .list_unreplaced_jobs()
+        .filter(|job| job.plan.is_catch_up)
+    {
+        let (_, fragment_ids) = rounds
+            .entry(job.round)
+            .or_insert((job.number, RoaringBitmap::new()));
+        *fragment_ids |= &job.fragment_ids;
+        end = job.number + 1;
+    }
+    let mut start = end;
+    for (first_number, fragment_ids) in rounds.into_values().rev() {
+        let fragments = fragment_ids
+            .iter()
+            .filter_map(|id| view.latest.find_fragment(id));
+        let round_row_count: u64 = fragments.map(|it| it.count_live_rows()).sum();
+        if compute_merge_tier(round_row_count) > compute_merge_tier(row_count)
+            || row_count + round_row_count > MAX_MERGED_SEGMENT_ROW_COUNT
+        {
+            break;
+        }
+        (start, row_count) = (first_number, row_count + round_row_count);
+    }
+    start..end
+}
+
+/// Returns the first job of each index, and the fragments that none of its jobs covers, apart from the
+/// catch-up jobs among `replaced_jobs`.
+fn list_uncovered_fragments<'a>(
+    view: &BuildView<'a>,
+    replaced_jobs: &Range<u32>,
+) -> Vec<(&'a Job, Vec<Arc<Fragment>>)> {
     let source_ids = view
         .logged
         .find_compaction_job()
         .map(|job| &job.fragment_ids);
     let mut indexes = BTreeMap::<&str, (&Job, RoaringBitmap)>::new();
-    for job in view.logged.list_index_jobs() {
+    let is_kept = |job: &&Job| !(job.plan.is_catch_up && replaced_jobs.contains(&job.number));
+    for job in view.logged.list_unreplaced_jobs().filter(is_kept) {
         let entry = indexes.entry(&job.plan.spec.name);
         let (_, coverage) = entry.or_insert_with(|| (job, source_ids.cloned().unwrap_or_default()));
         *coverage |= &job.fragment_ids;

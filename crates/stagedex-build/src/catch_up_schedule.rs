@@ -18,7 +18,7 @@ const FIRST_LOADING_INTERVAL: Duration = Duration::from_millis(500);
 
 const MAX_SERIAL_ROUND_COUNT: u32 = 3;
 /// Writers would wait too long for a round of this many rows.
-const LARGE_ROUND_ROW_COUNT: u64 = 100_000;
+pub(crate) const LARGE_ROUND_ROW_COUNT: u64 = 100_000;
 
 /// The longest time for which writers wait, in each attempt to finish. A writer retries for 60 s.
 /// After the last attempt the build commits, and `auto_index` covers the remaining rows.

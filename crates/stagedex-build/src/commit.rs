@@ -44,6 +44,9 @@ async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result
         stale_segments_count: 0,
     };
     commit.driver.sample_queries().await;
+    if let Some(timeout) = commit.driver.kind.get_staged_timeout()? {
+        commit.wait_for_publication(announcer, timeout).await?;
+    }
     loop {
         commit.driver.complete_jobs(announcer).await?;
         commit.wait_for_turn(announcer).await;
@@ -79,9 +82,9 @@ enum Loading {
     TimedOut,
 }
 
-struct PendingCommit<'a> {
-    driver: Driver<'a>,
-    rounds: FinalRounds,
+pub(crate) struct PendingCommit<'a> {
+    pub driver: Driver<'a>,
+    pub rounds: FinalRounds,
     stale_segments_count: u32,
     deletions: DeletionTranslator<'a>,
 }
@@ -127,7 +130,7 @@ impl PendingCommit<'_> {
         Ok((!self.driver.start_round(plans).await?).then_some(change))
     }
 
-    async fn create_change(&mut self) -> Result<Change> {
+    pub async fn create_change(&mut self) -> Result<Change> {
         let (mut change, view) = (self.driver.create_change()?, self.driver.create_view());
         if let Change::Compact(compaction, _) = &mut change
             && let Some(compacted) = CompactedFragments::from_log(view.logged)?
@@ -145,13 +148,13 @@ impl PendingCommit<'_> {
             && self.driver.create_view().latest.auto_index
     }
 
-    fn plan_catch_up(&self, min_row_count: u64) -> Result<Vec<JobPlan>> {
+    pub fn plan_catch_up(&self, min_row_count: u64) -> Result<Vec<JobPlan>> {
         self.driver
             .kind
             .plan_catch_up(&self.driver.create_view(), min_row_count)
     }
 
-    async fn start_serial_round(&mut self) -> Result<bool> {
+    pub async fn start_serial_round(&mut self) -> Result<bool> {
         let plans =
             self.plan_catch_up(self.rounds.get_serial_row_threshold(self.delays_writers()))?;
         self.rounds.serial_round_count += u32::from(!plans.is_empty());
@@ -159,7 +162,7 @@ impl PendingCommit<'_> {
     }
 
     /// Checks the final files while the query tier loads them. Returns whether both succeeded.
-    async fn prepare_files(
+    pub async fn prepare_files(
         &mut self,
         change: &Change,
         announcer: &mut Announcer<'_>,

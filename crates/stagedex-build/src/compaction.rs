@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use stagedex_core::{Error, Fragment, FragmentId, Result, Schema, codec};
-use stagedex_table::{Change, Compaction, Manifest, NewFragment, NewRows};
+use stagedex_table::{Change, Compaction, Manifest, NewFragment, NewRows, Rewrite};
 
 use crate::compaction_policy::SourceGroup;
 use crate::job::Job;
@@ -27,17 +27,11 @@ pub(crate) fn plan_rewrites(schema: &Arc<Schema>, groups: &[SourceGroup]) -> Opt
     })
 }
 
-/// The result of one task.
-pub(crate) struct Rewrite {
-    /// With the deletions that they had when the task was planned.
-    pub sources: SourceGroup,
-    pub outputs: Vec<NewFragment>,
-}
-
 /// A complete compaction job.
 pub(crate) struct CompactedFragments<'a> {
     job: &'a Job,
     pub rewrites: Vec<Rewrite>,
+    fragments: Vec<NewFragment>,
 }
 
 impl<'a> CompactedFragments<'a> {
@@ -46,7 +40,7 @@ impl<'a> CompactedFragments<'a> {
         let Some(job) = logged.find_compaction_job().filter(|job| job.is_complete()) else {
             return Ok(None);
         };
-        let mut rewrites = Vec::new();
+        let (mut rewrites, mut fragments) = (Vec::new(), Vec::new());
         for (task, accepted) in job.plan.graph.tasks.iter().zip(job.list_accepted()) {
             let sources = job.rows.slice_fragments(&task.rows).to_vec();
             let outputs: Vec<NewFragment> = codec::decode_stored(&accepted.output.metadata)?;
@@ -58,19 +52,23 @@ impl<'a> CompactedFragments<'a> {
                     accepted.attempt
                 )));
             }
-            rewrites.push(Rewrite { sources, outputs });
+            rewrites.push(Rewrite {
+                sources,
+                output_row_counts: outputs.iter().map(|f| f.row_count).collect(),
+            });
+            fragments.extend(outputs);
         }
-        Ok(Some(Self { job, rewrites }))
+        Ok(Some(Self {
+            job,
+            rewrites,
+            fragments,
+        }))
     }
 
     fn collect_rows(&self) -> NewRows {
         NewRows {
             schema: Schema::clone(&self.job.plan.schema),
-            fragments: self
-                .rewrites
-                .iter()
-                .flat_map(|rewrite| rewrite.outputs.clone())
-                .collect(),
+            fragments: self.fragments.clone(),
             segments: Vec::new(),
         }
     }
@@ -92,7 +90,8 @@ impl<'a> CompactedFragments<'a> {
             .collect_rows()
             .create_fragments(&manifest.schema, manifest.next_fragment_id)?;
         let rewrites = self.rewrites.iter();
-        let groups = rewrites.flat_map(|rewrite| rewrite.outputs.iter().map(|_| &rewrite.sources));
+        let groups =
+            rewrites.flat_map(|rewrite| rewrite.output_row_counts.iter().map(|_| &rewrite.sources));
         for (fragment, sources) in fragments.iter().zip(groups) {
             if let Some(shard_index) = sources
                 .iter()

@@ -2,7 +2,8 @@
 //!
 //! A compaction must replace every segment of its sources. Of builds without a common index, a later
 //! one therefore starts only when no earlier one may compact, and compacts only if none is open. The
-//! commit does not rely on this: it refuses whichever of the two comes second.
+//! commit does not rely on this: it refuses whichever of the two comes second. No build waits for a
+//! staged one, which instead adopts the indexes that are added meanwhile.
 
 use std::time::Duration;
 
@@ -27,17 +28,22 @@ pub(crate) async fn wait_for_earlier_builds(
             .is_some_and(|state| !state.head.has_open_transaction(Operation::Build));
     }
     loop {
-        let may_compact = inspect_earlier_builds(term, &build.scope, key);
-        if may_compact.is_empty() || !(must_compact || may_compact.contains(&true)) {
-            return may_compact.is_empty();
+        let earlier = inspect_earlier_builds(term, &build.scope, key);
+        let causes_wait = |it: &EarlierBuild| !it.is_staged && (must_compact || it.may_compact);
+        if !earlier.iter().any(causes_wait) {
+            return must_compact || earlier.is_empty();
         }
         term.environment.sleep(POLL_INTERVAL).await;
     }
 }
 
-/// Returns, for each earlier open build that has no index in common with this one, whether it may
-/// compact.
-fn inspect_earlier_builds(term: &Term, scope: &BuildScope, key: BuildKey) -> Vec<bool> {
+struct EarlierBuild {
+    may_compact: bool,
+    is_staged: bool,
+}
+
+/// Returns each earlier open build that has no index in common with this one.
+fn inspect_earlier_builds(term: &Term, scope: &BuildScope, key: BuildKey) -> Vec<EarlierBuild> {
     let state = term.get_table(&scope.table);
     let earlier = state
         .iter()
@@ -54,5 +60,11 @@ fn inspect_earlier_builds(term: &Term, scope: &BuildScope, key: BuildKey) -> Vec
             (!scheduler.has_conflict(key, other_key)).then_some(may_compact)
         })
     };
-    builds.filter_map(|(&id, _)| inspect_build(id)).collect()
+    let builds = builds.filter_map(|(&id, open)| {
+        Some(EarlierBuild {
+            may_compact: inspect_build(id)?,
+            is_staged: open.is_staged(),
+        })
+    });
+    builds.collect()
 }

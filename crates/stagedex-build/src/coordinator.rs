@@ -148,7 +148,7 @@ impl Coordinator {
         self.wait_for_build(table, build_id, Duration::ZERO).await
     }
 
-    /// Returns the build's status as soon as it is final, or after `timeout`.
+    /// Returns the build's status as soon as it is staged or final, or after `timeout`.
     pub async fn wait_for_build(
         &self,
         table: &str,
@@ -182,6 +182,16 @@ impl Coordinator {
         run_in_term(
             &term,
             submission::abort_build(&term, table, build_id.parse()?),
+        )
+        .await
+    }
+
+    /// Lets a staged build commit, and returns its status once that decision is durable.
+    pub async fn publish_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
+        let term = self.get_term()?;
+        run_in_term(
+            &term,
+            submission::publish_build(&term, table, build_id.parse()?),
         )
         .await
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{IndexSpec, Result, codec};
 use stagedex_table::Transaction;
 
-use crate::{BuildRequest, ImportRequest, format_1};
+use crate::{BuildRequest, ImportRequest, PublishMode, format_1};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct BuildDescription<Request> {
@@ -63,6 +63,10 @@ impl StoredRequest for BuildRequest {
             purge: bool,
             #[serde(skip_serializing_if = "Option::is_none")]
             replica_count: Option<u32>,
+            #[serde(skip_serializing_if = "PublishMode::is_auto")]
+            publish: PublishMode,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            staged_timeout_ms: Option<u64>,
         }
         let Self {
             ref indexes,
@@ -70,6 +74,8 @@ impl StoredRequest for BuildRequest {
             shard_count,
             purge,
             replica_count,
+            publish,
+            staged_timeout_ms,
         } = *self;
         codec::encode_stored(&Identity {
             indexes,
@@ -77,6 +83,8 @@ impl StoredRequest for BuildRequest {
             shard_count,
             purge,
             replica_count,
+            publish,
+            staged_timeout_ms,
         })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result};
-use stagedex_table::{Change, Manifest, Operation, TableState};
+use stagedex_table::{Change, Manifest, Operation, Staging, TableState};
 use tokio::sync::{Mutex, SemaphorePermit};
 
 use crate::announcer::{ANNOUNCEMENT_INTERVAL, Announcer};
@@ -115,8 +115,24 @@ impl<'a> Driver<'a> {
             fleet: self.term.dispatcher.inspect(Scheduler::summarize_fleet),
             logged: &self.logged,
             query_samples: &self.query_samples,
+            is_staged: self.find_staging().is_some_and(|it| !it.is_published),
             latest: latest.unwrap_or_else(|| self.base.clone()),
         }
+    }
+
+    /// Returns the build's staging in the latest head.
+    pub fn find_staging(&self) -> Option<Box<Staging>> {
+        let head = self.term.get_table(&self.build.scope.table)?.head;
+        let transaction = head.transactions.get(&self.build.transaction.id)?;
+        transaction.staging.clone()
+    }
+
+    /// While `is_staged`, later builds neither wait for this one's permits nor yield to its tasks.
+    pub fn set_staged(&mut self, is_staged: bool) {
+        self.row_range_permit = None;
+        self.term
+            .dispatcher
+            .update(|scheduler, now| scheduler.set_staged(now, self.key, is_staged));
     }
 
     pub fn create_change(&self) -> Result<Change> {
@@ -216,6 +232,10 @@ impl<'a> Driver<'a> {
 
     /// Returns false if the announcement must wait for the end of a conflicting build.
     fn announce_progress(&self, announcer: &mut Announcer<'_>) -> Result<bool> {
+        // The tier keeps the staged change, which queries use, until its successor is complete.
+        if self.find_staging().is_some() {
+            return Ok(true);
+        }
         if self
             .term
             .dispatcher

@@ -26,6 +26,7 @@ impl From<ImportRequest> for crate::ImportRequest {
         Self {
             source,
             ignore_extensions,
+            ..Self::default()
         }
     }
 }

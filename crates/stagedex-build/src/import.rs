@@ -5,6 +5,7 @@
 //! build. With `auto_index`, a further round builds the segments of the new fragments.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 use stagedex_table::{Change, Index, NewRows, RowSegments};
@@ -88,6 +89,11 @@ impl BuildKind for Import {
     /// An import commits by the rules of an append.
     fn list_index_names(&self) -> Vec<&str> {
         Vec::new()
+    }
+
+    fn get_staged_timeout(&self) -> Result<Option<Duration>> {
+        let request = &self.request;
+        request.publish.resolve_timeout(request.staged_timeout_ms)
     }
 
     fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {

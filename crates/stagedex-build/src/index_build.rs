@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Error, IndexKind, IndexSpec, Result};
@@ -188,6 +189,34 @@ impl IndexBuild {
         Ok(plans)
     }
 
+    /// A compaction must replace every index, and a staged build lets later builds add one.
+    fn plan_adopted_indexes(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        let (logged, latest) = (view.logged, &view.latest);
+        let is_planned = |name: &str| logged.list_jobs().any(|job| job.plan.spec.name == name);
+        let specs = latest.indexes.iter().map(|index| &index.spec);
+        let specs = Vec::from_iter(specs.filter(|spec| !is_planned(&spec.name)));
+        if specs.is_empty()
+            || self.request.publish.is_auto()
+            || logged.find_compaction_job().is_none()
+        {
+            return Ok(Vec::new());
+        }
+        plan_after_compaction(
+            logged,
+            latest,
+            create_shard_map(view),
+            |manifest, mut shard_map| {
+                let shards = shard_map.group_fragments(&manifest.fragments.to_vec());
+                let planner = self.create_planner(view.options, view.fleet, manifest);
+                let mut plans = Vec::new();
+                for spec in specs {
+                    plans.extend(planner.plan_segments(spec, &shards, Default::default())?);
+                }
+                Ok(plans)
+            },
+        )
+    }
+
     fn replaces_all_indexes(&self, manifest: &Manifest) -> bool {
         let specs = self.list_specs(manifest);
         manifest
@@ -284,6 +313,11 @@ impl BuildKind for IndexBuild {
         self.request.replica_count
     }
 
+    fn get_staged_timeout(&self) -> Result<Option<Duration>> {
+        let request = &self.request;
+        request.publish.resolve_timeout(request.staged_timeout_ms)
+    }
+
     fn list_adopted_index_names(&self, logged: &LoggedBuild) -> Vec<String> {
         let own_names = self.list_index_names();
         let names = logged.list_index_jobs().map(|job| &job.plan.spec.name);
@@ -339,7 +373,7 @@ impl BuildKind for IndexBuild {
         } else if logged.find_unindexed_compaction().is_some() {
             create_shard_map(view)
         } else {
-            return Ok(Vec::new());
+            return self.plan_adopted_indexes(view);
         };
         plan_after_compaction(logged, &view.latest, shard_map, |manifest, shard_map| {
             self.plan_indexes(

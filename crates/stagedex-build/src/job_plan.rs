@@ -22,6 +22,9 @@ pub struct JobPlan {
     pub inputs: Vec<JobInput>,
     /// Whether the job indexes rows that were appended during its build.
     pub is_catch_up: bool,
+    /// The earlier catch-up jobs of its index with these numbers add no segments, since it has their rows.
+    #[serde(default)]
+    pub replaced_jobs: Range<u32>,
     /// For a job that adds segments to a committed index, the build of that index.
     pub extended_build: Option<TransactionId>,
     /// From this id on, `fragments` are those that the build itself wrote, and that its commit numbers.
@@ -61,6 +64,7 @@ impl JobPlan {
             graph: Arc::new(graph),
             inputs: Vec::new(),
             is_catch_up: false,
+            replaced_jobs: 0..0,
             extended_build: None,
             first_new_ordinal: None,
         }

@@ -48,6 +48,7 @@ mod request;
 mod retry;
 pub mod scheduler;
 mod sharding;
+mod staging;
 mod statistics;
 mod status;
 mod submission;
@@ -76,7 +77,7 @@ pub use protocol::{
     WorkerCapacity, WorkerDescription, WorkerMessage,
 };
 pub use reachability::ReachabilityReporter;
-pub use request::{BuildRequest, ImportRequest};
+pub use request::{BuildRequest, ImportRequest, PublishMode};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, WorkerStatus, WorkerTask,

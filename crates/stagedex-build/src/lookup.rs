@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_core::{Error, Result};
-use stagedex_table::{TransactionId, TransactionState};
+use stagedex_table::{TableState, TransactionId, TransactionState};
 
 use crate::supervisor::fence_table;
 use crate::term::Term;
@@ -14,7 +14,7 @@ use crate::{BuildStatus, BuildTimeline};
 /// A request queues behind a swap that waits for the store. After this time, it bypasses the queue.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Returns the build's status once it is final or `timeout` has elapsed.
+/// Returns the build's status once it is staged or final, or `timeout` has elapsed.
 pub(crate) async fn wait_for_build(
     term: &Arc<Term>,
     table: &str,
@@ -23,8 +23,11 @@ pub(crate) async fn wait_for_build(
 ) -> Result<BuildStatus> {
     let mut state = find_build(term, table, id).await?;
     if matches!(state, TransactionState::Open(_)) && !timeout.is_zero() {
+        let poll = |TableState { head, .. }: &TableState| {
+            (head.is_closed(id) || head.get_staged_build(id).is_ok()).then_some(())
+        };
         term.environment
-            .timeout(timeout, term.wait_until_closed(table, id))
+            .timeout(timeout, term.wait_for_table(table, poll))
             .await;
         state = find_build(term, table, id).await?;
     }

@@ -56,6 +56,10 @@ fn describe_finished_build(driver: &Driver<'_>, progress: &BuildProgress) -> Fin
         )
     });
     let thread_count = counters.thread_count_sum as f64 / counters.granted_count.max(1) as f64;
+    let now_ms = driver.term.environment.get_unix_time().as_millis() as u64;
+    let staged_ms = driver
+        .find_staging()
+        .map_or(0, |it| now_ms.saturating_sub(it.timestamp_ms));
     FinishedBuild {
         stages: summarize_jobs(jobs.iter().copied()),
         jobs: list_plans(&jobs),
@@ -63,7 +67,7 @@ fn describe_finished_build(driver: &Driver<'_>, progress: &BuildProgress) -> Fin
         thread_count: thread_count.round().max(1.0) as u32,
         worker_count: worker_count.max(1) as u64,
         is_first_build: view.latest.indexes.is_empty(),
-        elapsed_ms: age.as_millis() as u64,
+        elapsed_ms: (age.as_millis() as u64).saturating_sub(staged_ms),
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a client asks a build or an import to do.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, IndexSpec, Result};
 use stagedex_table::Manifest;
@@ -10,6 +12,42 @@ use crate::IndexDefinition;
 const MAX_INDEX_COUNT: usize = 64;
 const MAX_INDEX_NAME_BYTES: usize = 255;
 const MAX_SHARD_COUNT: u32 = 1024;
+const DEFAULT_STAGED_TIMEOUT: Duration = Duration::from_hours(6);
+/// An open build holds every later version against expiry.
+const MAX_STAGED_TIMEOUT_MS: u64 = 30 * 86_400_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum PublishMode {
+    /// The build commits as soon as it is complete.
+    #[default]
+    Auto,
+    /// The build stops in the state `staged`, until a client publishes or aborts it.
+    Manual,
+}
+
+impl PublishMode {
+    pub fn is_auto(&self) -> bool {
+        *self == Self::Auto
+    }
+
+    /// Returns for how long a build may stay staged, or `None` if it is never staged.
+    pub(crate) fn resolve_timeout(self, timeout_ms: Option<u64>) -> Result<Option<Duration>> {
+        match (self, timeout_ms) {
+            (Self::Auto, None) => Ok(None),
+            (Self::Auto, Some(_)) => Err(Error::invalid_input(
+                "staged_timeout_ms requires publish to be \"manual\"",
+            )),
+            (Self::Manual, None) => Ok(Some(DEFAULT_STAGED_TIMEOUT)),
+            (Self::Manual, Some(ms @ 1..=MAX_STAGED_TIMEOUT_MS)) => {
+                Ok(Some(Duration::from_millis(ms)))
+            }
+            (Self::Manual, Some(ms)) => Err(Error::invalid_input(format!(
+                "staged_timeout_ms must be from 1 to {MAX_STAGED_TIMEOUT_MS}, but is {ms}"
+            ))),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuildRequest {
@@ -24,6 +62,9 @@ pub struct BuildRequest {
     pub purge: bool,
     /// Replaces the table's `replica_count` at the commit.
     pub replica_count: Option<u32>,
+    #[serde(default)]
+    pub publish: PublishMode,
+    pub staged_timeout_ms: Option<u64>,
 }
 
 impl BuildRequest {
@@ -47,6 +88,7 @@ impl BuildRequest {
             )));
         }
         Manifest::validate_replica_count(self.replica_count)?;
+        self.publish.resolve_timeout(self.staged_timeout_ms)?;
         let names: Vec<&str> = self.indexes.iter().map(IndexDefinition::name).collect();
         for (position, name) in names.iter().enumerate() {
             if !(1..=MAX_INDEX_NAME_BYTES).contains(&name.len()) {
@@ -111,7 +153,7 @@ impl BuildRequest {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportRequest {
     /// A prefix or one object, such as `s3://bucket/prefix/`, within `--import-prefixes`.
@@ -119,4 +161,10 @@ pub struct ImportRequest {
     /// Whether objects are read as Parquet whatever their names end in.
     #[serde(default)]
     pub ignore_extensions: bool,
+    /// The default is `auto`.
+    #[serde(default, skip_serializing_if = "PublishMode::is_auto")]
+    pub publish: PublishMode,
+    /// The time after which a staged import is aborted: 6 hours by default, and at most 30 days.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staged_timeout_ms: Option<u64>,
 }

@@ -16,6 +16,22 @@ pub enum BuildState {
     Conflict,
     Aborted,
     Failed,
+    /// Complete and loaded, but invisible until it is published.
+    Staged,
+}
+
+impl BuildState {
+    /// Returns the name in the HTTP API.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Committed => "committed",
+            Self::Conflict => "conflict",
+            Self::Aborted => "aborted",
+            Self::Failed => "failed",
+            Self::Staged => "staged",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -36,6 +52,8 @@ pub struct BuildStatus {
     pub row_count: Option<u64>,
     /// The leader's clock at the submission, in milliseconds since the Unix epoch.
     pub submission_time_ms: Option<u64>,
+    /// The leader's clock when the build was first staged; null unless it was.
+    pub staging_time_ms: Option<u64>,
 }
 
 impl BuildStatus {
@@ -51,6 +69,7 @@ impl BuildStatus {
         let progress = progress.or_else(decode_summary).unwrap_or_default();
         let result = outcome.map(|outcome| &outcome.result);
         let (build_state, error) = match result {
+            None if transaction.is_staged() => (BuildState::Staged, None),
             None => (BuildState::Running, None),
             Some(Ok(_)) => (BuildState::Committed, None),
             Some(Err(Rejection::Conflict(cause))) => (BuildState::Conflict, Some(cause.clone())),
@@ -66,6 +85,7 @@ impl BuildStatus {
         let submission_time = import_time.or_else(|| Some(decode_build()?.submitted_at));
         Self {
             submission_time_ms: submission_time.map(|time| time.as_millis() as u64),
+            staging_time_ms: transaction.staging.as_ref().map(|it| it.timestamp_ms),
             row_count: import
                 .as_ref()
                 .and(committed)

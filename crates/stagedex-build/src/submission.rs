@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stagedex_core::{Error, IndexSpec, Result, codec};
 use stagedex_table::{
-    Fingerprint, Manifest, OpenRequest, Operation, Outcome, Rejection, Transaction, TransactionId,
-    TransactionState,
+    Fingerprint, Manifest, OpenRequest, Operation, Outcome, Rejection, StagingUpdate, Transaction,
+    TransactionId, TransactionState,
 };
 
 use crate::description::{BuildDescription, StoredRequest};
@@ -91,6 +91,7 @@ pub(crate) async fn submit_import(
         retried_build,
     };
     let check = async {
+        request.publish.resolve_timeout(request.staged_timeout_ms)?;
         get_import_planner(&term.options)?.authorize_request(&request)?;
         fence_table(term, table).await?.head.get_latest()?;
         submission.check_earlier_retries().await
@@ -112,8 +113,10 @@ pub(crate) async fn retry_build(
             "build {id} is {state}; only a build in state conflict, aborted or failed can be retried"
         ))
     };
-    let TransactionState::Closed(outcome) = find_build(term, table, id).await? else {
-        return Err(create_refusal("running"));
+    let outcome = match find_build(term, table, id).await? {
+        TransactionState::Closed(outcome) => outcome,
+        TransactionState::Open(open) if open.is_staged() => return Err(create_refusal("staged")),
+        TransactionState::Open(_) => return Err(create_refusal("running")),
     };
     if outcome.result.is_ok() {
         return Err(create_refusal("committed"));
@@ -142,6 +145,28 @@ pub(crate) async fn abort_build(
         state = TransactionState::Closed(term.client.abort(table, id, rejection, summary).await?);
     }
     Ok(describe_build(term, table, &state))
+}
+
+pub(crate) async fn publish_build(
+    term: &Arc<Term>,
+    table: &str,
+    id: TransactionId,
+) -> Result<BuildStatus> {
+    let mut state = find_build(term, table, id).await?;
+    if matches!(state, TransactionState::Open(_)) {
+        let update = term
+            .client
+            .update_staging(table, id, StagingUpdate::Publish);
+        state = update.await?.into();
+    }
+    let status = describe_build(term, table, &state);
+    if state.transaction().is_published() {
+        return Ok(status);
+    }
+    Err(Error::conflict(format!(
+        "build {id} is {}; only a build in state staged can be published",
+        status.state.as_str()
+    )))
 }
 
 fn compute_retry_fingerprint(retried_build: TransactionId) -> Fingerprint {

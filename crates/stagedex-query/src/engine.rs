@@ -112,8 +112,14 @@ impl QueryEngine {
             }
             result => result?,
         };
-        let session = self.0.tier.start_session(table, &lease, deadline);
+        let mut session = self.0.tier.start_session(table, &lease, deadline);
         session.record_query();
+        if let Some(build) = lease.staged_build() {
+            let loading = lease.protect(session.apply_staged_build(build));
+            let remaining_time = deadline.saturating_sub(environment.now());
+            let result = environment.timeout(remaining_time, loading).await;
+            result.ok_or_else(|| create_timeout_error(timeout))??;
+        }
         let (kind, version_time) = (request.get_kind(), environment.now() - arrival_time);
         let start_attempt = || {
             let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());
@@ -151,11 +157,7 @@ impl QueryEngine {
                 })
             }
             Some(result) => Ok(result?),
-            None => Err(Error::unavailable(format!(
-                "the query exceeded timeout_ms = {}",
-                timeout.as_millis()
-            ))
-            .into()),
+            None => Err(create_timeout_error(timeout).into()),
         }
     }
 
@@ -266,12 +268,23 @@ impl QueryEngine {
         request: &QueryRequest,
         deadline: Duration,
     ) -> Result<VersionLease> {
-        let resolve = |target| {
-            let timeout = deadline.saturating_sub(self.0.store.environment().now());
+        let (reader, environment) = (&self.0.reader, self.0.store.environment());
+        let get_timeout = || {
+            let timeout = deadline.saturating_sub(environment.now());
             // Error messages quote the timeout.
-            let timeout = Duration::from_millis(timeout.as_micros().div_ceil(1000) as u64);
-            self.0.reader.resolve_version(table, target, timeout)
+            Duration::from_millis(timeout.as_micros().div_ceil(1000) as u64)
         };
+        let resolve = |target| reader.resolve_version(table, target, get_timeout());
+        if let Some(build_id) = &request.staged_build {
+            let id = build_id.parse().map_err(|_| {
+                Error::conflict(format!(
+                    "staged_build {build_id:?} is not the id of a build"
+                ))
+            })?;
+            let min_version = request.min_version.unwrap_or(1);
+            let resolution = reader.resolve_staged_build(table, id, min_version, get_timeout());
+            return resolution.await;
+        }
         if let Some(number) = request.version {
             return resolve(ReadTarget::Exact(number)).await;
         }
@@ -344,6 +357,11 @@ impl QueryEngine {
             }
         }
     }
+}
+
+fn create_timeout_error(timeout: Duration) -> Error {
+    let timeout_ms = timeout.as_millis();
+    Error::unavailable(format!("the query exceeded timeout_ms = {timeout_ms}"))
 }
 
 /// `result` is `None` after a timeout.

@@ -146,6 +146,9 @@ pub struct QueryRequest {
     /// Reads exactly this version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,
+    /// Answers as if this staged build were committed now. The read is strong, and excludes `version`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staged_build: Option<String>,
     /// Waits for this version or a later one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_version: Option<u64>,
@@ -227,6 +230,11 @@ impl QueryRequest {
             return Err(Error::invalid_input("text_columns must not be empty"));
         }
         self.validate_text_scoring()?;
+        if self.version.is_some() && self.staged_build.is_some() {
+            return Err(Error::invalid_input(
+                "version and staged_build cannot both be set",
+            ));
+        }
         match (self.version, self.min_version) {
             (Some(version), Some(min_version)) if version < min_version => {
                 Err(Error::invalid_input(format!(

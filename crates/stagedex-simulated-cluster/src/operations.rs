@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_build::{BuildRequest, BuildState, BuildStatus};
+use stagedex_build::{BuildRequest, BuildState, BuildStatus, ImportRequest};
 use stagedex_core::{Error, Fragment, Result, RowAddress, codec};
 use stagedex_simulation::Node;
 use stagedex_storage::Store;
@@ -103,7 +103,17 @@ impl SimulatedCluster {
         .await
     }
 
-    /// Returns the build's final status.
+    /// Submits `request` under a new idempotency key.
+    pub async fn submit_import(&self, table: &str, request: &ImportRequest) -> Result<BuildStatus> {
+        let key = self.simulation.draw_range(0..u64::MAX).to_string();
+        self.call_leader(|leader| {
+            let (table, request, key) = (table.to_owned(), request.clone(), key.clone());
+            async move { leader.submit_import(&table, request, Some(&key)).await }
+        })
+        .await
+    }
+
+    /// Returns the build's status once it is staged or final.
     pub async fn wait_for_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
         loop {
             let status = self.call_leader(|leader| {
@@ -119,6 +129,14 @@ impl SimulatedCluster {
                 return Ok(status);
             }
         }
+    }
+
+    pub async fn publish_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
+        self.call_leader(|leader| {
+            let (table, build_id) = (table.to_owned(), build_id.to_owned());
+            async move { leader.publish_build(&table, &build_id).await }
+        })
+        .await
     }
 
     pub async fn abort_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {

@@ -79,6 +79,17 @@ impl TransactionClient {
             .map(drop)
     }
 
+    /// See [`crate::Head::update_staging`].
+    pub async fn update_staging(
+        &self,
+        table: &str,
+        id: TransactionId,
+        update: crate::StagingUpdate,
+    ) -> Result<TransactionStatus> {
+        self.request_status(table, TableCommand::UpdateStaging(id, update))
+            .await
+    }
+
     /// Sends keep-alives until `work` completes. A lost transaction is reported by its commit.
     pub async fn keep_alive_during<T>(
         &self,

@@ -35,6 +35,7 @@ mod message;
 mod protocol;
 mod publisher;
 mod reader;
+mod rewrite;
 mod settings;
 
 pub use client::TransactionClient;
@@ -52,6 +53,8 @@ pub use message::{
 pub use protocol::*;
 pub use publisher::{NoPublisher, Publication, Publisher, TableDemand};
 pub use reader::{
-    FileKind, MAX_STALENESS, ReadTarget, TableFollower, TableReader, VersionFile, VersionLease,
+    FileKind, MAX_STALENESS, ReadTarget, StagedBuild, TableFollower, TableReader, VersionFile,
+    VersionLease,
 };
+pub use rewrite::{DeletionReader, Rewrite};
 pub use settings::Settings;

@@ -35,6 +35,7 @@ pub enum TableCommand {
     },
     /// Pins those of the versions that are retained. The sender takes its leases from the head.
     Pin(Vec<VersionId>),
+    UpdateStaging(TransactionId, crate::StagingUpdate),
     /// Returns the outcome that an `Open` would replay, or fails with `NotFound`. Opens nothing.
     FindOutcome {
         operation: Operation,
@@ -44,7 +45,7 @@ pub enum TableCommand {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TableResponse {
-    /// The response to `Open`, `KeepAlive` and `FindOutcome`.
+    /// The response to `Open`, `KeepAlive`, `UpdateStaging` and `FindOutcome`.
     Status(TransactionStatus),
     Commit(CommitResponse),
     Abort(Outcome),

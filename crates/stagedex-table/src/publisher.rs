@@ -54,6 +54,9 @@ pub trait Publication: Send + Sync {
     /// Offers uploaded `files` to the owners of the next changes, which saves them a read of the store.
     fn attach_files(&self, _files: &[EncodedFile]) {}
 
+    /// While it is set, later announcements take only the room that the served version leaves.
+    fn set_staged(&self, _is_staged: bool) {}
+
     /// Announces the whole change and waits until the tier can serve it, or for `max_publish_wait`.
     /// Fails only with `DamagedFile`. It may be called again.
     async fn prepare_change(&self, change: Change) -> Result<()>;

@@ -391,7 +391,7 @@ fn find_resharding<B: Backend>(
         announced.filter(|it| it.shard_count != served.shard_count && it.is_needed(is_queried));
     let resharding = Resharding {
         served_shard_count: served.shard_count,
-        is_complete: successors.map(|view| !view.is_partial).max()?,
+        is_complete: successors.map(|view| view.is_final()).max()?,
         is_switching: false,
     };
     // A catch-up round makes the announcement partial again.

@@ -5,15 +5,18 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use stagedex_core::SharedEnvironment;
+use stagedex_core::{Result, SharedEnvironment};
 use stagedex_table::{
-    Change, Manifest, ObjectId, ReadTarget, TableReader, TransactionId, VersionId, VersionRecord,
+    Change, Manifest, ObjectId, ReadTarget, StagedBuild, TableReader, TransactionId, VersionId,
+    VersionRecord,
 };
 use tokio::sync::Notify;
+use twox_hash::XxHash3_64;
 
 use crate::assignment::Assignment;
 use crate::backend::{Backend, Resource};
 use crate::health::MAX_IO_DELAY;
+use crate::protocol::ChangeFlags;
 
 /// A table counts as queried for this long after a query. One that the tier does not hold is also
 /// forgotten after this long without an event.
@@ -33,6 +36,8 @@ pub(crate) struct View<B: Backend> {
     pub snapshot: B::Snapshot,
     pub shard_count: u32,
     pub is_partial: bool,
+    /// Whether its commit waits for a client, so that it must displace nothing that is served.
+    pub is_staged: bool,
     pub manifest: Arc<Manifest>,
     backend: Arc<B>,
     resources: Vec<OnceLock<Resources<B::Source>>>,
@@ -43,6 +48,11 @@ impl<B: Backend> View<B> {
     /// Whether the tier holds the view. A table that is only being filled is not loaded.
     pub fn is_needed(&self, is_queried: bool) -> bool {
         is_queried || !self.manifest.indexes.is_empty()
+    }
+
+    /// Whether the view is a commit that waits only for the tier.
+    pub fn is_final(&self) -> bool {
+        !self.is_partial && !self.is_staged
     }
 
     pub fn get_resources(&self, shard_index: u32) -> &Resources<B::Source> {
@@ -107,7 +117,7 @@ pub(crate) enum AnnouncedContent {
 struct Announcement<B: Backend> {
     revision: u64,
     content: AnnouncedContent,
-    is_partial: bool,
+    flags: ChangeFlags,
     attached_files: Option<B::Loaded>,
     renewal_time: Duration,
     committed_version: Option<VersionId>,
@@ -147,13 +157,17 @@ pub(crate) struct Table<B: Backend> {
 impl<B: Backend> Table<B> {
     /// Returns the view of a committed version, if the node has it.
     pub fn find_view(&self, version: &VersionRecord) -> Option<Arc<View<B>>> {
+        self.find_view_by_id(version.manifest)
+    }
+
+    fn find_view_by_id(&self, id: ObjectId) -> Option<Arc<View<B>>> {
         let mut state = self.state.lock();
-        if let Some((_, id, view)) = &state.latest
-            && *id == version.manifest
+        if let Some((_, latest_id, view)) = &state.latest
+            && *latest_id == id
         {
             return Some(view.clone());
         }
-        let index = state.views.iter().position(|it| it.1 == version.manifest)?;
+        let index = state.views.iter().position(|it| it.1 == id)?;
         let (_, id, view) = state.views.remove(index)?;
         let now = self.environment.now();
         state.views.push_front((now, id, view.clone()));
@@ -165,7 +179,7 @@ impl<B: Backend> Table<B> {
         if let Some(view) = self.find_view(version) {
             return view;
         }
-        let view = self.open_view(manifest.clone(), false);
+        let view = self.open_view(manifest.clone(), ChangeFlags::default());
         let (mut state, now) = (self.state.lock(), self.environment.now());
         let mut entry = Some((now, version.manifest, view.clone()));
         let latest = state.latest.as_ref();
@@ -180,6 +194,31 @@ impl<B: Backend> Table<B> {
             state.views.push_front(entry);
         }
         view
+    }
+
+    /// Returns the view of what `build` makes of `version`, whose manifest is `manifest`.
+    pub async fn load_staged_view(
+        &self,
+        reader: &TableReader,
+        version: &VersionRecord,
+        manifest: &Manifest,
+        build: &StagedBuild,
+    ) -> Result<Arc<View<B>>> {
+        let id = ObjectId {
+            nonce: version.manifest.nonce ^ XxHash3_64::oneshot(build.change_file.path.as_bytes()),
+            ..version.manifest
+        };
+        if let Some(view) = self.find_view_by_id(id) {
+            return Ok(view);
+        }
+        let manifest = reader
+            .load_staged_manifest(&self.name, manifest, build)
+            .await?;
+        let view = self.open_view(manifest.into(), ChangeFlags::default());
+        let views = &mut self.state.lock().views;
+        views.truncate(MAX_VIEW_COUNT - 1);
+        views.push_front((self.environment.now(), id, view.clone()));
+        Ok(view)
     }
 
     fn confirm_version(&self, version: &VersionRecord, manifest: &Arc<Manifest>) {
@@ -219,13 +258,13 @@ impl<B: Backend> Table<B> {
         transaction: TransactionId,
         revision: u64,
         content: AnnouncedContent,
-        is_partial: bool,
+        flags: ChangeFlags,
         attached_files: Option<B::Loaded>,
     ) {
         let announcement = Announcement {
             revision,
             content,
-            is_partial,
+            flags,
             attached_files,
             renewal_time: self.environment.now(),
             committed_version: None,
@@ -262,12 +301,13 @@ impl<B: Backend> Table<B> {
         announcement.preview.as_ref().map(|(_, view)| view.clone())
     }
 
-    fn open_view(&self, manifest: Arc<Manifest>, is_partial: bool) -> Arc<View<B>> {
+    fn open_view(&self, manifest: Arc<Manifest>, flags: ChangeFlags) -> Arc<View<B>> {
         let (snapshot, shard_count) = self.backend.open_snapshot(&self.name, manifest.clone());
         Arc::new(View {
             snapshot,
             shard_count,
-            is_partial,
+            is_partial: flags.is_partial,
+            is_staged: flags.is_staged,
             manifest,
             backend: self.backend.clone(),
             resources: (0..shard_count).map(|_| OnceLock::new()).collect(),
@@ -311,23 +351,25 @@ impl<B: Backend> Table<B> {
         let announcements = state.announcements.iter();
         let announcements = Vec::from_iter(announcements.map(|(&transaction, it)| {
             let key = (transaction, it.revision);
-            (key, it.content.clone(), it.is_partial, it.preview.clone())
+            (key, it.content.clone(), it.flags, it.preview.clone())
         }));
         let confirmed = state.confirmed.clone().filter(|_| state.activity.is_stale);
         drop(state);
         let Some(base) = views.committed.as_ref().map(|view| &view.manifest) else {
             return views;
         };
-        for ((transaction, revision), content, is_partial, preview) in announcements {
+        for ((transaction, revision), content, flags, preview) in announcements {
             // The push of a commit can overtake the end of its announcement.
             if base.indexes.iter().any(|it| it.build_id == transaction) {
                 continue;
             }
             let view = match (preview, content) {
                 (Some((version, view)), _) if version == base.version => view,
-                (_, AnnouncedContent::Manifest(manifest)) => self.open_view(manifest, false),
+                (_, AnnouncedContent::Manifest(manifest)) => {
+                    self.open_view(manifest, ChangeFlags::default())
+                }
                 (_, AnnouncedContent::Change(change)) => {
-                    self.open_view(base.preview_change(transaction, &change).into(), is_partial)
+                    self.open_view(base.preview_change(transaction, &change).into(), flags)
                 }
             };
             let mut state = self.state.lock();

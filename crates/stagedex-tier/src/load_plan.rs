@@ -25,6 +25,8 @@ pub(crate) struct Demand<S> {
     pub is_attached: bool,
     /// Whether it may take the room of the other views of its shard, if it fits only without them.
     pub may_evict_shard: bool,
+    /// Whether it gets only the room that all other demands leave, columns included.
+    pub is_staged: bool,
 }
 
 impl<S> Demand<S> {
@@ -161,7 +163,7 @@ impl LoadPlan {
         );
         let (fitting, deferred): (Vec<_>, Vec<_>) = demands
             .iter()
-            .partition(|it| has_priority(it) || plan.has_room(it));
+            .partition(|it| has_priority(it) || (!it.is_staged && plan.has_room(it)));
         if deferred.is_empty() {
             return plan;
         }
@@ -281,6 +283,7 @@ mod tests {
                 includes_columns: true,
                 is_attached: false,
                 may_evict_shard: false,
+                is_staged: false,
             }
         };
         let capacity = Capacity {
@@ -339,6 +342,7 @@ mod tests {
             includes_columns: true,
             is_attached: false,
             may_evict_shard: false,
+            is_staged: false,
         }];
         let plan = |disk_bytes| {
             let capacity = Capacity {

@@ -147,7 +147,8 @@ impl Ownership {
                         Some(&state) => state != ShardState::PartlyLoaded,
                         None => was_evictable && it.is_ready,
                     };
-                    (was_evictable || !(view.is_partial || views.is_stale))
+                    (was_evictable || (view.is_final() && !views.is_stale))
+                        && !view.is_staged
                         && (tier.list_preceding_owners(shard))
                             .is_some_and(|owners| owners.iter().all(is_serving))
                 };
@@ -177,6 +178,7 @@ impl Ownership {
                     resources: view.get_resources(shard.index).clone(),
                     may_evict_shard: self.evictable_shards.contains(&shard) && is_rebuild(view),
                     key: DemandKey { shard, revision },
+                    is_staged: view.is_staged,
                     // Without queries, a commit need not wait for columns.
                     includes_columns: table.is_queried || revision.is_none(),
                     is_attached: revision.is_some_and(is_attached),

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, FileRef};
-use stagedex_table::{ManifestDelta, ObjectId, TransactionId, VersionId, VersionRecord};
+use stagedex_table::{
+    ManifestDelta, ObjectId, StagedBuild, TransactionId, VersionId, VersionRecord,
+};
 use twox_hash::XxHash3_64;
 
 use crate::admission::{Cost, QueueDelays};
@@ -146,8 +148,15 @@ pub(crate) struct PrepareRequest {
     pub change: Option<Bytes>,
     /// Files of `change`, each with the bytes of its object.
     pub files: Vec<(FileRef, Bytes)>,
-    pub is_partial: bool,
+    pub flags: ChangeFlags,
     pub known_state: Option<PreparationState>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChangeFlags {
+    pub is_partial: bool,
+    /// See [`stagedex_table::Publication::set_staged`].
+    pub is_staged: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +201,8 @@ pub(crate) struct Progress {
 pub(crate) struct TaskRequest {
     pub table: Arc<str>,
     pub version: VersionRecord,
+    /// The task reads what this build makes of `version`.
+    pub staged_build: Option<StagedBuild>,
     /// Sent after [`TaskResponse::MissingManifest`], so that a peer never waits for the store.
     pub manifest: Option<ManifestDelta>,
     pub task: Bytes,

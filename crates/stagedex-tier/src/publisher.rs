@@ -22,7 +22,7 @@ use crate::health::Impairment;
 use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
-use crate::protocol::{PreparationState, PrepareRequest, Progress, Request, ShardKey};
+use crate::protocol::{ChangeFlags, PreparationState, PrepareRequest, Progress, Request, ShardKey};
 use crate::query_sample::{SampleRequest, collect_sample};
 use crate::readiness::{Report, WaitReason, compute_write_delay, find_wait_reason};
 use crate::usage::StallDetector;
@@ -99,7 +99,7 @@ pub(crate) fn broadcast_request(peers: &Peers, request: Request) {
 struct Revision {
     id: u64,
     change: Bytes,
-    is_partial: bool,
+    flags: ChangeFlags,
     /// The `instance_id` of each node that gets the attached files.
     file_recipients: BTreeSet<u64>,
 }
@@ -107,6 +107,7 @@ struct Revision {
 #[derive(Default)]
 struct State {
     attached_files: Vec<(FileRef, Bytes)>,
+    is_staged: bool,
     revision: Option<Revision>,
     /// For the current revision, by `instance_id`.
     progress: BTreeMap<u64, Progress>,
@@ -126,12 +127,16 @@ impl Announcement {
     fn set_change(&self, change: &Change, is_partial: bool) {
         let (file_recipients, change) = (self.list_file_recipients(change), codec::encode(change));
         let mut state = self.state.lock();
-        let is_same = |old: &Revision| old.change == change && old.is_partial == is_partial;
+        let flags = ChangeFlags {
+            is_partial,
+            is_staged: state.is_staged,
+        };
+        let is_same = |old: &Revision| old.change == change && old.flags == flags;
         if !state.revision.as_ref().is_some_and(is_same) {
             state.revision = Some(Revision {
                 id: self.peers.environment().generate_random(),
                 change,
-                is_partial,
+                flags,
                 file_recipients,
             });
             state.progress.clear();
@@ -201,7 +206,12 @@ impl Announcement {
                 revised.await;
                 loop {
                     let revised = std::pin::pin!(self.revised.notified());
-                    let is_partial = self.state.lock().revision.iter().all(|it| it.is_partial);
+                    let is_partial = self
+                        .state
+                        .lock()
+                        .revision
+                        .iter()
+                        .all(|it| it.flags.is_partial);
                     if !is_partial || matches!(select(&mut delay, revised).await, Either::Left(_)) {
                         return;
                     }
@@ -231,7 +241,7 @@ impl Announcement {
                 revision: revision.id,
                 change,
                 files: std::mem::take(&mut files),
-                is_partial: revision.is_partial,
+                flags: revision.flags,
                 known_state: known_state.take(),
             });
             let response = peer.send_request::<Option<Progress>>(&request, is_large);
@@ -387,6 +397,10 @@ impl Publication for TierPublication {
     fn attach_files(&self, files: &[EncodedFile]) {
         let join_chunks = |it: &EncodedFile| (it.file.clone(), it.chunks.concat().into());
         self.announcement.state.lock().attached_files = files.iter().map(join_chunks).collect();
+    }
+
+    fn set_staged(&self, is_staged: bool) {
+        self.announcement.state.lock().is_staged = is_staged;
     }
 
     async fn prepare_change(&self, change: Change) -> Result<()> {

@@ -127,7 +127,7 @@ impl<B: Backend> Node<B> {
             if !request.files.is_empty() {
                 files = Some(self.backend.receive_files(request.files).await?);
             }
-            table.add_announcement(transaction, revision, content, request.is_partial, files);
+            table.add_announcement(transaction, revision, content, request.flags, files);
         }
         let known_state = request.known_state.unwrap_or_default();
         let wait_for_progress = async {
@@ -180,7 +180,7 @@ impl<B: Backend> Node<B> {
         }
         let assigned = assigned.filter(|table| {
             let resharding = table.find_resharding_to(preview.shard_count);
-            preview.is_partial || resharding.is_none_or(|it| it.is_switching)
+            !preview.is_final() || resharding.is_none_or(|it| it.is_switching)
         });
         let Some(layout) = assigned.and_then(|it| it.find_layout(preview.shard_count)) else {
             return PreparationState::Unassigned;
@@ -219,15 +219,21 @@ impl<B: Backend> Node<B> {
             let manifest = loader.find_manifest(name, &version).or_else(import)?;
             Some(table.add_version(&version, &manifest))
         });
-        let Some(view) = view else {
+        let Some(mut view) = view else {
             return Ok(TaskResponse::MissingManifest(loader.find_latest_id(name)));
         };
+        if let Some(build) = &request.staged_build {
+            let reader = &self.catalog.reader;
+            let loading = table.load_staged_view(reader, &version, &view.manifest, build);
+            view = loading.await?;
+        }
         // The entry node can read from the store if this one cannot.
         let is_forced = request.is_forced && !table.is_stale();
         let session = Session {
             node: self.clone(),
             table,
             version,
+            staged_build: request.staged_build.clone(),
             view,
             deadline: self.environment().now() + request.timeout,
             answering_peers: Mutex::default(),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result, codec};
-use stagedex_table::VersionRecord;
+use stagedex_table::{StagedBuild, VersionRecord};
 use tokio::sync::OnceCell;
 
 use crate::admission::{Cost, Permit, compute_flow_key, get_queue_index};
@@ -31,6 +31,7 @@ pub struct Session<B: Backend> {
     pub(crate) node: Arc<Node<B>>,
     pub(crate) table: Arc<Table<B>>,
     pub(crate) version: VersionRecord,
+    pub(crate) staged_build: Option<StagedBuild>,
     pub(crate) view: Arc<View<B>>,
     pub(crate) deadline: Duration,
     pub(crate) answering_peers: Mutex<Vec<Arc<Peer>>>,
@@ -62,6 +63,17 @@ fn is_warm(groups: &Groups, attempt: &Attempt) -> bool {
 impl<B: Backend> Session<B> {
     pub fn snapshot(&self) -> &B::Snapshot {
         &self.view.snapshot
+    }
+
+    /// Makes the session read what `build` makes of its version.
+    pub async fn apply_staged_build(&mut self, build: &StagedBuild) -> Result<()> {
+        let (reader, manifest) = (&self.node.catalog.reader, &self.view.manifest);
+        let loading = self
+            .table
+            .load_staged_view(reader, &self.version, manifest, build);
+        self.view = loading.await?;
+        self.staged_build = Some(build.clone());
+        Ok(())
     }
 
     /// Makes the tier hold the table, before the tables without recent queries.
@@ -330,6 +342,7 @@ impl<B: Backend> Session<B> {
             let request = Request::RunTask(TaskRequest {
                 table: self.table.name.clone(),
                 version: self.version,
+                staged_build: self.staged_build.clone(),
                 manifest: manifest.take(),
                 task: task.clone(),
                 shard_indexes: shard_indexes.into(),

@@ -121,6 +121,7 @@ impl<B: Backend> Tier<B> {
             view: table.add_version(lease.record(), lease.manifest()),
             table,
             version: *lease.record(),
+            staged_build: None,
             deadline,
             answering_peers: Mutex::default(),
             permit: OnceCell::new(),

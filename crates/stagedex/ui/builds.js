@@ -5,7 +5,7 @@ import {
 } from "./dom.js";
 import { renderTimeline } from "./timeline.js";
 
-// Null follows the newest running build or, without one, the newest build.
+// Null follows the newest running or staged build or, without one, the newest build.
 let selectedBuildId = null;
 
 export function selectBuild(buildId) {
@@ -13,7 +13,7 @@ export function selectBuild(buildId) {
 }
 
 function listRunningBuilds(builds) {
-  return builds.filter(({ state }) => state === "running");
+  return builds.filter(({ state }) => state === "running" || state === "staged");
 }
 
 function renderBuild(builds, build, timeline) {
@@ -32,6 +32,9 @@ function renderBuild(builds, build, timeline) {
     // A build without stages has no record of its progress.
     ...(build.stages.length ? [formatCount(build.attempt_count, "attempt")] : []),
     ...(timeline ? [formatDuration(timeline.elapsed_ms)] : []),
+    ...(build.state === "staged"
+      ? [`waiting to be published since ${formatTime(new Date(build.staging_time_ms).toISOString())}`]
+      : []),
   ];
   updateChildren("build-summary", summary?.join(" · ") ?? "None");
   const otherCount = listRunningBuilds(builds).filter((other) => other !== build).length;

@@ -30,7 +30,7 @@ class BuildJob:
         return self._record_commit(self._transport.get_json(self._format_path()))
 
     def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> BuildStatus:
-        """Block until the build commits.
+        """Block until the build commits or, with `publish="manual"`, is staged.
 
         `progress` shows a bar on standard error; by default, if that is a terminal. Raises
         `BuildError` if the build ends without a commit, and `TimeoutError` after `timeout`
@@ -59,12 +59,20 @@ class BuildJob:
                 bar.total = sum(stage["task_count"] for stage in stages)
                 bar.n = sum(stage["completed_task_count"] for stage in stages)
                 bar.refresh()
-                if status["state"] == "committed":
+                if status["state"] in ("committed", "staged"):
                     return status
                 if status["state"] != "running":
                     raise BuildError(status)
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"build {self.build_id} is running after {timeout} s")
+
+    def publish(self, timeout: float | None = None) -> BuildStatus:
+        """Commit the staged build, and `wait` for that. It is safe to repeat.
+
+        Raises `ConflictError` if the build is neither staged nor already published.
+        """
+        self._transport.post_json(self._format_path("publish"), {})
+        return self.wait(timeout, progress=False)
 
     def cancel(self) -> BuildStatus:
         """Abort the build. The returned state is `committed` if the commit came first."""

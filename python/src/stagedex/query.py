@@ -210,6 +210,10 @@ class Query:
         """Read exactly `version`."""
         return self._replace_fields(version=version)
 
+    def staged_build(self, build_id: str) -> "Query":
+        """Answer as if the staged build `build_id` were committed now."""
+        return self._replace_fields(staged_build=build_id)
+
     def consistency(self, consistency: Literal["bounded", "strong"]) -> "Query":
         """With `strong`, also see every commit that other connections had acknowledged."""
         return self._replace_fields(consistency=consistency)

@@ -80,7 +80,7 @@ class StageStatus(TypedDict):
 
 class BuildStatus(TypedDict):
     build_id: str
-    state: Literal["running", "committed", "conflict", "aborted", "failed"]
+    state: Literal["running", "staged", "committed", "conflict", "aborted", "failed"]
     base_version: int
     committed_version: int | None
     error: str | None

@@ -3,7 +3,7 @@
 import functools
 import json
 from collections.abc import Iterator, Mapping
-from typing import Any
+from typing import Any, Literal
 
 import pyarrow as pa
 
@@ -53,13 +53,21 @@ class Table:
         )
 
     def import_parquet(
-        self, source: str, *, ignore_extensions: bool = False, idempotency_key: str | None = None
+        self,
+        source: str,
+        *,
+        ignore_extensions: bool = False,
+        publish: Literal["auto", "manual"] = "auto",
+        staged_timeout: float | None = None,
+        idempotency_key: str | None = None,
     ) -> BuildJob:
         """Start to append the Parquet objects at or below the URL `source` as one version.
 
         The workers read them, so `source` must be within the coordinator's `--import-prefixes`.
+        `publish` and `staged_timeout` are those of `create_index`.
         """
-        fields = {"source": source, "ignore_extensions": ignore_extensions}
+        fields: dict[str, object] = {"source": source, "ignore_extensions": ignore_extensions}
+        fields |= _describe_publication(publish, staged_timeout)
         status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
         return self.get_build(status["build_id"])
 
@@ -122,14 +130,21 @@ class Table:
         task_row_count: int | None = None,
         shard_count: int | None = None,
         replica_count: int | None = None,
+        publish: Literal["auto", "manual"] = "auto",
+        staged_timeout: float | None = None,
         idempotency_key: str | None = None,
     ) -> BuildJob:
-        """Start a build that creates or replaces all `indexes` in one commit."""
+        """Start a build that creates or replaces all `indexes` in one commit.
+
+        With `publish="manual"` it stays staged until `BuildJob.publish`, for at most
+        `staged_timeout` seconds (6 hours by default).
+        """
         fields = {
             "indexes": [index.to_dict() for index in indexes],
             "task_row_count": task_row_count,
             "shard_count": shard_count,
             "replica_count": replica_count,
+            **_describe_publication(publish, staged_timeout),
         }
         status = self._transport.post_json(self._format_path("builds"), fields, idempotency_key)
         return self.get_build(status["build_id"])
@@ -141,17 +156,21 @@ class Table:
         shard_count: int | None = None,
         replica_count: int | None = None,
         purge: bool = False,
+        publish: Literal["auto", "manual"] = "auto",
+        staged_timeout: float | None = None,
         idempotency_key: str | None = None,
     ) -> BuildJob:
         """Start a build that rebuilds every index as it is defined, in one commit.
 
         It also compacts the table. `purge` makes it rewrite every data file that has a deleted row.
+        `publish` and `staged_timeout` are those of `create_index`.
         """
         fields = {
             "task_row_count": task_row_count,
             "shard_count": shard_count,
             "replica_count": replica_count,
             "purge": purge,
+            **_describe_publication(publish, staged_timeout),
         }
         status = self._transport.post_json(self._format_path("builds"), fields, idempotency_key)
         return self.get_build(status["build_id"])
@@ -264,3 +283,11 @@ class Table:
     def _record_write(self, result: WriteResult) -> WriteResult:
         self._tracker.record_version(result["version"])
         return result
+
+
+def _describe_publication(publish: str, staged_timeout: float | None) -> dict[str, object]:
+    """Omit the defaults, which a node of release 0.4.0 would refuse."""
+    fields: dict[str, object] = {} if publish == "auto" else {"publish": publish}
+    if staged_timeout is not None:
+        fields["staged_timeout_ms"] = round(staged_timeout * 1000)
+    return fields

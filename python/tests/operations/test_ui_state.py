@@ -45,6 +45,14 @@ def test_chosen_index_stays_selected_when_an_index_is_added(products, table_page
     assert table_page.get_by_label("Text index").input_value() == "first"
 
 
+def test_staged_build_is_shown_until_it_is_published(products, table_page):
+    job = products.create_index(TextIndex("title"), publish="manual")
+    table_page.locator("#build-state", has_text="staged").wait_for()
+    expect(table_page.locator("#build-summary")).to_contain_text("waiting to be published")
+    job.publish()
+    table_page.locator("#build-state", has_text="committed").wait_for()
+
+
 def test_header_shows_no_cluster_state_while_the_page_asks_for_a_key(table_page):
     table_page.evaluate("sessionStorage.setItem('stagedex-api-key', 'revoked')")
     table_page.get_by_label("API key").wait_for()

@@ -41,6 +41,7 @@ impl Scheduler {
             replaced_index_names: build.replaced_index_names,
             is_deferred: false,
             is_publishing: false,
+            is_staged: false,
             added_at: now,
             initial_age: build.age,
             progressed_at: now,
@@ -80,7 +81,7 @@ impl Scheduler {
             let mut earlier_builds = self
                 .builds
                 .values()
-                .filter(|other| other.scope < build.scope);
+                .filter(|other| other.scope < build.scope && !other.is_staged);
             build.is_deferred != earlier_builds.any(|other| build.conflicts_with(other))
         };
         let changed_builds = self.builds.iter().filter(|(_, build)| has_changed(build));
@@ -103,6 +104,15 @@ impl Scheduler {
             build.is_publishing = is_first;
         }
         is_first
+    }
+
+    pub fn set_staged(&mut self, now: Duration, key: BuildKey, is_staged: bool) {
+        self.now = now;
+        if let Some(build) = self.builds.get_mut(&key) {
+            (build.is_staged, build.progressed_at) = (is_staged, now);
+        }
+        self.update_deferrals();
+        self.dispatch_tasks();
     }
 
     pub fn stop_publishing(&mut self, key: BuildKey) {

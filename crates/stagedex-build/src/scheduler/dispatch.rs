@@ -157,6 +157,7 @@ impl Scheduler {
     fn can_run_deferred_task(&self, build: &Build) -> bool {
         let is_ahead = |other: &Build| {
             other.scope < build.scope
+                && !other.is_staged
                 && build.conflicts_with(other)
                 && self.now < other.progressed_at + DEFERRAL_TIMEOUT
         };

@@ -65,6 +65,8 @@ struct Build {
     is_deferred: bool,
     /// See [`Scheduler::start_publishing`].
     is_publishing: bool,
+    /// Whether the build waits for a client, and so neither makes progress nor delays another.
+    is_staged: bool,
     added_at: Duration,
     /// The time since submission at `added_at`.
     initial_age: Duration,

@@ -102,7 +102,7 @@ impl Scheduler {
 
     /// Returns, for each build, its scope and the time at which it last logged an entry.
     pub fn list_progress_times(&self) -> Vec<(Arc<BuildScope>, Duration)> {
-        let builds = self.builds.values();
+        let builds = self.builds.values().filter(|build| !build.is_staged);
         builds
             .map(|build| (build.scope.clone(), build.progressed_at))
             .collect()

@@ -191,6 +191,7 @@ impl From<Transaction> for crate::Transaction {
             fingerprint: stored.fingerprint,
             description: stored.description,
             format_version: 1,
+            staging: None,
         }
     }
 }

@@ -163,6 +163,10 @@ impl<'a> Batch<'a> {
                 }
                 Ok(TableResponse::Pin)
             }
+            TableCommand::UpdateStaging(id, update) => {
+                let state = self.head.update_staging(self.archived, *id, update)?;
+                Ok(self.create_status(state))
+            }
             TableCommand::FindOutcome {
                 operation,
                 idempotency_key,

@@ -85,6 +85,10 @@ impl Head {
             TransactionState::Closed(outcome) => {
                 return Ok((CommitResponse::Closed(outcome), None));
             }
+            TransactionState::Open(transaction) if transaction.is_staged() => {
+                let message = format!("build {} is staged, and not published", transaction.id);
+                return Err(Error::invalid_input(message));
+            }
             TransactionState::Open(transaction) => transaction,
         };
         let mut manifest = None;

@@ -122,6 +122,8 @@ impl Head {
             return;
         }
         (self.max_pin_ttl, self.short_lease_serial) = (self.pin_ttl, None);
+        self.held_builds
+            .retain(|_, held| held.sequence > observation.sequence);
         self.expire_from(0, observation, retention_serial);
     }
 
@@ -150,6 +152,7 @@ impl Head {
                 (next.expiry_serial, &next.held_serials, next.max_pin_ttl)
                     == (self.expiry_serial, &self.held_serials, self.max_pin_ttl)
                     && next.long_lease_serials == self.long_lease_serials
+                    && next.held_builds == self.held_builds
             });
             let &(observation, elapsed) = observations.get(index)?;
             Some(ExpiryTimer {
@@ -181,9 +184,11 @@ impl Head {
             .latest
             .map_or(self.next_serial, |latest| latest.id.incarnation);
         let retention_serial = retention_serial.max(incarnation);
-        let mut limit = retention_serial
+        let limit = retention_serial
             .max(self.expiry_serial)
             .min(observation.current_serial);
+        let held_bases = self.held_builds.values().map(|held| held.base_serial);
+        let mut limit = held_bases.fold(limit, u64::min);
         let mut held_serials: Vec<u64> = self.pins.keys().copied().collect();
         held_serials.extend(self.held_serials.range(..first_serial));
         for transaction in self.transactions.values() {
@@ -228,6 +233,7 @@ impl Head {
             _ if is_referenced => None,
             TableObject::Metadata(id) => (id.sequence <= self.sequence)
                 .then(|| "neither the head nor a retained version refers to it".into()),
+            TableObject::File(id, _) if self.held_builds.contains_key(&id) => None,
             TableObject::File(id, _) => self.is_closed(id).then(|| {
                 format!("transaction {id} is closed and no retained version refers to it")
             }),

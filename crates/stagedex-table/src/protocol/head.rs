@@ -93,6 +93,9 @@ pub struct Head {
     /// The sequence number of the last repair, and a random number that identifies it.
     #[serde(default)]
     pub repair_id: Option<ObjectId>,
+    /// The closed builds whose files are retained, because they were staged.
+    #[serde(default)]
+    pub held_builds: BTreeMap<TransactionId, crate::HeldBuild>,
 }
 
 impl Head {
@@ -239,6 +242,7 @@ impl Head {
             fingerprint: request.fingerprint,
             description: request.description.clone(),
             format_version: FORMAT_VERSION,
+            staging: None,
         };
         self.next_transaction_number += 1;
         self.transactions
@@ -325,6 +329,7 @@ impl Head {
         summary: &Bytes,
     ) -> Outcome {
         self.transactions.remove(&transaction.id);
+        self.hold_staged_files(&transaction);
         let is_needed = |version: &VersionId| {
             let builds = self
                 .transactions

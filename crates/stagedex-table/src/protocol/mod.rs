@@ -18,6 +18,7 @@ mod rebase;
 mod repair;
 mod row_segments;
 mod shard;
+mod staging;
 mod transaction;
 
 pub use change::{
@@ -32,6 +33,7 @@ pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
 pub use merge_tiers::{MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier};
 pub use shard::{LayoutCache, Shard, ShardLayout};
+pub use staging::{HeldBuild, StagedChange, Staging, StagingUpdate};
 pub use transaction::{
     ArchivedOutcomes, Committed, Operation, Outcome, Rejection, Transaction, TransactionState,
     VersionRecord,

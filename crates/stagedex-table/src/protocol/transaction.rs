@@ -108,6 +108,9 @@ pub struct Transaction {
     pub description: Bytes,
     /// The storage format of `description`, and of the `summary` of the outcome.
     pub format_version: u16,
+    /// Set once a build has been staged.
+    #[serde(default)]
+    pub staging: Option<Box<crate::Staging>>,
 }
 
 impl Transaction {

@@ -9,7 +9,7 @@ use stagedex_core::{Error, ErrorKind, FileRef, Result};
 use stagedex_storage::Store;
 
 use super::pins::Pins;
-use super::{ReadTarget, TableReader};
+use super::{ReadTarget, StagedBuild, TableReader};
 use crate::format::{StoredManifest, map_concurrently};
 use crate::{Index, Manifest, ManifestLoader, TransactionClient, VersionRecord};
 
@@ -53,6 +53,8 @@ pub struct VersionLease {
     record: VersionRecord,
     stored: Arc<StoredManifest>,
     staleness: Duration,
+    /// With the duration of the lease on its files.
+    staged_build: Option<(StagedBuild, Duration)>,
 }
 
 impl std::fmt::Debug for VersionLease {
@@ -74,7 +76,18 @@ impl VersionLease {
             record,
             stored,
             staleness,
+            staged_build: None,
         }
+    }
+
+    pub(super) fn with_staged_build(mut self, build: StagedBuild, duration: Duration) -> Self {
+        self.staged_build = Some((build, duration));
+        self
+    }
+
+    /// Returns the staged build whose files the lease also covers.
+    pub fn staged_build(&self) -> Option<&StagedBuild> {
+        self.staged_build.as_ref().map(|(build, _)| build)
     }
 
     /// Pins version `number` of `table` for a caller that has a `loader`, but no [`TableReader`].
@@ -119,11 +132,15 @@ impl VersionLease {
             biased;
             result = work => result,
             never = self.run_renewals() => match never {},
+            never = self.run_build_renewals() => match never {},
         };
         if let Err(error) = &result
             && matches!(error.kind, ErrorKind::DamagedFile { .. })
         {
             self.pins.renew_lease(self.record.id).await?;
+            if let Some(build) = self.staged_build() {
+                self.pins.pin_build(build.id).await?;
+            }
         }
         result
     }
@@ -198,6 +215,21 @@ impl VersionLease {
         let mut errors = self.pins.metadata.verify_archive().await?;
         errors.extend(self.pins.metadata.verify_lineage().await?);
         Ok(errors)
+    }
+
+    async fn run_build_renewals(&self) -> Infallible {
+        let Some((build, duration)) = &self.staged_build else {
+            return std::future::pending().await;
+        };
+        loop {
+            self.pins.environment().sleep(*duration / 2).await;
+            while let Err(error) = self.pins.pin_build(build.id).await {
+                if error.kind == ErrorKind::Expired {
+                    return std::future::pending().await;
+                }
+                self.pins.back_off(Duration::from_secs(1)).await;
+            }
+        }
     }
 
     async fn run_renewals(&self) -> Infallible {

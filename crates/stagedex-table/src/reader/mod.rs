@@ -4,6 +4,7 @@ mod follower;
 mod freshness;
 mod lease;
 mod pins;
+mod staged;
 mod watcher;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ pub use self::freshness::MAX_STALENESS;
 use self::freshness::{Freshness, View};
 pub use self::lease::{FileKind, VersionFile, VersionLease};
 use self::pins::SharedLeader;
+use self::staged::ChangeCache;
+pub use self::staged::StagedBuild;
 use self::watcher::{HeadWatcher, PollBudget, Watchers};
 use crate::format::{
     MetadataStore, StoredHead, find_version, list_head_names, list_table_names, list_versions,
@@ -53,6 +56,7 @@ pub struct TableReader {
     watchers: Arc<Watchers>,
     /// The running polls of all tables.
     poll_budget: Arc<PollBudget>,
+    staged_changes: Arc<ChangeCache>,
 }
 
 impl TableReader {
@@ -63,6 +67,7 @@ impl TableReader {
             leader: Arc::default(),
             watchers: Arc::default(),
             poll_budget: Arc::default(),
+            staged_changes: Arc::default(),
         }
     }
 

@@ -22,7 +22,7 @@ use stagedex_storage::WriteOutcome;
 
 use super::HEAD_ATTEMPT_TIMEOUT;
 use crate::format::{MetadataStore, StoredHead, find_version};
-use crate::{Head, TransactionClient, VersionId, VersionRecord};
+use crate::{Head, StagingUpdate, TransactionClient, TransactionId, VersionId, VersionRecord};
 
 /// A pin competes with the leader's swaps, which may follow each other without a gap.
 const MAX_ATTEMPT_COUNT: usize = 256;
@@ -197,6 +197,26 @@ impl Pins {
             "version {} of table {:?} was not pinned in {MAX_ATTEMPT_COUNT} attempts",
             version.number, self.metadata.table
         )))
+    }
+
+    /// Extends the lease on the files of a build that was staged. Fails if they have expired.
+    pub async fn pin_build(&self, id: TransactionId) -> Result<()> {
+        let metadata = self.create_timed_metadata();
+        let stored = metadata.read_head(None).await?;
+        let mut next = stored.head.create_successor();
+        if !next.pin_build(id)?
+            || matches!(
+                metadata.swap_pins(&stored, &next).await?,
+                WriteOutcome::Applied(_)
+            )
+        {
+            return Ok(());
+        }
+        let create_error = || Error::unavailable(format!("staged build {id} was not pinned"));
+        let leader = self.leader.get().ok_or_else(create_error)?;
+        let request = leader.update_staging(&metadata.table, id, StagingUpdate::Pin);
+        let response = self.environment().timeout(LEADER_TIMEOUT, request).await;
+        response.ok_or_else(create_error)?.map(drop)
     }
 
     /// Asks the leader to pin `records`, unless a request is in flight. Pins need no leader, so

@@ -7,7 +7,7 @@ use stagedex_core::{Schema, Segment};
 use stagedex_simulation::StoreFaults;
 use stagedex_table::{Change, NewRows, Publisher, RowSegments, Settings, TransactionId};
 
-use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, SECOND};
+use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, QueryNode, SECOND};
 use crate::events::{count_read_bytes, warm_up};
 use crate::traffic::run_traffic;
 use crate::writer::{TABLE, Writer, run_scenario};
@@ -99,6 +99,41 @@ fn owner_loads_the_served_version_again_after_a_withdrawn_rebuild() {
             count_read_bytes(cluster) - read_bytes,
             6 * LARGE_SHARD_BYTES
         );
+    });
+}
+
+#[test]
+fn staged_build_without_room_displaces_no_replica_until_it_is_published() {
+    run_scenario(async |cluster, writer| {
+        for shard_count in [3, 6] {
+            writer.rebuild_index(TABLE, 3, LARGE_SHARD_BYTES).await;
+            warm_up(cluster).await;
+            let shard_bytes = 3 * LARGE_SHARD_BYTES / u64::from(shard_count);
+            let build = writer.create_build(TABLE, shard_count, shard_bytes, "part");
+            let (transaction, change) = build.await;
+            let publication = writer.publisher.start_publication(TABLE, transaction);
+            publication.set_staged(true);
+            publication.prepare_change(change.clone()).await.unwrap();
+            cluster.simulation.sleep(60 * SECOND).await;
+            // With one replica of a shard, its queries would go to the store.
+            for lost in cluster.list_nodes() {
+                let is_reachable = |node: &QueryNode| node.node.id() != lost.node.id();
+                let outage = async {
+                    lost.node.set_nodes_reachable(false);
+                    cluster.simulation.sleep(SECOND).await;
+                    lost.node.set_nodes_reachable(true);
+                };
+                let report = run_traffic(cluster, &[TABLE], is_reachable, outage).await;
+                report.assert_undisturbed(500 * MILLISECOND);
+            }
+            publication.set_staged(false);
+            let commit = writer.commit_change(TABLE, transaction, change, publication);
+            let report = run_traffic(cluster, &[TABLE], |_| true, async {
+                commit.await.unwrap();
+            })
+            .await;
+            report.assert_undisturbed(MAX_LATENCY);
+        }
     });
 }
 

@@ -4,7 +4,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use super::{BuildStatus, Fleet, IndexDefinition};
+use super::{BuildStatus, Fleet, IndexDefinition, PublishMode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +30,12 @@ pub struct BuildRequest {
     /// Rewrites every data file that has a deleted row. The build must include all indexes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub purge: bool,
+    /// The default is `auto`.
+    #[serde(default, skip_serializing_if = "PublishMode::is_auto")]
+    pub publish: PublishMode,
+    /// The time after which a staged build is aborted: 6 hours by default, and at most 30 days.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staged_timeout_ms: Option<u64>,
     /// Returns the plan and its estimated cost, and starts no build.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dry_run: bool,

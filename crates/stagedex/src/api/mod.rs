@@ -11,7 +11,7 @@ mod tables;
 
 pub use stagedex_build::{
     AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, ImportRequest,
-    IndexDefinition, StageStatus, WorkerStatus, WorkerTask,
+    IndexDefinition, PublishMode, StageStatus, WorkerStatus, WorkerTask,
 };
 pub use stagedex_rows::InputFormat as RowFormat;
 pub use stagedex_search::{

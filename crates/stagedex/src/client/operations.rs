@@ -260,6 +260,11 @@ impl Client {
         self.send(request).await
     }
 
+    pub async fn publish_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
+        let request = Request::post(&["v1", "tables", table, "builds", build_id, "publish"]);
+        self.send(request).await
+    }
+
     pub async fn abort_build(&self, table: &str, build_id: &str) -> Result<BuildStatus> {
         let request = Request::post(&["v1", "tables", table, "builds", build_id, "abort"]);
         self.send(request).await
@@ -281,7 +286,7 @@ impl Client {
         self.send(request).await
     }
 
-    /// Polls a build until it reaches any final state. `on_progress` receives every response.
+    /// Polls a build until it is staged or reaches any final state. `on_progress` receives every response.
     pub async fn wait_for_build(
         &self,
         table: &str,

@@ -7,10 +7,11 @@ use indicatif::{MultiProgress, ProgressBar};
 use stagedex_core::{Error, Metric, QuantizerKind, TargetRecall};
 
 use super::ClientArgs;
+use super::build_compare::{self, CompareArgs};
 use super::build_plan::{PlanArgs, format_plan};
 use super::output::{create_progress_bar, format_table};
 use super::query::parse_variant;
-use crate::api::{BuildList, BuildRequest, BuildState, BuildStatus, IndexDefinition};
+use crate::api::{BuildList, BuildRequest, BuildState, BuildStatus, IndexDefinition, PublishMode};
 use crate::client::Client;
 
 #[derive(Debug, clap::Args)]
@@ -79,9 +80,21 @@ pub(crate) struct BuildArgs {
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
+    publication: PublicationArgs,
+    #[command(flatten)]
     plan: PlanArgs,
     #[command(flatten)]
     client: ClientArgs,
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct PublicationArgs {
+    /// auto, or manual, which stops before the commit until `stagedex build publish`
+    #[arg(long, value_name = "MODE", default_value = "auto", value_parser = parse_variant::<PublishMode>)]
+    pub publish: PublishMode,
+    /// The time after which a staged build is aborted [default: 21600000, which is 6 hours]
+    #[arg(long, value_name = "MS")]
+    pub staged_timeout_ms: Option<u64>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -91,9 +104,19 @@ enum BuildCommand {
         table: String,
         build_id: Option<String>,
     },
-    /// Wait for a build to end
+    /// Wait until a build is staged or has ended
     Wait { table: String, build_id: String },
-    /// Abort a running build
+    /// Replay a file of queries against the served indexes and a staged build
+    Compare(CompareArgs),
+    /// Commit a staged build, and wait for that
+    Publish {
+        table: String,
+        build_id: String,
+        /// Return once the decision is durable
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Abort a running or staged build
     Abort { table: String, build_id: String },
     /// Repeat a refused, aborted or failed build on the latest version, and wait for it
     Retry {
@@ -132,6 +155,18 @@ pub(crate) async fn run(args: BuildArgs) -> Result<()> {
             build_id,
             no_wait,
         }) => (table, client.retry_build(table, build_id).await?, *no_wait),
+        Some(BuildCommand::Publish {
+            table,
+            build_id,
+            no_wait,
+        }) => (
+            table,
+            client.publish_build(table, build_id).await?,
+            *no_wait,
+        ),
+        Some(BuildCommand::Compare(args)) => {
+            return build_compare::run(args, &client, output).await;
+        }
         Some(BuildCommand::Wait { table, build_id }) => {
             (table, client.poll_build(table, build_id).await?, false)
         }
@@ -165,16 +200,21 @@ pub(crate) async fn run(args: BuildArgs) -> Result<()> {
     }
     let build = wait_with_progress(&client, table, &build.build_id).await?;
     output.print_response(&build, format_build)?;
+    check_outcome(&build)
+}
+
+/// Fails unless `build` is committed or staged.
+pub(super) fn check_outcome(build: &BuildStatus) -> Result<()> {
     let cause = build.error.as_deref().unwrap_or("it was aborted");
     let message = format!("build {} did not commit: {cause}", build.build_id);
     match build.state {
-        BuildState::Committed => Ok(()),
+        BuildState::Committed | BuildState::Staged => Ok(()),
         BuildState::Conflict => bail!(Error::conflict(message)),
         _ => bail!(message),
     }
 }
 
-/// Waits for the end of a build, and shows a progress bar for each stage meanwhile.
+/// Waits until a build is staged or has ended, and shows a progress bar for each stage meanwhile.
 pub(crate) async fn wait_with_progress(
     client: &Client,
     table: &str,
@@ -230,6 +270,8 @@ fn create_request(args: &BuildArgs) -> BuildRequest {
         shard_count: args.shard_count,
         replica_count: args.replica_count,
         purge: args.purge,
+        publish: args.publication.publish,
+        staged_timeout_ms: args.publication.staged_timeout_ms,
         dry_run: args.plan.dry_run,
         fleet: args.plan.dry_run.then(|| args.plan.describe_fleet()),
     }
@@ -241,7 +283,7 @@ fn create_index_name(columns: &str, index_type: &str) -> String {
 }
 
 fn format_state(build: &BuildStatus) -> String {
-    let state = format!("{:?}", build.state).to_lowercase();
+    let state = build.state.as_str().to_owned();
     match build.committed_version {
         Some(version) => format!("{state} as version {version}"),
         None => state,

@@ -1,6 +1,7 @@
 //! The client commands.
 
 pub(crate) mod build;
+mod build_compare;
 pub(crate) mod build_plan;
 pub(crate) mod cluster;
 pub mod demo;

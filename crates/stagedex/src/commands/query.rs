@@ -94,6 +94,9 @@ pub(crate) struct QueryArgs {
     /// Read exactly this version
     #[arg(long)]
     version: Option<u64>,
+    /// Answer as if this staged build were committed
+    #[arg(long, value_name = "BUILD_ID")]
+    staged_build: Option<String>,
     /// Wait for this version or a later one
     #[arg(long)]
     min_version: Option<u64>,
@@ -145,6 +148,7 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         combine: args.combine,
         timeout_ms: args.timeout_ms,
         version: args.version,
+        staged_build: args.staged_build,
         min_version: args.min_version,
         consistency: Some(args.consistency),
         profile: args.profile.then_some(true),

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::ClientArgs;
-use super::build::wait_with_progress;
+use super::build::{PublicationArgs, format_build, wait_with_progress};
 use super::input_files::{describe_single_file, find_input_files};
 use super::output::{create_progress_bar, format_row_count};
-use crate::api::{ImportRequest, RowFormat, WriteResult};
+use crate::api::{BuildState, ImportRequest, RowFormat, WriteResult};
 use crate::client::Rows;
 
 #[derive(Debug, clap::Args)]
@@ -26,6 +26,8 @@ pub(crate) struct AppendArgs {
     /// The number of files to upload at once
     #[arg(long, value_name = "N", default_value = "8")]
     parallelism: NonZero<usize>,
+    #[command(flatten)]
+    publication: PublicationArgs,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -56,6 +58,14 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
     if let Some(source) = locations.find(|location| location.contains("://")) {
         return run_import(&args, source).await;
     }
+    let PublicationArgs {
+        publish,
+        staged_timeout_ms,
+    } = args.publication;
+    ensure!(
+        publish.is_auto() && staged_timeout_ms.is_none(),
+        "--publish and --staged-timeout-ms require an import, whose input is a URL"
+    );
     let files = find_input_files(&args.paths, args.format)?;
     let client = args.client.create_client()?;
     let bar = create_progress_bar("files", files.len() as u64);
@@ -83,6 +93,8 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
     let request = ImportRequest {
         source: source.into(),
         ignore_extensions: args.format.is_some(),
+        publish: args.publication.publish,
+        staged_timeout_ms: args.publication.staged_timeout_ms,
     };
     let client = args.client.create_client()?;
     let build_id = client.create_import(&args.table, &request).await?.build_id;
@@ -90,6 +102,9 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
         eprintln!("Importing as build {build_id}; it continues if you interrupt");
     }
     let build = wait_with_progress(&client, &args.table, &build_id).await?;
+    if build.state == BuildState::Staged {
+        return args.client.print_response(&build, format_build);
+    }
     let Some((version, row_count)) = build.committed_version.zip(build.row_count) else {
         bail!(
             "import {build_id} did not commit: {}",

@@ -46,6 +46,7 @@ pub(super) fn create_routes() -> NodeRouter {
         .routes(routes!(create_import))
         .routes(routes!(get_build))
         .routes(routes!(get_timeline))
+        .routes(routes!(publish_build))
         .routes(routes!(abort_build))
         .routes(routes!(retry_build))
         .routes(routes!(drop_index))
@@ -67,6 +68,8 @@ async fn create_build(
         shard_count: body.shard_count,
         replica_count: body.replica_count,
         purge: body.purge,
+        publish: body.publish,
+        staged_timeout_ms: body.staged_timeout_ms,
     };
     if body.dry_run {
         let fleet = body.fleet.unwrap_or_default();
@@ -152,6 +155,23 @@ async fn get_timeline(
     let request = LeaderRequest::GetTimeline { table, build_id };
     let timeline = read_from_leader(&node, request, Duration::ZERO).await?;
     Ok(Json(timeline))
+}
+
+/// Lets a staged build commit. The decision is durable, and the build is `running` until its commit. A
+/// repeat returns the build's status. A build that is neither staged nor published gets a 409.
+#[utoipa::path(post, path = "/v1/tables/{table}/builds/{build_id}/publish", tag = "builds",
+    responses((status = 200, body = BuildStatus)))]
+async fn publish_build(
+    node: NodeState,
+    Path((table, build_id)): Path<(String, String)>,
+) -> ApiResult<Json<BuildStatus>> {
+    let request = LeaderRequest::PublishBuild {
+        table: table.clone(),
+        build_id,
+    };
+    let status = node.leader.call(request).await?;
+    refresh_if_committed(&node, &table, &status).await;
+    Ok(Json(status))
 }
 
 /// Aborts a build and returns its final status, which is `committed` if the commit came first.

@@ -50,9 +50,10 @@ async fn query_table(
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<Response> {
     let may_wait_for_store = request.consistency == Some(Consistency::Strong)
+        || request.staged_build.is_some()
         || request.version.or(request.min_version).is_some();
     if may_wait_for_store && reserved_room.is_some() {
-        let message = "the node has reached its limit of concurrent queries with strong consistency, version or min_version";
+        let message = "the node has reached its limit of concurrent queries with strong consistency, version, min_version or staged_build";
         return Err(Error::new(ErrorKind::Overloaded, message).into());
     }
     let (format, media_type) = if accepts_arrow {

@@ -82,6 +82,7 @@ pub(crate) enum LeaderRequest {
     },
     SubmitImport {
         table: String,
+        #[serde(with = "named_fields")]
         request: ImportRequest,
         idempotency_key: String,
     },
@@ -91,20 +92,29 @@ pub(crate) enum LeaderRequest {
         request: BuildRequest,
         fleet: Fleet,
     },
+    PublishBuild {
+        table: String,
+        build_id: String,
+    },
 }
 
 /// Nests a request with omitted fields, which the positional encoding of messages cannot express.
 mod named_fields {
-    use serde::de::Error;
+    use serde::de::{DeserializeOwned, Error};
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{BuildRequest, Bytes, codec};
+    use super::{Bytes, codec};
 
-    pub fn serialize<S: Serializer>(request: &BuildRequest, output: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(
+        request: &impl Serialize,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
         codec::encode_stored(request).serialize(output)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<BuildRequest, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+        input: D,
+    ) -> Result<T, D::Error> {
         codec::decode_stored(&Bytes::deserialize(input)?).map_err(D::Error::custom)
     }
 }
@@ -166,6 +176,9 @@ async fn run_request(leader: &Coordinator, peers: &Peers, request: LeaderRequest
         } => encode(&leader.wait_for_build(&table, &build_id, wait).await?),
         LeaderRequest::AbortBuild { table, build_id } => {
             encode(&leader.abort_build(&table, &build_id).await?)
+        }
+        LeaderRequest::PublishBuild { table, build_id } => {
+            encode(&leader.publish_build(&table, &build_id).await?)
         }
         LeaderRequest::GetTimeline { table, build_id } => {
             encode(&leader.get_timeline(&table, &build_id).await?)

@@ -18,7 +18,7 @@ use stagedex_table::{
 use crate::builds::fixture::*;
 
 /// No other change of rows may be in progress.
-async fn delete_rows(cluster: &Fixture, fragment_id: u32, offsets: Range<u32>) {
+pub async fn delete_rows(cluster: &Fixture, fragment_id: u32, offsets: Range<u32>) {
     let (store, client) = (
         cluster.simulation.store(),
         cluster.create_client(&cluster.simulation.test_node()),
@@ -55,7 +55,7 @@ async fn delete_rows(cluster: &Fixture, fragment_id: u32, offsets: Range<u32>) {
     outcome.await.unwrap().to_result().unwrap();
 }
 
-async fn read_latest_rows(cluster: &Fixture) -> Vec<Row> {
+pub async fn read_latest_rows(cluster: &Fixture) -> Vec<Row> {
     read_rows(&cluster.simulation.store(), &*cluster.verify_latest().await)
         .await
         .unwrap()

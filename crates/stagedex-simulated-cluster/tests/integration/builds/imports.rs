@@ -14,7 +14,7 @@ async fn submit_import(cluster: &Fixture, task_count: u32) -> String {
     let submit = cluster.call_leader(|leader| async move {
         let request = ImportRequest {
             source: task_count.to_string(),
-            ignore_extensions: false,
+            ..ImportRequest::default()
         };
         leader.submit_import(TABLE, request, Some("import")).await
     });
@@ -185,7 +185,7 @@ fn import_whose_retry_committed_in_format_1_is_not_retried_again() {
         let submit = cluster.call_leader(|leader| async move {
             let request = ImportRequest {
                 source: "2".into(),
-                ignore_extensions: false,
+                ..ImportRequest::default()
             };
             leader.submit_import(TABLE, request, Some("second")).await
         });

@@ -13,4 +13,5 @@ mod lifecycle;
 mod lost_records;
 mod publication;
 mod shards;
+mod staging;
 mod workers;

@@ -1,19 +1,21 @@
 //! Clients that submit racing builds, abort some, and retry those that did not commit.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use stagedex_build::{BuildRequest, BuildState, BuildStatus};
+use stagedex_build::{BuildRequest, BuildState, BuildStatus, PublishMode};
 use stagedex_core::{ErrorKind, Result};
 use stagedex_simulated_cluster::create_build_request;
 use stagedex_table::{Operation, Rejection};
 
 use crate::system::rows::Intent;
+use crate::system::staging::end_staged_build;
 use crate::system::world::{SECOND, TABLE, World};
 use crate::system::writers::send_until_answered;
 
 const INDEX_SETS: [&[&str]; 3] = [&["vector", "scalar"], &["vector"], &["scalar"]];
 
-pub async fn run_builder(world: &World) {
+pub async fn run_builder(world: &Arc<World>) {
     let (mut names, mut purge, mut retried_build) = (INDEX_SETS[0], false, None);
     while world.wait_for_next_step(SECOND * 20).await {
         if retried_build.is_none() {
@@ -62,7 +64,7 @@ pub async fn commit_final_build(world: &Arc<World>) {
 }
 
 async fn run_build(
-    world: &World,
+    world: &Arc<World>,
     names: &[&'static str],
     purge: bool,
     retried_build: Option<String>,
@@ -72,11 +74,14 @@ async fn run_build(
         names: names.into(),
         purge,
     });
-    let request = BuildRequest {
+    let mut request = BuildRequest {
         task_row_count: Some(simulation.draw_range(16..64)),
         purge,
         ..create_build_request(names)
     };
+    if world.stages_builds.load(Relaxed) && !world.is_healed() && simulation.draw_bool(0.7) {
+        (request.publish, request.staged_timeout_ms) = (PublishMode::Manual, Some(45_000));
+    }
     let submission = world.call_leader(|leader| {
         let (request, key, retried_build) = (request.clone(), key.clone(), retried_build.clone());
         async move {
@@ -98,7 +103,12 @@ async fn run_build(
         }
         status
     } else {
-        world.wait_for_build(TABLE, &build_id).await
+        match world.wait_for_build(TABLE, &build_id).await {
+            Ok(status) if status.state == BuildState::Staged => {
+                end_staged_build(world, &build_id).await
+            }
+            status => status,
+        }
     };
     let model = world.model.lock();
     let outcome = &model.outcomes[&build_id.parse()?];

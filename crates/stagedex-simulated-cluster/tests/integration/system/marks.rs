@@ -90,3 +90,10 @@ pub const MARKS_AFTER_SEAL: &[&str] = &[
     "catch-up round planned after a seal",
     "output of a round after a seal damaged",
 ];
+
+pub const MARKS_OF_STAGING: &[&str] = &[
+    "staged query answered",
+    "staged query answered after its build closed",
+    "staged build published",
+    "staged build expired",
+];

@@ -14,11 +14,13 @@ mod marks;
 mod model;
 mod readers;
 mod rows;
+mod staging;
 mod world;
 mod writers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
@@ -87,6 +89,15 @@ fn promises_hold_if_leaders_also_fail_at_a_seal() {
         QUICK_SEED_COUNT / 2,
         faults::fail_leaders_at_seals,
         marks::MARKS_AFTER_SEAL,
+    );
+}
+
+#[test]
+fn promises_hold_if_builds_are_also_staged() {
+    check_seeds(
+        QUICK_SEED_COUNT / 2,
+        |world| world.stages_builds.store(true, Relaxed),
+        marks::MARKS_OF_STAGING,
     );
 }
 

@@ -58,6 +58,7 @@ pub struct Model {
     results: BTreeMap<Fingerprint, Committed>,
     pub outcomes: BTreeMap<TransactionId, Outcome>,
     open_times: BTreeMap<TransactionId, Duration>,
+    has_staged_build: bool,
     pub logs: BuildLogs,
     pub damaged_paths: BTreeSet<String>,
 }
@@ -77,6 +78,7 @@ impl Model {
             results: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             open_times: BTreeMap::new(),
+            has_staged_build: false,
             damaged_paths: BTreeSet::new(),
         }
     }
@@ -174,6 +176,7 @@ impl Model {
         for &id in head.transactions.keys() {
             self.open_times.entry(id).or_insert(self.simulation.now());
         }
+        self.has_staged_build |= head.transactions.values().any(Transaction::is_staged);
         assert!(
             head.epoch >= previous.epoch,
             "the epoch fell to {}",
@@ -333,6 +336,7 @@ impl Model {
             }
             Intent::Build { names, .. } => {
                 self.simulation.add_mark("build committed");
+                assert!(!transaction.is_staged(), "an unpublished build committed");
                 let history = &self.versions[base.id.serial() as usize..];
                 let is_restored = history[1..]
                     .iter()
@@ -369,6 +373,18 @@ impl Model {
     fn observe_rejection(&self, transaction: &Transaction, rejection: &Rejection) {
         let (id, operation) = (transaction.id, transaction.operation);
         let name = match (rejection, operation) {
+            (Rejection::Conflict(cause), Operation::Build)
+                if cause.contains("compact") && self.has_staged_build =>
+            {
+                "build refused by a compaction beside a staged build"
+            }
+            (Rejection::Aborted(cause), _) if cause.contains("staged_timeout_ms") => {
+                assert!(
+                    transaction.is_staged(),
+                    "{id} expired after it was published"
+                );
+                "staged build expired"
+            }
             (Rejection::Conflict(cause), Operation::Build) if cause.contains("compact") => {
                 // A successor that finds no log plans anew, after later builds have started.
                 assert!(
@@ -427,7 +443,7 @@ impl Model {
     }
 
     /// Reads the whole new version from the store, and compares it with `content`.
-    fn add_version(&mut self, id: VersionId, operation: Operation, content: Content) {
+    fn add_version(&mut self, id: VersionId, operation: Operation, mut content: Content) {
         assert_eq!(
             id.serial(),
             self.versions.len() as u64,
@@ -459,6 +475,17 @@ impl Model {
                     .map(|index| (index.spec.name.clone(), index.build_id))
                     .collect(),
             };
+            // A staged build that compacts also rebuilds the indexes that were added meanwhile.
+            let transaction = record.build_id.map(|id| &self.outcomes[&id].transaction);
+            if let Some(staged) =
+                transaction.filter(|it| operation == Operation::Build && it.is_published())
+            {
+                for (name, build_id) in &mut content.indexes {
+                    if actual.indexes.get(name) == Some(&staged.id) {
+                        *build_id = staged.id;
+                    }
+                }
+            }
             assert_eq!(
                 actual, content,
                 "promises 1 and 3: {id:?} has the wrong content"

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -36,6 +37,8 @@ pub struct World {
     pub model: Arc<Mutex<Model>>,
     /// When the faults and the workload end.
     pub healing_time: Duration,
+    /// Whether some builds wait for a client to publish them.
+    pub stages_builds: AtomicBool,
     burst_interval: Duration,
     clients: Mutex<Vec<Client>>,
 }
@@ -87,6 +90,7 @@ impl World {
         let burst_interval = simulation.draw_range(BURST_DURATION..MINUTE * 12);
         Arc::new(Self {
             healing_time: burst_interval * simulation.draw_range(1..=5) + BURST_DURATION,
+            stages_builds: AtomicBool::new(false),
             burst_interval,
             cluster,
             model,

@@ -178,7 +178,7 @@ fn create_group_reports<K: Clone + Ord>(
         .collect()
 }
 
-fn compute_percentile_ms(latencies: &mut [Duration], percent: usize) -> f64 {
+pub(crate) fn compute_percentile_ms(latencies: &mut [Duration], percent: usize) -> f64 {
     match (latencies.len() * percent).div_ceil(100).checked_sub(1) {
         Some(rank) => latencies.select_nth_unstable(rank).1.as_micros() as f64 / 1e3,
         None => 0.0,

@@ -16,6 +16,7 @@ pub mod target;
 pub mod usage;
 pub mod workload;
 
+pub(super) use self::load_report::compute_percentile_ms;
 use anyhow::Result;
 use clap::Parser;
 

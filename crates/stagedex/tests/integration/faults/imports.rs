@@ -72,7 +72,7 @@ async fn start_cluster() -> FaultCluster {
 async fn submit_import(cluster: &FaultCluster, source: &str) -> Result<String, ClientError> {
     let request = ImportRequest {
         source: source.into(),
-        ignore_extensions: false,
+        ..ImportRequest::default()
     };
     Ok(cluster
         .client

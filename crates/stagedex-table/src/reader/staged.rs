@@ -1,0 +1,134 @@
+//! Resolves reads of a staged build: the latest version, with the change that the head names.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stagedex_core::{Error, FileRef, Result, codec};
+use tokio::sync::OnceCell;
+
+use super::freshness::Freshness;
+use super::{MIN_VERSION_POLL_INTERVAL, TableReader, VersionLease};
+use crate::format::map_concurrently;
+use crate::{Change, DeletionReader, Manifest, StagedChange, TransactionId};
+
+const CACHE_CAPACITY: usize = 4;
+
+/// Identifies one change of a staged build.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedBuild {
+    pub id: TransactionId,
+    pub change_file: FileRef,
+}
+
+pub(super) struct CachedChange {
+    path: Arc<str>,
+    staged: OnceCell<StagedChange>,
+    deletions: DeletionReader,
+}
+
+/// In order of last use, the most recent first.
+pub(super) type ChangeCache = parking_lot::Mutex<VecDeque<Arc<CachedChange>>>;
+
+impl TableReader {
+    /// Returns a lease on a version that is the latest at some time during the call, and on the files of
+    /// the build `id`. Fails with `Conflict` unless that build is then staged and can still commit.
+    pub async fn resolve_staged_build(
+        &self,
+        table: &str,
+        id: TransactionId,
+        min_version: u64,
+        timeout: Duration,
+    ) -> Result<VersionLease> {
+        let environment = self.store.environment();
+        let watcher = self.get_watcher(&mut self.watchers.lock(), table);
+        let resolution = async {
+            loop {
+                let view = watcher.wait_for_view(Freshness::Strong).await?;
+                let head = &view.loaded.stored.head;
+                let ((transaction, file), latest) =
+                    (head.get_staged_build(id)?, head.get_latest()?);
+                let Some(stored) = (view.loaded.latest).filter(|_| latest.id.number >= min_version)
+                else {
+                    environment.sleep(MIN_VERSION_POLL_INTERVAL).await;
+                    continue;
+                };
+                let build = StagedBuild {
+                    id,
+                    change_file: file.clone(),
+                };
+                let lease =
+                    VersionLease::new(watcher.pins.clone(), *latest, stored, view.staleness)
+                        .with_staged_build(build, head.get_lease_duration());
+                let cached = self.find_change(file);
+                let staged = lease.protect(self.load_change(&cached, file)).await?;
+                let check = head.check_staged_change(transaction, &staged.change, lease.manifest());
+                check.map_err(|error| error.with_context(format!("build {id} cannot commit")))?;
+                return Ok(lease);
+            }
+        };
+        let result = environment.timeout(timeout, resolution).await;
+        result.unwrap_or_else(|| {
+            Err(Error::unavailable(format!(
+                "staged_build {id} of table {table:?} was not resolved within {timeout:?}"
+            )))
+        })
+    }
+
+    /// Returns what `build` makes of `version`, which [`Self::resolve_staged_build`] gave together with
+    /// it on some node. The result is the same on every node.
+    pub async fn load_staged_manifest(
+        &self,
+        table: &str,
+        version: &Manifest,
+        build: &StagedBuild,
+    ) -> Result<Manifest> {
+        let cached = self.find_change(&build.change_file);
+        let StagedChange { change, rewrites } =
+            self.load_change(&cached, &build.change_file).await?;
+        let carried_counts = match change {
+            Change::Compact(compaction, _) => compaction.sources.iter().copied().collect(),
+            _ => BTreeMap::new(),
+        };
+        let (mut reads, mut next_index) = (Vec::new(), 0);
+        for rewrite in rewrites {
+            let (first_index, deletions) = (next_index, &cached.deletions);
+            next_index += rewrite.output_row_counts.len() as u32;
+            let mut row_counts = rewrite.count_source_rows(version).into_iter();
+            if row_counts.any(|(id, count)| carried_counts.get(&id) != Some(&count)) {
+                reads.push(async move {
+                    let offsets = deletions.find_deleted_offsets(rewrite, version).await?;
+                    Ok((first_index..).zip(offsets))
+                });
+            }
+        }
+        let deleted_offsets = map_concurrently(reads).await?.into_iter().flatten();
+        version.apply_staged_change(table, build.id, change, deleted_offsets.collect())
+    }
+
+    fn find_change(&self, file: &FileRef) -> Arc<CachedChange> {
+        let mut entries = self.staged_changes.lock();
+        let index = entries.iter().position(|it| it.path == file.path);
+        let entry = index.and_then(|index| entries.remove(index));
+        let entry = entry.unwrap_or_else(|| {
+            Arc::new(CachedChange {
+                path: file.path.clone(),
+                staged: OnceCell::new(),
+                deletions: DeletionReader::new(self.store.clone()),
+            })
+        });
+        entries.truncate(CACHE_CAPACITY - 1);
+        entries.push_front(entry.clone());
+        entry
+    }
+
+    async fn load_change<'a>(
+        &self,
+        cached: &'a CachedChange,
+        file: &FileRef,
+    ) -> Result<&'a StagedChange> {
+        let read = || async { codec::decode_stored(&self.store.read_file(file).await?) };
+        cached.staged.get_or_try_init(read).await
+    }
+}
