@@ -247,20 +247,20 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P32 | `numpy.bool_` is refused as a `?` value | Fixed | [1](p32-numpy-boolean-parameter.md) |
 | P33 | A result with a UUID cannot be written back | Fixed | [1](p33-uuid-written-back.md) |
 | P34 | Dicts in a frame need all fields, in order | Fixed | [1](p34-dicts-in-frames-by-position.md) |
-| P35 | Time, decimal and duration columns refuse strings in dicts | Partly fixed | [1](p35-strings-in-dicts.md) |
+| P35 | Time, decimal and duration columns refuse strings in dicts | Fixed | [1](p35-strings-in-dicts.md) |
 | P36 | A result with a map cannot be written back | Fixed | [1](p36-map-written-back.md) |
 | P37 | An offset of over 59 minutes is accepted | Fixed | [1](p37-offset-of-over-59-minutes.md) |
 | P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
-| P39 | A polars result with a `Date64` cannot be written back | Partly fixed | [1](p39-date64-from-polars.md) |
-| P40 | An import widens a column that has a text index | Open | [1](p40-import-into-text-indexed-dates.md) |
+| P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
+| P40 | An import widens a column that has a text index | Fixed | [1](p40-import-into-text-indexed-dates.md) |
 | P41 | A result with a date beyond the year 9999 cannot be converted | Partly fixed | [1](p41-date-beyond-python.md) |
-| P42 | JSON Lines refuse some values of JSON results | Open | [1](p42-json-result-written-back.md) |
+| P42 | JSON Lines refuse some values of JSON results | Fixed | [1](p42-json-result-written-back.md) |
 | P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Partly fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
-| P51 | Empty lists over a sliced array are refused | Open | [1](p51-empty-slice-of-list-values.md) |
-| P52 | Nested views are sent once for each slice | Open | [1](p52-nested-views-are-sent-repeatedly.md) |
+| P51 | Empty lists over a sliced array are refused | Fixed | [1](p51-empty-slice-of-list-values.md) |
+| P52 | Nested views are sent once for each slice | Fixed | [1](p52-nested-views-are-sent-repeatedly.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Cost.** None.
 
-**Still open.** pyarrow leaves an empty string below a null struct, which `convert_exactly` converts and refuses. No fix was tried. `test_string_field_of_a_null_struct_is_ignored` is expected to fail.
+**Second fix.** pyarrow leaves an empty string below a null struct, which was converted and refused. `clear_unused_slots` now makes it null first: `test_string_field_of_a_null_struct_is_ignored`.

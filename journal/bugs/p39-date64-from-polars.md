@@ -12,4 +12,4 @@ Found by a model, which wrote back results of each type while it fixed P33 to P3
 
 **Cost.** None.
 
-**Still open.** The conversion refuses a timestamp that is not at midnight, and the client refuses the objects with nanoseconds that `to_list` returns. No fix was tried. `test_time_of_a_result_can_be_upserted` is expected to fail.
+**Second fix.** Arrow's cast to `Date64` drops the time of day, so the conversion now passes through milliseconds. The client sends pandas' nanoseconds as such: `test_time_of_a_result_can_be_upserted`.

@@ -6,6 +6,6 @@ Found by an independent test by a model.
 
 **Cause.** `inspect_objects` lacks the step of `adapt_schema` that clears `can_widen` of text-indexed columns.
 
-**Fix.** None was tried. The import fails, and changes no value.
+**Fix.** Both call `fix_text_columns`.
 
-**Test.** `test_import_keeps_a_text_indexed_column_of_dates` is expected to fail.
+**Test.** `test_import_keeps_a_text_indexed_column_of_dates`.

@@ -14,4 +14,6 @@ Found by an independent test by a model.
 
 **Regression.** pandas inferred timestamps for those dates, whose upsert widened their column. `to_pandas` now keeps them as objects: `test_distant_date_of_a_pandas_result_is_written_back_as_a_date`.
 
-**Still open.** Beyond those years, a timestamp, or a `Date64` that is not at midnight, raises `OverflowError`. The client refuses a numpy date beside a `datetime.date`, or as a `?` value. No fix was tried. `test_distant_time_of_a_result_can_be_upserted` is expected to fail.
+**Second fix.** `to_list` also returns distant timestamps as `numpy.datetime64`, and a write joins them with ordinary times: `test_distant_time_of_a_result_can_be_upserted`.
+
+**Still open.** A `datetime64` has no zone, so a column of only such values is refused by a column with one. It is no `?` value. `test_only_distant_times_can_be_upserted_into_a_zone` is expected to fail.

@@ -6,6 +6,6 @@ Found by an independent test by a model.
 
 **Cause.** Results spell such a duration as a number, which the fix of L70 refuses. The decoder of JSON cannot read those keys from their text.
 
-**Fix.** None was tried. The write changes no value, whereas undoing the fix of L70 would.
+**Fix.** Results spell every duration as a string. A map's key is parsed as a value of its type, by [the conversion of all other values](../value-conversion.md).
 
-**Test.** `test_json_result_can_be_upserted` is expected to fail.
+**Test.** `test_result_in_each_format_is_written_back_unchanged`.

@@ -6,6 +6,6 @@ Found by an independent test by a model.
 
 **Cause.** The import through Arrow's C stream truncates the empty child's buffer, but keeps its offset.
 
-**Fix.** None is in the client. The tester's random slices passed when a table was read with `to_reader`, but the project's tests were not run with that.
+**Fix.** The client reads a pyarrow table or batch directly, not through the C stream.
 
-**Test.** `test_keyed_write_converts_empty_lists_of_a_sliced_array` is expected to fail.
+**Test.** `test_keyed_write_converts_empty_lists_of_a_sliced_array`.

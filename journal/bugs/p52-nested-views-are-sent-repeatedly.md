@@ -6,6 +6,6 @@ Found by an independent test by a model.
 
 **Cause.** It splits a batch into slices of 4 MiB, and a slice of a view keeps all buffers. Only top-level view types are replaced.
 
-**Fix.** None was tried. No value changes.
+**Fix.** View types are replaced at every depth.
 
-**Test.** `test_nested_views_are_sent_once` is expected to fail.
+**Test.** `test_nested_views_are_sent_once`.

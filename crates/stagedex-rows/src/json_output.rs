@@ -26,7 +26,7 @@ const INVALID_DURATION: &str = "<invalid>";
 ///
 /// Vectors become arrays of numbers, dates and times ISO 8601 strings, binary values hexadecimal
 /// strings, and decimals of over 15 digits strings. A float that is not finite becomes null, and a
-/// time beyond the calendar the number of its units. A map becomes an object, whose names are the
+/// date or timestamp beyond the calendar the number of its units. A map becomes an object, whose names are the
 /// JSON text of its keys unless those are strings.
 pub struct JsonColumn {
     text: Vec<u8>,
@@ -116,13 +116,30 @@ impl EncoderFactory for ScalarEncoders {
                     let format = || formatter.value(row).try_to_string();
                     match has_local_time(data_type, || count_time_units(row)).then(format) {
                         Some(Ok(text)) if text != INVALID_DURATION => Value::String(text),
-                        _ => count_time_units(row).into(),
+                        _ => match data_type {
+                            DataType::Duration(unit) => {
+                                format_long_duration(count_time_units(row), *unit).into()
+                            }
+                            _ => count_time_units(row).into(),
+                        },
                     }
                 }))
             }
             _ => return Ok(None),
         };
         Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
+    }
+}
+
+/// Only a count of seconds or of milliseconds can exceed the formatter's range.
+fn format_long_duration(unit_count: i64, unit: TimeUnit) -> String {
+    let (sign, count) = (
+        if unit_count < 0 { "-" } else { "" },
+        unit_count.unsigned_abs(),
+    );
+    match unit {
+        TimeUnit::Second => format!("{sign}PT{count}S"),
+        _ => format!("{sign}PT{}.{:03}S", count / 1000, count % 1000),
     }
 }
 

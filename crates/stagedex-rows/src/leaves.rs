@@ -18,6 +18,10 @@ pub(crate) fn list_child_types(data_type: &DataType) -> impl Iterator<Item = &Da
     fields.iter().map(|field| field.data_type())
 }
 
+pub(crate) fn has_struct(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Struct(_)) || list_child_types(data_type).any(has_struct)
+}
+
 pub(crate) fn count_leaves(data_type: &DataType) -> usize {
     list_child_types(data_type)
         .map(count_leaves)

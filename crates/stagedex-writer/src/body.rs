@@ -16,6 +16,8 @@ pub struct RowBody {
     pub name: String,
     /// The types of the partitions of all bodies of an append, for a table without a schema.
     pub partition_types: PartitionTypes,
+    /// The columns of all bodies of an append that this one may omit, for a table without a schema.
+    pub column_names: Vec<String>,
     pub format: InputFormat,
     /// The caller limits its length. An error in it fails the request.
     pub chunks: BoxStream<'static, Result<Bytes>>,
@@ -26,6 +28,7 @@ impl RowBody {
         Self {
             name: name.into(),
             partition_types: PartitionTypes::default(),
+            column_names: Vec::new(),
             format,
             chunks: stream::iter([Ok(content)]).boxed(),
         }
@@ -71,6 +74,7 @@ impl Writer {
             }
             if is_complete {
                 let input = spool.finish(&body.name, body.format);
+                let input = input.with_column_names(body.column_names);
                 return Ok((input.with_partition_types(body.partition_types), permits));
             }
         }

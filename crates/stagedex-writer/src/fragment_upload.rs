@@ -53,6 +53,18 @@ pub(crate) struct UploadedRows {
     pub omitted_values: Vec<OmittedValues>,
 }
 
+/// Ends the widening of each column of `schema` that has a text index in `manifest`. The index shows
+/// that it is text, even if its first values are dates.
+pub fn fix_text_columns(schema: &mut Schema, manifest: &Manifest) {
+    for index in &manifest.indexes {
+        if let IndexKind::Text { columns, .. } = &index.spec.kind {
+            for column in &mut schema.columns {
+                column.can_widen &= !columns.contains(&column.name);
+            }
+        }
+    }
+}
+
 impl UploadedRows {
     pub fn new(schema: &Schema) -> Self {
         Self {
@@ -91,14 +103,8 @@ impl WriteTransaction<'_> {
             return Ok(schema);
         }
         if schema.columns.iter().any(Column::is_untyped) {
-            // A text index shows that its columns are text, even if their first values are dates.
-            for index in &self.load_base_manifest().await?.indexes {
-                if let IndexKind::Text { columns, .. } = &index.spec.kind {
-                    for column in &mut Arc::make_mut(&mut schema).columns {
-                        column.can_widen &= !columns.contains(&column.name);
-                    }
-                }
-            }
+            let manifest = self.load_base_manifest().await?;
+            fix_text_columns(Arc::make_mut(&mut schema), &manifest);
         }
         let choose = move |input: &Input| input.choose_schema(&schema).map(Arc::new);
         let widened = self.inspect_input(input, choose).await?;

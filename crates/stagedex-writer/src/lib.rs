@@ -28,7 +28,7 @@ mod transaction;
 mod writer;
 
 pub use body::RowBody;
-pub use fragment_upload::{compute_part_bytes, finish_fragment};
+pub use fragment_upload::{compute_part_bytes, finish_fragment, fix_text_columns};
 pub use key_lookups::plan_build_lookups;
 pub use limits::{FRAGMENT_BYTES, WriterOptions};
 pub use multipart::PartResult;

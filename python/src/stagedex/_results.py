@@ -44,7 +44,14 @@ def convert_to_list(table: pa.Table) -> list[dict[str, Any]]:
         gc.disable()
     try:
         table, time_columns = _extract_nanosecond_times(table)
-        rows: list[dict[str, Any]] = table.to_pylist()
+        try:
+            rows: list[dict[str, Any]] = table.to_pylist()
+        except OverflowError:
+            columns = [map(_convert_scalar, column) for column in table.columns]
+            rows = [
+                dict(zip(table.column_names, row, strict=True))
+                for row in zip(*columns, strict=True)
+            ]
         for name, values in time_columns.items():
             for row, value in zip(rows, values, strict=True):
                 row[name] = value
@@ -146,7 +153,7 @@ def _convert_scalar(scalar: pa.Scalar) -> Any:
     if scalar.type == pa.time64("ns") and scalar.value % 1000:
         return NanosecondTime.from_nanoseconds(scalar.value)
     if pa.types.is_date64(scalar.type) and scalar.value % _MILLISECONDS_PER_DAY:
-        return datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=scalar.value)
+        scalar = pa.scalar(scalar.value, pa.timestamp("ms"))
     try:
         return scalar.as_py()
     except OverflowError:

@@ -27,8 +27,6 @@ _OBJECTS_METADATA = {"stagedex:objects": "true"}
 _OMISSION_METADATA_KEY = "stagedex:omits"
 # Makes such a marker apply to a field of a struct column, given as a JSON array of names.
 _OMITTED_FIELD_METADATA_KEY = "stagedex:omits_field"
-# A slice of a view array is serialized with the buffers of the whole array.
-_VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 # DuckDB exports the values of these types as other numbers, without their offsets, or as its bytes.
 _LOSSY_DUCKDB_TYPES = {"bignum", "bit", "time with time zone", "uhugeint", "varint"}
 # Earlier IPC writers shift the strings of a slice whose first value offset is not 0.
@@ -59,11 +57,14 @@ def read_batches(
     """
     reader = _convert_to_arrow(rows, get_columns, is_repeatable)
     # The C stream interface passes only the buffers of a batch, and would hide its own schema.
-    if not isinstance(reader, pa.RecordBatchReader):
+    # It also truncates the buffer of an empty slice, but keeps its offset.
+    if isinstance(reader, pa.RecordBatch):
+        reader = pa.RecordBatchReader.from_batches(reader.schema, [reader])
+    elif isinstance(reader, pa.Table):
+        reader = reader.to_reader()
+    elif not isinstance(reader, pa.RecordBatchReader):
         reader = pa.RecordBatchReader.from_stream(reader)
-    schema = pa.schema(
-        field.with_type(_VIEW_REPLACEMENTS.get(field.type, field.type)) for field in reader.schema
-    ).with_metadata(reader.schema.metadata or {})
+    schema = pa.schema(map(_replace_views, reader.schema), reader.schema.metadata or {})
     for field in schema:
         _check_opaque_type(field.name, field.type)
     is_empty = True
@@ -92,18 +93,34 @@ def _check_batch_schema(actual: pa.Schema, expected: pa.Schema) -> None:
         )
 
 
-def _make_field_nullable(field: pa.Field) -> pa.Field:
-    """Return `field` with nulls allowed in it, and in its struct fields and list elements."""
-    data_type = field.type
+def _map_children(data_type: pa.DataType, convert: Callable[[pa.Field], pa.Field]) -> pa.DataType:
+    """Return `data_type` with `convert` applied to its struct fields or its list elements."""
     if pa.types.is_struct(data_type):
-        data_type = pa.struct(map(_make_field_nullable, data_type))
-    elif pa.types.is_list(data_type):
-        data_type = pa.list_(_make_field_nullable(data_type.value_field))
-    elif pa.types.is_large_list(data_type):
-        data_type = pa.large_list(_make_field_nullable(data_type.value_field))
-    elif pa.types.is_fixed_size_list(data_type):
-        data_type = pa.list_(_make_field_nullable(data_type.value_field), data_type.list_size)
-    return pa.field(field.name, data_type)
+        return pa.struct(map(convert, data_type))
+    if pa.types.is_list(data_type):
+        return pa.list_(convert(data_type.value_field))
+    if pa.types.is_large_list(data_type):
+        return pa.large_list(convert(data_type.value_field))
+    if pa.types.is_fixed_size_list(data_type):
+        return pa.list_(convert(data_type.value_field), data_type.list_size)
+    return data_type
+
+
+def _make_field_nullable(field: pa.Field) -> pa.Field:
+    return pa.field(field.name, _map_children(field.type, _make_field_nullable))
+
+
+def _replace_views(field: pa.Field) -> pa.Field:
+    """A slice of a view array is serialized with the buffers of the whole array."""
+    data_type = _map_children(field.type, _replace_views)
+    if pa.types.is_map(data_type):
+        key, item = map(_replace_views, (data_type.key_field, data_type.item_field))
+        data_type = pa.map_(key, item, data_type.keys_sorted)
+    elif pa.types.is_string_view(data_type):
+        data_type = pa.large_string()
+    elif pa.types.is_binary_view(data_type):
+        data_type = pa.large_binary()
+    return field.with_type(data_type)
 
 
 def group_batches(

@@ -107,6 +107,11 @@ def _convert_level(
         return pa.nulls(len(values))
     if all(map(_is_map_candidate, values)) and is_map(()):
         return _convert_maps(values, is_map, is_nan_null)
+    numpy = get_imported_module("numpy")
+    if numpy and numpy.datetime64 in value_types and len(value_types) > 1:
+        is_distant = [type(each) is numpy.datetime64 and _is_distant(each) for each in values]
+        if any(is_distant):
+            return _convert_distant_times(values, is_distant, is_map)
     first_value = next(value for value in values if value is not None)
     kind = _get_kind(type(first_value))
     if other_types := {each for each in value_types if _get_kind(each) is not kind}:
@@ -121,11 +126,50 @@ def _convert_level(
     if kind.__name__ in ("datetime64", "timedelta64"):
         _check_time_units({value.dtype for value in values if value is not None})
     array = _create_array(values)
+    if kind in (datetime.datetime, datetime.timedelta) and any(map(_get_nanoseconds, values)):
+        is_duration = kind is datetime.timedelta
+        array = pa.array(
+            values, pa.duration("ns") if is_duration else pa.timestamp("ns", array.type.tz)
+        )
     if NanosecondTime in value_types:
         array = _add_nanoseconds(array, values)
     if kind in (datetime.datetime, datetime.time, datetime.timedelta):
         _check_times(values, array.type)
     return array
+
+
+def _is_distant(time: Any) -> bool:
+    """Whether the `datetime64` is outside the years of `datetime`, as results return such a time."""
+    return isinstance(time.astype("datetime64[D]").item(), int)
+
+
+def _convert_distant_times(
+    values: list[Any], is_distant: list[bool], is_map: _MapPredicate
+) -> pa.Array:
+    """Join the distant times, which are in UTC if the others have a zone, with the others."""
+    distant, others = (
+        _convert_level(
+            [
+                value if flag == kind else None
+                for value, flag in zip(values, is_distant, strict=True)
+            ],
+            is_map,
+            is_nan_null=False,
+        )
+        for kind in (True, False)
+    )
+    data_type = distant.type
+    if pa.types.is_timestamp(data_type) and pa.types.is_timestamp(others.type):
+        data_type = pa.timestamp(data_type.unit, others.type.tz)
+    elif not pa.types.is_date(others.type):
+        raise _create_change_error(values[is_distant.index(True)], f"beside {others.type}")
+    # A cast refuses to truncate a time.
+    return pc.coalesce(distant.view(data_type), others.cast(data_type))
+
+
+def _get_nanoseconds(time: Any) -> int:
+    """These are attributes of pandas' `Timestamp` and `Timedelta`."""
+    return getattr(time, "nanosecond", 0) or getattr(time, "nanoseconds", 0)
 
 
 def _check_time_units(dtypes: set[Any]) -> None:
@@ -265,12 +309,10 @@ def _add_nanoseconds(truncated_times: pa.Array, values: list[Any]) -> pa.Array:
 def _check_times(values: list[Any], data_type: pa.DataType) -> None:
     keeps_zone = getattr(data_type, "tz", None) is not None
     for value in values:
-        # These are attributes of pandas' `Timestamp` and `Timedelta`.
-        nanoseconds = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
         has_zone = getattr(value, "tzinfo", None) is not None
         if value is not None and (
             has_zone != keeps_zone
-            or (nanoseconds and data_type.unit != "ns")
+            or (_get_nanoseconds(value) and data_type.unit != "ns")
             or _exceeds_base_type(value)
         ):
             raise _create_change_error(value, f"as {data_type}, the type inferred for its column")

@@ -93,8 +93,7 @@ def create_object_rows(values, is_frame):
         [UTC_NOON, NOON],
         [NOON, 5],
         [UTC_NOON.timetz()],
-        [pd.Timestamp(NOON) + pd.Timedelta(1)],
-        [pd.Timedelta(1)],
+        [pd.Timestamp(NOON) + pd.Timedelta(1), UTC_NOON],
         [{"days": [NOON.date(), NOON]}],
     ],
 )
@@ -105,7 +104,12 @@ def test_times_that_type_inference_would_change_are_refused(table, values, is_fr
 
 @pytest.mark.parametrize("is_frame", [False, True])
 @pytest.mark.parametrize(
-    "value", [NOON, UTC_NOON, NOON.date(), NOON.time(), pd.Timestamp(NOON), {"times": [NOON, None]}]
+    "value",
+    [
+        *(NOON, UTC_NOON, NOON.date(), NOON.time(), pd.Timestamp(NOON), {"times": [NOON, None]}),
+        *(pd.Timestamp(NOON) + pd.Timedelta(1), pd.Timestamp(UTC_NOON) + pd.Timedelta(1)),
+        pd.Timedelta(1),
+    ],
 )
 def test_times_of_one_kind_are_kept(table, value, is_frame):
     table.add(create_object_rows([value, None], is_frame))

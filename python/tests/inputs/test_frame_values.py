@@ -3,13 +3,16 @@
 import datetime
 import math
 import uuid
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import stagedex
 from harness import IMPORT_PREFIX, TABLE, encode_parquet
+from stagedex import _rows
 
 
 def read_column(table, name):
@@ -140,3 +143,54 @@ def test_duration_partition_needs_a_unit(testbed, node):
         testbed.write_object(f"incoming/{text}/delay={text}/a.parquet", body)
         node.wait_for_build(table.import_parquet(f"{IMPORT_PREFIX.rstrip('/')}/{text}/"))
     assert read_column(table, "delay") == [None, datetime.timedelta(seconds=90)]
+
+
+def test_import_keeps_a_text_indexed_column_of_dates(testbed, node):
+    table = node.connect().create_table(TABLE)
+    table.add([{"id": 1, "note": "2024-01-01"}])
+    table.create_index(stagedex.TextIndex("note")).wait()
+    rows = pa.table({"id": [2], "note": ["2024-01-02T10:00:00"]})
+    testbed.write_object("incoming/a.parquet", encode_parquet(rows))
+    assert not node.wait_for_build(table.import_parquet(IMPORT_PREFIX)).get("error")
+    assert read_column(table, "note") == ["2024-01-01", "2024-01-02T10:00:00"]
+
+
+def test_string_field_of_a_null_struct_is_ignored(table):
+    table.add(pa.table({"id": [0], "item": pa.nulls(1, pa.struct({"price": pa.decimal128(5, 2)}))}))
+    table.add(pa.table({"id": [1, 2], "item": [{"price": "1.50"}, None]}))
+    assert read_column(table, "item") == [None, {"price": Decimal("1.50")}, None]
+
+
+@pytest.mark.parametrize("data_type", [pa.date64(), pa.timestamp("ns")], ids=str)
+def test_time_of_a_result_can_be_upserted(table, data_type):
+    table.add(pa.table({"id": [0], "value": pa.array([1], data_type)}))
+    query = table.search().select("value")
+    expected = query.to_arrow()
+    table.upsert(query.to_list())
+    assert query.to_arrow() == expected
+
+
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [(pa.date32(), 2**31 - 1), (pa.date64(), 2**50 + 1), (pa.timestamp("us"), 2**63 - 1)],
+)
+def test_distant_time_of_a_result_can_be_upserted(table, data_type, value):
+    table.add(pa.table({"id": [0, 1], "value": pa.array([0, value], data_type)}))
+    query = table.search().select("value")
+    expected = query.to_arrow()
+    table.upsert(query.to_list())
+    assert query.to_arrow() == expected
+
+
+def test_keyed_write_converts_empty_lists_of_a_sliced_array():
+    lists = pa.ListArray.from_arrays([0, 0, 0], pa.array(range(9)).slice(3, 0))
+    rows = pa.table({"id": [0, 1], "tags": lists})
+    batches = list(_rows.read_batches(rows, list, is_repeatable=True))
+    assert [row for batch in batches for row in batch.to_pylist()] == rows.to_pylist()
+
+
+def test_nested_views_are_sent_once():
+    values = pa.array([f"{index:0100}" for index in range(100_000)], pa.string_view())
+    rows = pa.table({"tags": pa.ListArray.from_arrays(range(len(values) + 1), values)})
+    sent_bytes = sum(map(pa.ipc.get_record_batch_size, _rows.read_batches(rows, list)))
+    assert sent_bytes < 2 * rows.get_total_buffer_size()

@@ -25,7 +25,7 @@ use stagedex_core::RangeRequest;
 use super::layout::{PlainColumn, PlainKind, ValueEncoding};
 use super::read_plan::{BatchPlan, ColumnPlan, Span, select_rows};
 use super::text_compression::decompress_page;
-use crate::input::convert_exactly;
+use crate::input::convert_values;
 use crate::leaves::list_child_types;
 
 /// The responses to the requests of a window.
@@ -137,7 +137,7 @@ fn widen_text(texts: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
     if texts.data_type() == data_type {
         return Ok(texts);
     }
-    Ok(convert_exactly(&texts, &DataType::Utf8View, data_type)?)
+    Ok(convert_values(&texts, &DataType::Utf8View, data_type)?)
 }
 
 fn scale_times<T: Copy + Into<i64>>(times: &[T], factor: i64) -> Result<Buffer> {

@@ -16,6 +16,7 @@ const MAX_ROW_BYTES: u64 = 32 << 20;
 pub struct InputPart {
     pub(super) first_row: u64,
     pub(super) stored_bytes: u64,
+    pub(super) buffer_bytes: u64,
     /// Used for Parquet only; the other formats have one part.
     pub(super) row_groups: Range<usize>,
 }
@@ -23,6 +24,11 @@ pub struct InputPart {
 impl InputPart {
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
+    }
+
+    /// The buffer of an [`super::InputReader`] with which a read of this part averages over 2 MiB.
+    pub fn buffer_bytes(&self) -> u64 {
+        self.buffer_bytes
     }
 }
 

@@ -8,22 +8,22 @@ use arrow_array::types::{
     Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, Float64Type,
     Int64Type,
 };
-use arrow_array::{Array, ArrayRef, MapArray, StringViewArray, UInt32Array, new_null_array};
+use arrow_array::{Array, ArrayRef, BooleanArray, MapArray, UInt32Array, new_null_array};
 use arrow_cast::cast;
 use arrow_cast::display::array_value_to_string;
 use arrow_schema::{ArrowError, DataType, TimeUnit};
 use bigdecimal::BigDecimal;
 use serde_json::Value;
 
-use super::extra_casts::{apply_extra_casts, check_unique_keys};
-use super::json_values::is_valid_text;
+use super::extra_casts::{apply_extra_casts, check_unique_keys, list_children, replace_children};
 use super::local_times::cast_strictly;
 use super::precision::{count_nanosecond_digits, is_64_bit_integer, keeps_digits};
+use super::spark_vectors::is_spark_vector;
+use super::text_values::is_exact_text;
 use super::value_errors::ValueError;
 use super::vectors::{ConversionRules, convert_vectors};
-use crate::column_type::is_instant_type;
 use crate::convert_to_json;
-use crate::leaves::{count_leaves, map_leaf_types, visit_leaves};
+use crate::leaves::{count_leaves, has_struct, map_leaf_types, visit_leaves};
 
 /// Whether values of the canonical type `source` may be stored in a column of type `target`.
 /// Tools disagree on widths and units: pandas reads integers with nulls as floats, for example.
@@ -53,7 +53,8 @@ pub(super) fn is_convertible(source: &DataType, target: &DataType) -> bool {
         | (Utf8View | Time32(_) | Time64(_), Time32(_) | Time64(_))
         | (Utf8View | Duration(_), Duration(_))
         | (BinaryView, FixedSizeBinary(_)) => true,
-        (Utf8View, _) if target.is_decimal() => true,
+        (Utf8View, _) if target.is_numeric() => true,
+        (_, FixedSizeList(..)) => is_spark_vector(source),
         _ => source == target || (source.is_numeric() && target.is_numeric()),
     }
 }
@@ -71,8 +72,7 @@ pub(super) fn convert_column(
     if let DataType::FixedSizeList(item, dimension) = target {
         return convert_vectors(array, item, *dimension as usize, rules);
     }
-    let convert =
-        |array: &ArrayRef| check_precision(convert_exactly(array, canonical_type, target)?);
+    let convert = |array: &ArrayRef| convert_values(array, canonical_type, target);
     convert(array).map_err(|error| {
         let fails = |&row: &usize| convert(&array.slice(row, 1)).is_err();
         let row = (0..array.len()).find(fails);
@@ -152,25 +152,49 @@ fn check_times(times: &dyn Array, unit: TimeUnit) -> Result<(), ArrowError> {
     Err(ArrowError::CastError("a time is outside the day".into()))
 }
 
-pub(crate) fn convert_exactly(
+/// The one conversion of the values of every format, other than vectors. It fails unless `target`
+/// holds each value of `array` unchanged. `canonical_type` is that of `array`.
+pub(crate) fn convert_values(
+    array: &ArrayRef,
+    canonical_type: &DataType,
+    target: &DataType,
+) -> Result<ArrayRef, ArrowError> {
+    check_precision(convert_exactly(array, canonical_type, target)?)
+}
+
+/// Makes each field of a null struct null. Writers leave any value there, such as an empty string.
+fn clear_unused_slots(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    if !has_struct(array.data_type()) {
+        return Ok(array.clone());
+    }
+    let mut children = list_children(array);
+    if let (Some(structs), Some(nulls)) = (array.as_struct_opt(), array.nulls()) {
+        let is_null = BooleanArray::new(!nulls.inner(), None);
+        let clear_child = |child: &ArrayRef| match child.data_type() {
+            DataType::Null => Ok(child.clone()),
+            _ => compact_array(&arrow_select::nullif::nullif(child, &is_null)?),
+        };
+        children = structs
+            .columns()
+            .iter()
+            .map(clear_child)
+            .collect::<Result<_, _>>()?;
+    }
+    let children = children.iter().map(clear_unused_slots);
+    replace_children(array, &children.collect::<Result<Vec<_>, _>>()?)
+}
+
+fn convert_exactly(
     array: &ArrayRef,
     canonical_type: &DataType,
     target: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
     let array = clear_sorted_flag(compact_array(array)?);
-    let mut canonical = cast_strictly(&array, canonical_type)?;
+    let canonical = cast_strictly(&array, canonical_type)?;
     if canonical_type == target {
         return Ok(canonical);
     }
-    if let Some(texts) = canonical.as_string_view_opt()
-        && is_instant_type(target)
-    {
-        let texts = texts
-            .iter()
-            .map(|text| text.filter(|text| !text.is_empty()));
-        canonical = Arc::new(StringViewArray::from_iter(texts));
-    }
-    let canonical = apply_extra_casts(&canonical, target)?;
+    let canonical = apply_extra_casts(&clear_unused_slots(&canonical)?, target)?;
     let converted = cast_strictly(&canonical, &choose_text_leaves(&canonical, target))?;
     let converted = cast_strictly(&converted, target)?;
     let (mut leaves, mut is_exact) = (Vec::new(), true);
@@ -229,7 +253,7 @@ fn has_same_values(original: &dyn Array, converted: &dyn Array) -> Result<bool, 
         return Ok(texts
             .iter()
             .flatten()
-            .all(|text| is_valid_text(text, target)));
+            .all(|text| is_exact_text(text, target)));
     }
     if source.is_floating() && target.is_decimal() {
         return has_same_digits(original, converted);

@@ -1,5 +1,6 @@
 //! Chooses the schema of an input, and reads its validated rows.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
@@ -12,13 +13,12 @@ use super::format::InputFormat;
 use super::inferred_columns::{align_inferred_columns, align_typed_columns};
 use super::normalizer::{MissingColumns, Normalizer};
 use super::omissions::PartialRows;
+use super::parquet_file::{ParquetFile, Selection};
 use super::survey::{self, widen_columns};
 use super::time_survey::TimeSurvey;
 use super::untyped_survey::UntypedSurvey;
 use super::widening::NumberSurvey;
-use super::{
-    directories, ipc, json_inference, json_lines, pandas_metadata, parquet_file, schema_inference,
-};
+use super::{directories, ipc, json_inference, json_lines, pandas_metadata, schema_inference};
 
 impl Input {
     /// A hash of everything that supplies values: the input's bytes, and the partitions in its name.
@@ -46,18 +46,22 @@ impl Input {
         Ok(found.map(|(name, _)| name.clone()).collect())
     }
 
+    /// Returns every name of a column in the objects of JSON Lines. Invalid lines are skipped.
+    pub fn list_json_names(&self) -> Result<BTreeSet<String>> {
+        self.guard_decoder(|| survey::list_json_names(self))
+    }
+
     /// Returns the schema that this input gives to a table whose key column is `key`, or `None`
     /// if the input has no rows.
     pub fn infer_schema(&self, key: &str) -> Result<Option<Schema>> {
         self.guard_decoder(|| {
             self.check_compressed_size()?;
-            let infer = |batches| schema_inference::infer_schema(batches, key);
             let schema = match self.format {
-                InputFormat::JsonLines => json_inference::infer_schema(&self.source, key)?,
-                InputFormat::ArrowStream => infer(ipc::read_batches(&self.source))?,
-                InputFormat::Parquet => {
-                    infer(parquet_file::read_batches(&self.source, None, None)?)?
+                InputFormat::JsonLines | InputFormat::Csv => {
+                    json_inference::infer_schema(self, key)?
                 }
+                InputFormat::ArrowStream => schema_inference::infer_stream_schema(self, key)?,
+                InputFormat::Parquet => schema_inference::infer_parquet_schema(self, key)?,
             };
             let complete =
                 |schema| self.widen_schema(directories::add_partition_columns(schema, self)?);
@@ -79,11 +83,12 @@ impl Input {
     pub fn split_parts(&self, part_bytes: u64) -> Result<Vec<InputPart>> {
         match self.format {
             InputFormat::Parquet => {
-                self.guard_decoder(|| parquet_file::split_parts(&self.source, part_bytes))
+                self.guard_decoder(|| Ok(ParquetFile::open(self)?.split_parts(part_bytes)))
             }
             _ => Ok(vec![InputPart {
                 first_row: 0,
                 stored_bytes: self.source.len(),
+                buffer_bytes: 0,
                 row_groups: 0..0,
             }]),
         }
@@ -118,11 +123,16 @@ impl Input {
         let mut normalizer = Some(self.guard_decoder(|| {
             self.check_compressed_size()?;
             let mut batches = match self.format {
-                InputFormat::JsonLines => json_lines::read_batches(&self.source, schema)?,
+                InputFormat::JsonLines | InputFormat::Csv => {
+                    json_lines::read_batches(self, schema)?
+                }
                 InputFormat::ArrowStream => {
                     align_inferred_columns(ipc::read_batches(&self.source), schema)
                 }
-                InputFormat::Parquet => parquet_file::read_batches(&self.source, Some(part), None)?,
+                InputFormat::Parquet => ParquetFile::open(self)?.read_batches(Selection {
+                    part: Some(part),
+                    ..Selection::default()
+                })?,
             };
             batches = align_typed_columns(batches, schema);
             if missing_columns == MissingColumns::Allow {
@@ -154,8 +164,8 @@ impl Input {
             return Ok(());
         }
         let schema = match self.format {
-            InputFormat::JsonLines => None,
-            InputFormat::Parquet => Some(parquet_file::read_arrow_schema(&self.source)?),
+            InputFormat::JsonLines | InputFormat::Csv => None,
+            InputFormat::Parquet => Some(ParquetFile::open(self)?.get_arrow_schema().into()),
             InputFormat::ArrowStream => {
                 let batch = ipc::read_batches(&self.source).next().transpose()?;
                 batch.map(|batch| batch.rows.schema())

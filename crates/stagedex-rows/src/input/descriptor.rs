@@ -1,5 +1,7 @@
 //! The bytes of an input, with its name and the options of its decoding.
 
+use std::fs::File;
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +10,8 @@ use stagedex_core::{ColumnType, Schema};
 use super::embeddings;
 use super::format::InputFormat;
 use super::partition_types::PartitionTypes;
-use super::source::{InputReader, Source};
+use super::remote_file::{InputReader, RemoteFile};
+use super::source::Source;
 
 /// One file or request body. It can be decoded any number of times, and clones share its bytes.
 #[derive(Clone)]
@@ -17,6 +20,8 @@ pub struct Input {
     pub(super) name: String,
     pub(super) has_partitions: bool,
     pub(super) partition_types: PartitionTypes,
+    /// Columns that a new table gets from JSON Lines or CSV even if all rows omit them.
+    pub(super) column_names: Vec<String>,
     pub(super) format: InputFormat,
     pub(super) source: Source,
     pub(super) fingerprint: u128,
@@ -30,6 +35,7 @@ impl Input {
             name: name.into(),
             has_partitions: true,
             partition_types: PartitionTypes::default(),
+            column_names: Vec::new(),
             format,
             source,
             fingerprint,
@@ -43,13 +49,26 @@ impl Input {
         Self::new(name, format, Source::Memory(content), fingerprint)
     }
 
+    /// Returns an input that is read on demand from `file`, which is JSON Lines or CSV. Its
+    /// fingerprint is 0.
+    pub fn from_text_file(name: &str, format: InputFormat, file: File) -> io::Result<Self> {
+        assert!(format.is_text(), "other formats map the file into memory");
+        let size_bytes = file.metadata()?.len();
+        Ok(Self::new(
+            name,
+            format,
+            Source::File(Arc::new(file), size_bytes),
+            0,
+        ))
+    }
+
     /// Returns a Parquet input of `size_bytes` that is read on demand. Its fingerprint is 0. Its
     /// errors quote no value of a row, because an import stores them.
     pub fn from_reader(name: &str, reader: Arc<dyn InputReader>, size_bytes: u64) -> Self {
         Self::new(
             name,
             InputFormat::Parquet,
-            Source::Remote(reader, size_bytes),
+            Source::Remote(Arc::new(RemoteFile::new(reader, size_bytes))),
             0,
         )
     }
@@ -59,6 +78,15 @@ impl Input {
     pub fn with_partition_types(self, partition_types: PartitionTypes) -> Self {
         Self {
             partition_types,
+            ..self
+        }
+    }
+
+    /// Returns this input as the first of several, whose rows have `column_names` among them.
+    #[must_use]
+    pub fn with_column_names(self, column_names: Vec<String>) -> Self {
+        Self {
+            column_names,
             ..self
         }
     }

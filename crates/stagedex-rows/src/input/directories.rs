@@ -3,17 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
-use arrow_schema::{DataType, Field};
+use arrow_array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array, new_null_array};
+use arrow_schema::Field;
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
 use super::batches::RawBatches;
 use super::descriptor::Input;
-use super::extra_casts::apply_extra_casts;
 use super::json_numbers::keeps_integer;
-use super::json_values::check_value;
+use super::json_values::{check_value, create_array};
 use super::local_times::cast_strictly;
 use super::normalizer::MissingColumns;
 use super::partition_paths::{NULL_PARTITION, Partition, parse_partitions};
@@ -156,38 +155,34 @@ fn find_column_ignoring_case<'a>(schema: &'a Schema, name: &str) -> Option<&'a s
 /// Returns an array of one row.
 fn parse_value(text: &str, column: &Column) -> Result<ArrayRef> {
     let text = urlencoding::decode(text).map_err(Error::invalid_input)?;
-    let value = StringViewArray::from(vec![(text != NULL_PARTITION).then_some(&*text)]);
     let data_type = get_arrow_type(&column.column_type)?;
-    if text != NULL_PARTITION {
-        check_inferred_integer(column, &text)?;
-        check_text(&text, &data_type)?;
+    if text == NULL_PARTITION {
+        return Ok(new_null_array(&data_type, 1));
     }
-    let value = arrow_array::make_array(value.into());
-    if matches!(data_type, DataType::Duration(_)) {
-        let expected = format!("a value of type {data_type}, such as PT90S");
-        return apply_extra_casts(&value, &data_type)
-            .map_err(|_| report_unexpected(&text, &expected));
-    }
-    cast_strictly(&value, &data_type).map_err(Error::invalid_input)
-}
-
-/// Applies the rules of JSON where a cast would round a number, truncate a time or invent a list.
-fn check_text(text: &str, data_type: &DataType) -> Result<()> {
-    // Text without digits is NaN, infinity or no number.
-    if data_type.is_floating() && text.contains(|character: char| character.is_ascii_digit()) {
+    check_inferred_integer(column, &text)?;
+    let value = if data_type.is_temporal() || data_type.is_decimal() || data_type.is_nested() {
+        Value::from(&*text)
+    } else if data_type.is_floating() && text.contains(|it: char| it.is_ascii_digit()) {
+        // Text without digits is NaN, infinity or no number.
         let number = Value::from(text.trim().parse().unwrap_or(f64::NAN));
         if number.is_null() || !keeps_integer(text.trim(), &number) {
-            return Err(report_unexpected(
-                &text,
-                &format!("a value of type {data_type}"),
-            ));
+            let expected = format!("a value of type {data_type}");
+            return Err(report_unexpected(&text, &expected));
         }
-        return check_value(&number, data_type);
+        number
+    } else {
+        // Unlike a value in a file, this may be a padded integer, a boolean or raw bytes.
+        let value: ArrayRef = Arc::new(StringViewArray::from(vec![&*text]));
+        return cast_strictly(&value, &data_type).map_err(Error::invalid_input);
+    };
+    check_value(&value, &data_type)?;
+    // An empty string is a null time in a file, but here null has a spelling of its own.
+    let value =
+        create_array(&data_type, &[value]).map_err(|it| Error::invalid_input(it.message))?;
+    if value.is_null(0) {
+        return Err(report_unexpected(&r#""""#, NULL_PARTITION));
     }
-    if data_type.is_temporal() || data_type.is_decimal() || data_type.is_nested() {
-        return check_value(&text.into(), data_type);
-    }
-    Ok(())
+    Ok(value)
 }
 
 fn replace_column(rows: &RecordBatch, name: &str, value: &ArrayRef) -> Result<RecordBatch> {

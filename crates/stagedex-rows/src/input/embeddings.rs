@@ -9,7 +9,7 @@ use stagedex_core::{ColumnType, Error, Result, VectorElementType};
 use super::precision::keeps_digits;
 use crate::column_type::MAX_DIMENSION;
 
-const SAMPLE_LIST_COUNT: usize = 128;
+pub(super) const SAMPLE_LIST_COUNT: usize = 128;
 const NAME_SUFFIXES: [&str; 5] = ["embedding", "embed", "emb", "vector", "vec"];
 /// The least dimension of an embedding that is recognized by its values.
 const MIN_DIMENSION: usize = 16;

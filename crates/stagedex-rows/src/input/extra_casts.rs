@@ -1,17 +1,21 @@
-//! The conversions for which Arrow has no cast: binary views to a fixed size, text to durations, and
-//! lists of entries to maps.
+//! The conversions for which Arrow has no cast: binary views to a fixed size, text to durations, empty
+//! text to a null time, timestamps to `Date64`, and lists of entries to maps.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, ArrayRef, Int64Array, MapArray, StructArray, make_array};
-use arrow_schema::{ArrowError, DataType, Field, FieldRef};
+use arrow_array::{
+    Array, ArrayRef, Int64Array, MapArray, StringViewArray, StructArray, make_array,
+};
+use arrow_buffer::{NullBuffer, OffsetBuffer};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, TimeUnit};
 use bigdecimal::ToPrimitive;
 
 use super::json_numbers::parse_duration;
 use super::local_times::cast_strictly;
 use crate::JsonColumn;
+use crate::column_type::is_instant_type;
 use crate::leaves::list_child_types;
 
 /// Applies those conversions at any depth of `array`, which is canonical and convertible to `target`.
@@ -32,18 +36,29 @@ pub(super) fn apply_extra_casts(
             let unit_counts = texts.map(|text| text.map(count_units).transpose());
             arrow_cast::cast(&unit_counts.collect::<Result<Int64Array, _>>()?, target)
         }
+        (DataType::Utf8View, _) if is_instant_type(target) => {
+            let texts = array.as_string_view().iter();
+            let texts = texts.map(|text| text.filter(|text| !text.is_empty()));
+            Ok(Arc::new(StringViewArray::from_iter(texts)))
+        }
+        (DataType::Timestamp(..), DataType::Date64) => {
+            // Arrow's own cast drops the time of day.
+            let milliseconds = DataType::Timestamp(TimeUnit::Millisecond, None);
+            let times = cast_strictly(array, &milliseconds)?;
+            if *cast_strictly(&times, array.data_type())? != **array {
+                return Err(ArrowError::CastError("a value would change".into()));
+            }
+            cast_strictly(&cast_strictly(&times, &DataType::Int64)?, target)
+        }
         (source, _) if source == target || !source.is_nested() => Ok(array.clone()),
         (DataType::List(_), DataType::Map(entries, _)) => {
             let (_, offsets, items, nulls) = array.as_list::<i32>().clone().into_parts();
             let items = apply_extra_casts(&items, entries.data_type())?;
-            let (fields, columns, item_nulls) = items.as_struct().clone().into_parts();
-            // The constructors refuse a null key and a null entry.
-            let key_field = Arc::new(Field::clone(&fields[0]).with_nullable(false));
-            let fields = [key_field, fields[1].clone()].into();
-            let entries = StructArray::try_new(fields, columns, item_nulls)?;
-            let field = Field::new("entries", entries.data_type().clone(), false);
-            let map = MapArray::try_new(field.into(), offsets, entries, nulls, false)?;
-            Ok(Arc::new(map))
+            Ok(Arc::new(create_map(
+                offsets,
+                items.as_struct().clone(),
+                nulls,
+            )?))
         }
         _ => {
             let children = list_children(array)
@@ -53,6 +68,20 @@ pub(super) fn apply_extra_casts(
             replace_children(array, &children.collect::<Result<Vec<_>, _>>()?)
         }
     }
+}
+
+/// Fails for a null key and a null entry.
+pub(super) fn create_map(
+    offsets: OffsetBuffer<i32>,
+    entries: StructArray,
+    nulls: Option<NullBuffer>,
+) -> Result<MapArray, ArrowError> {
+    let (fields, columns, entry_nulls) = entries.into_parts();
+    let key_field = Arc::new(Field::clone(&fields[0]).with_nullable(false));
+    let entries =
+        StructArray::try_new([key_field, fields[1].clone()].into(), columns, entry_nulls)?;
+    let field = Field::new("entries", entries.data_type().clone(), false);
+    MapArray::try_new(field.into(), offsets, entries, nulls, false)
 }
 
 /// Fails if a map in `converted` that was a list in the canonical type `source` repeats a key.
@@ -66,20 +95,7 @@ pub(super) fn check_unique_keys(converted: &ArrayRef, source: &DataType) -> Resu
     children.try_for_each(|(child, source)| check_unique_keys(&child, source))
 }
 
-/// Fails if a map in `decoded` repeats a key, which JSON can spell in several ways, as `1.0` and `1.00`.
-pub(super) fn check_decoded_keys(decoded: &ArrayRef) -> Result<(), ArrowError> {
-    if let Some(map) = decoded.as_map_opt()
-        && !map.key_type().is_integer()
-        && map.key_type() != &DataType::Utf8View
-    {
-        check_map_keys(map)?;
-    }
-    list_children(decoded)
-        .iter()
-        .try_for_each(check_decoded_keys)
-}
-
-fn check_map_keys(map: &MapArray) -> Result<(), ArrowError> {
+pub(super) fn check_map_keys(map: &MapArray) -> Result<(), ArrowError> {
     // JSON has one text for all floats that are not finite.
     let keys = if map.key_type().is_floating() {
         JsonColumn::encode(&cast_strictly(map.keys(), &DataType::Utf8View)?)

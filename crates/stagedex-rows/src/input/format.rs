@@ -9,16 +9,23 @@ pub enum InputFormat {
     Parquet,
     ArrowStream,
     JsonLines,
+    Csv,
 }
 
 impl InputFormat {
-    const ALL: [Self; 3] = [Self::Parquet, Self::ArrowStream, Self::JsonLines];
+    const ALL: [Self; 4] = [Self::Parquet, Self::ArrowStream, Self::JsonLines, Self::Csv];
+
+    /// Whether the values are text without types, and the whole input may be compressed.
+    pub fn is_text(self) -> bool {
+        matches!(self, Self::JsonLines | Self::Csv)
+    }
 
     pub fn content_type(self) -> &'static str {
         match self {
             Self::Parquet => "application/vnd.apache.parquet",
             Self::ArrowStream => "application/vnd.apache.arrow.stream",
             Self::JsonLines => "application/x-ndjson",
+            Self::Csv => "text/csv",
         }
     }
 
@@ -46,8 +53,10 @@ impl InputFormat {
             "parquet" | "parq" | "pq" => Some(Self::Parquet),
             "arrows" | "arrow" => Some(Self::ArrowStream),
             "jsonl" | "ndjson" | "json" => Some(Self::JsonLines),
-            _ if Self::is_compressed_path(path) => Self::from_path(path.file_stem()?.as_ref())
-                .filter(|format| *format == Self::JsonLines),
+            "csv" => Some(Self::Csv),
+            _ if Self::is_compressed_path(path) => {
+                Self::from_path(path.file_stem()?.as_ref()).filter(|format| format.is_text())
+            }
             _ => None,
         }
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, ArrayRef, NullArray, RecordBatch, StringArray, StructArray};
+use arrow_array::{Array, ArrayRef, NullArray, RecordBatch, StructArray};
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, Field, Fields};
 use stagedex_core::{Error, Result, Schema};
@@ -14,14 +14,14 @@ use super::batches::{RawBatch, RawBatches};
 use super::extra_casts::{list_children, replace_children};
 use super::omissions::{FieldPath, Omissions};
 use super::schema_inference::{check_unique_names, is_inferred};
-use crate::column_type::{canonicalize_type, is_instant_type};
-use crate::leaves::list_child_types;
+use crate::column_type::canonicalize_type;
+use crate::leaves::{has_struct, list_child_types};
 
 /// The metadata key of a column whose structs were untyped objects, such as the dicts in a data frame.
 const OBJECTS_KEY: &str = "stagedex:objects";
 
-/// In each inferred column, matches the fields of structs to those of `schema` by name, and replaces
-/// empty strings with null where `schema` has times. The rows omit each column that a batch lacks.
+/// In each inferred column, matches the fields of structs to those of `schema` by name. The rows omit
+/// each column that a batch lacks.
 pub(super) fn align_inferred_columns(batches: RawBatches, schema: &Schema) -> RawBatches {
     let schema = schema.clone();
     Box::new(batches.map(move |batch| align_batch(batch?, &schema)))
@@ -99,10 +99,6 @@ fn list_names(fields: &Fields) -> impl Iterator<Item = &String> {
     fields.iter().map(|field| field.name())
 }
 
-fn has_struct(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Struct(_)) || list_child_types(data_type).any(has_struct)
-}
-
 #[derive(Clone, Copy)]
 struct AlignmentRules {
     /// Whether the values were untyped objects, whose fields may be absent or in any order.
@@ -125,11 +121,6 @@ fn align_array(
         align_array(items, None, target, path, rules, &mut Omissions::new())
     };
     match (array.data_type(), target) {
-        (Utf8, _) if rules.has_objects && is_instant_type(target) => {
-            let texts = array.as_string::<i32>().iter();
-            let texts = texts.map(|text| text.filter(|text| !text.is_empty()));
-            Ok(Arc::new(StringArray::from_iter(texts)))
-        }
         (List(_) | LargeList(_) | FixedSizeList(..), List(item) | Map(item, _)) => {
             let items = align_items(&list_children(array)[0], item.data_type())?;
             replace_children(array, &[items]).map_err(Error::invalid_input)

@@ -1,6 +1,7 @@
 //! Derives a schema from every line of a JSON Lines input.
 //!
-//! The key column comes first and the others follow by name, whatever the order of keys.
+//! The key column comes first and the others follow by name, whatever the order of keys. The
+//! columns of CSV have the order of its header.
 
 use std::collections::BTreeMap;
 
@@ -8,14 +9,15 @@ use arrow_schema::{DataType, Field};
 use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
 
+use super::csv::JsonLineReader;
+use super::descriptor::Input;
 use super::embeddings::{ListSample, create_vector_type};
 use super::json_lines::{BATCH_VALUE_COUNT, parse_rows};
 use super::json_times::TimeParts;
-use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
+use super::line_chunks::{LineChunk, map_chunks};
 use super::schema_inference::{
     check_column_count, create_column_type, create_schema, has_wider_type,
 };
-use super::source::Source;
 use super::value_errors::report_unexpected;
 
 /// What the values seen so far have in common.
@@ -225,8 +227,8 @@ impl Columns {
     }
 }
 
-pub(super) fn infer_schema(source: &Source, key: &str) -> Result<Option<Schema>> {
-    let mut reader = LineChunkReader::new(source, BATCH_VALUE_COUNT)?;
+pub(super) fn infer_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
+    let mut reader = JsonLineReader::open(input, BATCH_VALUE_COUNT, |_| None)?;
     let mut columns = Columns::default();
     loop {
         let chunks = reader.read_group()?;
@@ -247,7 +249,11 @@ pub(super) fn infer_schema(source: &Source, key: &str) -> Result<Option<Schema>>
     let Some(key_field) = fields.remove_entry(key) else {
         return Ok(None);
     };
-    let fields: Vec<_> = [key_field].into_iter().chain(fields).collect();
+    for name in input.column_names.iter().filter(|name| *name != key) {
+        fields.entry(name.clone()).or_default();
+    }
+    let mut fields: Vec<_> = [key_field].into_iter().chain(fields).collect();
+    fields.sort_by_key(|(name, _)| reader.find_header_index(name).unwrap_or(usize::MAX));
     let types = fields.iter().map(|(name, json_type)| {
         let column_type =
             json_type.get_column_type(name, name == key, columns.samples.get(name))?;

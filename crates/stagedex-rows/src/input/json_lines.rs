@@ -10,13 +10,13 @@ use serde_json::Value;
 use stagedex_core::{Error, ErrorKind, Result, Schema};
 
 use super::batches::{MAX_BATCH_BYTES, RawBatch, RawBatches, check_row_size};
+use super::csv::{FieldKind, JsonLineReader};
+use super::descriptor::Input;
 use super::json_numbers::{RawEntries, needs_text, parse_again, restore_numbers};
 use super::json_parser::parse_object;
-use super::json_times::clear_empty_times;
 use super::json_values::{check_value, create_array};
-use super::line_chunks::{LineChunk, LineChunkReader, MAX_LINE_BYTES, map_chunks};
+use super::line_chunks::{LineChunk, MAX_LINE_BYTES, map_chunks};
 use super::omissions::{Omissions, add_omitted_fields};
-use super::source::Source;
 use super::value_errors::{ValueError, format_location};
 use crate::array_size::measure_null;
 use crate::column_type::get_entry_type;
@@ -78,9 +78,11 @@ fn parse_row(index: u64, line_number: u64, line: &[u8]) -> Result<JsonRow> {
     }
 }
 
-pub(super) fn read_batches(source: &Source, schema: &Schema) -> Result<RawBatches> {
+pub(super) fn read_batches(input: &Input, schema: &Schema) -> Result<RawBatches> {
     let max_row_count = BATCH_VALUE_COUNT.div_ceil(schema.columns.len().max(1));
-    let mut reader = LineChunkReader::new(source, max_row_count)?;
+    let mut reader = JsonLineReader::open(input, max_row_count, |name| {
+        Some(FieldKind::from_schema(schema, name))
+    })?;
     let (schema, arrow_schema) = (Arc::new(schema.clone()), create_arrow_schema(schema)?);
     let read_group = move || -> Option<Vec<RawBatches>> {
         let chunks = match reader.read_group() {
@@ -194,7 +196,6 @@ fn check_rows(
                 restore_numbers(&mut value, raw_entries[field.name()], field.data_type())
                     .map_err(locate_error)?;
             }
-            clear_empty_times(&mut value, field.data_type());
             check_value(&value, field.data_type()).map_err(locate_error)?;
             row_bytes += measure_nested_structs(&value, field.data_type());
             values.push(value);
@@ -228,9 +229,10 @@ fn create_batch(checked: CheckedRows, arrow_schema: &SchemaRef) -> Result<RawBat
     } = checked;
     let fields = arrow_schema.fields();
     let arrays = fields.iter().zip(&columns).map(|(field, values)| {
-        let array = create_array(field, values).map_err(|ValueError { row, message }| {
-            rows[row].locate_error(Some(field.name()), Error::invalid_input(message))
-        })?;
+        let array =
+            create_array(field.data_type(), values).map_err(|ValueError { row, message }| {
+                rows[row].locate_error(Some(field.name()), Error::invalid_input(message))
+            })?;
         Ok((field.name(), array, true))
     });
     let arrays = arrays.collect::<Result<Vec<_>>>()?;

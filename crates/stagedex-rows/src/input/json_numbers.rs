@@ -20,14 +20,13 @@ pub(super) const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 pub(super) type RawEntries<'a> = BTreeMap<String, &'a RawValue>;
 
-/// Whether `value` has a number whose rounding would matter in a column of `data_type`, or a
-/// duration.
+/// Whether `value` has a number whose rounding would matter in a column of `data_type`.
 pub(super) fn needs_text(value: &Value, data_type: &DataType) -> bool {
     match (value, data_type) {
         (Value::Number(number), DataType::Float32 | DataType::Float64) => is_large(number),
-        // `check_value` refuses every number for a date or a timestamp.
+        // `check_value` refuses every number for a date, a timestamp or a duration.
         (Value::Number(_), _) if is_instant_type(data_type) => false,
-        (Value::Number(_) | Value::String(_), DataType::Duration(_)) => true,
+        (Value::Number(_), DataType::Duration(_)) => false,
         (Value::Number(number), _) => number.is_f64() && is_exact_type(data_type),
         (Value::Array(items), DataType::List(item)) => items
             .iter()
@@ -100,12 +99,8 @@ pub(super) fn restore_numbers(
                         data_type.to_string().to_lowercase()
                     ),
                 ),
-                DataType::Duration(_) => (
-                    convert_exactly(text, data_type),
-                    format!(r#"a value of type {data_type}, in a string such as "PT90S""#),
-                ),
                 _ => (
-                    convert_exactly(text, data_type),
+                    parse_exact_number(text, data_type),
                     format!("a value of type {data_type}"),
                 ),
             };
@@ -131,16 +126,11 @@ pub(super) fn parse_duration(text: &str, unit: TimeUnit) -> Option<BigDecimal> {
 }
 
 /// Returns a decimal as a string, and any other number as a 64-bit integer.
-fn convert_exactly(text: &str, data_type: &DataType) -> Option<Value> {
+fn parse_exact_number(text: &str, data_type: &DataType) -> Option<Value> {
     if let Some(scale) = get_decimal_scale(data_type) {
         return Some(parse_decimal(text, scale)?.to_plain_string().into());
     }
-    let number = match data_type {
-        // A number is refused, because its unit is unknown.
-        DataType::Duration(unit) => parse_duration(text.trim_matches('"'), *unit),
-        _ => parse_decimal(text, 0),
-    };
-    Number::from_i128(number?.to_i128()?).map(Value::Number)
+    Number::from_i128(parse_decimal(text, 0)?.to_i128()?).map(Value::Number)
 }
 
 /// Whether `text` is a float, which may be rounded, or an integer that `value` preserves. JavaScript

@@ -6,14 +6,11 @@ use arrow_array::timezone::Tz;
 use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit};
 use regex::bytes::Regex;
-use serde_json::Value;
 use stagedex_core::{Error, Result};
 use stagedex_index::time_text::{
     DATE_LENGTH, get_zone, is_skipped_time, is_zone_abbreviation, normalize_spelling,
     parse_instant, parse_standard_instant,
 };
-
-use crate::column_type::is_instant_type;
 
 const MICROSECOND_DIGIT_COUNT: usize = 6;
 const NANOSECOND_DIGIT_COUNT: usize = 9;
@@ -118,28 +115,6 @@ fn has_timestamp_syntax(text: &str) -> bool {
         .rsplit_once(' ')
         .filter(|(_, word)| is_zone_abbreviation(word));
     PATTERN.is_match(with_abbreviation.map_or(text, |(time, _)| time).as_bytes())
-}
-
-/// Replaces each empty string in `value` with null where `data_type` has a date or a timestamp.
-pub(super) fn clear_empty_times(value: &mut Value, data_type: &DataType) {
-    match (&mut *value, data_type) {
-        (Value::String(text), _) if text.is_empty() && is_instant_type(data_type) => {
-            *value = Value::Null;
-        }
-        (Value::Array(items), DataType::List(item)) => {
-            for value in items {
-                clear_empty_times(value, item.data_type());
-            }
-        }
-        (Value::Object(entries), DataType::Struct(fields)) => {
-            for field in fields {
-                if let Some(value) = entries.get_mut(field.name()) {
-                    clear_empty_times(value, field.data_type());
-                }
-            }
-        }
-        _ => {}
-    }
 }
 
 /// Whether `text` is a time that 64 bits of nanoseconds cannot hold.

@@ -1,31 +1,32 @@
-//! Converts JSON values to the type of a table's column, without changing any value.
+//! Turns JSON values into Arrow arrays of their own kinds, which [`convert_values`] then converts.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow_array::builder::{Float64Builder, ListBuilder};
-use arrow_array::temporal_conversions::NANOSECONDS_IN_DAY;
-use arrow_array::{ArrayRef, StringViewArray};
-use arrow_cast::parse::string_to_time_nanoseconds;
-use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
-use serde_json::{Number, Value};
+use arrow_array::{
+    ArrayRef, BinaryViewArray, BooleanArray, Float64Array, Int64Array, ListArray, StringViewArray,
+    StructArray, UInt64Array, new_null_array,
+};
+use arrow_buffer::{NullBuffer, OffsetBuffer};
+use arrow_schema::{DataType, Field, TimeUnit};
+use serde_json::Value;
 use stagedex_core::{Error, Result};
-use stagedex_index::time_text::{
-    has_invalid_offset, is_repeated_time, normalize_spelling, parse_instant,
-};
+use stagedex_index::time_text::{is_repeated_time, parse_instant};
 
-use super::extra_casts::check_decoded_keys;
-use super::json_times::{
-    exceeds_nanosecond_range, exceeds_nanoseconds, has_offset, is_nonexistent_time,
-};
-use super::local_times::{cast_strictly, has_timestamp};
-use super::precision::{count_nanosecond_digits, get_decimal_scale, keeps_digits, parse_decimal};
+use super::conversion::convert_values;
+use super::extra_casts::{check_map_keys, create_map};
+use super::json_numbers::restore_numbers;
+use super::json_times::{exceeds_nanosecond_range, has_offset, is_nonexistent_time};
+use super::local_times::cast_strictly;
+use super::text_values::lacks_zone;
 use super::value_errors::{ValueError, report_unexpected};
 use super::vectors::is_exact_element;
 use crate::column_type::{get_entry_type, is_instant_type};
-use crate::leaves::{list_child_types, map_leaf_types};
+use crate::leaves::list_child_types;
 
-/// Refuses what `arrow_json` would convert silently, such as "1" in an integer column. `value` has
-/// passed [`super::json_numbers::restore_numbers`].
+/// Fails unless `data_type` takes the kind of `value`, such as a string, at every depth. `value` has
+/// passed [`restore_numbers`].
 pub(super) fn check_value(value: &Value, data_type: &DataType) -> Result<()> {
     let is_valid = match (value, data_type) {
         (Value::Null, _) | (Value::Bool(_), DataType::Boolean) => true,
@@ -39,19 +40,21 @@ pub(super) fn check_value(value: &Value, data_type: &DataType) -> Result<()> {
             return entries.iter().try_for_each(|(name, value)| {
                 let missing =
                     || Error::invalid_input(format!("field {name:?} is not in {data_type}"));
-                check_map_key(name, data_type)?;
                 check_value(value, get_entry_type(data_type, name).ok_or_else(missing)?)
             });
         }
-        (Value::Number(_), _) if is_instant_type(data_type) => false,
-        (Value::Number(number), _) => is_valid_number(number, data_type),
-        (Value::String(text), _) => is_valid_text(text, data_type),
+        (Value::Number(_), _) => data_type.is_numeric() || is_time_of_day(data_type),
+        (Value::String(_), _) => !(data_type.is_nested() || *data_type == DataType::Boolean),
         _ => false,
     };
     if is_valid {
         return Ok(());
     }
     Err(report_wrong_type(value, data_type))
+}
+
+fn is_time_of_day(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Time32(_) | DataType::Time64(_))
 }
 
 /// Returns the error for a `value` that `data_type` cannot hold, with its remedy.
@@ -81,7 +84,10 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
         None if is_instant_type(data_type) => {
             r#"send an ISO 8601 string such as "2024-01-31" or "2024-01-31T14:00:00Z""#
         }
-        None if matches!(data_type, DataType::Time32(_) | DataType::Time64(_)) => {
+        None if matches!(data_type, DataType::Duration(_)) => {
+            r#"send seconds in a string such as "PT90S", in the column's unit"#
+        }
+        None if is_time_of_day(data_type) => {
             r#"send a time of day such as "09:30:00", in the column's unit"#
         }
         None => "change the value",
@@ -90,30 +96,6 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
         "{expected}; {remedy}, or create the table with a schema that declares another type"
     );
     report_unexpected(value, &expected)
-}
-
-/// An integer key has one spelling, so that no two names of an object are the same key.
-fn check_map_key(name: &str, data_type: &DataType) -> Result<()> {
-    let DataType::Map(pair, _) = data_type else {
-        return Ok(());
-    };
-    let key_type = list_child_types(pair.data_type())
-        .next()
-        .expect("a map has keys");
-    let is_valid = if key_type.is_integer() {
-        name.parse::<i128>()
-            .is_ok_and(|key| key.to_string() == name)
-    } else {
-        // The decoder reads a duration only as a number, whose unit is unknown.
-        !matches!(key_type, DataType::Duration(_)) && is_valid_text(name, key_type)
-    };
-    if !is_valid {
-        return Err(report_unexpected(
-            &Value::from(name),
-            &format!("a key of type {key_type}"),
-        ));
-    }
-    Ok(())
 }
 
 fn check_vector(items: &[Value]) -> Result<()> {
@@ -134,116 +116,166 @@ fn check_vector(items: &[Value]) -> Result<()> {
     }
 }
 
-fn is_valid_number(number: &Number, data_type: &DataType) -> bool {
-    let float = number.as_f64().unwrap_or_default();
-    if let Some(scale) = get_decimal_scale(data_type) {
-        return parse_decimal(&number.to_string(), scale).is_some();
-    }
-    match data_type {
-        DataType::Float16 => keeps_digits(float, half::f16::from_f64(float).into()),
-        DataType::Float32 => keeps_digits(float, (float as f32).into()),
-        DataType::Float64 => true,
-        DataType::Time32(unit) | DataType::Time64(unit) => {
-            let unit_count = NANOSECONDS_IN_DAY / 10i64.pow(count_nanosecond_digits(*unit));
-            (0.0..unit_count as f64).contains(&float)
-        }
-        _ => data_type.is_integer() || data_type.is_temporal(),
-    }
-}
-
-/// Text that is not a date or a timestamp at all passes here, and fails in [`create_array`].
-pub(super) fn is_valid_text(text: &str, data_type: &DataType) -> bool {
-    if let Some(scale) = get_decimal_scale(data_type) {
-        return parse_decimal(text, scale).is_some();
-    }
-    // The parsers of times skip the whitespace around them.
-    let text = if data_type.is_temporal() {
-        &*normalize_spelling(text.trim())
-    } else {
-        text
-    };
-    let has_precision =
-        |unit| parse_instant(text).is_none_or(|nanoseconds| is_whole_units(nanoseconds, unit));
-    match data_type {
-        _ if data_type.is_temporal() && exceeds_nanoseconds(text) => false,
-        _ if data_type.is_temporal() && is_nonexistent_time(text, data_type) => false,
-        _ if is_instant_type(data_type) && has_invalid_offset(text) => false,
-        _ if is_instant_type(data_type) && is_repeated_time(text) => false,
-        _ if lacks_zone(data_type) && has_offset(text) => false,
-        DataType::Timestamp(unit, _) => has_precision(*unit),
-        DataType::Date64 => has_precision(TimeUnit::Millisecond),
-        DataType::Date32 => parse_instant(text)
-            .is_none_or(|nanoseconds| nanoseconds % i128::from(NANOSECONDS_IN_DAY) == 0),
-        DataType::Time32(unit) | DataType::Time64(unit) => {
-            // The decoders would take digits such as `0930` for a count of units.
-            string_to_time_nanoseconds(text)
-                .is_ok_and(|nanoseconds| is_whole_units(nanoseconds.into(), *unit))
-        }
-        DataType::Boolean => false,
-        // The decoder would take a last, single hexadecimal digit for a byte.
-        DataType::BinaryView | DataType::FixedSizeBinary(_) => text.len().is_multiple_of(2),
-        _ => !(data_type.is_numeric() || data_type.is_nested()),
-    }
-}
-
-fn lacks_zone(data_type: &DataType) -> bool {
-    is_instant_type(data_type) && !matches!(data_type, DataType::Timestamp(_, Some(_)))
-}
-
-fn is_whole_units(nanoseconds: i128, unit: TimeUnit) -> bool {
-    nanoseconds % 10i128.pow(count_nanosecond_digits(unit)) == 0
-}
-
 /// `values` have passed [`check_value`]. Vectors become lists, which are validated later.
-pub(super) fn create_array(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ValueError> {
-    match field.data_type() {
-        DataType::Utf8View => Ok(Arc::new(StringViewArray::from_iter(
-            values.iter().map(Value::as_str),
-        ))),
+pub(super) fn create_array(data_type: &DataType, values: &[Value]) -> Result<ArrayRef, ValueError> {
+    decode_values(data_type, &Vec::from_iter(values)).map_err(|error| {
+        let mut rows = values.iter().enumerate();
+        let failure =
+            rows.find_map(|(row, value)| Some((row, decode_values(data_type, &[value]).err()?)));
+        let (row, error) = failure.unwrap_or((0, error));
+        ValueError {
+            row,
+            message: error.message,
+        }
+    })
+}
+
+fn decode_values(data_type: &DataType, values: &[&Value]) -> Result<ArrayRef> {
+    let nulls = || Some(NullBuffer::from_iter(values.iter().map(|it| !it.is_null())));
+    let array: ArrayRef = match data_type {
         DataType::FixedSizeList(..) => {
             let mut lists = ListBuilder::new(Float64Builder::new());
-            for value in values {
-                lists.append_option(
-                    value
-                        .as_array()
-                        .map(|items| items.iter().map(Value::as_f64)),
-                );
+            for items in values.iter().map(|value| value.as_array()) {
+                lists.append_option(items.map(|items| items.iter().map(Value::as_f64)));
             }
-            Ok(Arc::new(lists.finish()))
+            Arc::new(lists.finish())
         }
-        data_type => decode_values(field, values).map_err(|error| {
-            let fails = |&row: &usize| decode_values(field, &values[row..=row]).is_err();
-            let Some(row) = (0..values.len()).find(fails) else {
-                return ValueError {
-                    row: 0,
-                    message: error.to_string(),
-                };
-            };
-            let error = report_wrong_type(&values[row], data_type);
-            ValueError {
-                row,
-                message: error.message,
+        DataType::List(item) => {
+            let lists = values.iter().map(|value| value.as_array());
+            let offsets =
+                OffsetBuffer::from_lengths(lists.clone().map(|it| it.map_or(0, Vec::len)));
+            let items =
+                decode_values(item.data_type(), &Vec::from_iter(lists.flatten().flatten()))?;
+            Arc::new(ListArray::new(item.clone(), offsets, items, nulls()))
+        }
+        DataType::Struct(fields) => {
+            // An object may have few of many fields.
+            let names = fields.iter().map(|field| field.name());
+            let indexes: HashMap<&String, usize> = names.zip(0..).collect();
+            let mut columns = vec![Vec::new(); fields.len()];
+            for (row, value) in values.iter().enumerate() {
+                for (name, value) in value.as_object().into_iter().flatten() {
+                    columns[indexes[name]].push((row, value));
+                }
             }
-        }),
-    }
+            let children = fields.iter().zip(columns).map(|(field, entries)| {
+                let mut column = vec![&Value::Null; values.len()];
+                for (row, value) in entries {
+                    column[row] = value;
+                }
+                decode_values(field.data_type(), &column)
+            });
+            let children = children.collect::<Result<_>>()?;
+            Arc::new(StructArray::new(fields.clone(), children, nulls()))
+        }
+        DataType::Map(pair, _) => {
+            let [key_type, value_type] = [0, 1].map(|index| {
+                let child_type = list_child_types(pair.data_type()).nth(index);
+                child_type.expect("a map has keys and values")
+            });
+            let objects = values.iter().map(|value| value.as_object());
+            let lengths = objects
+                .clone()
+                .map(|it| it.map_or(0, |entries| entries.len()));
+            let entries = objects.flatten().flatten();
+            let keys = entries.clone().map(|(name, _)| parse_key(name, key_type));
+            let keys = decode_values(
+                key_type,
+                &Vec::from_iter(&keys.collect::<Result<Vec<_>>>()?),
+            )?;
+            let items = decode_values(value_type, &Vec::from_iter(entries.map(|(_, it)| it)))?;
+            let fields = [("key", key_type), ("value", value_type)]
+                .map(|(name, data_type)| Field::new(name, data_type.clone(), true));
+            let entries = StructArray::new(fields.to_vec().into(), vec![keys, items], None);
+            let map = create_map(OffsetBuffer::from_lengths(lengths), entries, nulls());
+            let map = map.map_err(Error::invalid_input)?;
+            // A key can have several spellings, such as `1.0` and `1.00`.
+            if !key_type.is_integer() && *key_type != DataType::Utf8View {
+                check_map_keys(&map).map_err(Error::invalid_input)?;
+            }
+            Arc::new(map)
+        }
+        _ => decode_leaves(data_type, values).ok_or_else(|| {
+            let fails = |value: &&&Value| decode_leaves(data_type, &[value]).is_none();
+            let value = values.iter().find(fails).unwrap_or(&&Value::Null);
+            report_wrong_type(value, data_type)
+        })?,
+    };
+    Ok(array)
 }
 
-fn decode_values(field: &FieldRef, values: &[Value]) -> Result<ArrayRef, ArrowError> {
-    if has_timestamp(field.data_type()) {
-        let text_type = map_leaf_types(field.data_type(), &mut |leaf| match leaf {
-            DataType::Timestamp(..) => DataType::Utf8View,
-            _ => leaf.clone(),
-        });
-        let text_field = Arc::new(field.as_ref().clone().with_data_type(text_type));
-        let array = cast_strictly(&decode_values(&text_field, values)?, field.data_type())?;
-        check_decoded_keys(&array)?;
-        return Ok(array);
+/// Returns the value that results spell as the name of an object's entry.
+fn parse_key(name: &str, key_type: &DataType) -> Result<Value> {
+    if !(key_type.is_nested() || key_type.is_floating() || *key_type == DataType::Boolean) {
+        return Ok(name.into());
     }
-    let mut decoder = arrow_json::ReaderBuilder::new_with_field(field.clone()).build_decoder()?;
-    decoder.serialize(values)?;
-    let batch = decoder
-        .flush()?
-        .ok_or_else(|| ArrowError::JsonError("no rows".into()))?;
-    check_decoded_keys(batch.column(0))?;
-    Ok(batch.column(0).clone())
+    let expected = format!("a key of type {key_type}");
+    let reject = |_| report_unexpected(&Value::from(name), &expected);
+    let mut key = serde_json::from_str(name).map_err(reject)?;
+    restore_numbers(
+        &mut key,
+        serde_json::from_str(name).map_err(reject)?,
+        key_type,
+    )?;
+    check_value(&key, key_type).map(|()| key)
+}
+
+/// Returns `None` if `data_type`, which is not nested, cannot hold one of `values`.
+fn decode_leaves(data_type: &DataType, values: &[&Value]) -> Option<ArrayRef> {
+    /// Returns `None` if `parse` does for a value other than null.
+    fn parse_all<'a, T, A: FromIterator<Option<T>> + arrow_array::Array + 'static>(
+        values: &[&'a Value],
+        parse: impl Fn(&'a Value) -> Option<T>,
+    ) -> Option<ArrayRef> {
+        let parsed = values.iter().map(|value| match value {
+            Value::Null => Some(None),
+            _ => parse(value).map(Some),
+        });
+        let parsed: Vec<_> = parsed.collect::<Option<_>>()?;
+        Some(Arc::new(A::from_iter(parsed)))
+    }
+    if values.iter().all(|value| value.is_null()) {
+        return Some(new_null_array(data_type, values.len()));
+    }
+    let has_numbers = values.iter().any(|value| value.is_number());
+    if has_numbers && values.iter().any(|value| value.is_string()) {
+        // An array has one kind.
+        let [numbers, texts] = [true, false].map(|is_number| {
+            let selected = values.iter().filter(|it| it.is_number() == is_number);
+            decode_leaves(data_type, &Vec::from_iter(selected.copied()))
+        });
+        let mut counts = [0, 0];
+        let indexes = values.iter().map(|value| {
+            let kind = usize::from(!value.is_number());
+            counts[kind] += 1;
+            (kind, counts[kind] - 1)
+        });
+        let indexes = Vec::from_iter(indexes);
+        return arrow_select::interleave::interleave(&[&numbers?, &texts?], &indexes).ok();
+    }
+    let array = match data_type {
+        DataType::Utf8View => return parse_all::<_, StringViewArray>(values, Value::as_str),
+        DataType::Boolean => return parse_all::<_, BooleanArray>(values, Value::as_bool),
+        DataType::BinaryView | DataType::FixedSizeBinary(_) => {
+            parse_all::<_, BinaryViewArray>(values, |value| hex::decode(value.as_str()?).ok())?
+        }
+        _ if !has_numbers => parse_all::<_, StringViewArray>(values, Value::as_str)?,
+        _ if data_type.is_floating() => parse_all::<_, Float64Array>(values, Value::as_f64)?,
+        _ if data_type.is_decimal() => {
+            parse_all::<_, StringViewArray>(values, |value| Some(value.to_string()))?
+        }
+        DataType::UInt64 => parse_all::<_, UInt64Array>(values, Value::as_u64)?,
+        _ => {
+            let integers = parse_all::<_, Int64Array>(values, Value::as_i64)?;
+            match data_type {
+                DataType::Time32(_) => {
+                    let integers = cast_strictly(&integers, &DataType::Int32).ok()?;
+                    cast_strictly(&integers, data_type).ok()?
+                }
+                DataType::Time64(_) => cast_strictly(&integers, data_type).ok()?,
+                _ => integers,
+            }
+        }
+    };
+    convert_values(&array, array.data_type(), data_type).ok()
 }

@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 
+use super::csv_records::RecordScanner;
 use super::expansion::TOTAL_LIMIT;
 use super::source::Source;
 use super::utf16::Utf16Checker;
@@ -72,6 +73,14 @@ fn report_read_error(error: io::Error) -> Error {
     ))
 }
 
+#[derive(Clone, Copy, Default)]
+struct CsvLayout {
+    /// 0 while the header is read.
+    field_count: usize,
+    /// What the names add to each record in JSON.
+    name_bytes: usize,
+}
+
 pub(super) struct LineChunkReader {
     text: Box<dyn BufRead>,
     max_chunk_row_count: usize,
@@ -79,6 +88,8 @@ pub(super) struct LineChunkReader {
     row_count: u64,
     stored_bytes: u64,
     text_bytes: u64,
+    /// Present for CSV, whose records take the place of lines.
+    csv_layout: Option<CsvLayout>,
 }
 
 impl LineChunkReader {
@@ -90,7 +101,17 @@ impl LineChunkReader {
             row_count: 0,
             stored_bytes: source.len(),
             text_bytes: 0,
+            csv_layout: None,
         })
+    }
+
+    /// Returns the first record and the number of its fields, and makes each later record one line.
+    pub fn read_csv_header(&mut self) -> Result<Option<(LineChunk, usize)>> {
+        self.csv_layout = Some(CsvLayout::default());
+        let header = self.read_chunk(1)?;
+        self.row_count = 0;
+        let field_count = self.csv_layout.map_or(0, |layout| layout.field_count);
+        Ok((field_count > 0).then_some((header, field_count)))
     }
 
     /// Returns the next chunks to parse at once, or none at the end. The first group has one.
@@ -101,7 +122,7 @@ impl LineChunkReader {
         };
         let (mut chunks, mut group_bytes) = (Vec::new(), 0);
         while chunks.len() < max_chunk_count && group_bytes < max_chunk_count * CHUNK_BYTES {
-            let chunk = self.read_chunk()?;
+            let chunk = self.read_chunk(self.max_chunk_row_count)?;
             if chunk.lines.is_empty() {
                 break;
             }
@@ -111,26 +132,84 @@ impl LineChunkReader {
         Ok(chunks)
     }
 
-    fn read_chunk(&mut self) -> Result<LineChunk> {
-        let (mut text, mut lines, first_row) = (Vec::new(), Vec::new(), self.row_count);
-        while text.len() < CHUNK_BYTES && lines.len() < self.max_chunk_row_count {
-            let start = text.len();
-            let mut line = (&mut self.text).take(MAX_LINE_BYTES + 1);
-            if line
-                .read_until(b'\n', &mut text)
-                .map_err(report_read_error)?
-                == 0
-            {
+    /// Appends a line to `text`, of which at most one byte exceeds the limit on a row that begins at
+    /// `row_start`. Returns false at the end of the input.
+    fn read_line(&mut self, text: &mut Vec<u8>, row_start: usize) -> Result<bool> {
+        let max_bytes = MAX_LINE_BYTES.saturating_sub((text.len() - row_start) as u64) + 1;
+        let length = (&mut self.text).take(max_bytes).read_until(b'\n', text);
+        let length = length.map_err(report_read_error)? as u64;
+        self.line_count += u64::from(length > 0);
+        self.text_bytes += length;
+        TOTAL_LIMIT.check_size(self.stored_bytes, self.text_bytes)?;
+        Ok(length > 0)
+    }
+
+    /// Reads the rest of the record whose first line is `text[start..]`, and ends it with LF.
+    fn complete_record(
+        &mut self,
+        text: &mut Vec<u8>,
+        start: usize,
+        layout: CsvLayout,
+    ) -> Result<()> {
+        let (mut scanner, mut line_start) = (RecordScanner::default(), start);
+        loop {
+            if (text.len() - start) as u64 > MAX_LINE_BYTES {
+                let message =
+                    format!("the record is longer than the limit of {MAX_LINE_BYTES} bytes");
+                return Err(Error::new(ErrorKind::TooLarge, message));
+            }
+            let line = &text[line_start..];
+            let line = line.strip_suffix(b"\n").unwrap_or(line);
+            let line = line.strip_suffix(b"\r").unwrap_or(line);
+            scanner.scan_line(line)?;
+            if !scanner.is_in_quotes() {
+                text.truncate(line_start + line.len());
+                text.push(b'\n');
                 break;
             }
-            self.line_count += 1;
-            self.text_bytes += (text.len() - start) as u64;
-            TOTAL_LIMIT.check_size(self.stored_bytes, self.text_bytes)?;
-            if text[start..].trim_ascii().is_empty() {
-                text.truncate(start)
-            } else {
-                lines.push((self.line_count, start..text.len()))
+            line_start = text.len();
+            if !self.read_line(text, start)? {
+                return Err(Error::invalid_input("a quotation mark is never closed"));
             }
+        }
+        let field_count = scanner.count_fields();
+        if layout.field_count == 0 {
+            self.csv_layout = Some(CsvLayout {
+                field_count,
+                name_bytes: text.len() - start + field_count * r#""":null"#.len(),
+            });
+        } else if field_count != layout.field_count {
+            return Err(Error::invalid_input(format!(
+                "the record has {field_count} fields, but the header has {}; the header must be the \
+                 first line, and a field with a comma needs quotation marks",
+                layout.field_count
+            )));
+        }
+        Ok(())
+    }
+
+    fn read_chunk(&mut self, max_row_count: usize) -> Result<LineChunk> {
+        let (mut text, mut lines, first_row) = (Vec::new(), Vec::new(), self.row_count);
+        let name_bytes = self.csv_layout.map_or(0, |layout| layout.name_bytes);
+        while text.len() + lines.len() * name_bytes < CHUNK_BYTES && lines.len() < max_row_count {
+            let start = text.len();
+            if !self.read_line(&mut text, start)? {
+                break;
+            }
+            // A spreadsheet saves an empty row as commas.
+            let is_blank = |byte: &u8| {
+                byte.is_ascii_whitespace() || (*byte == b',' && self.csv_layout.is_some())
+            };
+            if text[start..].iter().all(is_blank) {
+                text.truncate(start);
+                continue;
+            }
+            let line_number = self.line_count;
+            if let Some(layout) = self.csv_layout {
+                self.complete_record(&mut text, start, layout)
+                    .map_err(|error| error.with_context(format!("line {line_number}")))?;
+            }
+            lines.push((line_number, start..text.len()));
         }
         self.row_count += lines.len() as u64;
         Ok(LineChunk {

@@ -16,7 +16,7 @@ pub(super) fn cast_strictly(array: &ArrayRef, target: &DataType) -> Result<Array
     cast_with_options(&resolve_local_times(array, target)?, target, &options)
 }
 
-pub(super) fn has_timestamp(data_type: &DataType) -> bool {
+fn has_timestamp(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(..)) || list_child_types(data_type).any(has_timestamp)
 }
 

@@ -2,6 +2,8 @@
 
 mod batches;
 mod conversion;
+mod csv;
+mod csv_records;
 mod declared_schema;
 mod decoding;
 mod descriptor;
@@ -36,10 +38,13 @@ mod partition_paths;
 mod partition_types;
 mod precision;
 mod process_memory;
+mod remote_file;
 mod schema_inference;
 mod source;
+mod spark_vectors;
 mod spool;
 mod survey;
+mod text_values;
 mod thrift_cursor;
 mod time_survey;
 mod untyped_survey;
@@ -49,7 +54,7 @@ mod vectors;
 mod widening;
 
 pub use batches::InputPart;
-pub(crate) use conversion::convert_exactly;
+pub(crate) use conversion::convert_values;
 pub use declared_schema::{declare_schema, parse_column_type};
 pub use descriptor::Input;
 pub use format::InputFormat;
@@ -58,5 +63,5 @@ pub use partition_paths::join_input_path;
 pub use partition_types::PartitionTypes;
 pub(crate) use precision::is_64_bit_integer;
 pub use process_memory::{DecoderDemand, limit_decoder_memory};
-pub use source::InputReader;
+pub use remote_file::InputReader;
 pub use spool::InputSpool;

@@ -271,7 +271,7 @@ fn match_columns(
             let (actual, expected) = (field.data_type(), format_column_type(&column.column_type));
             let message = format!("the type is {actual}, expected {expected}");
             Some(Error::invalid_input(message))
-        } else if matches!(format, InputFormat::JsonLines) {
+        } else if format.is_text() {
             // An earlier release could create such a column, whose fields JSON cannot tell apart.
             check_unique_field_names(&column_type).err()
         } else {

@@ -93,8 +93,11 @@ impl ChunkReader for ColumnChunk {
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
-        self.next_offset.store(start + length as u64, Relaxed);
-        self.source.get_bytes(start, length)
+        let header_offset = self.next_offset.swap(start + length as u64, Relaxed);
+        let page = self
+            .source
+            .read_and_consume(start, length, Some(header_offset));
+        Ok(page?)
     }
 }
 
@@ -181,9 +184,10 @@ impl BoundedPageReader {
         let uncompressed = builder
             .set_compression_codec(CompressionCodec::UNCOMPRESSED)
             .build()?;
+        let (start, length) = column.byte_range();
         let chunk = Arc::new(ColumnChunk {
-            source: source.clone(),
-            next_offset: column.byte_range().0.into(),
+            source: source.limit_reads(start.saturating_add(length)),
+            next_offset: start.into(),
         });
         Ok(Self {
             pages: SerializedPageReader::new(chunk.clone(), &uncompressed, row_count, None)?,

@@ -34,6 +34,10 @@ pub(super) fn read_schema(source: &Source) -> Result<(SchemaDescPtr, u64)> {
         let message = format!("its footer has {length} bytes; the limit is {MAX_FOOTER_BYTES}");
         return Err(ParquetError::General(message));
     }
+    if let Source::Remote(file) = source {
+        // The pieces of a footer are joined in a copy.
+        file.reader.require_memory(2 * length as u64)?;
+    }
     let footer = source.read_bytes(tail_offset.saturating_sub(length as u64), length)?;
     let mut cursor = ThriftCursor(&footer);
     skip_schema(&mut cursor).ok_or_else(|| {

@@ -1,6 +1,7 @@
 //! Derives a table's schema from the first input that has rows.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float64Type;
@@ -13,13 +14,18 @@ use stagedex_core::{
 use stagedex_index::get_arrow_type;
 use stagedex_index::time_text::has_invalid_offset;
 
-use super::batches::RawBatches;
+use super::batches::RawBatch;
+use super::descriptor::Input;
 use super::embeddings::{ListSample, create_vector_type, is_embedding_name};
+use super::ipc;
 use super::json_times::TimeParts;
+use super::parquet_file::{ParquetFile, Selection};
+use super::precision::get_decimal_scale;
+use super::spark_vectors::{find_dimension, is_spark_vector};
 use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
 use super::widening::has_int64_leaf;
-use crate::column_type::{canonicalize_type, get_item_type};
+use crate::column_type::{MAX_DIMENSION, canonicalize_type, get_item_type};
 use crate::leaves::{count_leaves, list_child_types, map_leaf_types, visit_leaves};
 use crate::{convert_to_json, format_column_type};
 
@@ -77,6 +83,8 @@ pub(super) struct InputColumn {
     pub field: FieldRef,
     /// Present for a list that may hold embeddings.
     sample: Option<ListSample>,
+    /// The dimension of the first value of a column of Spark's vectors.
+    spark_dimension: Option<usize>,
     /// For each leaf. Present for an inferred string that has held only times.
     time_parts: Vec<Option<TimeParts>>,
 }
@@ -93,6 +101,7 @@ impl InputColumn {
         });
         Self {
             field: field.clone(),
+            spark_dimension: None,
             time_parts,
             sample: is_candidate.then(ListSample::default),
         }
@@ -118,7 +127,9 @@ impl InputColumn {
             |sample: &ListSample| sample.needs_lists(self.field.name(), self.is_narrow());
         let needs_lists = self.get_declared_dimension().is_none()
             && self.sample.as_ref().is_some_and(needs_lists);
-        needs_lists || self.time_parts.iter().any(Option::is_some)
+        let needs_dimension =
+            self.spark_dimension.is_none() && is_spark_vector(self.field.data_type());
+        needs_lists || needs_dimension || self.time_parts.iter().any(Option::is_some)
     }
 
     pub fn add_rows(&mut self, array: &dyn Array) -> Result<()> {
@@ -130,6 +141,10 @@ impl InputColumn {
                     texts.iter().flatten().try_fold(parts, TimeParts::add_text);
             }
         });
+        if self.spark_dimension.is_none() && is_spark_vector(array.data_type()) {
+            self.spark_dimension =
+                (0..array.len()).find_map(|row| find_dimension(array.as_struct(), row));
+        }
         let is_narrow = self.is_narrow();
         let Some(sample) = &mut self.sample else {
             return Ok(());
@@ -151,6 +166,9 @@ impl InputColumn {
 
     pub fn infer_type(&self) -> Result<ColumnType> {
         let (name, data_type) = (self.field.name(), self.field.data_type());
+        if let Some(dimension @ 1..=MAX_DIMENSION) = self.spark_dimension {
+            return create_vector_type(dimension, VectorElementType::Float32);
+        }
         let Some(sample) = &self.sample else {
             let mut time_parts = self.time_parts.iter().copied();
             time_parts
@@ -190,37 +208,66 @@ pub(super) fn is_untyped(field: &Field) -> bool {
         .is_null()
 }
 
+/// Returns `None` if `input` has no rows.
+pub(super) fn infer_stream_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
+    let is_empty = |batch: &Result<RawBatch>| matches!(batch, Ok(it) if it.rows.num_rows() == 0);
+    let mut batches = ipc::read_batches(&input.source).skip_while(is_empty);
+    let Some(first) = batches.next().transpose()? else {
+        return Ok(None);
+    };
+    let columns = create_columns(first.rows.schema_ref().fields(), key)?;
+    infer_schema(columns, once(Ok(first)).chain(batches), key).map(Some)
+}
+
+/// Like [`infer_stream_schema`], but reads only the columns whose values matter.
+pub(super) fn infer_parquet_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
+    let file = ParquetFile::open(input)?;
+    let Some(fields) = file.read_fields()? else {
+        return Ok(None);
+    };
+    let columns = create_columns(&fields, key)?;
+    let sampled = columns.iter().filter(|column| column.needs_rows());
+    let names = Vec::from_iter(sampled.map(|column| column.field.name().clone()));
+    let batches = file.read_batches(Selection {
+        part: None,
+        column_names: Some(&names),
+        is_sample: true,
+    })?;
+    infer_schema(columns, batches, key).map(Some)
+}
+
+fn create_columns(fields: &Fields, key: &str) -> Result<Vec<InputColumn>> {
+    check_unique_names(fields)?;
+    let create_column = |field: &FieldRef| {
+        let mut column = InputColumn::new(field);
+        if field.name() == key {
+            column.time_parts.fill(None);
+            // Snowflake and Oracle export every integer as a decimal.
+            if get_decimal_scale(field.data_type()) == Some(0) {
+                column.field = Field::clone(field).with_data_type(DataType::Int64).into();
+            }
+        }
+        column
+    };
+    Ok(fields.iter().map(create_column).collect())
+}
+
 /// Reads only as far as the lists that decide whether a column is a vector, and the first ordinary
 /// text of each inferred string.
-pub(super) fn infer_schema(batches: RawBatches, key: &str) -> Result<Option<Schema>> {
-    let mut columns: Option<Vec<InputColumn>> = None;
-    for batch in batches {
-        let rows = batch?.rows;
-        if rows.num_rows() == 0 {
-            continue;
-        }
-        let fields = rows.schema_ref().fields();
-        check_unique_names(fields)?;
-        let create_column = |field: &FieldRef| {
-            let mut column = InputColumn::new(field);
-            if field.name() == key {
-                column.time_parts.fill(None);
-            }
-            column
-        };
-        let columns = columns.get_or_insert_with(|| fields.iter().map(create_column).collect());
-        for (column, array) in columns.iter_mut().zip(rows.columns()) {
-            if column.needs_rows() {
+fn infer_schema(
+    mut columns: Vec<InputColumn>,
+    mut batches: impl Iterator<Item = Result<RawBatch>>,
+    key: &str,
+) -> Result<Schema> {
+    while columns.iter().any(InputColumn::needs_rows)
+        && let Some(batch) = batches.next().transpose()?
+    {
+        for column in columns.iter_mut().filter(|column| column.needs_rows()) {
+            if let Some(array) = batch.rows.column_by_name(column.field.name()) {
                 column.add_rows(array)?;
             }
         }
-        if !columns.iter().any(InputColumn::needs_rows) {
-            break;
-        }
     }
-    let Some(columns) = columns else {
-        return Ok(None);
-    };
     let types = columns
         .iter()
         .map(|column| Ok((column.field.name().clone(), column.infer_type()?)));
@@ -232,7 +279,7 @@ pub(super) fn infer_schema(batches: RawBatches, key: &str) -> Result<Option<Sche
         column.can_widen =
             column.name != key && (is_untyped(field) || (is_inferred(field) && may_widen));
     }
-    Ok(Some(schema))
+    Ok(schema)
 }
 
 /// Whether later values may need a wider type than the inferred `column_type`.

@@ -2,24 +2,26 @@
 //!
 //! Of JSON Lines, only the lines that a pattern selects are parsed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use arrow_array::ArrayRef;
 use arrow_schema::{DataType, FieldRef};
 use regex::bytes::Regex;
 use serde_json::Value;
-use stagedex_core::{Column, Error, Result, Schema};
+use stagedex_core::{Column, Error, Result, Schema, WideningLimits};
 use stagedex_index::get_arrow_type;
 
 use super::batches::RawBatches;
+use super::csv::{FieldKind, JsonLineReader};
 use super::descriptor::Input;
 use super::format::InputFormat;
+use super::ipc;
 use super::json_lines::BATCH_VALUE_COUNT;
 use super::json_numbers::RawEntries;
-use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
-use super::source::Source;
-use super::{ipc, parquet_file};
+use super::line_chunks::{LineChunk, map_chunks};
+use super::parquet_file::{ParquetFile, Selection};
+use super::schema_inference::check_column_count;
 
 /// What the values of one input require of one column. Invalid values are ignored, because decoding
 /// reports them with their rows.
@@ -60,8 +62,17 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
     if columns.is_empty() {
         return Ok(());
     }
-    if input.format == InputFormat::JsonLines {
-        visit_json_values(&input.source, &columns, |index, value| {
+    if input.format.is_text() {
+        // The fields of CSV decide the kind of a column that has no values yet.
+        let get_kind = |name: &str| {
+            let is_surveyed = columns.iter().any(|column| column.name == name);
+            let is_undecided = is_surveyed
+                && schema.find_column(name).is_ok_and(|(_, column)| {
+                    column.is_untyped() && column.widening_limits == WideningLimits::default()
+                });
+            (!is_undecided).then(|| FieldKind::from_schema(schema, name))
+        };
+        visit_json_values(input, get_kind, &columns, |index, value| {
             surveys[index].add_json_value(value);
             ControlFlow::Continue(())
         })?;
@@ -78,21 +89,26 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
 
 /// Whether any row of `input` has a value other than null in the column `name`.
 pub(super) fn has_values(input: &Input, name: &str) -> Result<bool> {
-    if input.format == InputFormat::JsonLines {
+    if input.format.is_text() {
         let column = SurveyedColumn {
             schema_index: 0,
             name: name.into(),
             value_pattern: r"[^n\s]",
         };
         let mut has_value = false;
-        visit_json_values(&input.source, &[column], |_, value| {
-            has_value = !value.is_null();
-            if has_value {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        })?;
+        visit_json_values(
+            input,
+            |_| Some(FieldKind::Text),
+            &[column],
+            |_, value| {
+                has_value = !value.is_null();
+                if has_value {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            },
+        )?;
         return Ok(has_value);
     }
     for batch in read_columns(input, &[name.into()])? {
@@ -108,20 +124,25 @@ pub(super) fn has_values(input: &Input, name: &str) -> Result<bool> {
 /// Returns for each of `names` whether the rows of `input` have that column, even if only as null.
 pub(super) fn find_columns(input: &Input, names: &[String]) -> Result<Vec<bool>> {
     let mut are_present = vec![false; names.len()];
-    if input.format == InputFormat::JsonLines {
+    if input.format.is_text() {
         let columns = Vec::from_iter(names.iter().map(|name| SurveyedColumn {
             schema_index: 0,
             name: name.clone(),
             value_pattern: r"\S",
         }));
-        visit_json_values(&input.source, &columns, |index, _| {
-            are_present[index] = true;
-            if are_present.contains(&false) {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        })?;
+        visit_json_values(
+            input,
+            |_| Some(FieldKind::Text),
+            &columns,
+            |index, _| {
+                are_present[index] = true;
+                if are_present.contains(&false) {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            },
+        )?;
     } else if let Some(batch) = read_columns(input, names)?.next().transpose()? {
         for (name, is_present) in names.iter().zip(&mut are_present) {
             *is_present = batch.rows.column_by_name(name).is_some();
@@ -130,10 +151,36 @@ pub(super) fn find_columns(input: &Input, names: &[String]) -> Result<Vec<bool>>
     Ok(are_present)
 }
 
+pub(super) fn list_json_names(input: &Input) -> Result<BTreeSet<String>> {
+    let mut reader = JsonLineReader::open(input, BATCH_VALUE_COUNT, |_| Some(FieldKind::Text))?;
+    let list_names = |chunk: &LineChunk| {
+        let lines = chunk
+            .lines
+            .iter()
+            .map(|(_, range)| &chunk.text[range.clone()]);
+        let objects = lines.filter_map(|line| serde_json::from_slice::<RawEntries<'_>>(line).ok());
+        let mut names = BTreeSet::new();
+        names.extend(objects.flat_map(BTreeMap::into_keys));
+        names
+    };
+    let mut names = BTreeSet::new();
+    loop {
+        let chunks = reader.read_group()?;
+        if chunks.is_empty() {
+            return Ok(names);
+        }
+        names.extend(map_chunks(&chunks, list_names).into_iter().flatten());
+        check_column_count(names.len())?;
+    }
+}
+
 /// Returns the rows of Parquet or Arrow, with at least those of the columns `names` that it has.
 fn read_columns(input: &Input, names: &[String]) -> Result<RawBatches> {
     if input.format == InputFormat::Parquet {
-        return parquet_file::read_batches(&input.source, None, Some(names));
+        return ParquetFile::open(input)?.read_batches(Selection {
+            column_names: Some(names),
+            ..Selection::default()
+        });
     }
     Ok(ipc::read_batches(&input.source))
 }
@@ -161,11 +208,12 @@ fn visit_arrays(
 /// Calls `visit` with an index into `columns` and a value of that column, in the order of the lines.
 /// Invalid lines are skipped, because decoding reports them.
 fn visit_json_values(
-    source: &Source,
+    input: &Input,
+    get_kind: impl Fn(&str) -> Option<FieldKind>,
     columns: &[SurveyedColumn],
     mut visit: impl FnMut(usize, &Value) -> ControlFlow<()>,
 ) -> Result<()> {
-    let mut reader = LineChunkReader::new(source, BATCH_VALUE_COUNT)?;
+    let mut reader = JsonLineReader::open(input, BATCH_VALUE_COUNT, get_kind)?;
     let line_filter = create_line_filter(columns)?;
     loop {
         let chunks = reader.read_group()?;

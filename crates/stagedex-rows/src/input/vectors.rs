@@ -6,9 +6,11 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float32Type, Float64Type};
 use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array};
+use arrow_buffer::NullBuffer;
 use arrow_schema::{DataType, FieldRef};
 
 use super::embeddings::fits_float32;
+use super::spark_vectors::expand_vectors;
 use super::value_errors::ValueError;
 
 #[derive(Clone, Copy)]
@@ -52,13 +54,22 @@ pub(super) fn is_exact_element(integer: f64) -> bool {
     f64::from(integer as f32) == integer && integer.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64
 }
 
-/// `array` is a non-empty list of numbers. Null vectors become zeros under a null bit.
+/// `array` has rows, which are lists of numbers or Spark's vectors. An empty list is a null vector,
+/// which becomes zeros under a null bit.
 pub(super) fn convert_vectors(
     array: &dyn Array,
     item: &FieldRef,
     dimension: usize,
     rules: ConversionRules,
 ) -> Result<ArrayRef, ValueError> {
+    if let Some(vectors) = array.as_struct_opt() {
+        // The type declares a vector, as an embedding's name does.
+        let rules = ConversionRules {
+            requires_exact_vectors: false,
+            ..rules
+        };
+        return convert_vectors(&expand_vectors(vectors, dimension)?, item, dimension, rules);
+    }
     let lists = ListRows(array);
     let (start, end) = (
         lists.get_range(0).start,
@@ -77,12 +88,14 @@ pub(super) fn convert_vectors(
     let doubles = (has_integers || must_keep_digits)
         .then(|| arrow_cast::cast(&original, &DataType::Float64).ok())
         .flatten();
-    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+    let has_vector = |row| array.is_valid(row) && !lists.get_range(row).is_empty();
+    let nulls = NullBuffer::from_iter((0..array.len()).map(has_vector));
+    let nulls = Some(&nulls).filter(|nulls| nulls.null_count() > 0);
 
     // Without null vectors, the elements are already contiguous.
     let mut padded = Vec::with_capacity(nulls.map_or(0, |_| array.len() * dimension));
     for row in 0..array.len() {
-        if array.is_null(row) {
+        if !has_vector(row) {
             padded.resize(padded.len() + dimension, 0.0);
             continue;
         }

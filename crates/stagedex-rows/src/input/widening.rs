@@ -28,6 +28,12 @@ impl LeafNumbers {
         self.has_fraction |= number.fract() != 0.0 || number.abs() > u64::MAX as f64;
         self.has_large_integer |= number.abs() >= MAX_EXACT_INTEGER;
     }
+
+    fn add_text(&mut self, text: &str) {
+        if let Ok(integer) = text.parse::<i64>() {
+            self.add_number(integer as f64);
+        }
+    }
 }
 
 pub(super) struct NumberSurvey {
@@ -43,9 +49,9 @@ impl ColumnSurvey for NumberSurvey {
         })
     }
 
-    /// A fraction, an exponent, an object or 16 digits.
+    /// A fraction, an exponent, an object, a string or 16 digits.
     fn get_value_pattern(&self) -> &'static str {
-        r"[-0-9\s,nul\[\]]*(?:[.eE{]|[0-9]{16})"
+        r#"[-0-9\s,nul\[\]]*(?:[.eE{"]|[0-9]{16})"#
     }
 
     fn add_json_value(&mut self, value: &Value) {
@@ -79,6 +85,12 @@ pub(super) fn has_int64_leaf(data_type: &DataType) -> bool {
 }
 
 fn add_array(values: &dyn Array, numbers: &mut LeafNumbers) {
+    if values.data_type().is_string()
+        && let Ok(texts) = arrow_cast::cast(values, &DataType::Utf8View)
+    {
+        let texts = texts.as_string_view().iter().flatten();
+        texts.for_each(|text| numbers.add_text(text));
+    }
     if values.data_type().is_numeric()
         && let Ok(floats) = arrow_cast::cast(values, &DataType::Float64)
     {
@@ -93,6 +105,7 @@ fn add_value(value: &Value, data_type: &DataType, mut leaves: &mut [LeafNumbers]
         (Value::Number(number), DataType::Int64) => {
             leaves[0].add_number(number.as_f64().unwrap_or_default());
         }
+        (Value::String(text), DataType::Int64) => leaves[0].add_text(text),
         (Value::Array(items), DataType::List(item)) => {
             for value in items {
                 add_value(value, item.data_type(), leaves);

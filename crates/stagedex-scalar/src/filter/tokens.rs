@@ -9,7 +9,9 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 use stagedex_core::{Error, Result};
 
-const MAX_FILTER_BYTES: usize = 512 * 1024;
+const MAX_FILTER_BYTES: usize = 1 << 20;
+/// Each byte outside a string can be a token, which takes far more memory than its text.
+const MAX_UNQUOTED_BYTES: usize = 512 << 10;
 const MAX_NESTING_DEPTH: usize = 64;
 /// For each pair of parentheses, the parser recurses up to four times, as in `a OR b AND NOT (`.
 const MAX_RECURSION_DEPTH: usize = 4 * (MAX_NESTING_DEPTH + 2);
@@ -90,6 +92,12 @@ pub(super) fn parse_expression(text: &str) -> Result<Expr> {
         return Err(Error::invalid_input(format!(
             "it has {} bytes; the limit is {MAX_FILTER_BYTES}",
             text.len()
+        )));
+    }
+    let unquoted_bytes: usize = text.split('\'').step_by(2).map(str::len).sum();
+    if unquoted_bytes > MAX_UNQUOTED_BYTES {
+        return Err(Error::invalid_input(format!(
+            "it has {unquoted_bytes} bytes outside its strings; the limit is {MAX_UNQUOTED_BYTES}"
         )));
     }
     let tokens = Tokenizer::new(&TokenDialect, text).tokenize_with_location();

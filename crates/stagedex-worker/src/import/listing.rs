@@ -12,13 +12,13 @@ use stagedex_rows::{
 };
 use stagedex_storage::{SourceBucket, SourceObject};
 
+use super::CONCURRENT_REQUEST_COUNT;
 use crate::context::AttemptFiles;
 
 /// The listing passes through the leader and its log.
 const MAX_OBJECT_COUNT: usize = 100_000;
 /// A commit marker of this size lists more than `MAX_OBJECT_COUNT` files.
 const MAX_MARKER_BYTES: u64 = 32 << 20;
-const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 pub(super) struct SourceListing<'a> {
     bucket: &'a SourceBucket,

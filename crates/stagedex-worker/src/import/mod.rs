@@ -23,8 +23,13 @@ use crate::memory::MIB;
 pub use planner::ParquetImportPlanner;
 pub(crate) use tasks::run_import_task;
 
-/// What a task needs besides its fragment: cached blocks, pages of ordinary size, and one batch.
+/// What a task needs besides its fragment: the least buffer, pages of ordinary size, and one batch.
 const DECODER_MEMORY_BYTES: u64 = 80 * MIB;
+
+/// The least memory for fetched blocks. A row group of many columns needs one for each.
+const MIN_BUFFER_BYTES: u64 = 32 * MIB;
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 const MIN_TASK_BYTES: u64 = DECODER_MEMORY_BYTES + FRAGMENT_COPY_COUNT * MIN_FRAGMENT_BYTES;
 
@@ -44,7 +49,11 @@ enum ImportTask {
     /// Outputs [`Inspection`].
     Inspect(Vec<SourceObject>),
     /// Outputs `Vec<NewFragment>`.
-    Import(Vec<(SourceObject, InputPart)>),
+    Import {
+        parts: Vec<(SourceObject, InputPart)>,
+        /// The part of the task's memory that enlarges its buffer beyond `MIN_BUFFER_BYTES`.
+        extra_buffer_bytes: u64,
+    },
     /// Outputs nothing.
     Recheck(Vec<SourceObject>),
 }

@@ -3,13 +3,16 @@
 use serde::de::DeserializeOwned;
 use stagedex_build::{ImportPlanner, ImportRequest, RoundOutputs};
 use stagedex_core::{Error, ErrorKind, Result, Schema, Stage, TaskGraph, TaskSpec, codec};
-use stagedex_rows::PartitionTypes;
+use stagedex_rows::{InputPart, PartitionTypes};
 use stagedex_storage::{SourceObject, SourceUrl};
 use stagedex_table::{NewFragment, NewRows, TABLE_PREFIX};
-use stagedex_writer::FRAGMENT_BYTES;
 
-use super::{DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, RoundParameters};
+use super::{
+    DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_BUFFER_BYTES,
+    RoundParameters,
+};
 use crate::memory::MIB;
+use stagedex_writer::FRAGMENT_BYTES;
 
 const LIST_ROUND: usize = 0;
 const INSPECT_ROUND: usize = 1;
@@ -23,6 +26,9 @@ const MAX_PARTS_PER_TASK: usize = 32;
 
 /// Small objects share a task and its fragments, up to this stored size.
 const MAX_SHARED_TASK_BYTES: u64 = 32 * MIB;
+
+/// The least memory that a task that writes fragments asks for.
+const MIN_PLANNED_BYTES: u64 = 2 * DECODER_MEMORY_BYTES;
 
 /// Plans imports from the locations that the operator allows.
 pub struct ParquetImportPlanner {
@@ -70,7 +76,6 @@ impl ImportPlanner for ParquetImportPlanner {
             source: request.source.parse()?,
             schema: choose_schema(schema, &objects, &inspections)?,
         };
-        let mut memory_bytes = DECODER_MEMORY_BYTES;
         let tasks = match rounds.len() {
             LIST_ROUND => vec![ImportTask::List {
                 ignore_extensions: request.ignore_extensions,
@@ -79,10 +84,10 @@ impl ImportPlanner for ParquetImportPlanner {
                 .chunks(INSPECTED_OBJECTS_PER_TASK)
                 .map(|objects| ImportTask::Inspect(objects.to_vec()))
                 .collect(),
-            IMPORT_ROUND => {
-                memory_bytes += FRAGMENT_COPY_COUNT * FRAGMENT_BYTES;
-                group_parts(&objects, inspections)
-            }
+            IMPORT_ROUND => group_parts(&objects, inspections)
+                .into_iter()
+                .map(|parts| create_import_task(parts, task_memory_bytes))
+                .collect(),
             RECHECK_ROUND => vec![ImportTask::Recheck(objects)],
             _ => return Ok(None),
         };
@@ -90,7 +95,7 @@ impl ImportPlanner for ParquetImportPlanner {
             stage: 0,
             dependencies: Vec::new(),
             rows: 0..0,
-            memory_bytes: memory_bytes.min(task_memory_bytes.max(2 * DECODER_MEMORY_BYTES)),
+            memory_bytes: compute_memory_bytes(task, task_memory_bytes),
             parameters: codec::encode(task),
             range_index: 0,
         };
@@ -169,8 +174,36 @@ fn choose_schema(
     Ok(schema)
 }
 
-/// Returns tasks that cover all parts in order. There is one task even if there is no part.
-fn group_parts(objects: &[SourceObject], inspections: Vec<Inspection>) -> Vec<ImportTask> {
+fn create_import_task(parts: Vec<(SourceObject, InputPart)>, task_memory_bytes: u64) -> ImportTask {
+    let buffer_bytes = parts.iter().map(|(_, part)| part.buffer_bytes()).max();
+    // A thread has room for two tasks of `task_memory_bytes`, unless its worker is small.
+    let spare_bytes = match task_memory_bytes {
+        ..MIN_PLANNED_BYTES => 0,
+        _ => task_memory_bytes / 2,
+    };
+    let missing_bytes = buffer_bytes.unwrap_or(0).saturating_sub(MIN_BUFFER_BYTES);
+    ImportTask::Import {
+        parts,
+        extra_buffer_bytes: missing_bytes.min(spare_bytes),
+    }
+}
+
+fn compute_memory_bytes(task: &ImportTask, task_memory_bytes: u64) -> u64 {
+    let ImportTask::Import {
+        extra_buffer_bytes, ..
+    } = task
+    else {
+        return DECODER_MEMORY_BYTES;
+    };
+    let whole_fragment_bytes = DECODER_MEMORY_BYTES + FRAGMENT_COPY_COUNT * FRAGMENT_BYTES;
+    whole_fragment_bytes.min(task_memory_bytes.max(MIN_PLANNED_BYTES)) + extra_buffer_bytes
+}
+
+/// Returns the parts of each task, in order. There is one task even if there is no part.
+fn group_parts(
+    objects: &[SourceObject],
+    inspections: Vec<Inspection>,
+) -> Vec<Vec<(SourceObject, InputPart)>> {
     let (mut tasks, mut group, mut group_bytes) = (Vec::new(), Vec::new(), 0u64);
     let parts_by_object = inspections
         .into_iter()
@@ -187,13 +220,13 @@ fn group_parts(objects: &[SourceObject], inspections: Vec<Inspection>) -> Vec<Im
             let is_full = group_bytes.saturating_add(bytes) > MAX_SHARED_TASK_BYTES
                 || group.len() == MAX_PARTS_PER_TASK;
             if is_full && !group.is_empty() {
-                tasks.push(ImportTask::Import(std::mem::take(&mut group)));
+                tasks.push(std::mem::take(&mut group));
                 group_bytes = 0;
             }
             group_bytes = group_bytes.saturating_add(bytes);
             group.push((object.clone(), part));
         }
     }
-    tasks.push(ImportTask::Import(group));
+    tasks.push(group);
     tasks
 }

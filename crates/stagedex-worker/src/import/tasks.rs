@@ -5,21 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_build::Lease;
-use stagedex_core::{Error, Result, Schema, TaskOutput, codec};
+use stagedex_core::{Column, Error, Result, Schema, TaskOutput, codec};
 use stagedex_rows::{Input, InputPart, check_stored_dates, list_unchecked_date_columns};
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
-use stagedex_table::{NewFragment, ReadTarget, TableReader};
-use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes};
+use stagedex_table::{Manifest, NewFragment, ReadTarget, TableReader};
+use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes, fix_text_columns};
 
 use super::listing::SourceListing;
-use super::object_reader::{MIN_BLOCK_BYTES, ObjectReader, choose_block_bytes};
+use super::object_reader::ObjectReader;
 use super::{
-    DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_FRAGMENT_BYTES,
-    RoundParameters,
+    DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_BUFFER_BYTES,
+    MIN_FRAGMENT_BYTES, MIN_TASK_BYTES, RoundParameters,
 };
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::fragment_writer::{FragmentWriter, list_fragment_files};
-use crate::memory::MIB;
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -46,8 +45,11 @@ pub(crate) fn run_import_task(
             codec::encode(&listing.list_objects(ignore_extensions)?)
         }
         ImportTask::Inspect(objects) => codec::encode(&attempt.inspect_objects(&objects)?),
-        ImportTask::Import(parts) => {
-            let fragments = attempt.write_fragments(&parts)?;
+        ImportTask::Import {
+            parts,
+            extra_buffer_bytes,
+        } => {
+            let fragments = attempt.write_fragments(&parts, extra_buffer_bytes)?;
             output.files = list_fragment_files(&fragments);
             codec::encode(&fragments)
         }
@@ -66,28 +68,15 @@ struct ImportAttempt<'a> {
 impl ImportAttempt<'_> {
     fn inspect_objects(&self, objects: &[SourceObject]) -> Result<Inspection> {
         let mut inspection = Inspection::default();
+        if self.schema.columns.iter().any(Column::is_untyped) {
+            let mut schema = self.schema.clone();
+            fix_text_columns(&mut schema, &*self.read_latest_manifest()?);
+            inspection.schema = Some(Ok(schema));
+        }
         for object in objects {
-            let split = |input: &Input| input.split_parts(compute_part_bytes(FRAGMENT_BYTES));
-            inspection
-                .parts
-                .push(self.decode_object(object, MIN_BLOCK_BYTES, split)?);
-            if self.schema.columns.is_empty() {
-                // Only a failed read fails the task.
-                let infer = |input: &Input| {
-                    Ok(match inspection.schema.take() {
-                        None => input.infer_schema(&self.schema.key).transpose(),
-                        Some(schema) => Some(schema.and_then(|it| input.choose_schema(&it))),
-                    })
-                };
-                inspection.schema = self.decode_object(object, MIB, infer)?;
-            }
-            if self.schema.columns.iter().any(|column| column.can_widen)
-                && let Ok(schema) = inspection
-                    .schema
-                    .get_or_insert_with(|| Ok(self.schema.clone()))
-            {
-                *schema = self.decode_object(object, MIB, |input| input.choose_schema(schema))?;
-            }
+            self.decode_object(object, MIN_BUFFER_BYTES, |input| {
+                self.inspect_input(input, &mut inspection)
+            })?;
         }
         if let Some(Ok(widened)) = &inspection.schema
             && !list_unchecked_date_columns(&self.schema, widened).is_empty()
@@ -97,15 +86,39 @@ impl ImportAttempt<'_> {
         Ok(inspection)
     }
 
-    /// Fails if the table's latest version has a date that its column in `widened` does not hold.
-    fn check_table_dates(&self, widened: &Schema) -> Result<()> {
+    fn inspect_input(&self, input: &Input, inspection: &mut Inspection) -> Result<()> {
+        let parts = input.split_parts(compute_part_bytes(FRAGMENT_BYTES))?;
+        inspection.parts.push(parts);
+        if self.schema.columns.is_empty() {
+            // Only a failed read fails the task.
+            inspection.schema = match inspection.schema.take() {
+                None => input.infer_schema(&self.schema.key).transpose(),
+                Some(schema) => Some(schema.and_then(|it| input.choose_schema(&it))),
+            };
+        }
+        if self.schema.columns.iter().any(|column| column.can_widen)
+            && let Ok(schema) = inspection
+                .schema
+                .get_or_insert_with(|| Ok(self.schema.clone()))
+        {
+            *schema = input.choose_schema(schema)?;
+        }
+        Ok(())
+    }
+
+    fn read_latest_manifest(&self) -> Result<Arc<Manifest>> {
         let version = self.files.block_on(async {
             let tables = TableReader::new(self.files.store.clone());
             tables
                 .resolve_version(&self.lease.scope.table, ReadTarget::Strong, VERSION_TIMEOUT)
                 .await
         })?;
-        let (manifest, files) = (version.manifest(), FragmentFiles(&self.files));
+        Ok(version.manifest().clone())
+    }
+
+    /// Fails if the table's latest version has a date that its column in `widened` does not hold.
+    fn check_table_dates(&self, widened: &Schema) -> Result<()> {
+        let (manifest, files) = (self.read_latest_manifest()?, FragmentFiles(&self.files));
         check_stored_dates(
             &manifest.schema,
             widened,
@@ -115,20 +128,28 @@ impl ImportAttempt<'_> {
     }
 
     /// Returns the fragments that hold the rows of `parts`, in order.
-    fn write_fragments(&self, parts: &[(SourceObject, InputPart)]) -> Result<Vec<NewFragment>> {
+    fn write_fragments(
+        &self,
+        parts: &[(SourceObject, InputPart)],
+        extra_buffer_bytes: u64,
+    ) -> Result<Vec<NewFragment>> {
         // No object has rows.
         if self.schema.columns.is_empty() {
             return Ok(Vec::new());
         }
         let memory_bytes = self.files.memory.get_task_bytes();
-        let fragment_bytes = (memory_bytes.saturating_sub(DECODER_MEMORY_BYTES)
+        // An attempt that needed room for large pages has less than was planned.
+        let extra_buffer_bytes =
+            extra_buffer_bytes.min(memory_bytes.saturating_sub(MIN_TASK_BYTES));
+        let fragment_bytes = (memory_bytes
+            .saturating_sub(DECODER_MEMORY_BYTES + extra_buffer_bytes)
             / FRAGMENT_COPY_COUNT)
             .clamp(MIN_FRAGMENT_BYTES, FRAGMENT_BYTES);
-        let block_bytes = choose_block_bytes(self.schema.columns.len());
+        let buffer_bytes = MIN_BUFFER_BYTES + extra_buffer_bytes;
         let columns = StoredColumns::new(&self.schema, true);
         let mut writer = FragmentWriter::new(self.lease, &self.files, columns, fragment_bytes);
         for (object, part) in parts {
-            self.decode_object(object, block_bytes, |input| {
+            self.decode_object(object, buffer_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
                 for batch in input.read_part(part, &self.schema)? {
                     writer.write_batch(&batch?)?;
@@ -142,9 +163,9 @@ impl ImportAttempt<'_> {
     fn decode_object<T>(
         &self,
         object: &SourceObject,
-        block_bytes: u64,
+        buffer_bytes: u64,
         decode: impl FnOnce(&Input) -> Result<T>,
     ) -> Result<T> {
-        ObjectReader::decode_object(&self.bucket, object, &self.files, block_bytes, decode)
+        ObjectReader::decode_object(&self.bucket, object, &self.files, buffer_bytes, decode)
     }
 }

@@ -1,5 +1,6 @@
 //! A request that can be sent more than once.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, Url};
 use serde::Serialize;
+use stagedex_rows::Input;
 use tokio_util::io::ReaderStream;
 
 use super::{ClientError, FilePart, Result};
@@ -29,6 +31,29 @@ impl Rows {
     pub fn from_json(rows: impl IntoIterator<Item = serde_json::Value>) -> Self {
         let lines: String = rows.into_iter().map(|row| format!("{row}\n")).collect();
         Self::Memory(RowFormat::JsonLines, lines.into())
+    }
+
+    /// Returns the columns that the first file of JSON Lines among `parts` omits, as exports do with
+    /// nulls, and that a later one has. A file that cannot be read is skipped, since its upload reports that.
+    pub(super) async fn list_omitted_names(parts: &[Self]) -> Vec<String> {
+        let paths = Vec::from_iter(parts.iter().filter_map(|rows| match rows {
+            Self::File(RowFormat::JsonLines, path) => Some(path.clone()),
+            _ => None,
+        }));
+        if paths.len() < 2 {
+            return Vec::new();
+        }
+        let list_names = |path: PathBuf| {
+            let file = std::fs::File::open(path).ok()?;
+            let input = Input::from_text_file("", RowFormat::JsonLines, file).ok()?;
+            input.list_json_names().ok().filter(|it| !it.is_empty())
+        };
+        let scan = tokio::task::spawn_blocking(move || {
+            let mut files = paths.into_iter().filter_map(list_names);
+            let first_names = files.next().unwrap_or_default();
+            Vec::from_iter(&files.flatten().collect::<BTreeSet<_>>() - &first_names)
+        });
+        scan.await.unwrap_or_default()
     }
 
     pub(super) fn get_file_name(&self) -> Option<String> {

@@ -50,20 +50,20 @@ fn format_key(path: &Path, is_directory: bool) -> String {
 }
 
 /// Returns the files at or below `paths`, in the order of their names within each directory.
-pub(super) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
-    let mut files = Vec::new();
-    for entry in list_committed_files(paths)? {
-        let rows = describe_file(&mark_root(entry.path(), entry.depth(), paths), format)?;
-        files.extend(split_large_file(rows)?);
-    }
-    Ok(files)
+pub(super) fn find_whole_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
+    let entries = list_committed_files(paths)?.into_iter();
+    entries
+        .map(|entry| describe_file(&mark_root(entry.path(), entry.depth(), paths), format))
+        .collect()
 }
 
-/// Returns the file of an upsert or an update.
-pub(super) fn describe_single_file(path: &Path, format: Option<RowFormat>) -> Result<Rows> {
-    let rows = describe_file(&mark_root(path, 0, &[]), format)?;
-    list_committed_files(&[path.into()])?;
-    Ok(rows)
+/// Like [`find_whole_files`], but splits a large file into the parts of an append.
+pub(super) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
+    let mut parts = Vec::new();
+    for rows in find_whole_files(paths, format)? {
+        parts.extend(split_large_file(rows)?);
+    }
+    Ok(parts)
 }
 
 fn list_committed_files(arguments: &[PathBuf]) -> Result<Vec<DirEntry>> {
@@ -187,7 +187,7 @@ fn describe_file(path: &Path, format: Option<RowFormat>) -> Result<Rows> {
     ensure!(metadata.is_file(), "{name} is not a regular file");
     let format = format.or_else(|| RowFormat::from_path(path));
     let format = format.with_context(|| {
-        format!("{name} does not end in .parquet, .arrows, .jsonl, .jsonl.gz or .jsonl.zst; pass --format")
+        format!("{name} does not end in .parquet, .arrows, .jsonl or .csv, or in .gz or .zst after the last two; pass --format")
     })?;
     Ok(Rows::File(format, path.to_owned()))
 }

@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::ClientArgs;
 use super::build::{PublicationArgs, format_build, wait_with_progress};
-use super::input_files::{describe_single_file, find_input_files};
+use super::input_files::{find_input_files, find_whole_files};
 use super::output::{create_progress_bar, format_row_count};
 use crate::api::{BuildState, ImportRequest, RowFormat, WriteResult};
-use crate::client::Rows;
+use crate::client::{Client, ClientError, Rows};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct AppendArgs {
@@ -20,7 +20,7 @@ pub(crate) struct AppendArgs {
     /// the workers to import. Names that start with `.` or `_` are skipped in a directory or prefix
     #[arg(required = true, value_name = "DIR_OR_FILE")]
     paths: Vec<PathBuf>,
-    /// parquet, arrows or jsonl [default: by extension]
+    /// parquet, arrows, jsonl or csv [default: by extension]
     #[arg(long, value_parser = parse_format)]
     format: Option<RowFormat>,
     /// The number of files to upload at once
@@ -35,8 +35,10 @@ pub(crate) struct AppendArgs {
 #[derive(Debug, clap::Args)]
 pub(crate) struct FileArgs {
     table: String,
-    file: PathBuf,
-    /// parquet, arrows or jsonl [default: by extension]
+    /// Files and directories. Each file is one version, in the order of their names
+    #[arg(required = true, value_name = "DIR_OR_FILE")]
+    paths: Vec<PathBuf>,
+    /// parquet, arrows, jsonl or csv [default: by extension]
     #[arg(long, value_parser = parse_format)]
     format: Option<RowFormat>,
     #[command(flatten)]
@@ -119,34 +121,38 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
 }
 
 impl FileArgs {
-    fn describe_rows(&self) -> Result<Rows> {
-        let file = self.file.display();
-        ensure!(
-            !self.file.is_dir(),
-            "{file} is a directory; expected a file"
-        );
-        describe_single_file(&self.file, self.format)
+    /// Calls `write` with each file in turn. Of a key that two files have, the later row applies.
+    async fn write_files(
+        &self,
+        verb: &str,
+        write: impl AsyncFn(&Client, Rows) -> Result<WriteResult, ClientError>,
+    ) -> Result<()> {
+        let files = find_whole_files(&self.paths, self.format)?;
+        let (client, file_count) = (self.client.create_client()?, files.len());
+        let mut total: Option<WriteResult> = None;
+        for (index, rows) in files.into_iter().enumerate() {
+            let result = write(&client, rows).await.map_err(anyhow::Error::from);
+            let mut result = match &total {
+                None => result?,
+                Some(WriteResult { version, .. }) => result.with_context(|| {
+                    format!("{index} of {file_count} files were committed, up to version {version}")
+                })?,
+            };
+            result.row_count += total.map_or(0, |total| total.row_count);
+            total = Some(result);
+        }
+        print_result(&self.client, verb, &total.context("there are no files")?)
     }
 }
 
 pub(crate) async fn run_upsert(args: FileArgs) -> Result<()> {
-    let rows = args.describe_rows()?;
-    let response = args
-        .client
-        .create_client()?
-        .upsert(&args.table, rows)
-        .await?;
-    print_result(&args.client, "Upserted", &response)
+    let upsert = async |client: &Client, rows| client.upsert(&args.table, rows).await;
+    args.write_files("Upserted", upsert).await
 }
 
 pub(crate) async fn run_update(args: FileArgs) -> Result<()> {
-    let rows = args.describe_rows()?;
-    let response = args
-        .client
-        .create_client()?
-        .update(&args.table, rows)
-        .await?;
-    print_result(&args.client, "Updated", &response)
+    let update = async |client: &Client, rows| client.update(&args.table, rows).await;
+    args.write_files("Updated", update).await
 }
 
 pub(crate) async fn run_delete(args: DeleteArgs) -> Result<()> {
@@ -157,7 +163,7 @@ pub(crate) async fn run_delete(args: DeleteArgs) -> Result<()> {
 
 fn parse_format(extension: &str) -> Result<RowFormat> {
     let format = RowFormat::from_path(Path::new(&format!("file.{extension}")));
-    format.context("expected parquet, arrows or jsonl")
+    format.context("expected parquet, arrows, jsonl or csv")
 }
 
 fn print_result(args: &ClientArgs, verb: &str, response: &WriteResult) -> Result<()> {

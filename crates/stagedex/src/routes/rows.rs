@@ -29,6 +29,9 @@ struct RowParameters {
     /// For a table without a schema, a JSON object that gives partitions the type `Int64`, `Date32` or
     /// `string`. By default, the `file_name` of the first rows implies the types.
     partition_types: Option<String>,
+    /// For a table without a schema, a JSON array of columns that it gets even if the first rows of JSON
+    /// Lines or CSV omit them.
+    column_names: Option<String>,
 }
 
 /// A streamed body of rows, in the format that `Content-Type` names.
@@ -43,16 +46,22 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
         let Query(RowParameters {
             file_name,
             partition_types,
+            column_names,
         }) = Query::parse_uri(&parts.uri)?;
         let partition_types = serde_json::from_str(partition_types.as_deref().unwrap_or("{}"))
             .map_err(|error| {
                 stagedex_core::Error::invalid_input(error).with_context("partition_types")
+            })?;
+        let column_names =
+            serde_json::from_str(column_names.as_deref().unwrap_or("[]")).map_err(|error| {
+                stagedex_core::Error::invalid_input(error).with_context("column_names")
             })?;
         let transfer = parts.extensions.get::<std::sync::Arc<Transfer>>().cloned();
         let transfer = transfer.expect("admission knows every route that receives rows");
         Ok(Self(RowBody {
             name: file_name.unwrap_or_else(|| "request body".into()),
             partition_types,
+            column_names,
             format: InputFormat::from_content_type(get_media_type(&parts.headers))?,
             chunks: transfer.track_upload(body.into_stream().boxed()),
         }))
@@ -75,7 +84,7 @@ pub(super) fn create_routes() -> NodeRouter {
 /// Appends the rows of the body, as one version.
 #[utoipa::path(post, path = "/v1/tables/{table}/append", tag = "rows",
     params(IdempotencyHeader, RowParameters),
-    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
+    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
     responses((status = 200, body = WriteResult)))]
 async fn append_rows(
     node: NodeState,
@@ -91,7 +100,7 @@ async fn append_rows(
 /// Writes the rows of the body, and deletes every other row that has one of their keys.
 #[utoipa::path(post, path = "/v1/tables/{table}/upsert", tag = "rows",
     params(IdempotencyHeader, RowParameters),
-    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
+    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
     responses((status = 200, body = WriteResult)))]
 async fn upsert_rows(
     node: NodeState,
@@ -107,7 +116,7 @@ async fn upsert_rows(
 /// Changes the rows that have the keys of the body. Omitted values are kept, and unknown keys are skipped.
 #[utoipa::path(post, path = "/v1/tables/{table}/update", tag = "rows",
     params(IdempotencyHeader, RowParameters),
-    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
+    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
     responses((status = 200, body = WriteResult)))]
 async fn update_rows(
     node: NodeState,
@@ -159,7 +168,7 @@ async fn open_transaction(
 /// Uploads one part, numbered from 0. A repeat with the same body has no second effect.
 #[utoipa::path(post, path = "/v1/tables/{table}/transactions/{id}/parts/{index}", tag = "rows",
     params(RowParameters),
-    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"))),
+    request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
     responses((status = 200, body = PartResult)))]
 async fn upload_part(
     node: NodeState,

@@ -120,7 +120,7 @@ fn every_codec_and_page_version_loads_alike() {
 fn invalid_vectors_are_refused_with_their_row_and_column() {
     let cases: [(&[Option<f64>], &str); 6] = [
         (&[Some(1.0)], "the vector has dimension 1, expected 2"),
-        (&[], "the vector has dimension 0, expected 2"),
+        (&[Some(1.0); 3], "the vector has dimension 3, expected 2"),
         (&[Some(1.0), None], "element 1 of the vector is null"),
         (
             &[Some(f64::NAN), Some(1.0)],
@@ -216,8 +216,8 @@ fn other_widths_convert_only_if_no_value_changes() {
             "row 1, column \"n\": 70000 cannot be stored",
         ),
         (
-            Arc::new(StringArray::from(vec!["1", "2"])),
-            "expected Int16",
+            Arc::new(StringArray::from(vec!["1", "02"])),
+            "row 1, column \"n\": 02 cannot be stored",
         ),
     ];
     for (values, expected) in refused {
@@ -337,7 +337,8 @@ fn a_time_beyond_the_calendar_is_the_number_of_its_units() {
     let dates = Date32Array::from(vec![0, i32::MAX]).slice(1, 1);
     assert_eq!(convert_to_json(&dates), Ok(vec![json!(i32::MAX)]));
     let durations = DurationSecondArray::from(vec![i64::MAX]);
-    assert_eq!(convert_to_json(&durations), Ok(vec![json!(i64::MAX)]));
+    let expected = json!(format!("PT{}S", i64::MAX));
+    assert_eq!(convert_to_json(&durations), Ok(vec![expected]));
 }
 
 #[test]

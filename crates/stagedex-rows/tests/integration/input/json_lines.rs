@@ -98,8 +98,8 @@ fn bad_lines_are_refused_with_their_row_line_and_column() {
             ", column \"count\": found 1.5",
         ),
         (
-            br#"{"id": 3, "count": "1"}"#,
-            ", column \"count\": found \"1\"",
+            br#"{"id": 3, "count": "01"}"#,
+            ", column \"count\": found \"01\"",
         ),
         (
             br#"{"id": 3, "count": 9223372036854775808}"#,

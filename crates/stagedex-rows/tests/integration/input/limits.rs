@@ -43,7 +43,7 @@ fn decompression_bombs_are_refused() {
         ));
     }
     for input in inputs {
-        let error = input.infer_schema("id").unwrap_err();
+        let error = load_first(&input).map(drop).unwrap_err();
         assert!(
             error.kind == ErrorKind::TooLarge && error.message.contains("decodes to more"),
             "{error}"

@@ -1,0 +1,65 @@
+//! Finds the end of a CSV record, and refuses what RFC 4180 forbids and `arrow_csv` would misread.
+//!
+//! That decoder lets a quotation mark that is never closed swallow the rows after it.
+
+use stagedex_core::{Error, Result};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    FieldStart,
+    Unquoted,
+    Quoted,
+    /// After a quotation mark that closes a field, unless another one follows.
+    QuoteEnd,
+}
+
+/// Receives the lines of one record.
+#[derive(Default)]
+pub(super) struct RecordScanner {
+    state: State,
+    comma_count: usize,
+}
+
+impl RecordScanner {
+    /// `line` has no line break at its end.
+    pub fn scan_line(&mut self, line: &[u8]) -> Result<()> {
+        if simdutf8::basic::from_utf8(line).is_err() {
+            return Err(Error::invalid_input(
+                "the text is not UTF-8; save the file as CSV in UTF-8",
+            ));
+        }
+        for &byte in line {
+            self.state = match (self.state, byte) {
+                (State::Quoted, b'"') => State::QuoteEnd,
+                (State::Quoted, _) | (State::FieldStart | State::QuoteEnd, b'"') => State::Quoted,
+                (_, b',') => {
+                    self.comma_count += 1;
+                    State::FieldStart
+                }
+                (_, b'\r') => {
+                    return Err(Error::invalid_input(
+                        "a carriage return is outside quotation marks; end lines with LF or CRLF",
+                    ));
+                }
+                (State::QuoteEnd, _) => {
+                    return Err(Error::invalid_input(
+                        "text follows a closing quotation mark; separate fields with commas, and \
+                         write a quotation mark within a field as \"\"",
+                    ));
+                }
+                _ => State::Unquoted,
+            };
+        }
+        Ok(())
+    }
+
+    /// Whether the record continues on the next line.
+    pub fn is_in_quotes(&self) -> bool {
+        self.state == State::Quoted
+    }
+
+    pub fn count_fields(&self) -> usize {
+        self.comma_count + 1
+    }
+}

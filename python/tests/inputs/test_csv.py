@@ -1,0 +1,133 @@
+"""CSV files, through the command line."""
+
+import datetime
+import gzip
+import subprocess
+from decimal import Decimal
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pytest
+
+HEADER = "id,title,price\n"
+
+
+@pytest.fixture
+def write_csv(cluster, table, tmp_path):
+    def write(content, command="append", name="rows.csv"):
+        (tmp_path / name).write_bytes(content if isinstance(content, bytes) else content.encode())
+        cluster.run_command(command, table.name, tmp_path / name)
+
+    return write
+
+
+def read_rows(table):
+    names = [column["name"] for column in table.describe()["schema"]]
+    return table.search().select(*names[1:]).consistency("strong").limit(100_000).to_list()
+
+
+def test_types_are_inferred_without_changing_a_value(table, write_csv):
+    write_csv(
+        "id,zip,phone,serial,count,price,is_new,time,embedding,tags,mixed,empty\n"
+        '1,94107,+4930,1,3,.5,TRUE,2024-01-31 12:00:00,"[0.5, 1]","[""a""]",1,\n'
+        "2,02134,4930,18446744073709551616,,2,false,,[],,true,\n"
+    )
+    first = {"id": 1, "zip": "94107", "phone": "+4930", "serial": "1", "count": 3, "price": 0.5}
+    first |= {"is_new": True, "time": datetime.datetime(2024, 1, 31, 12), "embedding": [0.5, 1]}
+    first |= {"tags": ["a"], "mixed": "1", "empty": None}
+    second = dict.fromkeys(first) | {"id": 2, "zip": "02134", "phone": "4930", "price": 2.0}
+    second |= {"serial": "18446744073709551616", "is_new": False, "mixed": "true"}
+    assert repr(read_rows(table)) == repr([first | {"embedding": [0.5, 1.0]}, second])
+
+
+def test_later_file_follows_and_widens_the_types(table, write_csv):
+    write_csv("id,code,price,rating\n1,a,1,\n")
+    write_csv("rating,price,id,code\n4,1.5,2,1.50\n")
+    assert read_rows(table)[1] == {"id": 2, "code": "1.50", "price": 1.5, "rating": 4}
+
+
+def test_fields_convert_to_declared_types(connection, cluster, tmp_path):
+    schema = {"id": "string", "is_new": "Boolean", "price": "Decimal128(38, 2)", "rate": "Float32"}
+    table = connection.create_table("declared_csv", schema=schema, auto_index=False)
+    price = "123456789012345678901234567890.10"
+    (tmp_path / "a.csv").write_text(f"id,is_new,price,rate\n007,t,{price},-Infinity\n8,0, 5,.25\n")
+    cluster.run_command("append", table.name, tmp_path / "a.csv")
+    assert read_rows(table) == [
+        {"id": "007", "is_new": True, "price": Decimal(price), "rate": float("-inf")},
+        {"id": "8", "is_new": False, "price": Decimal(5), "rate": 0.25},
+    ]
+
+
+@pytest.mark.parametrize(
+    "encode",
+    [
+        lambda text: text.removesuffix("\r\n").encode(),
+        lambda text: text.encode("utf-8-sig"),
+        lambda text: text.encode("utf-16"),
+        lambda text: f"\r\n{text},,\r\n\r\n".encode(),
+        lambda text: gzip.compress(text.encode()),
+    ],
+)
+def test_quoted_fields_keep_every_character(table, write_csv, encode):
+    write_csv(encode('id,title,price\r\n1,"é, ""b""\r\n\r\n,\nc",2\r\n2, 5" disk ,3\r\n'))
+    assert [row["title"] for row in read_rows(table)] == ['é, "b"\r\n\r\n,\nc', ' 5" disk ']
+
+
+def test_files_of_each_writer_load_alike(cluster, table, tmp_path):
+    keys = range(30_000)
+    frame = pd.DataFrame({"id": keys, "title": [f'"a",\n{key:040}' for key in keys]})
+    frame["price"] = frame["id"] / 7
+    frame.to_csv(tmp_path / "a.csv.gz", index=False)
+    pl.from_pandas(frame).write_csv(tmp_path / "b.csv", quote_style="always")
+    duckdb.from_df(frame).write_csv(str(tmp_path / "c.csv"))
+    cluster.run_command("append", table.name, tmp_path)
+    assert read_rows(table) == [row for row in frame.to_dict("records") for _ in range(3)]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (HEADER + '2,"a\nb",1\n3,b,x\n', 'row 1 (line 4), column "price": found "x"'),
+        (HEADER + "2,a,007\n", 'column "price": found "007"'),
+        (HEADER + "2,a\n", "line 2: the record has 2 fields, but the header has 3"),
+        (HEADER + '2,a,"1\n3,b,2\n', "line 2: a quotation mark is never closed"),
+        (HEADER + '2,"a,1\n3,"b,2\n', "line 2: text follows a closing quotation mark"),
+        (HEADER + ",a,1\n", "the key is null"),
+        (HEADER.encode() + b"2,\xe9,1\n", "line 2: the text is not UTF-8"),
+        ("id,title,price\r2,a,1\r", "carriage return"),
+        ("id;title;price\n2;a;1\n", "has no comma"),
+        (",id,title\n0,2,a\n", "index=False"),
+        ("id,title,title\n2,a,b\n", '"title" occurs twice'),
+        ("id,name\n2,a\n", '"name" does not exist'),
+    ],
+)
+def test_invalid_file_is_refused_with_its_cause(table, write_csv, capfd, content, expected):
+    write_csv(HEADER + "1,a,1\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        write_csv(content)
+    assert expected in capfd.readouterr().err
+    assert table.count_rows() == 1
+
+
+def test_update_keeps_absent_columns_and_clears_empty_fields(table, write_csv):
+    write_csv(HEADER + "1,a,1\n2,b,2\n")
+    write_csv(HEADER)
+    write_csv("id,price\n1,\n2,5\n", "update")
+    assert [list(row.values()) for row in read_rows(table)] == [[1, "a", None], [2, "b", 5]]
+
+
+@pytest.mark.parametrize("command", ["upsert", "update"])
+def test_files_of_a_directory_apply_in_order(cluster, table, write_csv, tmp_path, capfd, command):
+    write_csv(HEADER + "1,a,1\n2,b,2\n3,c,3\n")
+    directory = tmp_path / "changes"
+    (directory / "later").mkdir(parents=True)
+    (directory / "_SUCCESS").touch()
+    (directory / "a.csv").write_text(HEADER + "1,a,10\n2,b,20\n")
+    (directory / "later/b.jsonl").write_text('{"id": 2, "title": "b", "price": 21}')
+    assert "3 rows" in cluster.run_command(command, table.name, directory)
+    assert [row["price"] for row in read_rows(table)] == [10, 21, 3]
+    (directory / "z.csv").write_text(HEADER + "3,c,x\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command(command, table.name, directory)
+    assert "2 of 3 files were committed" in capfd.readouterr().err
