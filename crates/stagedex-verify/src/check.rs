@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use roaring::RoaringBitmap;
 use stagedex_core::{
-    DeletionFile, Error, ErrorKind, FileRef, FileSource, Fragment, FragmentId, IndexKind, Result,
+    DeletionFile, Error, ErrorKind, FileSource, Fragment, FragmentId, IndexKind, Result,
     RowAddress, RowChecksum,
 };
 use stagedex_index::RowSource;
@@ -54,11 +54,9 @@ pub fn run_task(
                 checker.record_result(result, &[*position])?;
             }
         }
-        TaskInput::Fragments(positions) => {
-            for fragment in positions
-                .iter()
-                .map(|&position| &manifest.fragments[position])
-            {
+        TaskInput::Fragments(inputs) => {
+            for input in inputs {
+                let fragment = &manifest.fragments[input.position];
                 let segments: Vec<_> = SegmentPosition::iterate_positions(manifest)
                     .filter(|position| {
                         position
@@ -71,28 +69,13 @@ pub fn run_task(
                 let result = checker.check_fragment(&files, fragment, &segments);
                 checker.record_result(result, &segments)?;
                 // The check stops at the first damaged file, and reads no derived file.
-                for file in iterate_own_files(manifest, fragment) {
+                for file in &input.files {
                     checker.record_result(files.verify_file(file), &[])?;
                 }
             }
         }
     }
     read_error.into_inner().map_or(Ok(checker.output), Err)
-}
-
-/// Iterates over the files of `fragment`, except derived ones that an earlier fragment shares.
-fn iterate_own_files<'a>(
-    manifest: &'a Manifest,
-    fragment: &'a Arc<Fragment>,
-) -> impl Iterator<Item = &'a FileRef> {
-    fragment.iterate_files().filter(move |file| {
-        let has_file = |other: &&Arc<Fragment>| {
-            let mut others = other.derived_files.iter();
-            others.any(|other| other.file.checksum == file.checksum && other.file == **file)
-        };
-        let first = has_file(&fragment).then(|| manifest.fragments.iter().find(has_file));
-        first.flatten().is_none_or(|first| first.id == fragment.id)
-    })
 }
 
 fn is_damage(error: &Error) -> bool {

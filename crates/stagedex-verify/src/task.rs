@@ -71,8 +71,15 @@ impl Grouping {
 pub(crate) enum TaskInput {
     /// Positions in the files of the segment.
     IndexFiles(SegmentPosition, Vec<usize>),
-    /// Positions in the fragments of the manifest. Each includes its deletion and derived files.
-    Fragments(Vec<usize>),
+    Fragments(Vec<FragmentInput>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FragmentInput {
+    /// The position in the fragments of the manifest.
+    pub position: usize,
+    /// The fragment's files, except derived ones that an earlier fragment shares.
+    pub files: Vec<FileRef>,
 }
 
 /// One unit of work. It is valid only for the manifest that it was planned for.
@@ -119,13 +126,21 @@ pub(crate) fn plan_tasks(
             );
         }
     }
-    let iterate_files = |&position: &usize| manifest.fragments[position].iterate_files();
-    for chunk in split_by_bytes(fragment_positions, TASK_BYTES, |position| {
-        iterate_files(position).map(estimate_read_cost).sum()
+    let mut planned_files = BTreeSet::new();
+    let inputs = Vec::from_iter(fragment_positions.iter().map(|&position| {
+        let files = manifest.fragments[position].iterate_files();
+        let files = files
+            .filter(|&file| planned_files.insert(file))
+            .cloned()
+            .collect();
+        FragmentInput { position, files }
+    }));
+    for chunk in split_by_bytes(&inputs, TASK_BYTES, |input| {
+        input.files.iter().map(estimate_read_cost).sum()
     }) {
         add_task(
             TaskInput::Fragments(chunk.to_vec()),
-            find_max_size(chunk.iter().flat_map(iterate_files)),
+            find_max_size(chunk.iter().flat_map(|input| &input.files)),
         );
     }
     tasks
