@@ -1,12 +1,10 @@
 //! Runs the search crate's blocking work for the tier.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use stagedex_cache::{Cache, Medium, Pin};
 use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Cancellation, FileRef, Result};
@@ -25,8 +23,6 @@ pub(crate) struct SearchBackend {
     pub memory: MemoryPool,
     /// The further threads over which expensive jobs may spread their scans.
     scan_threads: Arc<Semaphore>,
-    /// The last snapshot of each table, whose unchanged parts the next one shares.
-    last_snapshots: Mutex<BTreeMap<String, Weak<Snapshot>>>,
 }
 
 impl SearchBackend {
@@ -42,7 +38,6 @@ impl SearchBackend {
             cache,
             pools: Arc::new(pools),
             scan_threads: Arc::new(Semaphore::new(scan_thread_count)),
-            last_snapshots: Mutex::default(),
         }
     }
 
@@ -64,21 +59,25 @@ impl Backend for SearchBackend {
     type Task = ShardTask;
     type TaskResult = ShardResult;
 
-    fn open_snapshot(&self, table: &str, manifest: Arc<Manifest>) -> (Arc<Snapshot>, u32) {
-        let previous = self
-            .last_snapshots
-            .lock()
-            .get(table)
-            .and_then(Weak::upgrade);
-        let snapshot = Arc::new(match previous {
-            Some(previous) => previous.create_successor(manifest),
-            None => Snapshot::new(table, manifest),
-        });
-        let mut last_snapshots = self.last_snapshots.lock();
-        last_snapshots.retain(|_, snapshot| snapshot.strong_count() > 0);
-        last_snapshots.insert(table.into(), Arc::downgrade(&snapshot));
+    fn open_snapshot(
+        &self,
+        table: &str,
+        manifest: Arc<Manifest>,
+        related: &[&Arc<Snapshot>],
+    ) -> (Arc<Snapshot>, u32) {
+        let related = Vec::from_iter(related.iter().map(|it| it.as_ref()));
+        let snapshot = Snapshot::new(table, manifest, &related);
         let shard_count = snapshot.shard_count();
-        (snapshot, shard_count)
+        (Arc::new(snapshot), shard_count)
+    }
+
+    fn has_same_resources(
+        &self,
+        left: &Arc<Snapshot>,
+        right: &Arc<Snapshot>,
+        shard_index: u32,
+    ) -> bool {
+        left.has_same_resources(right, shard_index)
     }
 
     fn list_resources(

@@ -246,8 +246,9 @@ fn measure_filters(table: &TestTable, generator: &Generator) {
     let (_, snapshot_time) = measure_microseconds(|| table.create_snapshot());
     node.may_read_store = true;
     let manifest = node.snapshot.manifest();
-    let (_, successor_time) =
-        measure_microseconds(|| node.snapshot.create_successor(manifest.clone()));
+    let (_, successor_time) = measure_microseconds(|| {
+        stagedex_search::Snapshot::new("products", manifest.clone(), &[&node.snapshot])
+    });
     let (_, list_time) =
         measure_microseconds(|| node.searcher.list_resources(&node.snapshot, 0, false));
     println!(

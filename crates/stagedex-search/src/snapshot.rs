@@ -34,6 +34,8 @@ pub struct Snapshot {
     shard_replicated_files: Vec<Arc<[Vec<FileRef>]>>,
     /// The first shard that lists each segment.
     pub(crate) first_shards: HashMap<SegmentId, u32>,
+    /// Whether a segment covers fragments of several shards.
+    has_shared_segments: bool,
 }
 
 type LazyShardView = LazyLock<ShardView, Box<dyn FnOnce() -> ShardView + Send>>;
@@ -79,40 +81,28 @@ impl SegmentView {
 }
 
 impl Snapshot {
-    pub fn new(table: &str, manifest: Arc<Manifest>) -> Self {
-        Self::with_predecessor(table, manifest, None)
-    }
-
-    /// Like [`Self::new`], but shares the lookup tables of the shards that `manifest` leaves unchanged.
-    pub fn create_successor(&self, manifest: Arc<Manifest>) -> Self {
-        let get_spec = |index: &Index| index.spec.clone();
-        let specs = self.manifest.indexes.iter().map(get_spec);
-        let is_compatible = self.manifest.schema == manifest.schema
-            && specs.eq(manifest.indexes.iter().map(get_spec));
-        Self::with_predecessor(&self.table, manifest, is_compatible.then_some(self))
-    }
-
-    fn with_predecessor(table: &str, manifest: Arc<Manifest>, predecessor: Option<&Self>) -> Self {
+    /// It shares the lookup tables of each shard that one of `related` has unchanged.
+    pub fn new(table: &str, manifest: Arc<Manifest>, related: &[&Self]) -> Self {
+        let related = Vec::from_iter(related.iter().filter(|it| it.is_compatible(&manifest)));
         let layout = manifest.compute_layout();
         let (mut views, mut first_shards) = (Vec::new(), HashMap::default());
-        let mut shard_replicated_files = Vec::new();
+        let (mut shard_replicated_files, mut has_shared_segments) = (Vec::new(), false);
         for (index, shard) in layout.shards().iter().enumerate() {
-            let unchanged = predecessor.filter(|old| old.shards().get(index) == Some(shard));
-            views.push(match unchanged {
-                Some(old) => old.views[index].clone(),
+            let find_related = |is_match: &dyn Fn(&Arc<Shard>) -> bool| {
+                let mut snapshots = related.iter();
+                snapshots.find(|it| it.shards().get(index).is_some_and(is_match))
+            };
+            views.push(match find_related(&|it| it == shard) {
+                Some(other) => other.views[index].clone(),
                 None => ShardView::create_lazily(&manifest, shard.clone()),
             });
-            let has_same_segments = |old: &&Self| {
-                old.shards()
-                    .get(index)
-                    .is_some_and(|it| it.segments == shard.segments)
-            };
-            shard_replicated_files.push(match predecessor.filter(has_same_segments) {
-                Some(old) => old.shard_replicated_files[index].clone(),
+            shard_replicated_files.push(match find_related(&|it| it.segments == shard.segments) {
+                Some(other) => other.shard_replicated_files[index].clone(),
                 None => list_replicated_files(&manifest, shard),
             });
             for entry in shard.segments.iter().flatten() {
-                first_shards.entry(entry.id).or_insert(index as u32);
+                let first_shard = first_shards.entry(entry.id).or_insert(index as u32);
+                has_shared_segments |= *first_shard != index as u32;
             }
         }
         let unite_replicated_files = |position: usize| {
@@ -147,7 +137,23 @@ impl Snapshot {
             shard_replicated_files,
             views,
             first_shards,
+            has_shared_segments,
         }
+    }
+
+    fn is_compatible(&self, manifest: &Manifest) -> bool {
+        let specs = self.manifest.indexes.iter().map(|index| &index.spec);
+        self.manifest.schema == manifest.schema
+            && specs.eq(manifest.indexes.iter().map(|index| &index.spec))
+    }
+
+    /// Returns true only if the shard has the same list of resources in `other`.
+    pub fn has_same_resources(&self, other: &Self, shard_index: u32) -> bool {
+        let [own_view, other_view] = [self, other].map(|it| it.views.get(shard_index as usize));
+        (own_view.zip(other_view)).is_some_and(|(own, other)| Arc::ptr_eq(own, other))
+            && self.replicated_files == other.replicated_files
+            // The resources of such a segment also refer to the fragments of other shards.
+            && !(self.has_shared_segments || other.has_shared_segments)
     }
 
     pub fn table(&self) -> &str {

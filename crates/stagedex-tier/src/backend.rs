@@ -66,8 +66,21 @@ pub trait Backend: Send + Sync + 'static {
     type Task: Serialize + DeserializeOwned + Send + Sync;
     type TaskResult: Serialize + DeserializeOwned + Send;
 
-    /// Returns a snapshot and its shard count, without I/O.
-    fn open_snapshot(&self, table: &str, manifest: Arc<Manifest>) -> (Self::Snapshot, u32);
+    /// Returns a snapshot and its shard count, without I/O. It may share parts of `related`.
+    fn open_snapshot(
+        &self,
+        table: &str,
+        manifest: Arc<Manifest>,
+        related: &[&Self::Snapshot],
+    ) -> (Self::Snapshot, u32);
+
+    /// Returns true only if [`Self::list_resources`] is the same for a shard that both snapshots have.
+    fn has_same_resources(
+        &self,
+        left: &Self::Snapshot,
+        right: &Self::Snapshot,
+        shard_index: u32,
+    ) -> bool;
 
     /// Returns what warm queries of a shard need, in the order in which to load it. If the snapshot
     /// `is_partial`, its segments may be unfinished.

@@ -40,7 +40,8 @@ pub(crate) struct View<B: Backend> {
     pub is_staged: bool,
     pub manifest: Arc<Manifest>,
     backend: Arc<B>,
-    resources: Vec<OnceLock<Resources<B::Source>>>,
+    /// By shard. Views share the list of a shard in which they do not differ.
+    resources: Vec<Arc<OnceLock<Resources<B::Source>>>>,
     unmerged_count: OnceLock<u32>,
 }
 
@@ -301,16 +302,38 @@ impl<B: Backend> Table<B> {
         announcement.preview.as_ref().map(|(_, view)| view.clone())
     }
 
+    /// Returns the view of the latest version, and then the previews.
+    fn list_current_views(&self) -> Vec<Arc<View<B>>> {
+        let state = self.state.lock();
+        let previews = state.announcements.values().flat_map(|it| &it.preview);
+        let latest = state.latest.iter().map(|(.., view)| view);
+        latest
+            .chain(previews.map(|(_, view)| view))
+            .cloned()
+            .collect()
+    }
+
     fn open_view(&self, manifest: Arc<Manifest>, flags: ChangeFlags) -> Arc<View<B>> {
-        let (snapshot, shard_count) = self.backend.open_snapshot(&self.name, manifest.clone());
+        let related = self.list_current_views();
+        let snapshots = Vec::from_iter(related.iter().map(|view| &view.snapshot));
+        let backend = self.backend.clone();
+        let (snapshot, shard_count) =
+            backend.open_snapshot(&self.name, manifest.clone(), &snapshots);
+        let share_resources = |index: u32| {
+            let equal_view = related.iter().find(|view| {
+                (view.shard_count, view.is_partial) == (shard_count, flags.is_partial)
+                    && backend.has_same_resources(&view.snapshot, &snapshot, index)
+            });
+            equal_view.map_or_else(Arc::default, |view| view.resources[index as usize].clone())
+        };
         Arc::new(View {
+            resources: (0..shard_count).map(share_resources).collect(),
             snapshot,
             shard_count,
             is_partial: flags.is_partial,
             is_staged: flags.is_staged,
             manifest,
-            backend: self.backend.clone(),
-            resources: (0..shard_count).map(|_| OnceLock::new()).collect(),
+            backend,
             unmerged_count: OnceLock::new(),
         })
     }

@@ -3,11 +3,17 @@
 //! What searches of the committed version need comes first, so loading a change evicts it only
 //! where other owners keep serving it; see [`Demand::may_evict_shard`].
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
 
 use crate::backend::{Placement, Resource, ResourceKind};
 use crate::catalog::Resources;
 use crate::protocol::{Capacity, ShardKey};
+
+/// By the resource's id. The fixed seed keeps the order of iteration deterministic.
+pub(crate) type ResourceMap<T> = HashMap<u128, T, FixedState>;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DemandKey {
@@ -30,6 +36,14 @@ pub(crate) struct Demand<S> {
 }
 
 impl<S> Demand<S> {
+    /// Whether it is of an announcement, and needs exactly what `other` needs of the latest version.
+    pub fn is_duplicate_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.resources, &other.resources)
+            && (self.key.revision.is_some() && other.key.revision.is_none())
+            && self.includes_columns == other.includes_columns
+            && !self.may_evict_shard
+    }
+
     pub fn is_needed(&self, resource: &Resource<S>) -> bool {
         self.includes_columns || resource.kind != ResourceKind::Column
     }
@@ -103,7 +117,7 @@ impl Priority {
 
 pub(crate) struct LoadPlan {
     /// `None` for a resource without room.
-    pub placements: BTreeMap<u128, Option<Placement>>,
+    pub placements: ResourceMap<Option<Placement>>,
     pub free: Footprint,
 }
 
@@ -184,8 +198,12 @@ impl LoadPlan {
         find_current: FindCurrent<'_>,
         has_priority: impl Fn(&Demand<S>) -> bool,
     ) -> Self {
+        let resource_count = demands.iter().map(|it| it.resources.len()).sum();
         let mut plan = Self {
-            placements: BTreeMap::new(),
+            placements: ResourceMap::with_capacity_and_hasher(
+                resource_count,
+                FixedState::default(),
+            ),
             free: Footprint {
                 memory_bytes: capacity.memory_bytes,
                 disk_bytes: capacity.disk_bytes,
@@ -253,6 +271,12 @@ mod tests {
     use super::ResourceKind::{Column, Index, Rows};
     use super::*;
 
+    /// In the order of the resources' ids.
+    fn list_placements(plan: LoadPlan) -> Vec<Option<Placement>> {
+        let placements = std::collections::BTreeMap::from_iter(plan.placements);
+        placements.into_values().collect()
+    }
+
     /// Plans a shard with an index, refine codes and two columns, and its rebuild, after loading.
     fn plan_rebuild(memory_bytes: u64, disk_bytes: u64) -> Vec<Option<Placement>> {
         let create_resource = |(id, kind, memory_bytes, range_bytes)| Resource {
@@ -301,7 +325,7 @@ mod tests {
             Some((placement, footprint))
         };
         let plan = LoadPlan::new(&demands, capacity, &find_loaded);
-        plan.placements.into_values().collect()
+        list_placements(plan)
     }
 
     #[test]
@@ -350,11 +374,7 @@ mod tests {
                 disk_bytes,
                 thread_count: 1,
             };
-            Vec::from_iter(
-                LoadPlan::new(&demands, capacity, &|_| None)
-                    .placements
-                    .into_values(),
-            )
+            list_placements(LoadPlan::new(&demands, capacity, &|_| None))
         };
         assert_eq!(plan(1000), [Memory, Spilled, Memory, Disk].map(Some));
         assert_eq!(plan(0), [Some(Memory), None, None, Some(Memory)]);

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use crate::backend::{Backend, Placement, Resource, ResourceKind};
 use crate::catalog::Resources;
 use crate::load_limit::{DemandClass, count_allowed_loads};
-use crate::load_plan::{Demand, DemandKey, Footprint, LoadPlan};
+use crate::load_plan::{Demand, DemandKey, Footprint, LoadPlan, ResourceMap};
 use crate::protocol::{Capacity, ShardKey};
 use crate::usage::StallDetector;
 
@@ -136,9 +136,12 @@ impl<B: Backend> Entry<B> {
 }
 
 struct State<B: Backend> {
+    /// Without duplicates, so that a change costs nothing for the shards that it leaves unchanged.
     demands: Vec<Demand<B::Source>>,
+    /// The index in `demands` and `progress` of each demand, or of the one that it duplicates.
+    demand_indexes: BTreeMap<DemandKey, usize>,
     progress: Vec<DemandProgress>,
-    entries: BTreeMap<u128, Entry<B>>,
+    entries: ResourceMap<Entry<B>>,
     queue: VecDeque<(u128, DemandClass)>,
     /// Whether each running load is large.
     running_loads: BTreeMap<u128, bool>,
@@ -169,7 +172,8 @@ impl<B: Backend> State<B> {
     /// Gives each demanded resource an entry with its placement.
     fn apply_plan(&mut self, plan: &LoadPlan, now: Duration) {
         for entry in self.entries.values_mut() {
-            if !std::mem::take(&mut entry.demand_indexes).is_empty() {
+            if !entry.demand_indexes.is_empty() {
+                entry.demand_indexes.clear();
                 entry.demand_time = now;
             }
             (entry.placement, entry.is_committed) = (None, false);
@@ -273,8 +277,9 @@ impl<B: Backend> Loader<B> {
             is_store_healthy: AtomicBool::new(false),
             state: Mutex::new(State {
                 demands: Vec::new(),
+                demand_indexes: BTreeMap::new(),
                 progress: Vec::new(),
-                entries: BTreeMap::new(),
+                entries: ResourceMap::default(),
                 queue: VecDeque::new(),
                 running_loads: BTreeMap::new(),
                 max_large_count: MAX_LARGE_LOAD_COUNT,
@@ -290,10 +295,22 @@ impl<B: Backend> Loader<B> {
     /// `demands` are in order of priority.
     pub fn set_demands(self: &Arc<Self>, demands: Vec<Demand<B::Source>>) {
         let (mut state, now) = (self.state.lock(), self.environment.now());
-        if state.has_demands(&demands) && state.replan_time.is_none_or(|time| now < time) {
+        let mut distinct_demands = Vec::new();
+        state.demand_indexes.clear();
+        for demand in demands {
+            let index = distinct_demands
+                .iter()
+                .position(|it| demand.is_duplicate_of(it));
+            let key = demand.key.clone();
+            state
+                .demand_indexes
+                .insert(key, index.unwrap_or(distinct_demands.len()));
+            distinct_demands.extend(index.is_none().then_some(demand));
+        }
+        if state.has_demands(&distinct_demands) && state.replan_time.is_none_or(|time| now < time) {
             return;
         }
-        state.demands = demands;
+        state.demands = distinct_demands;
         self.update_plan(&mut state, now);
     }
 
@@ -313,8 +330,10 @@ impl<B: Backend> Loader<B> {
 
     pub fn get_progress(&self) -> BTreeMap<DemandKey, DemandProgress> {
         let state = self.state.lock();
-        let keys = state.demands.iter().map(|demand| demand.key.clone());
-        keys.zip(state.progress.iter().cloned()).collect()
+        let indexes = state.demand_indexes.iter();
+        indexes
+            .map(|(key, &index)| (key.clone(), state.progress[index].clone()))
+            .collect()
     }
 
     /// Whether loading has ended for the view `revision` of all `shards`, and no rebuild competes
@@ -322,13 +341,18 @@ impl<B: Backend> Loader<B> {
     pub fn has_loaded(&self, shards: &[ShardKey], revision: Option<u64>) -> bool {
         let state = self.state.lock();
         shards.iter().all(|shard| {
-            let is_match = |it: &Demand<_>| it.key.revision == revision && it.key.shard == *shard;
-            let index = state.demands.iter().position(is_match);
+            let key = DemandKey {
+                shard: shard.clone(),
+                revision,
+            };
+            let index = state.demand_indexes.get(&key);
             let may_evict = |it: &Demand<_>| it.may_evict_shard && it.key.shard == *shard;
             let is_switching = || revision.is_some() || state.demands.iter().any(may_evict);
-            index.map(|index| &state.progress[index]).is_some_and(|it| {
-                it.loading_count == 0 && !(it.is_search_resource_missing && is_switching())
-            })
+            index
+                .map(|&index| &state.progress[index])
+                .is_some_and(|it| {
+                    it.loading_count == 0 && !(it.is_search_resource_missing && is_switching())
+                })
         })
     }
 

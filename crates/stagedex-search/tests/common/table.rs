@@ -89,7 +89,11 @@ impl TestTable {
     }
 
     pub fn create_snapshot(&self) -> Arc<Snapshot> {
-        Arc::new(Snapshot::new("products", Arc::new(self.manifest.clone())))
+        Arc::new(Snapshot::new(
+            "products",
+            Arc::new(self.manifest.clone()),
+            &[],
+        ))
     }
 
     /// Appends one fragment, which no index covers.

@@ -81,12 +81,36 @@ fn what_a_preview_loads_serves_a_commit_that_assigns_other_fragment_ids() {
         segment.fragment_id_map.shift += shift;
         segment.fragment_ids = segment.fragment_ids.iter().map(|id| id + shift).collect();
     }
-    node.snapshot = Arc::new(preview.create_successor(Arc::new(manifest)));
+    node.snapshot = Arc::new(Snapshot::new("products", Arc::new(manifest), &[&preview]));
     assert_eq!(
         list_ids(&node, &node.snapshot, false),
         list_ids(&node, &preview, false)
     );
     assert_eq!(node.run_query(&request).rows.get(), expected.rows.get());
+}
+
+#[test]
+fn append_changes_the_resources_of_only_one_shard() {
+    let mut fixture = Fixture::new();
+    fixture.append_rows(&generate_rows(0..4000), 1000);
+    fixture
+        .table
+        .build_indexes(&create_all_specs(Metric::L2), 4);
+    let node = TestNode::create_cold(&fixture.table, 0);
+    fixture.append_rows(&generate_rows(4000..4100), 1000);
+    let manifest = Arc::new(fixture.table.manifest.clone());
+    let successor = Snapshot::new("products", manifest, &[&node.snapshot]);
+    let old_ids = list_ids(&node, &node.snapshot, false);
+    let new_ids = list_ids(&node, &fixture.table.create_snapshot(), false);
+    let mut changed_count = 0;
+    for (index, (old, new)) in (0..).zip(old_ids.iter().zip(&new_ids)) {
+        assert_eq!(
+            successor.has_same_resources(&node.snapshot, index),
+            old == new
+        );
+        changed_count += usize::from(old != new);
+    }
+    assert_eq!((new_ids.len(), changed_count), (4, 1));
 }
 
 #[test]

@@ -94,10 +94,24 @@ impl Backend for FakeBackend {
     type Task = Duration;
     type TaskResult = Vec<FragmentId>;
 
-    fn open_snapshot(&self, _: &str, manifest: Arc<Manifest>) -> (Vec<Arc<Shard>>, u32) {
+    fn open_snapshot(
+        &self,
+        _: &str,
+        manifest: Arc<Manifest>,
+        _: &[&Self::Snapshot],
+    ) -> (Vec<Arc<Shard>>, u32) {
         let shards = manifest.compute_layout().shards().to_vec();
         let shard_count = shards.len() as u32;
         (shards, shard_count)
+    }
+
+    fn has_same_resources(
+        &self,
+        left: &Self::Snapshot,
+        right: &Self::Snapshot,
+        index: u32,
+    ) -> bool {
+        left[index as usize] == right[index as usize]
     }
 
     fn list_resources(
