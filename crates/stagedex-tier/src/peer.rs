@@ -160,6 +160,10 @@ impl Peer {
         self.state.lock().round_trip_time
     }
 
+    pub fn has_round_trip_time(&self) -> bool {
+        self.state.lock().min_round_trip_time.is_some()
+    }
+
     /// The delays fall with time, so a node that queries avoid gets a task again.
     pub fn predict_queue_delays(&self) -> QueueDelays {
         let (end_times, now) = (self.state.lock().queue_end_times, self.environment.now());

@@ -29,6 +29,8 @@ pub const DEFAULT_TIER_DIRECTORY: &str = "query-tier/v5";
 
 /// A long poll is answered after this time, even if nothing has changed.
 pub(crate) const POLL_DURATION: Duration = Duration::from_millis(500);
+/// The mean number of nodes whose round-trip time is measured again in each round of polls.
+const PINGS_PER_POLL_ROUND: u64 = 12;
 const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) const FAILED_POLL_DELAY: Duration = Duration::from_millis(250);
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
@@ -233,6 +235,13 @@ impl Peers {
         !self.peers.read().values().any(|peer| peer.is_available())
     }
 
+    fn is_ping_due(&self, peer: &Peer) -> bool {
+        let peer_count = self.peers.read().len() as u64;
+        peer_count <= PINGS_PER_POLL_ROUND
+            || !peer.has_round_trip_time()
+            || self.environment().generate_random() % peer_count < PINGS_PER_POLL_ROUND
+    }
+
     /// Returns whether the node answered.
     async fn poll_status(self: &Arc<Self>, peer: &Peer) -> bool {
         let request = Request::PollStatus {
@@ -256,8 +265,8 @@ impl Peers {
                 }
                 self.changed.notify_waiters();
             }
-            Some(Ok(_)) => drop(peer.measure_network_delay().await),
-            Some(Err(_)) => {}
+            Some(Ok(_)) if self.is_ping_due(peer) => drop(peer.measure_network_delay().await),
+            Some(_) => {}
             None => peer.record_timeout(send_time),
         }
         if peer.get_health() != health {

@@ -1,5 +1,6 @@
 //! Chooses the node that runs a task for each shard.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ impl Attempt {
     }
 }
 
+#[derive(Clone)]
 struct Candidate {
     peer: Arc<Peer>,
     status: Arc<NodeStatus>,
@@ -65,8 +67,8 @@ pub(crate) struct RoutingRequest<'a> {
 }
 
 impl<B: Backend> Node<B> {
-    /// Groups `shards` into as few further attempts as are convenient. Returns `None` if a shard has
-    /// no node left to try.
+    /// Groups `shards` into as few further attempts as are convenient. They must be of one table and
+    /// shard count. Returns `None` if a shard has no node left to try.
     pub fn route_shards(
         &self,
         shards: &[ShardKey],
@@ -80,8 +82,8 @@ impl<B: Backend> Node<B> {
                 self.admission.predict_queue_delays()[get_queue_index(it)] < MIN_DELAY
             });
         let mut groups = Vec::<(Attempt, Vec<ShardKey>)>::new();
-        let mut candidates = None;
-        for shard in shards {
+        let mut replicas = None;
+        for (position, shard) in shards.iter().enumerate() {
             let attempt = if is_best_replica
                 && own_status.served_shards.get(shard) == Some(&ShardState::Loaded)
             {
@@ -90,7 +92,7 @@ impl<B: Backend> Node<B> {
                     route: Route::Replica(ShardState::Loaded),
                 }
             } else {
-                let candidates = candidates.get_or_insert_with(|| self.list_candidates());
+                let replicas = replicas.get_or_insert_with(|| self.list_replicas(shards));
                 let is_preferred = |peer: &Arc<Peer>| {
                     let mut peers = groups
                         .iter()
@@ -98,7 +100,7 @@ impl<B: Backend> Node<B> {
                         .chain(request.preferred_peers);
                     peers.any(|other| Arc::ptr_eq(other, peer))
                 };
-                self.choose_attempt(shard, candidates, request, is_preferred)?
+                self.choose_attempt(shard, &replicas[position], request, is_preferred)?
             };
             let group = groups.iter_mut().find(|it| it.0.is_same_request(&attempt));
             match group {
@@ -146,30 +148,48 @@ impl<B: Backend> Node<B> {
         delay
     }
 
-    fn list_candidates(&self) -> Vec<Candidate> {
-        let create_candidate = |peer: Arc<Peer>| {
-            Some(Candidate {
-                status: peer.get_status().filter(|_| !peer.is_out_of_service())?,
-                is_suspected: peer.is_suspected(),
-                is_healthy: peer.get_health() == Health::Healthy,
-                is_in_own_zone: peer.address.zone == self.own_peer.address.zone,
-                peer,
-            })
-        };
-        let peers = self.peers.list_live_peers().into_iter();
-        peers.filter_map(create_candidate).collect()
+    fn create_candidate(&self, peer: &Arc<Peer>) -> Option<Candidate> {
+        Some(Candidate {
+            status: peer.get_status().filter(|_| !peer.is_out_of_service())?,
+            is_suspected: peer.is_suspected(),
+            is_healthy: peer.get_health() == Health::Healthy,
+            is_in_own_zone: peer.address.zone == self.own_peer.address.zone,
+            peer: peer.clone(),
+        })
+    }
+
+    /// Returns the nodes that serve each of `shards`, in one pass over the nodes.
+    fn list_replicas(&self, shards: &[ShardKey]) -> Vec<Vec<Candidate>> {
+        let mut replicas = vec![Vec::new(); shards.len()];
+        let positions = BTreeMap::from_iter(shards.iter().map(|it| it.index).zip(0..));
+        for peer in self.peers.list_live_peers() {
+            let Some(status) = peer.get_status() else {
+                continue;
+            };
+            let mut candidate = None;
+            for shard in status.served_shards.keys() {
+                if let Some(&position) = positions.get(&shard.index)
+                    && shards.get::<usize>(position) == Some(shard)
+                {
+                    let candidate = candidate.get_or_insert_with(|| self.create_candidate(&peer));
+                    replicas[position].extend(candidate.clone());
+                }
+            }
+        }
+        replicas
     }
 
     fn choose_attempt(
         &self,
         shard: &ShardKey,
-        candidates: &[Candidate],
+        replicas: &[Candidate],
         request: &RoutingRequest<'_>,
         is_preferred: impl Fn(&Arc<Peer>) -> bool,
     ) -> Option<Attempt> {
         let earlier_attempts = request.earlier_attempts;
         let is_new = |new: &Attempt| !earlier_attempts.iter().any(|it| it.is_same_request(new));
-        let choose = |find_route: &dyn Fn(&Candidate) -> Option<Route>| {
+        let choose = |candidates: &[Candidate],
+                      find_route: &dyn Fn(&Candidate) -> Option<Route>| {
             let attempts = candidates.iter().filter_map(|candidate| {
                 let (route, peer) = (find_route(candidate)?, candidate.peer.clone());
                 Some((candidate, Some(Attempt { peer, route }).filter(is_new)?))
@@ -210,7 +230,10 @@ impl<B: Backend> Node<B> {
                 Some(owners) => owners.contains(&key),
                 None => key != self.own_peer.key && is_stale(),
             };
-            choose(&|candidate| {
+            let peers = self.peers.list_live_peers();
+            let candidates =
+                Vec::from_iter(peers.iter().filter_map(|it| self.create_candidate(it)));
+            choose(&candidates, &|candidate| {
                 (!was_forced && is_owner(candidate.peer.key)).then_some(Route::Owner)
             })
         };
@@ -218,7 +241,7 @@ impl<B: Backend> Node<B> {
             let (peer, route) = (self.own_peer.clone(), Route::Local);
             Some(Attempt { peer, route }).filter(is_new)
         };
-        choose(&choose_replica)
+        choose(replicas, &choose_replica)
             .or_else(choose_owner)
             .or_else(choose_local)
     }

@@ -1,5 +1,6 @@
 //! Answers the requests of other processes.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -44,7 +45,9 @@ impl<B: Backend> Node<B> {
                 encode_response(Ok(self.poll_status(known_revision).await))
             }
             Request::GetAssignment => encode_response(Ok(self.get_assignment())),
-            Request::Prepare(request) => encode_response(self.prepare_change(request).await),
+            Request::Prepare(request) => {
+                encode_response(Box::pin(self.prepare_change(request)).await)
+            }
             Request::EndAnnouncement {
                 table,
                 transaction,
@@ -64,9 +67,12 @@ impl<B: Backend> Node<B> {
                 encode_response(Ok(()))
             }
             Request::RunTask(request) => {
-                let start_attempt = || async {
-                    let response = self.run_task(&request).await?;
-                    codec::try_encode(&Some(Ok::<_, Error>(response)))
+                // Each wrapper of an unboxed future would hold and copy it once more.
+                let start_attempt = || {
+                    Box::pin(async {
+                        let response = self.run_task(&request).await?;
+                        codec::try_encode(&Some(Ok::<_, Error>(response)))
+                    })
                 };
                 let result = self
                     .memory
@@ -240,7 +246,7 @@ impl<B: Backend> Node<B> {
             permit: OnceCell::new(),
         };
         let task = codec::decode(&request.task)?;
-        let run = session.run_locally(&task, &request.shard_indexes, request.cost, is_forced);
+        let run = pin!(session.run_locally(&task, &request.shard_indexes, request.cost, is_forced));
         let result = self.environment().timeout(request.timeout, run).await;
         let result = result.ok_or_else(|| Error::unavailable("the query exceeded timeout_ms"))?;
         let (result, wait_time) = result?;

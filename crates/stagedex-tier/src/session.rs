@@ -1,10 +1,13 @@
 //! Runs the tasks of one query, each on one replica of every shard.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result, codec};
 use stagedex_table::{StagedBuild, VersionRecord};
@@ -222,9 +225,20 @@ impl<B: Backend> Session<B> {
         groups: Groups,
         earlier_attempts: &'a [Attempt],
     ) -> BoxFuture<'a, Result<Vec<B::TaskResult>>> {
-        let run = |(attempt, shards)| self.run_group(call, attempt, shards, earlier_attempts);
-        let results = try_join_all(groups.into_iter().map(run));
-        Box::pin(async { Ok(results.await?.into_iter().flatten().collect()) })
+        let run = |(index, (attempt, shards))| {
+            let results = self.run_group(call, attempt, shards, earlier_attempts);
+            results.map_ok(move |results| (index, results))
+        };
+        // `try_join_all` would poll every group for each response.
+        let groups = FuturesUnordered::from_iter(groups.into_iter().enumerate().map(run));
+        Box::pin(async {
+            let mut groups: Vec<_> = groups.try_collect().await?;
+            groups.sort_unstable_by_key(|&(index, _)| index);
+            Ok(groups
+                .into_iter()
+                .flat_map(|(_, results)| results)
+                .collect())
+        })
     }
 
     async fn run_group(
@@ -235,14 +249,15 @@ impl<B: Backend> Session<B> {
         earlier_attempts: &[Attempt],
     ) -> Result<Vec<B::TaskResult>> {
         let attempts = [earlier_attempts, std::slice::from_ref(&attempt)].concat();
-        let run = async {
+        // Both are pinned here, because each function that took them by value would hold a copy.
+        let run = pin!(async {
             tokio::select! {
                 biased;
                 result = self.run_attempt(call, &attempt, &shards) => Ok(vec![result?]),
                 Some(results) = self.run_hedge(call, &shards, &attempts) => Ok(results),
             }
-        };
-        let timeout = async {
+        });
+        let timeout = pin!(async {
             if self.is_local(&attempt) {
                 return self.wait_until_out_of_service().await;
             }
@@ -255,8 +270,8 @@ impl<B: Backend> Session<B> {
                 }
             };
             let delay = self.get_remaining_time() / FAILOVER_TIMEOUT_DIVISOR;
-            self.node.environment().timeout(delay, failure).await;
-        };
+            self.node.environment().timeout(delay, pin!(failure)).await;
+        });
         run_with_fallback(run, timeout, |error| {
             let groups = self.route_shards(call, &shards, &attempts)?;
             // One more replica may have room. Reading from the store would deepen an overload.
@@ -314,8 +329,7 @@ impl<B: Backend> Session<B> {
         let indexes = Vec::from_iter(shards.iter().map(|shard| shard.index));
         let start_time = self.node.environment().now();
         let (result, wait_time) = if self.is_local(attempt) {
-            self.run_locally(&call.task, &indexes, call.cost, attempt.is_forced())
-                .await?
+            Box::pin(self.run_locally(&call.task, &indexes, call.cost, attempt.is_forced())).await?
         } else {
             self.run_remotely(call, attempt, &indexes).await?
         };

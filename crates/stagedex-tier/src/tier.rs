@@ -230,7 +230,8 @@ impl<B: Backend> Transport for LoopbackTransport<B> {
         if url == self.url
             && let Some(node) = self.node.upgrade()
         {
-            return Ok(node.handle_request(&request).await);
+            // Unboxed, this large future would be allocated for every request to another node too.
+            return Ok(Box::pin(node.handle_request(&request)).await);
         }
         self.remote.send_request(url, request, is_large).await
     }

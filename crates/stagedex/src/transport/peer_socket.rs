@@ -3,8 +3,10 @@
 //! On a shared connection, the small requests of concurrent queries share
 //! system calls and packets. See `journal/query-peer-transport.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
@@ -12,19 +14,18 @@ use axum::extract::{State, WebSocketUpgrade};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::abortable;
+use futures::future::{AbortHandle, Abortable, BoxFuture};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
-use stagedex_build::Connection;
 use stagedex_core::{Error, Result};
 use stagedex_query::QueryEngine;
 use tokio::sync::{mpsc, oneshot};
 
 use super::NodeClient;
 use super::node_client::make_refusal_retryable;
-use super::websocket::{accept_socket, relay_client_messages};
+use super::websocket::{Endpoint, accept_socket, relay_client_messages};
 use crate::http::ApiResult;
 
 pub(super) const PEER_PATH: &str = internal_path!("peer");
@@ -46,39 +47,53 @@ pub(super) async fn accept_peer(
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> ApiResult<Response> {
     let upgrade = upgrade.map_err(Error::invalid_input)?;
-    let (node_end, socket_end) = Connection::create_pair();
-    tokio::spawn(answer_requests(engine, node_end));
-    Ok(accept_socket(upgrade, socket_end))
+    let server = Server {
+        engine,
+        responses: FuturesUnordered::new(),
+        abort_handles: BTreeMap::new(),
+    };
+    Ok(accept_socket(upgrade, server))
 }
 
-/// Returns, and so cancels all running requests, when the connection closes.
-async fn answer_requests(
+/// The receiving side of a connection. Dropping it cancels all running requests.
+struct Server {
     engine: QueryEngine,
-    mut connection: Connection<ResponseMessage, RequestMessage>,
-) {
-    let (mut responses, mut handles) = (FuturesUnordered::new(), BTreeMap::new());
-    let engine = &engine;
-    loop {
-        tokio::select! {
-            message = connection.receiver.recv() => match message {
-                Some(RequestMessage::Start(id, request)) => {
-                    let (response, handle) =
-                        abortable(async move { (id, engine.handle_peer_request(&request).await) });
-                    responses.push(response);
-                    handles.insert(id, handle);
-                }
-                Some(RequestMessage::Cancel(id)) => {
-                    handles.remove(&id).inspect(|handle| handle.abort());
-                }
-                None => return,
-            },
-            Some(response) = responses.next() => {
-                if let Ok((id, response)) = response {
-                    handles.remove(&id);
-                    drop(connection.sender.send((id, response)));
-                }
+    responses: FuturesUnordered<Abortable<BoxFuture<'static, ResponseMessage>>>,
+    abort_handles: BTreeMap<u64, AbortHandle>,
+}
+
+impl Endpoint for Server {
+    type Sent = ResponseMessage;
+    type Received = RequestMessage;
+
+    fn receive_message(&mut self, message: RequestMessage) {
+        match message {
+            RequestMessage::Start(id, request) => {
+                let (engine, (handle, registration)) =
+                    (self.engine.clone(), AbortHandle::new_pair());
+                let response = async move { (id, engine.handle_peer_request(&request).await) };
+                self.responses
+                    .push(Abortable::new(Box::pin(response), registration));
+                self.abort_handles.insert(id, handle);
+            }
+            RequestMessage::Cancel(id) => {
+                self.abort_handles.remove(&id).inspect(AbortHandle::abort);
             }
         }
+    }
+
+    fn poll_messages(
+        &mut self,
+        context: &mut Context<'_>,
+        queue: &mut VecDeque<ResponseMessage>,
+    ) -> Poll<()> {
+        while let Poll::Ready(Some(response)) = self.responses.poll_next_unpin(context) {
+            if let Ok((id, response)) = response {
+                self.abort_handles.remove(&id);
+                queue.push_back((id, response));
+            }
+        }
+        Poll::Pending
     }
 }
 
@@ -151,12 +166,12 @@ impl PeerSockets {
         let (commands, receiver) = mpsc::unbounded_channel();
         let wait_start_time = Arc::new(Mutex::new(Some(now)));
         let (client, owned_url) = (client.clone(), url.to_owned());
-        tokio::spawn(run_socket(
-            client,
-            owned_url,
-            receiver,
-            wait_start_time.clone(),
-        ));
+        let endpoint = Requester {
+            commands: receiver,
+            replies: BTreeMap::new(),
+            wait_start_time: wait_start_time.clone(),
+        };
+        tokio::spawn(run_socket(client, owned_url, endpoint));
         let socket = PeerSocket {
             commands,
             wait_start_time,
@@ -166,42 +181,56 @@ impl PeerSockets {
     }
 }
 
-async fn run_socket(
-    client: NodeClient,
-    url: String,
-    mut commands: mpsc::UnboundedReceiver<(RequestMessage, Option<Reply>)>,
+/// The state of the task behind a [`PeerSocket`].
+struct Requester {
+    commands: mpsc::UnboundedReceiver<(RequestMessage, Option<Reply>)>,
+    replies: BTreeMap<u64, Reply>,
     wait_start_time: Arc<Mutex<Option<Instant>>>,
-) {
-    let (mut node_end, socket_end) = Connection::<RequestMessage, ResponseMessage>::create_pair();
-    let mut replies = BTreeMap::<u64, Reply>::new();
-    let relay = async {
-        let stream = client.open_websocket(&url, PEER_PATH).await;
-        relay_client_messages(stream.map_err(make_refusal_retryable)?, socket_end).await;
-        Ok::<_, Error>(())
-    };
-    let mut relay = std::pin::pin!(relay);
-    let result = loop {
-        tokio::select! {
-            biased;
-            Some((id, response)) = node_end.receiver.recv() => {
-                *wait_start_time.lock() = None;
-                drop(replies.remove(&id).map(|reply| reply.send(Ok(response))));
-            }
-            command = commands.recv() => {
-                let Some((message, reply)) = command else { return };
-                let (RequestMessage::Start(id, _) | RequestMessage::Cancel(id)) = message;
-                match reply {
-                    Some(reply) => replies.insert(id, reply),
-                    None => replies.remove(&id),
-                };
-                drop(node_end.sender.send(message));
-            }
-            result = &mut relay => break result,
+}
+
+impl Endpoint for Requester {
+    type Sent = RequestMessage;
+    type Received = ResponseMessage;
+
+    fn receive_message(&mut self, (id, response): ResponseMessage) {
+        *self.wait_start_time.lock() = None;
+        drop(
+            self.replies
+                .remove(&id)
+                .map(|reply| reply.send(Ok(response))),
+        );
+    }
+
+    fn poll_messages(
+        &mut self,
+        context: &mut Context<'_>,
+        queue: &mut VecDeque<RequestMessage>,
+    ) -> Poll<()> {
+        while let Some((message, reply)) = std::task::ready!(self.commands.poll_recv(context)) {
+            let (RequestMessage::Start(id, _) | RequestMessage::Cancel(id)) = message;
+            match reply {
+                Some(reply) => self.replies.insert(id, reply),
+                None => self.replies.remove(&id),
+            };
+            queue.push_back(message);
         }
+        Poll::Ready(())
+    }
+}
+
+async fn run_socket(client: NodeClient, url: String, mut endpoint: Requester) {
+    let mut queue = VecDeque::new();
+    let stream = tokio::select! {
+        biased;
+        () = poll_fn(|context| endpoint.poll_messages(context, &mut queue)) => return,
+        stream = client.open_websocket(&url, PEER_PATH) => stream,
     };
-    if let Err(error) = result {
-        for reply in replies.into_values() {
-            drop(reply.send(Err(error.clone())));
+    match stream.map_err(make_refusal_retryable) {
+        Ok(stream) => relay_client_messages(stream, endpoint, queue).await,
+        Err(error) => {
+            for reply in endpoint.replies.into_values() {
+                drop(reply.send(Err(error.clone())));
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The connection between a worker and the leader: one WebSocket message for each protocol message.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -17,7 +18,7 @@ use stagedex_storage::Store;
 
 use super::NodeClient;
 use super::identity::InstanceVerifier;
-use super::websocket::{accept_socket, relay_client_messages};
+use super::websocket::{ChannelEndpoint, accept_socket, relay_client_messages};
 use crate::Secret;
 use crate::http::{ApiResult, Trust};
 
@@ -36,7 +37,7 @@ async fn accept_worker(
     let upgrade = upgrade.map_err(Error::invalid_input)?;
     let (leader_end, socket_end) = Connection::create_pair();
     coordinator.attach_worker(leader_end)?;
-    Ok(accept_socket(upgrade, socket_end))
+    Ok(accept_socket(upgrade, ChannelEndpoint::new(socket_end)))
 }
 
 /// Connects a worker to the leader.
@@ -107,7 +108,7 @@ impl LeaderConnector for WebSocketConnector {
         let connection_count = self.connection_count.clone();
         connection_count.fetch_add(1, Relaxed);
         tokio::spawn(async move {
-            relay_client_messages(socket, socket_end).await;
+            relay_client_messages(socket, ChannelEndpoint::new(socket_end), VecDeque::new()).await;
             connection_count.fetch_sub(1, Relaxed);
         });
         Ok(worker_end)
