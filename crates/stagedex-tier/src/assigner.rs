@@ -421,7 +421,7 @@ fn list_layouts<B: Backend>(
         let mut layout = old_layout.map_or_else(create_empty, Vec::from);
         if is_size_due || old_layout.is_none() {
             for (index, shard) in (0..).zip(&mut layout) {
-                shard.size = measure_shard(&views, index);
+                shard.size = get_shard_size(&views, index);
             }
         }
         layout
@@ -430,8 +430,21 @@ fn list_layouts<B: Backend>(
 }
 
 /// `views` have their revisions, and the committed one is first.
+fn get_shard_size<B: Backend>(views: &[(Option<u64>, &View<B>)], shard_index: u32) -> ShardSize {
+    if let Some((None, committed)) = views.first() {
+        let resources = committed.get_resources(shard_index);
+        if views
+            .iter()
+            .all(|(_, view)| Arc::ptr_eq(view.get_resources(shard_index), resources))
+        {
+            return committed.get_shard_size(shard_index, || measure_shard(views, shard_index));
+        }
+    }
+    measure_shard(views, shard_index)
+}
+
 fn measure_shard<B: Backend>(views: &[(Option<u64>, &View<B>)], shard_index: u32) -> ShardSize {
-    let (mut size, mut ids) = (ShardSize::default(), BTreeSet::new());
+    let (mut size, mut ids) = (ShardSize::default(), foldhash::HashSet::default());
     for (revision, view) in views {
         for resource in view.get_resources(shard_index).iter() {
             if resource.kind != ResourceKind::Column && ids.insert(resource.id) {

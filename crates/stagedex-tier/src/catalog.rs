@@ -13,7 +13,7 @@ use stagedex_table::{
 use tokio::sync::Notify;
 use twox_hash::XxHash3_64;
 
-use crate::assignment::Assignment;
+use crate::assignment::{Assignment, ShardSize};
 use crate::backend::{Backend, Resource};
 use crate::health::MAX_IO_DELAY;
 use crate::protocol::ChangeFlags;
@@ -31,6 +31,21 @@ pub(crate) const PUSHED_REVISION: u64 = 0;
 
 pub(crate) type Resources<S> = Arc<[Resource<S>]>;
 
+/// What is computed from one shard of a view, at its first use.
+struct ShardCache<S> {
+    resources: OnceLock<Resources<S>>,
+    size: OnceLock<ShardSize>,
+}
+
+impl<S> Default for ShardCache<S> {
+    fn default() -> Self {
+        Self {
+            resources: OnceLock::new(),
+            size: OnceLock::new(),
+        }
+    }
+}
+
 /// A snapshot of a version, or of the preview of a change.
 pub(crate) struct View<B: Backend> {
     pub snapshot: B::Snapshot,
@@ -40,8 +55,8 @@ pub(crate) struct View<B: Backend> {
     pub is_staged: bool,
     pub manifest: Arc<Manifest>,
     backend: Arc<B>,
-    /// By shard. Views share the list of a shard in which they do not differ.
-    resources: Vec<Arc<OnceLock<Resources<B::Source>>>>,
+    /// Views share the entry of a shard in which they do not differ.
+    shards: Vec<Arc<ShardCache<B::Source>>>,
     unmerged_count: OnceLock<u32>,
 }
 
@@ -57,11 +72,20 @@ impl<B: Backend> View<B> {
     }
 
     pub fn get_resources(&self, shard_index: u32) -> &Resources<B::Source> {
-        self.resources[shard_index as usize].get_or_init(|| {
+        self.shards[shard_index as usize].resources.get_or_init(|| {
             let (backend, snapshot) = (&self.backend, &self.snapshot);
             let resources = backend.list_resources(snapshot, shard_index, self.is_partial);
             resources.into()
         })
+    }
+
+    /// Calls `measure` only once for all views that share the shard.
+    pub fn get_shard_size(
+        &self,
+        shard_index: u32,
+        measure: impl FnOnce() -> ShardSize,
+    ) -> ShardSize {
+        *self.shards[shard_index as usize].size.get_or_init(measure)
     }
 }
 
@@ -319,15 +343,15 @@ impl<B: Backend> Table<B> {
         let backend = self.backend.clone();
         let (snapshot, shard_count) =
             backend.open_snapshot(&self.name, manifest.clone(), &snapshots);
-        let share_resources = |index: u32| {
+        let share_cache = |index: u32| {
             let equal_view = related.iter().find(|view| {
                 (view.shard_count, view.is_partial) == (shard_count, flags.is_partial)
                     && backend.has_same_resources(&view.snapshot, &snapshot, index)
             });
-            equal_view.map_or_else(Arc::default, |view| view.resources[index as usize].clone())
+            equal_view.map_or_else(Arc::default, |view| view.shards[index as usize].clone())
         };
         Arc::new(View {
-            resources: (0..shard_count).map(share_resources).collect(),
+            shards: (0..shard_count).map(share_cache).collect(),
             snapshot,
             shard_count,
             is_partial: flags.is_partial,
