@@ -299,21 +299,27 @@ impl<B: Backend> Session<B> {
             .hedge_policy
             .get_delay(task)
             .filter(|_| !call.has_large_result())?;
-        node.environment().sleep(delay).await;
-        // If the hedge wins, the peer reports nothing.
         let (peer, queue_index) = (&late_attempt.peer, get_queue_index(task.cpu_time));
-        let mut delays = peer.predict_queue_delays();
-        delays[queue_index] = delays[queue_index].max(2 * delay);
-        peer.record_queue_delays(delays);
-        let groups = self.route_shards(call, shards, attempts)?;
-        // A partly loaded replica would read the store, and a busy one would only lose capacity.
-        let can_help = groups.iter().all(|(attempt, _)| {
-            attempt.route == Route::Replica(ShardState::Loaded)
-                && node.predict_queue_delays(&attempt.peer)[queue_index] <= delay / 4
-        });
-        if !can_help || !node.hedge_policy.try_start_hedges(task, groups.len()) {
-            return None;
-        }
+        let (mut elapsed, mut interval) = (Duration::ZERO, delay);
+        // A replica that is busy at the first check may be free at a later one.
+        let groups = loop {
+            node.environment().sleep(interval).await;
+            elapsed += interval;
+            interval = elapsed / 4;
+            // If the hedge wins, the peer reports nothing.
+            let mut delays = peer.predict_queue_delays();
+            delays[queue_index] = delays[queue_index].max(2 * delay);
+            peer.record_queue_delays(delays);
+            let groups = self.route_shards(call, shards, attempts)?;
+            // A partly loaded replica would read the store, and a busy one would only lose capacity.
+            let can_help = groups.iter().all(|(attempt, _)| {
+                attempt.route == Route::Replica(ShardState::Loaded)
+                    && node.predict_queue_delays(&attempt.peer)[queue_index] <= delay / 4
+            });
+            if can_help && node.hedge_policy.try_start_hedges(task, groups.len()) {
+                break groups;
+            }
+        };
         node.peers.metrics.hedges.inc();
         let hedges = groups.iter();
         let hedges = hedges.map(|(attempt, shards)| self.run_attempt(call, attempt, shards));
