@@ -36,8 +36,40 @@ differences below about 50% mean nothing. The changes were not measured separate
 
 The earlier code has no result at 80,000 fragments, and 100 query nodes with 400 workers have not run.
 
+## Resource lists and load plans
+
+An append still cost the query nodes 9 times as much at 80,000 fragments. Each version and each preview
+listed the resources of all of a node's shards, and each new list made the loader place them all again.
+
+- A view takes each shard's lookup tables and resource list from the latest version or a preview, if the
+  shard is equal there. Before, it compared only with the last snapshot, which during a rebuild is the
+  preview with which an append has nothing in common.
+- An announced demand whose list is that of the latest version shares its progress, so only the owners of a
+  changed shard plan again. A table without queries is excluded, because its announcements omit columns.
+- The loader and the plan use hash maps instead of B-trees.
+
+They were measured together, with `--query-nodes 32 --workers 4 --duration 6s`, on 4 cores of a machine
+with a load average above 100. Each column is one run, so it is not comparable with the table above.
+
+| Milliseconds | 800 | 80,000 | Ratio |
+| --- | --: | --: | --: |
+| Append, median | 80 | 93 | 1.2 |
+| Append, leader CPU | 6.6 | 5.5 | 0.8 |
+| Append, CPU of all query nodes, about 40 of it idle | 133 | 137 | 1.0 |
+| Last task of a rebuild to its commit | 695 | 3,011 | 4.3 |
+
+A profile of the appends then showed about a tenth of the tier's time on the assignment's writer, which
+visited every resource of every shard each second. It now keeps the size of an unchanged shard. That
+change, and the one to `verify`, which searched all fragments for the first with each shared file, were not timed.
+
 ## What remains
 
-An append still costs the query nodes 9 times as much at 80,000 fragments. It has not been profiled. By
-reading, each node lists all resources of its shards again for every version and preview, and
-`Loader::update_plan` places them all again. Announcements also still go to every node.
+- The time from the last task to the commit misses its target of 2. It was not profiled. During the
+  rebuild the query nodes used 88 CPU seconds instead of 19, on the 4 cores that they shared.
+- The owners of a changed shard still list and place all of their resources, and scattered deletions change every shard.
+- Announcements go to every node. 100 query nodes with 400 workers have not run.
+- In the first build of 80,000 fragments of 16 rows, with 16 workers, the one store ran out of file
+  descriptors. The attempts were retried, and the build committed.
+- A cleanup pass lists all of a table's objects, one page at a time on each endpoint. Listing the 256
+  prefixes of `files/` in parallel would leave `metadata/`, which gains an object with each commit, so it
+  was not built. That needs a log of garbage, as [K19](bugs/k19-archive-in-memory.md) needs a sweep in ranges.
