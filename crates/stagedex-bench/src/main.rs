@@ -7,6 +7,7 @@ mod queries;
 mod table_args;
 mod traffic;
 mod upload;
+mod writes;
 
 use anyhow::Result;
 use clap::Parser;
@@ -36,6 +37,8 @@ enum Command {
     Traffic(traffic::TrafficArgs),
     /// Generate rows, send them to a table, and compute their exact neighbors
     Upload(upload::UploadArgs),
+    /// Measure concurrent upserts, updates and deletes on a temporary cluster whose store has latency
+    Writes(writes::WritesArgs),
 }
 
 impl Command {
@@ -49,6 +52,7 @@ impl Command {
             Self::Queries(args) => queries::run(args).await,
             Self::Traffic(args) => traffic::run(args).await,
             Self::Upload(args) => upload::run(args).await,
+            Self::Writes(args) => writes::run(args).await,
         }
     }
 }

@@ -56,6 +56,11 @@ impl Coordinator {
         self.get_term().ok().map(|term| term.epoch)
     }
 
+    /// Fails with `Unavailable` unless this coordinator leads.
+    pub fn get_table_leader(&self) -> Result<stagedex_table::Leader> {
+        Ok(self.get_term()?.leader.clone())
+    }
+
     /// Returns the URL of the latest known leader, without reading the store.
     pub fn get_leader_url(&self) -> Option<String> {
         match &*self.0.role.lock() {

@@ -20,6 +20,8 @@ pub struct CoordinatorOptions {
     pub min_read_bytes: u64,
     /// The time from an append until `auto_index` starts.
     pub auto_index_delay: Duration,
+    /// Runs the tasks of `auto_index` in the leader while no worker responds.
+    pub fallback_executor: Option<Arc<dyn crate::TaskExecutor>>,
     /// Reaches the query tier.
     pub publisher: Arc<dyn Publisher>,
     /// The upper limit on the bytes of a build's final files that the leader reads and verifies
@@ -43,6 +45,7 @@ impl CoordinatorOptions {
             import_planner: None,
             min_read_bytes: 4 << 20,
             auto_index_delay: Duration::from_secs(1),
+            fallback_executor: None,
             publisher: Arc::new(NoPublisher),
             max_verified_bytes: 32 << 20,
             min_early_check_bytes: 64 << 20,

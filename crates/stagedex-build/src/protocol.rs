@@ -185,6 +185,8 @@ pub struct WorkerDescription {
     pub pid: u32,
     pub release: String,
     pub capacity: WorkerCapacity,
+    /// Whether this is the leader itself, which runs the tasks of `auto_index` while no worker responds.
+    pub is_fallback: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

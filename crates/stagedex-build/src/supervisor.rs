@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::auto_index::is_auto_index_due;
 use crate::cleanup::clean_table;
 use crate::description::BuildDescription;
+use crate::fallback_worker::run_fallback_worker;
 use crate::lifecycle::run_build;
 use crate::retry::retry_until_available;
 use crate::scheduler::Scheduler;
@@ -38,6 +39,9 @@ pub(crate) fn start_term(
     term.spawn(|term| follow_events(term, events));
     term.spawn(|term| async move { term.dispatcher.run_ticks().await });
     term.spawn(maintain_tables);
+    if let Some(executor) = term.options.fallback_executor.clone() {
+        term.spawn(|term| run_fallback_worker(term, executor));
+    }
     term
 }
 
@@ -198,7 +202,7 @@ async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
         term.environment.sleep(delay).await;
         // An open transaction holds versions against expiry, so it must be able to finish.
         let is_due = term.get_table(table).is_some_and(|s| is_auto_index_due(&s));
-        if !is_due || !term.dispatcher.inspect(Scheduler::has_workers) {
+        if !is_due || !term.dispatcher.inspect(Scheduler::can_run_auto_index) {
             continue;
         }
         delay = match run_auto_index(term, table).await {

@@ -104,7 +104,7 @@ fn create_cancellation_error() -> Error {
 
 /// What a worker has heard from its leaders.
 #[derive(Default)]
-struct LeaderActivity {
+pub(crate) struct LeaderActivity {
     has_message_since_connect: AtomicBool,
     has_message_since_check: AtomicBool,
     /// From the latest heartbeat.
@@ -117,6 +117,61 @@ impl LeaderActivity {
         (RECONNECT_DELAY_PER_WORKER * self.worker_count.load(Ordering::Relaxed))
             .min(settings.lease_timeout / 2)
             .max(MIN_RECONNECT_DELAY)
+    }
+}
+
+/// Runs the attempts that `connection` assigns, until it closes.
+pub(crate) async fn serve_connection(
+    mut connection: ConnectionToLeader,
+    description: &WorkerDescription,
+    executor: &Arc<dyn TaskExecutor>,
+    environment: &SharedEnvironment,
+    settings: &Settings,
+    activity: &LeaderActivity,
+) {
+    connection.send_message(WorkerMessage::Register(description.clone()));
+    let (result_sender, mut results) = mpsc::unbounded_channel();
+    let mut attempts = RunningAttempts {
+        environment: environment.clone(),
+        executor: executor.clone(),
+        controls: BTreeMap::new(),
+        result_sender,
+    };
+    let idle_interval = settings.lease_timeout / 4;
+    let mut busy_interval = idle_interval;
+    let mut heartbeat = environment.sleep(idle_interval);
+    loop {
+        tokio::select! {
+            biased;
+            Some((lease, result)) = results.recv() => {
+                attempts.controls.remove(&lease);
+                connection.send_message(WorkerMessage::Finish { lease, result });
+            }
+            message = connection.receiver.recv() => {
+                match message {
+                    None => return,
+                    Some(LeaderMessage::Heartbeat { worker_count }) => {
+                        activity.worker_count.store(worker_count, Ordering::Relaxed);
+                    }
+                    Some(LeaderMessage::Cancel(lease)) => attempts.cancel_attempt(lease),
+                    Some(LeaderMessage::Assign(lease)) => {
+                        busy_interval = lease.heartbeat_interval;
+                        if attempts.controls.is_empty() {
+                            heartbeat = environment.sleep(busy_interval);
+                        }
+                        attempts.start_attempt(*lease);
+                    }
+                }
+                activity.has_message_since_connect.store(true, Ordering::Relaxed);
+                activity.has_message_since_check.store(true, Ordering::Relaxed);
+            }
+            () = &mut heartbeat => {
+                let progress = attempts.collect_progress();
+                let interval = if progress.is_empty() { idle_interval } else { busy_interval };
+                connection.send_message(WorkerMessage::Heartbeat { progress });
+                heartbeat = environment.sleep(interval);
+            }
+        }
     }
 }
 
@@ -143,6 +198,7 @@ impl Worker {
             pid: self.pid,
             release: stagedex_core::RELEASE.into(),
             capacity: self.executor.get_capacity(),
+            is_fallback: false,
         };
         let mut settings = Settings::default();
         let mut delay = MIN_RECONNECT_DELAY;
@@ -227,55 +283,21 @@ impl Worker {
         description: &WorkerDescription,
         activity: &LeaderActivity,
     ) -> Error {
-        let environment = self.store.environment();
-        let mut connection = match self.connector.connect(&leader.url).await {
+        let connection = match self.connector.connect(&leader.url).await {
             Ok(connection) => connection,
             Err(error) => return error,
         };
-        connection.send_message(WorkerMessage::Register(description.clone()));
-        let (result_sender, mut results) = mpsc::unbounded_channel();
-        let mut attempts = RunningAttempts {
-            environment: environment.clone(),
-            executor: self.executor.clone(),
-            controls: BTreeMap::new(),
-            result_sender,
-        };
-        let idle_interval = leader.settings.lease_timeout / 4;
-        let mut busy_interval = idle_interval;
-        let mut heartbeat = environment.sleep(idle_interval);
-        loop {
-            tokio::select! {
-                biased;
-                Some((lease, result)) = results.recv() => {
-                    attempts.controls.remove(&lease);
-                    connection.send_message(WorkerMessage::Finish { lease, result });
-                }
-                message = connection.receiver.recv() => {
-                    match message {
-                        None => return Error::unavailable(format!("{} disconnected", leader.url)),
-                        Some(LeaderMessage::Heartbeat { worker_count }) => {
-                            activity.worker_count.store(worker_count, Ordering::Relaxed);
-                        }
-                        Some(LeaderMessage::Cancel(lease)) => attempts.cancel_attempt(lease),
-                        Some(LeaderMessage::Assign(lease)) => {
-                            busy_interval = lease.heartbeat_interval;
-                            if attempts.controls.is_empty() {
-                                heartbeat = environment.sleep(busy_interval);
-                            }
-                            attempts.start_attempt(*lease);
-                        }
-                    }
-                    activity.has_message_since_connect.store(true, Ordering::Relaxed);
-                    activity.has_message_since_check.store(true, Ordering::Relaxed);
-                }
-                () = &mut heartbeat => {
-                    let progress = attempts.collect_progress();
-                    let interval = if progress.is_empty() { idle_interval } else { busy_interval };
-                    connection.send_message(WorkerMessage::Heartbeat { progress });
-                    heartbeat = environment.sleep(interval);
-                }
-            }
-        }
+        let environment = self.store.environment();
+        serve_connection(
+            connection,
+            description,
+            &self.executor,
+            environment,
+            &leader.settings,
+            activity,
+        )
+        .await;
+        Error::unavailable(format!("{} disconnected", leader.url))
     }
 }
 

@@ -157,6 +157,8 @@ pub enum Write {
         parts: Vec<Vec<Row>>,
     },
     Upsert(Vec<Row>),
+    /// An upsert with `if_greater=row_id`.
+    UpsertIfGreater(Vec<Row>),
     /// An update of these keys that omits all other columns, so it must keep every value.
     Update(Range<u64>),
     /// Adds a column that all later rows omit.
@@ -166,6 +168,19 @@ pub enum Write {
     /// A restore with `indexes_only`.
     RestoreIndexes(u64),
     DropIndex(IndexName),
+}
+
+impl Write {
+    pub(crate) fn can_share_version(&self) -> bool {
+        matches!(
+            self,
+            Self::Append(_)
+                | Self::Upsert(_)
+                | Self::UpsertIfGreater(_)
+                | Self::Update(_)
+                | Self::Delete(_)
+        )
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -263,6 +278,8 @@ pub enum Reply {
 pub struct Written {
     pub version: u64,
     pub row_count: Option<usize>,
+    #[serde(default)]
+    pub sequence: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -66,6 +66,24 @@ impl TransactionClient {
         self.request_status(table, command).await
     }
 
+    /// See [`TableCommand::OpenUncontended`]. If the table is contended, the inner error is a
+    /// [`crate::GroupedWrite::fencing_token`].
+    pub async fn open_uncontended(
+        &self,
+        table: &str,
+        request: OpenRequest,
+    ) -> Result<Result<TransactionStatus, u64>> {
+        let command = TableCommand::OpenUncontended {
+            request_id: self.environment.generate_random(),
+            request,
+        };
+        match self.send(table, command).await? {
+            TableResponse::Status(status) => Ok(Ok(status)),
+            TableResponse::Contended { fencing_token } => Ok(Err(fencing_token)),
+            response => Err(create_protocol_error(response)),
+        }
+    }
+
     /// Restarts the transaction's orphan timeout. Any node can continue a transaction this way.
     pub async fn keep_alive(&self, table: &str, id: TransactionId) -> Result<TransactionStatus> {
         self.request_status(table, TableCommand::KeepAlive(id))

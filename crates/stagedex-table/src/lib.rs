@@ -48,7 +48,8 @@ pub use leader::{
     TableState,
 };
 pub use message::{
-    OpenTransaction, TableClient, TableCommand, TableRequest, TableResponse, TransactionStatus,
+    GroupResponse, OpenTransaction, TableClient, TableCommand, TableRequest, TableResponse,
+    TransactionStatus,
 };
 pub use protocol::*;
 pub use publisher::{NoPublisher, Publication, Publisher, TableDemand};

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, Schema};
 
 use crate::{
-    CommitRequest, CommitResponse, OpenRequest, Operation, Outcome, Rejection, Transaction,
-    TransactionId, TransactionState, VersionId,
+    CommitRequest, CommitResponse, ExcludedWrites, GroupedWrite, OpenRequest, Operation, Outcome,
+    Rejection, Transaction, TransactionId, TransactionState, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +41,22 @@ pub enum TableCommand {
         operation: Operation,
         idempotency_key: String,
     },
+    /// Opens a transaction of [`Operation::Write`], unless all `writes` are excluded.
+    OpenGroup {
+        request_id: u64,
+        writes: Vec<GroupedWrite>,
+    },
+    /// Commits unless one of the writes is excluded. If that closes the transaction, the same swap opens
+    /// one with `next_request_id`.
+    CommitGroup {
+        request: CommitRequest,
+        next_request_id: Option<u64>,
+    },
+    /// Like `Open`, unless so many row writes are open that this one should join a group.
+    OpenUncontended {
+        request_id: u64,
+        request: OpenRequest,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +66,20 @@ pub enum TableResponse {
     Commit(CommitResponse),
     Abort(Outcome),
     Pin,
+    Group(Box<GroupResponse>),
+    /// `OpenUncontended` has opened nothing.
+    Contended {
+        fencing_token: u64,
+    },
+}
+
+/// The response to `OpenGroup` and `CommitGroup`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GroupResponse {
+    pub excluded: ExcludedWrites,
+    /// `None` if a commit has `excluded` writes. Its transaction is then still open.
+    pub commit: Option<CommitResponse>,
+    pub open: Option<OpenTransaction>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -19,6 +19,8 @@ pub struct RowBody {
     /// The columns of all bodies of an append that this one may omit, for a table without a schema.
     pub column_names: Vec<String>,
     pub format: InputFormat,
+    /// For an upsert or an update, the column in which a row must exceed the one that it replaces.
+    pub if_greater: Option<String>,
     /// The caller limits its length. An error in it fails the request.
     pub chunks: BoxStream<'static, Result<Bytes>>,
 }
@@ -30,12 +32,34 @@ impl RowBody {
             partition_types: PartitionTypes::default(),
             column_names: Vec::new(),
             format,
+            if_greater: None,
             chunks: stream::iter([Ok(content)]).boxed(),
         }
     }
 }
 
 impl Writer {
+    /// Returns the bytes of a small `input`. If it is in a file, this first waits for its `permits`.
+    pub(crate) async fn load_input(
+        &self,
+        input: &Input,
+        permits: &mut Vec<OwnedSemaphorePermit>,
+    ) -> Result<Bytes> {
+        if !permits.is_empty() {
+            return input.read_content();
+        }
+        let (limits, input) = (self.choose_limits(), input.clone());
+        let permit_count = input.size_bytes().min(limits.options.small_write_bytes / 2);
+        permits.extend(
+            limits
+                .body_memory
+                .clone()
+                .acquire_many_owned(permit_count as u32)
+                .await,
+        );
+        run_blocking(move || input.read_content()).await
+    }
+
     /// Receives the whole body. This precedes the transaction, so a slow client holds none. Also
     /// returns the permits for its memory. A body for which there are none goes to a file.
     pub(crate) async fn receive_input(

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use stagedex_core::Result;
+use stagedex_core::{Error, Result};
 use stagedex_table::{Change, CommitRequest, CommitResponse, Manifest, Outcome, Publication};
 
 use crate::deletion_files::DeletionFiles;
 use crate::transaction::WriteTransaction;
 
+const REBASE_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this many builds have overtaken a write, it commits its rows uncovered, so that it never starves.
 const MAX_REINDEX_COUNT: u32 = 3;
 /// The leader delays other writers for one that was stale, so that one waits no longer than this. The
@@ -20,6 +21,7 @@ pub(crate) struct CommitAttempts<'a> {
     publication: Box<dyn Publication>,
     reindex_count: u32,
     has_reservation: bool,
+    deadline: Option<Duration>,
 }
 
 impl CommitAttempts<'_> {
@@ -29,6 +31,31 @@ impl CommitAttempts<'_> {
         mut request: CommitRequest,
         manifest: &Manifest,
     ) -> Result<CommitResponse> {
+        self.prepare_commit(&mut request, manifest).await?;
+        let WriteTransaction { writer, table, .. } = self.transaction;
+        let response = writer.client.commit(table, request).await?;
+        self.record_response(&response);
+        Ok(response)
+    }
+
+    /// Fails once other commits have come first for [`REBASE_TIMEOUT`].
+    pub fn check_deadline(&mut self) -> Result<()> {
+        let now = self.transaction.writer.store.environment().now();
+        if now > *self.deadline.get_or_insert(now + REBASE_TIMEOUT) {
+            return Err(Error::unavailable(format!(
+                "other writers of table {:?} kept committing first for {REBASE_TIMEOUT:?}",
+                self.transaction.table
+            )));
+        }
+        Ok(())
+    }
+
+    /// The steps of [`Self::send_commit`] before the request to the leader.
+    pub async fn prepare_commit(
+        &self,
+        request: &mut CommitRequest,
+        manifest: &Manifest,
+    ) -> Result<()> {
         let (writer, table) = (self.transaction.writer, self.transaction.table);
         request.requires_segments = self.reindex_count < MAX_REINDEX_COUNT
             && !request
@@ -47,17 +74,25 @@ impl CommitAttempts<'_> {
         } else {
             prepare.await?;
         }
-        let response = writer.client.commit(table, request).await?;
+        Ok(())
+    }
+
+    pub fn record_response(&mut self, response: &CommitResponse) {
         self.has_reservation = matches!(response, CommitResponse::Stale { .. });
-        match &response {
+        match response {
             CommitResponse::Closed(Outcome {
                 result: Ok(committed),
                 ..
             }) => self.publication.record_commit(committed.version),
             CommitResponse::StaleSegments { .. } => self.reindex_count += 1,
+            CommitResponse::Stale { latest } if latest.operation.is_row_write() => {
+                let transaction = self.transaction;
+                if let Some(forwarder) = &transaction.writer.forwarder {
+                    forwarder.record_contention(transaction.table, transaction.id().number + 1);
+                }
+            }
             _ => {}
         }
-        Ok(response)
     }
 }
 
@@ -72,6 +107,7 @@ impl WriteTransaction<'_> {
                 .start_publication(self.table, self.id()),
             reindex_count: 0,
             has_reservation: false,
+            deadline: None,
         }
     }
 

@@ -17,8 +17,10 @@ use stagedex_table::Manifest;
 use crate::key_set::KeyMatch;
 use crate::transaction::WriteTransaction;
 
-/// A commit writes this many files, at once.
+/// A commit writes up to this many files, at once.
 const DELETION_FILE_COUNT: usize = 32;
+/// A new file rewrites the manifest's chunk of this many ids, so a commit prefers files of one chunk.
+const CHUNK_ID_COUNT: FragmentId = 512;
 /// A fragment with more inline offsets gets a file in any case.
 const MAX_INLINE_OFFSET_COUNT: u64 = 256;
 
@@ -36,6 +38,11 @@ pub(crate) fn insert_row(rows: &mut RowOffsets, address: RowAddress) {
     rows.entry(address.fragment_id())
         .or_default()
         .insert(address.offset());
+}
+
+pub(crate) fn contains_row(rows: &RowOffsets, address: RowAddress) -> bool {
+    rows.get(&address.fragment_id())
+        .is_some_and(|offsets| offsets.contains(address.offset()))
 }
 
 pub(crate) fn collect_stored_rows(matches: &[KeyMatch]) -> RowOffsets {
@@ -101,6 +108,21 @@ impl MatchedRows {
     }
 }
 
+/// Moves the fragments that get a new file to the start of `pending`, and returns their number.
+fn select_files(pending: &mut [(FragmentId, &mut FragmentMatch)]) -> usize {
+    if pending.len() <= DELETION_FILE_COUNT {
+        return pending.len();
+    }
+    pending.sort_by_key(|(_, found)| Reverse(found.count_inline_offsets()));
+    let chunk_index = pending[0].0 / CHUNK_ID_COUNT;
+    let required_count = pending
+        .partition_point(|(_, found)| found.count_inline_offsets() > MAX_INLINE_OFFSET_COUNT);
+    let optional = &mut pending[required_count..];
+    optional.sort_by_key(|(id, _)| id / CHUNK_ID_COUNT != chunk_index);
+    let optional_count = optional.partition_point(|(id, _)| id / CHUNK_ID_COUNT == chunk_index);
+    required_count.max(DELETION_FILE_COUNT.min(required_count + optional_count))
+}
+
 impl WriteTransaction<'_> {
     /// Removes the rows that are not live in `manifest` from `matches`.
     pub async fn retain_live_rows(
@@ -142,10 +164,7 @@ impl WriteTransaction<'_> {
             .iter_mut()
             .filter(|(_, found)| found.union.is_none());
         let mut pending = Vec::from_iter(pending.map(|(&id, found)| (id, found)));
-        pending.sort_by_key(|(_, found)| Reverse(found.count_inline_offsets()));
-        let file_count = pending
-            .partition_point(|(_, found)| found.count_inline_offsets() > MAX_INLINE_OFFSET_COUNT)
-            .max(DELETION_FILE_COUNT.min(pending.len()));
+        let file_count = select_files(&mut pending);
         for (id, found) in pending.drain(file_count..) {
             found.union = Some(found.unite_inline(id));
         }
@@ -194,9 +213,9 @@ impl WriteTransaction<'_> {
     ) -> Result<DeletionFile> {
         let content = vec![DeletionFile::encode_offsets(offsets)];
         let path = self.create_unique_path("deletions");
-        let file = self
-            .upload_file(EncodedFile::encode(&path, content, 0))
-            .await?;
+        let encoded = EncodedFile::encode(&path, content, 0);
+        self.writer.cache_file(&encoded);
+        let file = self.upload_file(encoded).await?;
         Ok(DeletionFile::new(file, compute_checksum(id, offsets)))
     }
 }

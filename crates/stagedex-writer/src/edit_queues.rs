@@ -1,4 +1,4 @@
-//! Bounds the upserts, updates and deletes of one table that compete for its next version.
+//! Bounds the upserts, updates and deletes of one table that commit outside a write group.
 //!
 //! They commit one at a time, and each that waits for the leader costs the head an entry and every
 //! query node a preview. One that waits here costs neither.

@@ -248,6 +248,7 @@ impl WriteTransaction<'_> {
         targets: &IndexTargets,
         schema: &Arc<Schema>,
     ) -> Result<UploadedRows> {
+        self.writer.cache_file(&pending.file);
         let index = self.index_fragment(
             targets,
             schema,

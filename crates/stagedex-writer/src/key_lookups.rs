@@ -15,7 +15,6 @@ use stagedex_index::{
 use stagedex_rows::RowReader;
 use stagedex_storage::{CHECKSUM_BLOCK_SIZE, EncodedFile};
 use stagedex_table::{Manifest, NewRows};
-use tokio::runtime::Handle;
 
 use crate::slots::run_in_pool;
 use crate::transaction::WriteTransaction;
@@ -305,15 +304,17 @@ impl WriteTransaction<'_> {
             .segment_slots
             .acquire_slot(row_count * size_of::<u64>() as u64, thread_count)
             .await;
-        let files = self.writer.store.create_file_source(Handle::current());
+        let files = self.writer.create_file_source();
         let (cache, path) = (self.writer.cache.clone(), self.create_unique_path("keys"));
         let encoded = slot.run_work(move || {
-            let rows = RowReader::new(schema.clone(), &files, cache).with_deleted_rows();
+            let rows = RowReader::new(schema.clone(), &*files, cache).with_deleted_rows();
             let content = run_in_pool(thread_count, || {
                 encode_key_lookup(&fragments, &schema.key, &rows, true)
             })?;
             Ok(EncodedFile::encode(&path, vec![content], 0))
         });
-        self.writer.store.upload_verified_file(encoded.await?).await
+        let encoded = encoded.await?;
+        self.writer.cache_file(&encoded);
+        self.writer.store.upload_verified_file(encoded).await
     }
 }

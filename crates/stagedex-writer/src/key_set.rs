@@ -3,7 +3,9 @@
 use stagedex_core::{FragmentSlice, Key, Result, RowAddress};
 use stagedex_index::{KeyColumn, KeyColumnBuilder, RowSource};
 
-/// A row of the table, and the last row of the request that has its key.
+use crate::order_column::OrderColumn;
+
+/// A row of the table, and the kept row of the request that has its key.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyMatch {
     pub stored: RowAddress,
@@ -11,19 +13,23 @@ pub(crate) struct KeyMatch {
     pub input: RowAddress,
 }
 
-/// Distinct keys in ascending order, each with its last row in the request.
+/// Distinct keys in ascending order, each with its kept row in the request.
 pub(crate) struct KeySet {
     pub keys: Vec<Key>,
-    rows: Vec<RowAddress>,
+    pub rows: Vec<RowAddress>,
 }
 
 impl KeySet {
-    /// `columns` are the keys of each part of a request. For a key that occurs again, `visit_repeat`
-    /// receives the key, the earlier row and the later row.
+    /// `columns` are the keys of each part of a request. Of the rows of one key, the last is kept, or
+    /// with `order` the first of the greatest. `visit_repeat` receives the key, a row that is not kept,
+    /// and the row that supersedes it.
     pub fn new(
-        columns: Vec<KeyColumn>,
-        mut visit_repeat: impl FnMut(&Key, RowAddress, RowAddress),
-    ) -> Self {
+        columns: &[KeyColumn],
+        order: Option<&OrderColumn>,
+        mut visit_repeat: impl FnMut(&Key, RowAddress, RowAddress) -> Result<()>,
+    ) -> Result<Self> {
+        let is_greater = order.map(OrderColumn::compare_rows).transpose()?;
+        let mut result = Ok(());
         let mut entries = Vec::with_capacity(columns.iter().map(KeyColumn::row_count).sum());
         for (index, column) in (0..).zip(columns) {
             let rows = 0..column.row_count();
@@ -33,15 +39,18 @@ impl KeySet {
         entries.sort_unstable();
         entries.dedup_by(|later, kept| {
             let is_duplicate = later.0 == kept.0;
-            if is_duplicate {
-                visit_repeat(&later.0, std::mem::replace(&mut kept.1, later.1), later.1);
+            if is_duplicate && result.is_ok() {
+                if is_greater.as_ref().is_none_or(|test| test(later.1, kept.1)) {
+                    std::mem::swap(&mut kept.1, &mut later.1);
+                }
+                result = visit_repeat(&kept.0, later.1, kept.1);
             }
             is_duplicate
         });
-        Self {
+        result.map(|()| Self {
             rows: entries.iter().map(|&(_, row)| row).collect(),
             keys: entries.into_iter().map(|(key, _)| key).collect(),
-        }
+        })
     }
 
     /// `keys` are distinct and in ascending order.

@@ -1,21 +1,27 @@
 //! Append, upsert, update and delete.
 //!
-//! A [`Writer`] runs on any node. It sends rows straight to the store, and only the opening and
-//! the commit of a transaction to the leader. A request that fails changes nothing.
+//! A [`Writer`] runs on any node. It sends rows straight to the store, and only the opening and the
+//! commit of their transaction to the leader. While a table's writes contend, it forwards the small
+//! ones to the leader's [`GroupOwner`], which commits them in groups. A request that fails changes nothing.
 
+mod block_cache;
 mod body;
 mod commit;
 mod deletion_files;
 mod edit_queues;
+mod forwarding;
 mod fragment_upload;
+mod group;
 mod index_restore;
 mod key_budget;
+mod key_cache;
 mod key_lookups;
 mod key_set;
 mod limits;
 mod model_cache;
 mod multipart;
 mod omitted_values;
+mod order_column;
 mod part_seals;
 mod row_merge;
 mod row_search;
@@ -23,15 +29,19 @@ mod row_segments;
 mod row_update;
 mod segment_upload;
 mod slots;
+mod small_write;
 mod stored_columns;
 mod transaction;
+mod upsert_input;
 mod writer;
 
 pub use body::RowBody;
 pub use fragment_upload::{compute_part_bytes, finish_fragment, fix_text_columns};
+pub use group::GroupOwner;
 pub use key_lookups::plan_build_lookups;
 pub use limits::{FRAGMENT_BYTES, WriterOptions};
 pub use multipart::PartResult;
+pub use small_write::{GroupClient, GroupOutcome, GroupReply, MAX_GROUPED_BODY_BYTES, SmallWrite};
 pub use stored_columns::StoredColumns;
 pub use writer::{WriteResult, Writer};
 

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use arrow_array::ArrayRef;
 use roaring::RoaringBitmap;
 use stagedex_core::{Error, FileSource, Result, RowAddress, Schema};
 use stagedex_rows::{FieldPath, Omissions, RowReader, convert_to_json, find_field_values};
 use stagedex_table::Manifest;
 
 use crate::key_set::KeyMatch;
+use crate::row_search::find_fragments;
 
 /// Bounds the memory for the stored values of one column.
 const CHECKED_ROW_COUNT: usize = 4096;
@@ -25,12 +27,29 @@ impl OmittedValues {
             .map(|(path, _)| path)
     }
 
+    pub fn into_omissions(self, row_count: u32) -> Omissions {
+        let convert =
+            |offsets: RoaringBitmap| (0..row_count).map(|row| offsets.contains(row)).collect();
+        self.0
+            .into_iter()
+            .map(|(path, offsets)| (path, convert(offsets)))
+            .collect()
+    }
+
     pub fn add_batch(&mut self, first_offset: u32, omissions: Omissions) {
         for (path, is_omitted) in omissions {
             let offsets = is_omitted.set_indices_u32().map(|row| first_offset + row);
             self.0.entry(path).or_default().extend(offsets);
         }
     }
+}
+
+/// Returns the first row in which `path` is not null. `column` holds the values of its column.
+pub(crate) fn find_non_null_row(column: &ArrayRef, path: &FieldPath) -> Option<usize> {
+    let values = find_field_values(column, &path[1..]).filter(|values| !values.is_empty())?;
+    values
+        .logical_nulls()
+        .map_or(Some(0), |nulls| nulls.valid_indices().next())
 }
 
 /// Fails, naming the columns, if a new row omits a value that is not null in the row it replaces.
@@ -64,12 +83,9 @@ pub(crate) fn check_omitted_values(
             .map(|found| found.stored)
             .collect();
         for addresses in addresses.chunks(CHECKED_ROW_COUNT) {
-            let values = rows.take_rows(&manifest.fragments.to_vec(), addresses, &[name])?;
-            let Some(values) = find_field_values(&values[0], &path[1..]) else {
-                break;
-            };
-            let nulls = values.logical_nulls();
-            if let Some(row) = nulls.map_or(Some(0), |nulls| nulls.valid_indices().next()) {
+            let values =
+                rows.take_rows(&find_fragments(manifest, addresses), addresses, &[name])?;
+            if let Some(row) = find_non_null_row(&values[0], &path) {
                 erased_values.push((path.join("."), addresses[row]));
                 break;
             }

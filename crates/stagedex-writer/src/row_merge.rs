@@ -9,6 +9,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, BooleanArray, RecordBatch, StructArray, UInt32Array};
 use arrow_select::take::take_record_batch;
 use arrow_select::zip::zip;
+use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Key, Result, RowAddress, Schema, split_by_bytes};
 use stagedex_index::KeyColumnBuilder;
@@ -21,6 +22,8 @@ use crate::fragment_upload::compute_part_bytes;
 use crate::key_budget::KeyBudget;
 use crate::key_set::{KeyMatch, KeySet};
 use crate::omitted_values::OmittedValues;
+use crate::order_column::{OrderColumn, read_order_values};
+use crate::row_search::find_fragments;
 use crate::run_blocking;
 use crate::transaction::WriteTransaction;
 
@@ -34,6 +37,7 @@ pub(crate) struct UpdateInput {
     pub schema: Arc<Schema>,
     /// The fragment id of each of its rows is an index in `parts`.
     pub keys: Arc<KeySet>,
+    pub order: Option<Arc<OrderColumn>>,
     _key_budget: KeyBudget,
 }
 
@@ -41,6 +45,7 @@ impl WriteTransaction<'_> {
     pub async fn read_update_keys(
         &self,
         input: &Input,
+        if_greater: Option<&str>,
         table_schema: &Arc<Schema>,
     ) -> Result<UpdateInput> {
         // An update keeps every value that its rows omit.
@@ -68,28 +73,49 @@ impl WriteTransaction<'_> {
             })
         };
         let collect = |budget: KeyBudget| {
+            let order_values = self.read_order_values(input, &schema, if_greater, budget.clone());
             let reads =
                 stream::iter(parts.clone()).map(move |part| read_part(part, budget.clone()));
-            reads.buffered(options.parallelism).try_collect().boxed()
+            try_join(
+                reads.buffered(options.parallelism).try_collect().boxed(),
+                order_values,
+            )
         };
-        let ((keys, omitted_values), key_budget): ((Vec<_>, Vec<_>), _) =
+        let (((keys, omitted_values), order_values), key_budget): (((Vec<_>, Vec<_>), _), _) =
             self.limits.key_memory.collect_keys(collect).await?;
+        let order = if_greater
+            .zip(order_values)
+            .map(|(name, values)| Arc::new(OrderColumn::new(name, values, &keys)));
+        let shared_order = order.clone();
         let keys = run_blocking(move || {
-            let mut result = Ok(());
-            let keys = KeySet::new(keys, |key, earlier, later| {
-                if result.is_ok() {
-                    result = check_repeat(&omitted_values, key, earlier, later);
-                }
-            });
-            result.map(|()| Arc::new(keys))
+            let check =
+                |key: &Key, ignored, kept| check_repeat(&omitted_values, key, ignored, kept);
+            KeySet::new(&keys, shared_order.as_deref(), check).map(Arc::new)
         });
         Ok(UpdateInput {
             input: input.clone(),
             parts,
             schema,
             keys: keys.await?,
+            order,
             _key_budget: key_budget,
         })
+    }
+
+    /// Returns the column `if_greater` of `input`, unless there is no such option or no schema.
+    pub async fn read_order_values(
+        &self,
+        input: &Input,
+        schema: &Arc<Schema>,
+        if_greater: Option<&str>,
+        budget: KeyBudget,
+    ) -> Result<Option<ArrayRef>> {
+        let Some(name) = if_greater.filter(|_| !schema.columns.is_empty()) else {
+            return Ok(None);
+        };
+        let (schema, name) = (schema.clone(), name.to_owned());
+        let read = move |input: &Input| read_order_values(input, &schema, &name, &budget);
+        self.inspect_input(input, read).await.map(Some)
     }
 
     /// Adds a merged row to `rows` for each of `matches`. Returns the stored row of each, in order.
@@ -160,7 +186,7 @@ impl WriteTransaction<'_> {
 }
 
 /// Only the last row of a key is applied, so it must not omit a value that an earlier one gives.
-fn check_repeat(
+pub(crate) fn check_repeat(
     omitted_values: &[OmittedValues],
     key: &Key,
     earlier: RowAddress,
@@ -253,30 +279,38 @@ impl StoredRows {
                 .iter()
                 .map(|found| found.input.offset() - first_offset),
         );
-        let (schema, mut columns, _) = take_record_batch(&batch.rows, &indexes)
-            .map_err(Error::internal)?
-            .into_parts();
-        let mut names: Vec<_> = batch
-            .omissions
-            .keys()
-            .map(|path| path[0].as_str())
-            .collect();
-        names.dedup();
         let addresses: Vec<_> = matches.iter().map(|found| found.stored).collect();
-        let stored_columns =
-            self.reader
-                .take_rows(&self.manifest.fragments.to_vec(), &addresses, &names)?;
-        for (path, is_omitted) in &batch.omissions {
-            let name = path[0].as_str();
-            let stored_values = &stored_columns[names.partition_point(|&other| other < name)];
-            let is_kept =
-                BooleanArray::from_unary(&indexes, |index| is_omitted.value(index as usize));
-            let values = &mut columns[schema.index_of(name).map_err(Error::internal)?];
-            *values = keep_stored_values(&is_kept, stored_values, values, &path[1..])?;
-        }
+        let read_stored = |names: &[&str]| {
+            self.reader.take_rows(
+                &find_fragments(&self.manifest, &addresses),
+                &addresses,
+                names,
+            )
+        };
         Ok(PartialRows {
-            rows: RecordBatch::try_new(schema, columns).map_err(Error::internal)?,
+            rows: fill_omitted_values(batch, &indexes, read_stored)?,
             omissions: Omissions::new(),
         })
     }
+}
+
+/// Returns the rows of `batch` at `indexes`. `read_stored` returns columns of the row that each replaces.
+pub(crate) fn fill_omitted_values(
+    batch: &PartialRows,
+    indexes: &UInt32Array,
+    read_stored: impl FnOnce(&[&str]) -> Result<Vec<ArrayRef>>,
+) -> Result<RecordBatch> {
+    let rows = take_record_batch(&batch.rows, indexes).map_err(Error::internal)?;
+    let (schema, mut columns, _) = rows.into_parts();
+    let mut names = Vec::from_iter(batch.omissions.keys().map(|path| path[0].as_str()));
+    names.dedup();
+    let stored_columns = read_stored(&names)?;
+    for (path, is_omitted) in &batch.omissions {
+        let name = path[0].as_str();
+        let stored_values = &stored_columns[names.partition_point(|&other| other < name)];
+        let is_kept = BooleanArray::from_unary(indexes, |index| is_omitted.value(index as usize));
+        let values = &mut columns[schema.index_of(name).map_err(Error::internal)?];
+        *values = keep_stored_values(&is_kept, stored_values, values, &path[1..])?;
+    }
+    RecordBatch::try_new(schema, columns).map_err(Error::internal)
 }

@@ -1,17 +1,21 @@
 //! Finds the live rows that have certain keys, or that match a filter.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stagedex_core::{FileSource, Fragment, FragmentId, FragmentSlice, IndexKind, Result};
+use stagedex_core::{
+    FileSource, Fragment, FragmentId, FragmentSlice, IndexKind, Key, Result, RowAddress, Schema,
+};
 use stagedex_index::{narrow_key_search, scan_in_parallel};
-use stagedex_rows::RowReader;
+use stagedex_rows::{FragmentCache, FragmentMetadata, RowReader};
 use stagedex_scalar::{ColumnIndex, Filter, select_rows};
 use stagedex_table::Manifest;
-use tokio::runtime::Handle;
 
-use crate::deletion_files::{RowOffsets, collect_stored_rows};
+use crate::deletion_files::{RowOffsets, collect_stored_rows, contains_row};
+use crate::key_cache::{KeyCache, hash_key};
 use crate::key_lookups::MIN_FRAGMENT_ROW_COUNT;
 use crate::key_set::{KeyMatch, KeySet};
+use crate::order_column::OrderColumn;
 use crate::run_blocking;
 use crate::transaction::WriteTransaction;
 
@@ -25,6 +29,8 @@ pub(crate) struct RowSearch<'a> {
     fragments: &'a [Arc<Fragment>],
     pub files: &'a dyn FileSource,
     thread_count: usize,
+    cache: FragmentCache,
+    key_cache: Option<KeyCache>,
 }
 
 impl WriteTransaction<'_> {
@@ -35,7 +41,10 @@ impl WriteTransaction<'_> {
         first_id: FragmentId,
         search: impl FnOnce(&RowSearch<'_>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let files = self.writer.store.create_file_source(Handle::current());
+        let (files, key_cache) = (
+            self.writer.create_file_source(),
+            self.writer.key_cache.clone(),
+        );
         let (manifest, cache, thread_count) = (
             manifest.clone(),
             self.writer.cache.clone(),
@@ -46,11 +55,13 @@ impl WriteTransaction<'_> {
             let _permit = permit;
             search(&RowSearch {
                 manifest: &manifest,
-                rows: RowReader::new(manifest.schema.clone(), &files as &dyn FileSource, cache)
+                rows: RowReader::new(manifest.schema.clone(), &*files, cache.clone())
                     .with_prefetch(),
                 fragments: &Vec::from_iter(select_fragments(&manifest, first_id).cloned()),
-                files: &files,
+                files: &*files,
                 thread_count,
+                cache,
+                key_cache,
             })
         })
         .await
@@ -69,13 +80,7 @@ impl WriteTransaction<'_> {
         let (text, version) = (text.to_owned(), manifest.clone());
         // The permits move with the work, which continues if the request is dropped.
         let (filter, keys, filter_permit) = run_blocking(move || {
-            let filter = Filter::parse(&text, &version.schema)?;
-            let range = version
-                .fragments
-                .iter()
-                .find_map(|it| it.key_range.as_ref());
-            let keys =
-                range.and_then(|(example, _)| filter.convert_to_keys(&version.schema.key, example));
+            let (filter, keys) = parse_filter(&text, &version)?;
             Ok((filter, keys, filter_permit))
         })
         .await?;
@@ -101,6 +106,24 @@ impl WriteTransaction<'_> {
     }
 }
 
+/// Also returns the keys in ascending order, if the filter `text` only lists keys.
+pub(crate) fn parse_filter(text: &str, manifest: &Manifest) -> Result<(Filter, Option<Vec<Key>>)> {
+    let filter = Filter::parse(text, &manifest.schema)?;
+    let range = manifest
+        .fragments
+        .iter()
+        .find_map(|it| it.key_range.as_ref());
+    let keys = range.and_then(|(example, _)| filter.convert_to_keys(&manifest.schema.key, example));
+    Ok((filter, keys))
+}
+
+/// Returns the fragments of `addresses`, in ascending order.
+pub(crate) fn find_fragments(manifest: &Manifest, addresses: &[RowAddress]) -> Vec<Arc<Fragment>> {
+    let ids = BTreeSet::from_iter(addresses.iter().map(|address| address.fragment_id()));
+    let fragments = ids.into_iter().filter_map(|id| manifest.fragments.find(id));
+    fragments.cloned().collect()
+}
+
 fn select_fragments(
     manifest: &Manifest,
     first_id: FragmentId,
@@ -109,7 +132,11 @@ fn select_fragments(
 }
 
 /// Returns the size of the columns of `filter` in the fragments from `first_id` on.
-fn count_column_bytes(manifest: &Manifest, first_id: FragmentId, filter: &Filter) -> u64 {
+pub(crate) fn count_column_bytes(
+    manifest: &Manifest,
+    first_id: FragmentId,
+    filter: &Filter,
+) -> u64 {
     let mut size_bytes = 0;
     for (position, column) in manifest.schema.columns.iter().enumerate() {
         if filter.columns().contains(&column.name.as_str()) {
@@ -128,13 +155,100 @@ fn estimate_scan_nanoseconds(row_count: u64) -> f64 {
 
 impl RowSearch<'_> {
     pub fn match_keys(&self, keys: &KeySet) -> Result<Vec<KeyMatch>> {
-        let slices = narrow_key_search(&keys.keys, self.fragments, self.files)?;
+        let mut slices = narrow_key_search(&keys.keys, self.fragments, self.files)?;
+        let cached_matches = self.match_cached_keys(keys, &mut slices)?;
         let estimate =
             |slice: &FragmentSlice| estimate_scan_nanoseconds(slice.offsets.len() as u64);
         let scan = |slices: &[FragmentSlice]| {
             keys.find_rows(&self.manifest.schema.key, slices, &self.rows)
         };
-        Ok(scan_in_parallel(&slices, self.thread_count, estimate, scan)?.concat())
+        let mut matches = scan_in_parallel(&slices, self.thread_count, estimate, scan)?;
+        matches.push(cached_matches);
+        Ok(matches.concat())
+    }
+
+    /// Searches those of `slices` that the key cache can hold, and removes them.
+    fn match_cached_keys(
+        &self,
+        keys: &KeySet,
+        slices: &mut Vec<FragmentSlice>,
+    ) -> Result<Vec<KeyMatch>> {
+        let Some(key_cache) = &self.key_cache else {
+            return Ok(Vec::new());
+        };
+        let schema = &self.manifest.schema;
+        let rows = RowReader::new(schema.clone(), self.files, self.cache.clone());
+        let (hashes, mut matches) = (Vec::from_iter(keys.keys.iter().map(hash_key)), Vec::new());
+        for (fragment, stored_keys) in key_cache.extract_fragments(slices, schema, rows)? {
+            let count_keys = |test: &dyn Fn(Key) -> bool| {
+                keys.keys
+                    .partition_point(|key| test(Fragment::truncate_key(key)))
+            };
+            let indexes = fragment
+                .key_range
+                .as_ref()
+                .map_or(0..hashes.len(), |(min, max)| {
+                    count_keys(&|key| key < *min)..count_keys(&|key| key <= *max)
+                });
+            for index in indexes {
+                let offsets = stored_keys.iterate_offsets(&keys.keys[index], hashes[index]);
+                matches.extend(offsets.map(|offset| KeyMatch {
+                    stored: RowAddress::new(fragment.id, offset),
+                    input: keys.rows[index],
+                }));
+            }
+        }
+        self.retain_live_matches(&mut matches)?;
+        Ok(matches)
+    }
+
+    pub fn retain_live_matches(&self, matches: &mut Vec<KeyMatch>) -> Result<()> {
+        let mut rows = collect_stored_rows(matches);
+        rows.retain(|&id, _| self.manifest.find_fragment(id).is_some());
+        let (offsets, deletions): (Vec<_>, Vec<_>) = rows
+            .iter_mut()
+            .filter_map(|(&id, offsets)| {
+                Some((
+                    offsets,
+                    self.manifest.find_fragment(id)?.deletions.as_ref()?,
+                ))
+            })
+            .unzip();
+        for (offsets, deleted) in offsets
+            .into_iter()
+            .zip(self.cache.load_deletions(&deletions, self.files)?)
+        {
+            *offsets -= &*deleted;
+        }
+        matches.retain(|found| contains_row(&rows, found.stored));
+        Ok(())
+    }
+
+    /// Removes and returns the `matches` whose stored row `order` keeps. The request has `schema`.
+    pub fn extract_skipped_matches(
+        &self,
+        matches: &mut Vec<KeyMatch>,
+        order: &OrderColumn,
+        schema: &Schema,
+    ) -> Result<Vec<KeyMatch>> {
+        if matches.is_empty() {
+            return Ok(Vec::new());
+        }
+        let schema = Arc::new(self.manifest.schema.merge_types(schema)?);
+        let rows = RowReader::new(schema, self.files, self.cache.clone());
+        let addresses = Vec::from_iter(matches.iter().map(|found| found.stored));
+        let stored = rows.take_rows(
+            &find_fragments(self.manifest, &addresses),
+            &addresses,
+            &[&order.name],
+        )?;
+        let (is_greater, mut indexes) = (order.compare_with(&stored[0])?, 0..);
+        let is_skipped = |found: &mut KeyMatch| {
+            indexes
+                .next()
+                .is_some_and(|index| !is_greater(found.input, index))
+        };
+        Ok(matches.extract_if(.., is_skipped).collect())
     }
 
     pub fn match_filter(&self, filter: &Filter) -> Result<RowOffsets> {

@@ -205,6 +205,15 @@ pub(crate) fn remove_text_segments(rows: &mut NewRows, manifest: &Manifest, posi
     }
 }
 
+/// Removes all segments of the fragment at `position`, which may omit rows that are no longer discarded.
+pub(crate) fn remove_segments(rows: &mut NewRows, position: FragmentId) {
+    for entry in &mut rows.segments {
+        entry
+            .segments
+            .retain(|segment| !segment.fragment_ids.contains(position));
+    }
+}
+
 /// Returns the fragments of each shard, with positions as ids. One that has segments keeps their shard.
 fn group_by_shard(
     rows: &NewRows,

@@ -15,9 +15,8 @@
 //! A small update then starts over. A large one commits the discarded rows as deleted.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use stagedex_core::{DeletionFile, Error, FragmentId, Result, RowAddress, Schema};
+use stagedex_core::{DeletionFile, FragmentId, Result, RowAddress};
 use stagedex_rows::Input;
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, Fingerprint, Manifest, NewRows, Outcome, RowUpdate,
@@ -27,29 +26,19 @@ use crate::deletion_files::{
     DeletionFiles, MatchedRows, RowOffsets, collect_stored_rows, compute_checksum, insert_row,
 };
 use crate::fragment_upload::UploadedRows;
-use crate::key_budget::KeyBudget;
-use crate::key_set::KeySet;
-use crate::omitted_values::{OmittedValues, check_omitted_values};
 use crate::row_merge::UpdateInput;
-use crate::row_segments::remove_text_segments;
-use crate::run_blocking;
+use crate::row_segments::{remove_segments, remove_text_segments};
 use crate::transaction::WriteTransaction;
+use crate::upsert_input::{ComparedRows, UpsertInput};
 
-const REBASE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The merged rows of an update that may start over. Small writes could starve a larger one.
 const MAX_RESTART_BYTES: u64 = 1 << 20;
 
 enum Edit<'a> {
     Delete(&'a str),
     Upsert(Arc<UpsertInput>),
-    Update(&'a Input, Option<UpdateInput>),
-}
-
-struct UpsertInput {
-    keys: KeySet,
-    schema: Arc<Schema>,
-    omitted_values: Vec<OmittedValues>,
-    _key_budget: KeyBudget,
+    /// With the column of `if_greater`.
+    Update(&'a Input, Option<&'a str>, Option<Box<UpdateInput>>),
 }
 
 /// The effect of an edit on the versions that it has evaluated.
@@ -63,6 +52,7 @@ struct Effect {
     discarded_row_files: DeletionFiles,
     /// For an update, the stored row that each of `new_rows` was merged from.
     source_rows: Vec<RowAddress>,
+    compared_rows: ComparedRows,
     searches_keys: bool,
 }
 
@@ -72,44 +62,30 @@ impl WriteTransaction<'_> {
             .await
     }
 
-    pub async fn commit_update(&self, input: &Input, fingerprint: Fingerprint) -> Result<Outcome> {
-        self.commit_edit(Edit::Update(input, None), Effect::default(), fingerprint)
-            .await
+    pub async fn commit_update(
+        &self,
+        input: &Input,
+        if_greater: Option<&str>,
+        fingerprint: Fingerprint,
+    ) -> Result<Outcome> {
+        let edit = Edit::Update(input, if_greater, None);
+        self.commit_edit(edit, Effect::default(), fingerprint).await
     }
 
-    pub async fn commit_upsert(&self, input: &Input, fingerprint: Fingerprint) -> Result<Outcome> {
-        let schema = self.choose_schema(input).await?;
-        let upload = |budget| self.upload_input(input, 0, &schema, Some(budget));
-        let (uploaded, key_budget) = self.limits.key_memory.collect_keys(upload).await?;
-        let UploadedRows {
-            rows,
-            keys,
-            omitted_values,
-        } = uploaded;
-        let (keys, discarded_rows) = run_blocking(|| {
-            let mut replaced_rows = RowOffsets::new();
-            let keys = KeySet::new(keys, |_, earlier, _| {
-                insert_row(&mut replaced_rows, earlier)
-            });
-            Ok((keys, replaced_rows))
-        })
-        .await?;
+    pub async fn commit_upsert(
+        &self,
+        input: &Input,
+        if_greater: Option<&str>,
+        fingerprint: Fingerprint,
+    ) -> Result<Outcome> {
+        let (upsert, rows) = self.upload_upsert(input, if_greater).await?;
         let effect = Effect {
             new_rows: Some(rows),
-            discarded_rows,
+            discarded_rows: upsert.repeated_rows.clone(),
             ..Effect::default()
         };
-        self.commit_edit(
-            Edit::Upsert(Arc::new(UpsertInput {
-                keys,
-                schema,
-                omitted_values,
-                _key_budget: key_budget,
-            })),
-            effect,
-            fingerprint,
-        )
-        .await
+        self.commit_edit(Edit::Upsert(Arc::new(upsert)), effect, fingerprint)
+            .await
     }
 
     async fn commit_edit(
@@ -118,7 +94,6 @@ impl WriteTransaction<'_> {
         mut effect: Effect,
         fingerprint: Fingerprint,
     ) -> Result<Outcome> {
-        let environment = self.writer.store.environment();
         let mut manifest = self.load_base_manifest().await?;
         self.evaluate_edit(&mut edit, &mut effect, &manifest, 0)
             .await?;
@@ -128,11 +103,7 @@ impl WriteTransaction<'_> {
                 .merge_key_lookups(&manifest, effect.new_rows.as_mut())
                 .await?;
         }
-        let _permit = match edit {
-            Edit::Delete(_) => None,
-            _ => Some(self.writer.commit_queues.acquire_permit(self.table).await?),
-        };
-        let (mut attempts, mut deadline) = (self.start_commit(), None);
+        let mut attempts = self.start_commit();
         loop {
             let update = RowUpdate {
                 derived_files: derived_files.clone(),
@@ -150,12 +121,7 @@ impl WriteTransaction<'_> {
                 }
                 CommitResponse::StaleSegments { latest } => latest,
             };
-            if environment.now() > *deadline.get_or_insert(environment.now() + REBASE_TIMEOUT) {
-                return Err(Error::unavailable(format!(
-                    "other writers of table {:?} kept committing first for {REBASE_TIMEOUT:?}",
-                    self.table
-                )));
-            }
+            attempts.check_deadline()?;
             let latest = self
                 .writer
                 .loader
@@ -211,20 +177,15 @@ impl WriteTransaction<'_> {
             Edit::Upsert(upsert) => {
                 let upsert = upsert.clone();
                 effect.searches_keys = true;
-                self.search_rows(manifest, first_id, move |search| {
-                    let matches = search.match_keys(&upsert.keys)?;
-                    check_omitted_values(
-                        &upsert.schema,
-                        &upsert.omitted_values,
-                        &matches,
-                        search.manifest,
-                        &search.rows,
-                    )?;
-                    Ok(collect_stored_rows(&matches))
-                })
-                .await?
+                if upsert.order.is_some() {
+                    self.compare_upsert(upsert, effect, manifest, first_id)
+                        .await?
+                } else {
+                    self.search_rows(manifest, first_id, move |it| upsert.find_replaced_rows(it))
+                        .await?
+                }
             }
-            Edit::Update(input, update) => {
+            Edit::Update(input, if_greater, update) => {
                 let update = match update {
                     Some(update) if first_id > 0 => update,
                     _ => {
@@ -234,13 +195,24 @@ impl WriteTransaction<'_> {
                             searches_keys: true,
                             ..Effect::default()
                         };
-                        update.insert(self.read_update_keys(input, &manifest.schema).await?)
+                        update.insert(
+                            self.read_update_keys(input, *if_greater, &manifest.schema)
+                                .await?
+                                .into(),
+                        )
                     }
                 };
-                let keys = update.keys.clone();
+                let (keys, order, schema) = (
+                    update.keys.clone(),
+                    update.order.clone(),
+                    update.schema.clone(),
+                );
                 let (rows, matches) = self
                     .search_rows(manifest, first_id, move |search| {
-                        let matches = search.match_keys(&keys)?;
+                        let mut matches = search.match_keys(&keys)?;
+                        if let Some(order) = order {
+                            search.extract_skipped_matches(&mut matches, &order, &schema)?;
+                        }
                         Ok((collect_stored_rows(&matches), matches))
                     })
                     .await?;
@@ -257,6 +229,38 @@ impl WriteTransaction<'_> {
         };
         effect.matches.add_rows(rows, manifest);
         Ok(())
+    }
+
+    /// Clears the matches of `effect`, and returns all rows that `upsert` replaces in `manifest`. Under
+    /// `if_greater`, a later commit can make it skip a row, or no longer skip one.
+    async fn compare_upsert(
+        &self,
+        upsert: Arc<UpsertInput>,
+        effect: &mut Effect,
+        manifest: &Arc<Manifest>,
+        first_id: FragmentId,
+    ) -> Result<RowOffsets> {
+        let mut compared = std::mem::take(&mut effect.compared_rows);
+        if first_id == 0 {
+            compared = ComparedRows::default();
+        }
+        let search = self.search_rows(manifest, first_id, move |search| {
+            Ok((upsert.compare_rows(search, &mut compared)?, compared))
+        });
+        let ((replaced_rows, discarded_rows), compared) = search.await?;
+        for (position, earlier) in std::mem::replace(&mut effect.discarded_rows, discarded_rows) {
+            if effect
+                .discarded_rows
+                .get(&position)
+                .is_none_or(|offsets| !earlier.is_subset(offsets))
+                && effect.discarded_row_files.remove(&position).is_some()
+                && let Some(rows) = &mut effect.new_rows
+            {
+                remove_segments(rows, position);
+            }
+        }
+        (effect.compared_rows, effect.matches) = (compared, MatchedRows::default());
+        Ok(replaced_rows)
     }
 
     /// Writes the files that a commit of `effect` after `manifest` still lacks.
@@ -306,7 +310,16 @@ impl WriteTransaction<'_> {
             deletions,
             derived_files: Vec::new(),
             row_count: match edit {
-                Edit::Upsert(upsert) => upsert.keys.keys.len() as u64,
+                Edit::Upsert(_) => {
+                    let fragments = effect.new_rows.iter().flat_map(|rows| &rows.fragments);
+                    let row_count: u64 = fragments.map(|it| u64::from(it.row_count)).sum();
+                    row_count
+                        - effect
+                            .discarded_rows
+                            .values()
+                            .map(|it| it.len())
+                            .sum::<u64>()
+                }
                 Edit::Delete(_) | Edit::Update(..) => effect.matches.count_rows(),
             },
         })

@@ -146,31 +146,60 @@ impl<'a> WriteTransaction<'a> {
     }
 }
 
+/// The leader's response to a request that opens a transaction, and the guard that aborts it.
+pub(crate) type GuardedStatus = (TransactionStatus, AbortOnDrop);
+
 impl Writer {
-    /// Opens a transaction that no other request can continue, and returns the guard that aborts it.
-    /// If this future is dropped, a task still awaits the leader's response, and drops the guard.
+    /// Opens a transaction that no other request can continue. If this future is dropped, a task still
+    /// awaits the leader's response, and drops the guard.
     pub(crate) async fn open_transaction(
         &self,
         table: &str,
         request: OpenRequest,
-    ) -> Result<(TransactionStatus, AbortOnDrop)> {
+    ) -> Result<GuardedStatus> {
         let (client, table) = (self.client.clone(), table.to_owned());
         let task = tokio::spawn(async move {
             let status = client.open(&table, request).await?;
-            let guard = AbortOnDrop(match &status {
-                TransactionStatus::Open(open) => Some((client, table, open.transaction.id)),
-                TransactionStatus::Closed(_) => None,
-            });
-            Ok((status, guard))
+            Ok(guard_status(client, table, status))
         });
         task.await.map_err(Error::internal)?
     }
+
+    /// Like [`Self::open_transaction`], for [`TransactionClient::open_uncontended`].
+    pub(crate) async fn open_uncontended(
+        &self,
+        table: &str,
+        request: OpenRequest,
+    ) -> Result<Result<GuardedStatus, u64>> {
+        let (client, table) = (self.client.clone(), table.to_owned());
+        let task = tokio::spawn(async move {
+            let status = client.open_uncontended(&table, request).await?;
+            Ok(status.map(|status| guard_status(client, table, status)))
+        });
+        task.await.map_err(Error::internal)?
+    }
+}
+
+fn guard_status(
+    client: TransactionClient,
+    table: String,
+    status: TransactionStatus,
+) -> GuardedStatus {
+    let guard = AbortOnDrop(match &status {
+        TransactionStatus::Open(open) => Some((client, table, open.transaction.id)),
+        TransactionStatus::Closed(_) => None,
+    });
+    (status, guard)
 }
 
 /// Aborts a transaction in the background when its request is dropped or gives up.
 pub(crate) struct AbortOnDrop(Option<(TransactionClient, String, TransactionId)>);
 
 impl AbortOnDrop {
+    pub fn new(writer: &Writer, table: &str, id: TransactionId) -> Self {
+        Self(Some((writer.client.clone(), table.into(), id)))
+    }
+
     pub fn disarm(mut self) {
         self.0 = None;
     }

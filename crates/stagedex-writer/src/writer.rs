@@ -3,20 +3,27 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Column, ColumnType, ErrorKind, Result, codec};
+use stagedex_core::{Column, ColumnType, ErrorKind, FileSource, Result, codec};
 use stagedex_rows::{FragmentCache, Input, declare_schema};
-use stagedex_storage::Store;
+use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{
-    Change, CommitRequest, Committed, Fingerprint, Manifest, ManifestLoader, NoPublisher,
-    OpenRequest, Operation, Outcome, Publisher, Rejection, TableClient, TransactionClient,
-    TransactionStatus,
+    Change, CommitRequest, Committed, Fingerprint, GroupedWrite, Manifest, ManifestLoader,
+    NoPublisher, OpenRequest, Operation, Outcome, Publisher, Rejection, TableClient,
+    TransactionClient, TransactionStatus,
 };
+use tokio::runtime::Handle;
 
 use crate::RowBody;
+use crate::block_cache::{BlockCache, CachedFiles};
 use crate::edit_queues::EditQueues;
+use crate::forwarding::{Forwarder, PendingCopies};
+use crate::key_cache::KeyCache;
 use crate::limits::{WriteLimits, WriterOptions};
 use crate::model_cache::ModelCache;
-use crate::transaction::{AbortOnDrop, WriteTransaction};
+use crate::small_write::{
+    GroupClient, MAX_GROUPED_BODY_BYTES, MAX_GROUPED_FILTER_BYTES, SmallWrite, WriteContent,
+};
+use crate::transaction::{AbortOnDrop, GuardedStatus, WriteTransaction};
 
 const FOOTER_CACHE_BYTES: u64 = 64 << 20;
 
@@ -29,6 +36,10 @@ pub struct WriteResult {
     pub version: u64,
     /// The number of rows written or deleted.
     pub row_count: u64,
+    /// The writes that share a version take effect in this order, which starts at 0.
+    #[serde(default)]
+    #[schema(required)]
+    pub sequence: u32,
 }
 
 impl From<Committed> for WriteResult {
@@ -36,14 +47,16 @@ impl From<Committed> for WriteResult {
         Self {
             version: committed.version.number,
             row_count: committed.row_count,
+            sequence: committed.sequence,
         }
     }
 }
 
 enum RowChange<'a> {
     Append(Input),
-    Upsert(Input),
-    Update(Input),
+    /// With the column of `if_greater`, like `Update`.
+    Upsert(Input, Option<&'a str>),
+    Update(Input, Option<&'a str>),
     Delete(&'a str),
     RestoreIndexes(u64),
     /// A change that writes no file.
@@ -62,10 +75,11 @@ pub struct Writer {
     pub(crate) loader: ManifestLoader,
     pub(crate) cache: FragmentCache,
     pub(crate) models: ModelCache,
-    /// A delete waits before it opens its transaction.
-    delete_queues: EditQueues,
-    /// An upsert or an update waits after its upload, which may be long.
-    pub(crate) commit_queues: EditQueues,
+    /// Only the writer of a [`crate::GroupOwner`] has this cache and the next.
+    pub(crate) block_cache: Option<BlockCache>,
+    pub(crate) key_cache: Option<KeyCache>,
+    pub(crate) forwarder: Option<Forwarder>,
+    edit_queues: EditQueues,
     limits: Arc<WriteLimits>,
     spare_limits: Option<(Arc<WriteLimits>, HasSpareMemory)>,
 }
@@ -80,8 +94,10 @@ impl Writer {
             models: ModelCache::new(options.model_cache_bytes),
             limits: Arc::new(WriteLimits::new(options)),
             spare_limits: None,
-            delete_queues: EditQueues::default(),
-            commit_queues: EditQueues::default(),
+            block_cache: None,
+            key_cache: None,
+            forwarder: None,
+            edit_queues: EditQueues::default(),
             store,
         }
     }
@@ -90,6 +106,15 @@ impl Writer {
     #[must_use]
     pub fn with_publisher(self, publisher: Arc<dyn Publisher>) -> Self {
         Self { publisher, ..self }
+    }
+
+    /// Makes the small writes of a contended table join the groups of the owner that `client` reaches.
+    #[must_use]
+    pub fn with_group_client(self, client: Arc<dyn GroupClient>) -> Self {
+        Self {
+            forwarder: Some(Forwarder::new(client, self.store.environment().clone())),
+            ..self
+        }
     }
 
     /// Shares the manifests of `loader`, which saves a write the read of its base version.
@@ -121,6 +146,21 @@ impl Writer {
         }
     }
 
+    pub(crate) fn create_file_source(&self) -> Box<dyn FileSource> {
+        let store = self.store.create_file_source(Handle::current());
+        match self.block_cache.clone() {
+            Some(cache) => Box::new(CachedFiles { cache, store }),
+            None => Box::new(store),
+        }
+    }
+
+    /// Saves later writes the reads of a new file.
+    pub(crate) fn cache_file(&self, encoded: &EncodedFile) {
+        if let Some(cache) = &self.block_cache {
+            cache.insert_file(encoded);
+        }
+    }
+
     /// Adds the rows of `body`. Keys need not be unique.
     pub async fn append(
         &self,
@@ -128,8 +168,7 @@ impl Writer {
         body: RowBody,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let (input, _memory) = self.receive_input(body).await?;
-        self.change_rows(table, &RowChange::Append(input), idempotency_key)
+        self.write_rows(table, Operation::Append, body, idempotency_key)
             .await
     }
 
@@ -141,8 +180,7 @@ impl Writer {
         body: RowBody,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let (input, _memory) = self.receive_input(body).await?;
-        self.change_rows(table, &RowChange::Upsert(input), idempotency_key)
+        self.write_rows(table, Operation::Upsert, body, idempotency_key)
             .await
     }
 
@@ -153,8 +191,7 @@ impl Writer {
         body: RowBody,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let (input, _memory) = self.receive_input(body).await?;
-        self.change_rows(table, &RowChange::Update(input), idempotency_key)
+        self.write_rows(table, Operation::Update, body, idempotency_key)
             .await
     }
 
@@ -176,15 +213,16 @@ impl Writer {
             .version)
     }
 
-    /// Deletes the rows that match the SQL predicate `filter` in the version before its own.
+    /// Deletes the rows that match the SQL predicate `filter` when the delete takes effect.
     pub async fn delete(
         &self,
         table: &str,
         filter: &str,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let _permit = self.delete_queues.acquire_permit(table).await?;
-        self.change_rows(table, &RowChange::Delete(filter), idempotency_key)
+        let content =
+            (filter.len() <= MAX_GROUPED_FILTER_BYTES).then(|| WriteContent::Filter(filter.into()));
+        self.submit_write(table, &RowChange::Delete(filter), content, idempotency_key)
             .await
     }
 
@@ -238,31 +276,136 @@ impl Writer {
             .version)
     }
 
+    async fn write_rows(
+        &self,
+        table: &str,
+        operation: Operation,
+        body: RowBody,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResult> {
+        let (name, format, if_greater) = (body.name.clone(), body.format, body.if_greater.clone());
+        let partition_types = body.partition_types.clone();
+        let (input, mut memory) = self.receive_input(body).await?;
+        let mut content = None;
+        if self.forwarder.is_some() && input.size_bytes() <= MAX_GROUPED_BODY_BYTES {
+            content = Some(WriteContent::Rows {
+                name,
+                content_type: format.content_type().into(),
+                partition_types,
+                if_greater: if_greater.clone(),
+                bytes: self.load_input(&input, &mut memory).await?,
+            });
+        }
+        let change = match operation {
+            Operation::Upsert => RowChange::Upsert(input, if_greater.as_deref()),
+            Operation::Update => RowChange::Update(input, if_greater.as_deref()),
+            _ => RowChange::Append(input),
+        };
+        self.submit_write(table, &change, content, idempotency_key)
+            .await
+    }
+
+    /// Commits `change` in a group if it has `content`, its table is contended and the owner accepts it.
+    /// Otherwise it commits alone.
+    async fn submit_write(
+        &self,
+        table: &str,
+        change: &RowChange<'_>,
+        content: Option<WriteContent>,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResult> {
+        let mut copies = PendingCopies::default();
+        let Some((forwarder, content)) = self.forwarder.as_ref().zip(content) else {
+            return self
+                .commit_alone(table, change, idempotency_key, &mut copies)
+                .await;
+        };
+        let (operation, fingerprint) = change.identify_request();
+        if !forwarder.is_contended(table) {
+            let request = OpenRequest::new(operation, idempotency_key);
+            match self.open_uncontended(table, request).await? {
+                Ok(status) => {
+                    let run = self.run_transaction(table, change, idempotency_key, status);
+                    return Box::pin(run).await;
+                }
+                Err(fencing_token) => forwarder.record_contention(table, fencing_token),
+            }
+        }
+        // The leader may receive several copies of the write, so it always needs a key.
+        let generate_random = || self.store.environment().generate_random();
+        let key = idempotency_key.map_or_else(
+            || format!("{:x}-{:x}", generate_random(), generate_random()),
+            String::from,
+        );
+        let write = SmallWrite {
+            table: table.into(),
+            identity: GroupedWrite {
+                key_hash: Fingerprint::compute(key.as_bytes()),
+                fingerprint,
+                operation,
+                row_count: 0,
+                fencing_token: 0,
+            },
+            content,
+        };
+        let result = match forwarder.forward_write(write, &mut copies).await {
+            Ok(Some(committed)) => Ok(committed.into()),
+            Ok(None) => {
+                self.commit_alone(table, change, Some(&key), &mut copies)
+                    .await
+            }
+            Err(error) => Err(error),
+        };
+        result.map_err(|error| copies.qualify_error(error))
+    }
+
+    async fn commit_alone(
+        &self,
+        table: &str,
+        change: &RowChange<'_>,
+        idempotency_key: Option<&str>,
+        copies: &mut PendingCopies,
+    ) -> Result<WriteResult> {
+        let _permit = match change {
+            RowChange::Append(_) => None,
+            _ => Some(self.edit_queues.acquire_permit(table).await?),
+        };
+        let request = OpenRequest::new(change.identify_request().0, idempotency_key);
+        let status = self.open_transaction(table, request).await?;
+        copies.record_fence();
+        Box::pin(self.run_transaction(table, change, idempotency_key, status)).await
+    }
+
     async fn change_rows(
         &self,
         table: &str,
         change: &RowChange<'_>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let (operation, fingerprint) = match change {
-            RowChange::Append(input) => (Operation::Append, get_fingerprint(input)),
-            RowChange::Metadata(operation, change) => {
-                (*operation, Fingerprint::compute(&codec::encode(change)))
-            }
-            RowChange::Upsert(input) => (Operation::Upsert, get_fingerprint(input)),
-            RowChange::Update(input) => (Operation::Update, get_fingerprint(input)),
-            RowChange::RestoreIndexes(version) => (
-                Operation::Restore,
-                Fingerprint::compute(format!("indexes of {version}").as_bytes()),
-            ),
-            RowChange::Delete(filter) => {
-                (Operation::Delete, Fingerprint::compute(filter.as_bytes()))
-            }
-        };
-        let mut is_first_attempt = true;
+        let request = OpenRequest::new(change.identify_request().0, idempotency_key);
+        let status = self.open_transaction(table, request).await?;
+        self.run_transaction(table, change, idempotency_key, status)
+            .await
+    }
+
+    /// `first_status` is the response to the request that opened the transaction of `change`.
+    async fn run_transaction(
+        &self,
+        table: &str,
+        change: &RowChange<'_>,
+        idempotency_key: Option<&str>,
+        first_status: GuardedStatus,
+    ) -> Result<WriteResult> {
+        let (operation, fingerprint) = change.identify_request();
+        let (mut first_status, mut is_first_attempt) = (Some(first_status), true);
         let refusal = loop {
-            let request = OpenRequest::new(operation, idempotency_key);
-            let (status, guard) = self.open_transaction(table, request).await?;
+            let (status, guard) = match first_status.take() {
+                Some(status) => status,
+                None => {
+                    let request = OpenRequest::new(operation, idempotency_key);
+                    self.open_transaction(table, request).await?
+                }
+            };
             let open = match status {
                 TransactionStatus::Open(open) => open,
                 TransactionStatus::Closed(first) => {
@@ -302,8 +445,28 @@ impl Writer {
     }
 }
 
-fn get_fingerprint(input: &Input) -> Fingerprint {
-    Fingerprint(input.fingerprint().to_le_bytes())
+impl RowChange<'_> {
+    fn identify_request(&self) -> (Operation, Fingerprint) {
+        let hash_rows = |input: &Input, if_greater: Option<&str>| {
+            let hash = input.fingerprint().to_le_bytes();
+            if_greater.map_or(Fingerprint(hash), |name| {
+                Fingerprint::compute(&[&hash, name.as_bytes()].concat())
+            })
+        };
+        match self {
+            Self::Append(input) => (Operation::Append, hash_rows(input, None)),
+            Self::Upsert(input, if_greater) => (Operation::Upsert, hash_rows(input, *if_greater)),
+            Self::Update(input, if_greater) => (Operation::Update, hash_rows(input, *if_greater)),
+            Self::Delete(filter) => (Operation::Delete, Fingerprint::compute(filter.as_bytes())),
+            Self::RestoreIndexes(version) => (
+                Operation::Restore,
+                Fingerprint::compute(format!("indexes of {version}").as_bytes()),
+            ),
+            Self::Metadata(operation, change) => {
+                (*operation, Fingerprint::compute(&codec::encode(change)))
+            }
+        }
+    }
 }
 
 impl WriteTransaction<'_> {
@@ -318,8 +481,12 @@ impl WriteTransaction<'_> {
             match change {
                 RowChange::Append(input) => self.commit_input(input, fingerprint).await,
                 RowChange::Metadata(_, change) => self.commit_metadata(change, fingerprint).await,
-                RowChange::Update(input) => self.commit_update(input, fingerprint).await,
-                RowChange::Upsert(input) => self.commit_upsert(input, fingerprint).await,
+                RowChange::Update(input, if_greater) => {
+                    self.commit_update(input, *if_greater, fingerprint).await
+                }
+                RowChange::Upsert(input, if_greater) => {
+                    self.commit_upsert(input, *if_greater, fingerprint).await
+                }
                 RowChange::RestoreIndexes(version) => {
                     self.commit_index_restore(*version, fingerprint).await
                 }

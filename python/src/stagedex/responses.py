@@ -8,6 +8,7 @@ Metric = Literal["l2", "cosine", "dot"]
 class WriteResult(TypedDict):
     version: int
     row_count: int
+    sequence: int
 
 
 class ColumnDescription(TypedDict):

@@ -72,22 +72,34 @@ class Table:
         return self.get_build(status["build_id"])
 
     def upsert(
-        self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None
+        self,
+        rows: Rows,
+        *,
+        if_greater: str | None = None,
+        index: bool | None = None,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
         """Write `rows`, and delete every other row that has one of their keys.
 
         It is refused if a row omits a column whose stored value is not null; `None` clears a value.
+        With `if_greater`, a row is skipped unless its value in that column exceeds the stored one.
         """
-        return self._post_rows("upsert", rows, index, idempotency_key)
+        return self._post_rows("upsert", rows, if_greater, index, idempotency_key)
 
     def update(
-        self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None
+        self,
+        rows: Rows,
+        *,
+        if_greater: str | None = None,
+        index: bool | None = None,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
         """Change the rows that have the keys of `rows`, and keep the values that `rows` omit.
 
-        `None` clears a value. A key that does not exist is skipped.
+        `None` clears a value. A key that does not exist is skipped, and with `if_greater` also a
+        row whose value in that column does not exceed the stored one.
         """
-        return self._post_rows("update", rows, index, idempotency_key)
+        return self._post_rows("update", rows, if_greater, index, idempotency_key)
 
     def add_column(self, name: str, column_type: str, *, idempotency_key: str | None = None) -> int:
         """Add a column that is null in the existing rows, and return the new version.
@@ -262,9 +274,14 @@ class Table:
         return format_path("tables", self.name, *segments, **parameters)
 
     def _post_rows(
-        self, route: str, rows: Rows, index: bool | None, idempotency_key: str | None
+        self,
+        route: str,
+        rows: Rows,
+        if_greater: str | None,
+        index: bool | None,
+        idempotency_key: str | None,
     ) -> WriteResult:
-        path = self._format_path(route, file_name="rows")
+        path = self._format_path(route, file_name="rows", if_greater=if_greater)
         headers = create_write_headers(idempotency_key)
         batches = list(self._read_batches(rows, index, idempotency_key))
         if index:

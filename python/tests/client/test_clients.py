@@ -97,7 +97,7 @@ def test_response_that_is_cut_after_its_status_line_is_retried(testbed, node):
 
     proxy.intercept_requests("POST", "/append", cut_response)
     table = stagedex.connect(proxy.url).open_table(TABLE)
-    assert table.add(ROWS) == {"version": 2, "row_count": 1}
+    assert table.add(ROWS) == {"version": 2, "row_count": 1, "sequence": 0}
 
 
 def test_repeated_first_add_of_dicts_returns_the_first_result(table):

@@ -67,10 +67,14 @@ def test_writes_take_effect_once_if_every_first_response_is_lost(cluster, small_
     with start_proxy(lose_first_response) as url:
         connection = cluster.connect([url])
         table = connection.create_table("lost", auto_index=False)
-        assert table.add([{"id": -1}]) == {"version": 2, "row_count": 1}
-        assert table.add({"id": key} for key in range(300)) == {"version": 3, "row_count": 300}
-        assert table.upsert([{"id": 300}]) == {"version": 4, "row_count": 1}
-        assert table.delete("id < 0") == {"version": 5, "row_count": 1}
+        assert table.add([{"id": -1}]) == {"version": 2, "row_count": 1, "sequence": 0}
+        assert table.add({"id": key} for key in range(300)) == {
+            "version": 3,
+            "row_count": 300,
+            "sequence": 0,
+        }
+        assert table.upsert([{"id": 300}]) == {"version": 4, "row_count": 1, "sequence": 0}
+        assert table.delete("id < 0") == {"version": 5, "row_count": 1, "sequence": 0}
         assert table.create_index(stagedex.ScalarIndex("id")).wait()["committed_version"] == 6
         assert table.restore(5) == table.describe()["version"] == 7
         assert list_ids(table) == list(range(301))

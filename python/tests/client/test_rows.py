@@ -52,10 +52,10 @@ def read_rows(table):
 
 @pytest.mark.parametrize("create_input", INPUTS.values(), ids=INPUTS)
 def test_input_creates_and_replaces_the_same_rows(table, create_input):
-    assert table.add(create_input()) == {"version": 2, "row_count": 3}
+    assert table.add(create_input()) == {"version": 2, "row_count": 3, "sequence": 0}
     assert read_rows(table) == ROWS
     table.upsert([{**row, "title": row["title"] and "old"} for row in ROWS])
-    assert table.upsert(create_input()) == {"version": 4, "row_count": 3}
+    assert table.upsert(create_input()) == {"version": 4, "row_count": 3, "sequence": 0}
     assert read_rows(table) == ROWS
 
 
@@ -207,7 +207,7 @@ def test_large_input_is_one_version_or_nothing(table, monkeypatch):
     rows = [{"id": index, "embedding": [index, 0.5]} for index in range(10_000)]
     with pytest.raises(stagedex.InvalidInputError, match=r"rows\[[1-9]\d+:\]"):
         table.add([*rows, {"id": -1, "embedding": [math.inf, 0]}])
-    assert table.add(rows) == {"version": 2, "row_count": 10_000}
+    assert table.add(rows) == {"version": 2, "row_count": 10_000, "sequence": 0}
     assert sum(file["kind"] == "data" for file in table.list_files()) > 4
     assert read_rows(table) == rows
 

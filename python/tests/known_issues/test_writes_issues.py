@@ -3,10 +3,7 @@
 import random
 
 import pytest
-from harness import (
-    create_products,
-    run_concurrently,
-)
+from harness import create_products
 from stagedex import TextIndex
 
 from . import mark_known_issue
@@ -26,33 +23,6 @@ def test_large_update_commits_under_small_updates_on_a_slow_store(testbed):
     )
     response = node.send_post("update", titles, timeout=100)
     assert response.status == 200, response
-
-
-@mark_known_issue("H9: any change of rows makes every other upsert stale")
-def test_concurrent_upserts_of_distinct_keys_share_writes_of_the_head(testbed):
-    assert_concurrent_writes_commit(testbed, "upsert", lambda key: [{"id": key, "stock": 1}])
-
-
-@mark_known_issue("H9: updates of one table commit one at a time")
-def test_concurrent_updates_of_distinct_keys_share_writes_of_the_head(testbed):
-    assert_concurrent_writes_commit(testbed, "update", lambda key: [{"id": key, "stock": 1}])
-
-
-@mark_known_issue("H9: deletes of one table commit one at a time")
-def test_concurrent_deletes_of_distinct_keys_share_writes_of_the_head(testbed):
-    assert_concurrent_writes_commit(testbed, "delete", lambda key: {"filter": f"id = {key}"})
-
-
-def assert_concurrent_writes_commit(testbed, route, create_body):
-    coordinator = testbed.start_coordinator(store_proxy=True)
-    node, keys = testbed.start_query_node(), range(40)
-    node.create_table([{"id": key, "stock": 0} for key in keys])
-    # GCS allows one write a second to an object.
-    coordinator.store_proxy.delay_requests(1, "PUT", "/heads/")
-    responses = run_concurrently(
-        lambda key: node.send_post(route, create_body(key), timeout=20), keys
-    )
-    assert sum(response.status == 200 for response in responses) == len(keys)
 
 
 @mark_known_issue("P45: an append matches its recorded columns by name", strict=True)

@@ -82,7 +82,7 @@ def test_rows_that_decompress_beyond_the_limit_are_refused(url):
 def test_uploads_beyond_the_limit_are_refused_while_queries_are_served(url):
     with contextlib.ExitStack() as stack:
         uploads = [
-            stack.enter_context(start_request(url, "append", b"{", JSON_LINES, size_bytes=100))
+            stack.enter_context(start_request(url, "append", b"{", JSON_LINES, size_bytes=2 << 20))
             for _ in range(MAX_UPLOAD_COUNT + 1)
         ]
         # The node may read them in any order. The admitted ones wait for the rest of their bodies.
@@ -96,7 +96,7 @@ def test_uploads_beyond_the_limit_are_refused_while_queries_are_served(url):
 def test_stalled_uploads_yield_to_a_new_one(url):
     with contextlib.ExitStack() as stack:
         for _ in range(500):
-            stack.enter_context(start_request(url, "append", b"{", JSON_LINES, size_bytes=100))
+            stack.enter_context(start_request(url, "append", b"{", JSON_LINES, size_bytes=2 << 20))
         start_time = time.monotonic()
         wait_until(lambda: get_status(url, "append", b"{", JSON_LINES) == 400)
         assert time.monotonic() - start_time < 30, "the idle timeout freed the room"

@@ -112,7 +112,11 @@ def test_build_times_out_and_is_cancelled_and_retried(cluster, products):
 
 
 def test_versions_are_read_and_restored(products):
-    assert products.delete("category IN ?", [0, 1]) == {"version": 3, "row_count": 134}
+    assert products.delete("category IN ?", [0, 1]) == {
+        "version": 3,
+        "row_count": 134,
+        "sequence": 0,
+    }
     assert list_ids(products.search().limit(2)) == [2, 5]
     assert list_ids(products.search().version(2).limit(2)) == [0, 1]
     assert products.restore(2) == 4

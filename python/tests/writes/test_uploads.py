@@ -25,7 +25,11 @@ def test_corrected_rows_can_use_the_key_of_a_refused_add(table):
     with pytest.raises(stagedex.InvalidInputError):
         table.add(create_reader([range(100), range(100, 200), [None]]), idempotency_key="load")
     corrected = create_reader([range(1, 101), range(101, 201), [0]])
-    assert table.add(corrected, idempotency_key="load") == {"version": 2, "row_count": 201}
+    assert table.add(corrected, idempotency_key="load") == {
+        "version": 2,
+        "row_count": 201,
+        "sequence": 0,
+    }
 
 
 def test_source_that_blocks_keeps_its_append_alive(cluster, table):

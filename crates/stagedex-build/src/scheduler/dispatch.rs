@@ -120,8 +120,12 @@ impl Scheduler {
         if priority == DEFERRED_PRIORITY && !self.can_run_deferred_task(build) {
             return Some(Placement::NoVacancy);
         }
+        let task_bytes = job.plan.graph.tasks[key.task.task as usize].memory_bytes;
+        if build.is_auto_index && !self.has_workers() {
+            return Some(self.fleet.find_fallback_vacancy(task_bytes));
+        }
         let memory_bytes = self.fleet.limit_memory(
-            job.plan.graph.tasks[key.task.task as usize].memory_bytes,
+            task_bytes,
             started.is_some_and(|task| task.needs_largest_worker),
         );
         let failed_workers = started.map_or(&[][..], |task| &task.failed_workers);

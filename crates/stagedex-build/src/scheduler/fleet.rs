@@ -170,6 +170,27 @@ impl Fleet {
         self.workers.iter().map(|(&id, worker)| (id, worker))
     }
 
+    /// Omits the fallback worker, which also is in no index and no count.
+    pub fn list_regular_workers(&self) -> impl Iterator<Item = &Worker> {
+        self.workers
+            .values()
+            .filter(|worker| !worker.description.is_fallback)
+    }
+
+    pub fn find_fallback(&self) -> Option<(WorkerId, &Worker)> {
+        self.list_workers()
+            .find(|(_, worker)| worker.description.is_fallback && worker.is_responsive())
+    }
+
+    /// Returns the fallback worker if it can start a task of `memory_bytes`. One that is too large runs alone.
+    pub fn find_fallback_vacancy(&self, memory_bytes: u64) -> Placement {
+        let fallback = self.find_fallback().filter(|(_, worker)| {
+            worker.compute_rank(PRIORITY_COUNT - 1).is_some()
+                && (worker.leases.is_empty() || worker.get_free_memory_bytes() >= memory_bytes)
+        });
+        fallback.map_or(Placement::NoVacancy, |(id, _)| Placement::Found(id))
+    }
+
     pub fn count_responsive_workers(&self) -> usize {
         self.by_memory.len()
     }
@@ -232,6 +253,9 @@ impl Fleet {
         let worker = self.workers.get_mut(&id)?;
         let was_responsive = worker.is_responsive();
         let output = update(worker);
+        if worker.description.is_fallback {
+            return Some(output);
+        }
         let capacity = worker.description.capacity;
         if worker.is_responsive() && !was_responsive {
             self.thread_count += u64::from(capacity.thread_count);

@@ -114,7 +114,7 @@ impl Scheduler {
 
     /// Returns the workers that sent a message within the lease timeout.
     pub fn list_workers(&self) -> Vec<WorkerStatus> {
-        let workers = self.fleet.list_workers().map(|(_, worker)| worker);
+        let workers = self.fleet.list_regular_workers();
         let workers = workers.filter(|worker| worker.liveness != Liveness::Expired);
         workers.map(|worker| self.describe_worker(worker)).collect()
     }
@@ -125,6 +125,10 @@ impl Scheduler {
 
     pub fn has_workers(&self) -> bool {
         self.count_workers() > 0
+    }
+
+    pub fn can_run_auto_index(&self) -> bool {
+        self.has_workers() || self.fleet.find_fallback().is_some()
     }
 
     /// Whether a responsive worker has neither stalled nor been sidelined since its last success.
@@ -158,7 +162,7 @@ impl Scheduler {
     }
 
     pub fn summarize_fleet(&self) -> FleetSummary {
-        let workers = self.fleet.list_workers().map(|(_, worker)| worker);
+        let workers = self.fleet.list_regular_workers();
         let smallest_bytes = workers
             .filter(|worker| worker.liveness == Liveness::Responsive)
             .map(|worker| FleetSummary::compute_task_memory(worker.description.capacity))

@@ -120,6 +120,7 @@ impl Harness {
 
     fn connect_worker(&mut self, memory_bytes: u64) {
         let description = WorkerDescription {
+            is_fallback: false,
             id: String::new(),
             host: String::new(),
             pid: 0,

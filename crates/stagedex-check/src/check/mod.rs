@@ -36,7 +36,8 @@ pub enum Promise {
     SingleBuildOutcome,
     /// A build commits only if no restore, and no build or drop of its indexes, followed its base.
     ConflictRule,
-    /// A version is the result of one commit, and every commit was requested or is `auto_index`.
+    /// A version is the result of one commit, or of row writes whose `sequence` counts from 0. Every
+    /// commit was requested or is `auto_index`.
     SingleCommitPerVersion,
     /// A commit is numbered after every commit that was visible when it was requested.
     DurableCommit,

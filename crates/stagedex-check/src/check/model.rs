@@ -31,12 +31,20 @@ impl<'a> Commit<'a> {
         }
     }
 
+    /// Returns `None` unless the commit may share its version.
+    fn get_sequence(self) -> Option<usize> {
+        match self {
+            Self::Write(write) if write.write.can_share_version() => Some(write.written.sequence),
+            _ => None,
+        }
+    }
+
     fn get_operation(self) -> &'static str {
         match self {
             Self::Build(build) => build.imported_rows.map_or("build", |_| "append"),
             Self::Write(write) => match write.write {
                 Write::Append(_) | Write::Commit { .. } => "append",
-                Write::Upsert(_) => "upsert",
+                Write::Upsert(_) | Write::UpsertIfGreater(_) => "upsert",
                 Write::Update(_) => "update",
                 Write::AddColumn => "add_column",
                 Write::Delete(_) => "delete",
@@ -69,6 +77,19 @@ impl Snapshot {
         new_rows.len()
     }
 
+    /// Returns the number of `new_rows`, whose keys are distinct.
+    fn replace_rows(&mut self, new_rows: &[Row]) -> usize {
+        let keys: BTreeSet<_> = new_rows.iter().map(|row| row.id).collect();
+        self.delete_rows(|row| keys.contains(&row.id));
+        self.append_rows(new_rows)
+    }
+
+    /// Whether no stored row with the key of `row` has a `row_id` that is as great.
+    fn is_greatest(&self, row: Row) -> bool {
+        let next = self.rows.get(self.rows.partition_point(|it| *it < row));
+        next.is_none_or(|next| next.id != row.id)
+    }
+
     fn apply_build(&mut self, observed: &ObservedBuild) {
         if let Some(rows) = observed.imported_rows {
             self.append_rows(rows);
@@ -80,8 +101,11 @@ impl Snapshot {
     }
 }
 
+/// The commits of each version, in the order in which they take effect.
+type CommitGroups<'a> = BTreeMap<u64, Vec<Commit<'a>>>;
+
 pub(super) struct Model<'a> {
-    /// A version without an entry changes no row and no `build_id`.
+    /// The first commit of each version. A version without an entry changes no row and no `build_id`.
     pub commits: BTreeMap<u64, Commit<'a>>,
     /// Indexed by version.
     snapshots: Vec<Snapshot>,
@@ -107,32 +131,36 @@ impl<'a> Model<'a> {
                 model.visible_times.resize(version_count, exchange.end);
             }
         }
-        // A delete of no row may return an existing version.
-        let (empty_writes, writes): (Vec<_>, Vec<_>) = writes
-            .iter()
-            .partition(|write| write.written.row_count == Some(0));
+        let mut groups = CommitGroups::new();
         for write in writes {
-            model.add_commit(write.written.version, Commit::Write(write), report);
+            groups
+                .entry(write.written.version)
+                .or_default()
+                .push(Commit::Write(write));
         }
         for build in builds.values() {
             if let Some(version) = build.build.committed_version {
-                model.add_commit(version, Commit::Build(build), report);
+                groups
+                    .entry(version)
+                    .or_default()
+                    .push(Commit::Build(build));
             }
+        }
+        for (&version, commits) in &mut groups {
+            commits.sort_by_key(|commit| commit.get_sequence());
+            model.add_commits(version, commits, report);
         }
         for version in 0..model.visible_times.len() as u64 {
             let mut snapshot = model.snapshots.last().cloned().unwrap_or_default();
-            match model.commits.get(&version) {
-                Some(Commit::Write(write)) => model.apply_write(&mut snapshot, write, report),
-                Some(Commit::Build(build)) => snapshot.apply_build(build),
-                None => {}
+            for commit in groups.get(&version).into_iter().flatten() {
+                match commit {
+                    Commit::Write(write) => model.apply_write(&mut snapshot, write, report),
+                    Commit::Build(build) => snapshot.apply_build(build),
+                }
             }
             model.snapshots.push(snapshot);
         }
-        for write in &empty_writes {
-            let mut snapshot = model.get_snapshot(write.written.version).clone();
-            model.apply_write(&mut snapshot, write, report);
-        }
-        model.check_version_lists(history, &empty_writes, report);
+        Self::check_version_lists(history, &groups, report);
         report.raise_statistic("max version", model.get_last_version());
         model
     }
@@ -156,18 +184,34 @@ impl<'a> Model<'a> {
         version_count.saturating_sub(1) as u64
     }
 
-    fn add_commit(&mut self, version: u64, commit: Commit<'a>, report: &mut Report) {
-        report.increment_statistic(&format!("commits of {}", commit.get_operation()));
-        let visible_version = self.find_visible_version(commit.get_start());
-        if version <= visible_version {
-            let problem = format!("got version {version} after {visible_version} was visible");
-            report.add_violation(Promise::DurableCommit, commit.get_exchange(), problem);
+    fn add_commits(&mut self, version: u64, commits: &[Commit<'a>], report: &mut Report) {
+        self.commits.insert(version, commits[0]);
+        if commits.len() > 1 {
+            report.increment_statistic("versions of several writes");
         }
-        if let Some(other) = self.commits.insert(version, commit) {
-            let other = other.get_operation();
-            let problem = format!("version {version} was also acknowledged to another {other}");
-            let promise = Promise::SingleCommitPerVersion;
-            report.add_violation(promise, commit.get_exchange(), problem);
+        for (index, commit) in commits.iter().enumerate() {
+            report.increment_statistic(&format!("commits of {}", commit.get_operation()));
+            let visible_version = self.find_visible_version(commit.get_start());
+            if version <= visible_version {
+                let problem = format!("got version {version} after {visible_version} was visible");
+                report.add_violation(Promise::DurableCommit, commit.get_exchange(), problem);
+            }
+            if commit
+                .get_sequence()
+                .map_or(commits.len() > 1, |sequence| sequence != index)
+            {
+                let all = Vec::from_iter(
+                    commits
+                        .iter()
+                        .map(|it| (it.get_operation(), it.get_sequence())),
+                );
+                let problem = format!("version {version} has the operations and sequences {all:?}");
+                report.add_violation(
+                    Promise::SingleCommitPerVersion,
+                    commit.get_exchange(),
+                    problem,
+                );
+            }
         }
     }
 
@@ -175,10 +219,14 @@ impl<'a> Model<'a> {
         let row_count = match write.write {
             Write::Append(rows) => snapshot.append_rows(rows),
             Write::Commit { parts, .. } => snapshot.append_rows(&parts.concat()),
-            Write::Upsert(rows) => {
-                let keys: BTreeSet<_> = rows.iter().map(|row| row.id).collect();
-                snapshot.delete_rows(|row| keys.contains(&row.id));
-                snapshot.append_rows(rows)
+            Write::Upsert(rows) => snapshot.replace_rows(rows),
+            Write::UpsertIfGreater(rows) => {
+                let (greater, skipped): (Vec<Row>, Vec<Row>) =
+                    rows.iter().partition(|&&row| snapshot.is_greatest(row));
+                if !skipped.is_empty() {
+                    report.increment_statistic("upserts of which if_greater skipped a row");
+                }
+                snapshot.replace_rows(&greater)
             }
             Write::Update(keys) => {
                 let rows = snapshot.rows.iter();
@@ -210,27 +258,33 @@ impl<'a> Model<'a> {
         }
     }
 
-    fn check_version_lists(
-        &self,
-        history: &History,
-        empty_writes: &[&AcknowledgedWrite],
-        report: &mut Report,
-    ) {
-        let is_expected = |entry: &VersionEntry| match self.commits.get(&entry.version) {
-            Some(Commit::Build(build))
+    fn check_version_lists(history: &History, groups: &CommitGroups, report: &mut Report) {
+        let is_expected = |entry: &VersionEntry| match groups
+            .get(&entry.version)
+            .map_or(&[][..], Vec::as_slice)
+        {
+            [Commit::Build(build)]
                 if build.imported_rows.is_none()
                     && entry.build_id.as_ref() != Some(&build.build.build_id) =>
             {
                 false
             }
-            Some(commit) => entry.operation == commit.get_operation(),
-            None => match entry.operation.as_str() {
-                "create" => entry.version == 1,
-                "delete" | "update" => empty_writes
+            [first, others @ ..]
+                if others
                     .iter()
-                    .any(|w| w.written.version == entry.version),
-                operation => operation == "auto_index",
-            },
+                    .all(|it| it.get_operation() == first.get_operation()) =>
+            {
+                entry.operation == first.get_operation()
+            }
+            [_, ..] => entry.operation == "write",
+            [] => {
+                entry.operation
+                    == if entry.version == 1 {
+                        "create"
+                    } else {
+                        "auto_index"
+                    }
+            }
         };
         let mut seen = BTreeSet::new();
         for exchange in &history.exchanges {

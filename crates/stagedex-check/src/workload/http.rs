@@ -79,7 +79,8 @@ impl HttpClient {
         let post_delete =
             |filter: Filter| post_json("/delete", json!({"filter": self.format_filter(filter)}));
         let post_rows = |path: &str, rows: &[Row]| {
-            let (content_type, body) = encode_rows(rows, self.options.key_type, path != "/upsert");
+            let (content_type, body) =
+                encode_rows(rows, self.options.key_type, !path.starts_with("/upsert"));
             post(path).header("Content-Type", content_type).body(body)
         };
         match request {
@@ -89,6 +90,9 @@ impl HttpClient {
             }
             Request::Write(Write::Append(rows)) => post_rows("/append", rows),
             Request::Write(Write::Upsert(rows)) => post_rows("/upsert", rows),
+            Request::Write(Write::UpsertIfGreater(rows)) => {
+                post_rows("/upsert?if_greater=row_id", rows)
+            }
             Request::Write(Write::Update(keys)) => {
                 let lines = keys
                     .clone()

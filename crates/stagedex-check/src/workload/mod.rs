@@ -173,6 +173,7 @@ impl Workload {
         for _ in 0..WRITER_COUNT {
             clients.spawn(self.clone().run_writer());
         }
+        clients.spawn(self.clone().run_concurrent_writer());
         clients.spawn(self.clone().run_restorer());
         clients.spawn(self.clone().run_main_builder());
         clients.spawn(self.clone().run_racing_builder());

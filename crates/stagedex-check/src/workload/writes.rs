@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::join_all;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -14,6 +15,9 @@ use crate::rows::{Filter, Row};
 const HOT_KEY_COUNT: u64 = 40;
 const MAX_WRITE_ROW_COUNT: u64 = 30;
 const MAX_WRITE_DELAY_MS: u64 = 400;
+/// Enough to make a table contended, so that the leader commits them in groups.
+const CONCURRENT_WRITE_COUNT: usize = 8;
+const MAX_CONCURRENT_WRITE_DELAY_MS: u64 = 4000;
 const RESTORE_TICK_MS: u64 = 500;
 /// About one restore in 8 s: each one refuses the builds that are running.
 const RESTORE_PROBABILITY: f64 = 0.03;
@@ -64,6 +68,21 @@ impl Workload {
                     self.send_until_definite(&request, Some(key)).await;
                 }
             }
+        }
+    }
+
+    /// Sends several writes at once, so that they share versions.
+    pub(super) async fn run_concurrent_writer(self: Arc<Self>) {
+        let mut random = self.create_random();
+        while self.is_running() {
+            self.sleep_up_to(MAX_CONCURRENT_WRITE_DELAY_MS).await;
+            let mut requests = Vec::new();
+            for _ in 0..CONCURRENT_WRITE_COUNT {
+                requests.extend(self.generate_write(&mut random).await.map(Request::Write));
+            }
+            // The rows that were allocated last have the greatest `row_id`.
+            let requests = requests.iter().rev();
+            join_all(requests.map(|request| self.send_with_new_key(request))).await;
         }
     }
 
@@ -122,7 +141,8 @@ impl Workload {
             0..3 => Write::Append(self.allocate_rows(row_count)),
             3 => Write::Append(allocate_rows_with_old_keys()),
             4..11 if self.options.write_mix == WriteMix::AppendOnly => return None,
-            4..7 => Write::Upsert(allocate_rows_with_old_keys()),
+            4..6 => Write::Upsert(allocate_rows_with_old_keys()),
+            6 => Write::UpsertIfGreater(allocate_rows_with_old_keys()),
             7..9 => Write::Delete(Filter::KeyRange(first_key, first_key + row_count)),
             9..11 => Write::Update(first_key..first_key + row_count),
             // An abandoned transaction leaves orphans, and its rows must never appear.

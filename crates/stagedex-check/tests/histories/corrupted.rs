@@ -2,7 +2,7 @@
 
 use stagedex_check::Promise;
 use stagedex_check::history::*;
-use stagedex_check::rows::{Metric, Row, TextColumn};
+use stagedex_check::rows::{Filter, Metric, Row, TextColumn};
 
 use crate::fixture::*;
 
@@ -487,6 +487,7 @@ fn a_change_of_indexes_must_take_effect_and_keep_the_rows() {
             let written = Reply::Written(Written {
                 version: 6,
                 row_count: None,
+                sequence: 0,
             });
             fixture.add_keyed(second, second, Request::Write(write.clone()), written);
             let result = create_result(6, list_hits(row_version));
@@ -501,5 +502,52 @@ fn a_change_of_indexes_must_take_effect_and_keep_the_rows() {
             });
             assert_eq!(fixture.list_violated_promises(), expected);
         }
+    }
+}
+
+#[test]
+fn writes_of_one_version_take_effect_in_the_order_of_sequence() {
+    let gap_or_duplicate = &[Promise::SingleCommitPerVersion][..];
+    for (sequences, operation, expected) in [
+        ([0, 1], "write", &[][..]),
+        ([1, 0], "write", &[Promise::ExactRows]),
+        ([0, 2], "write", gap_or_duplicate),
+        ([0, 0], "write", gap_or_duplicate),
+        ([0, 1], "append", gap_or_duplicate),
+    ] {
+        let (mut fixture, second) = (Fixture::new(), LIST_OBJECTS + 1);
+        let writes = [
+            Write::Append(vec![Row { id: 90, row_id: 90 }]),
+            Write::Delete(Filter::KeyRange(90, 91)),
+        ];
+        for ((key, write), sequence) in (second..).zip(writes).zip(sequences) {
+            let written = Written {
+                version: 6,
+                row_count: Some(1),
+                sequence,
+            };
+            fixture.add_keyed(second, key, Request::Write(write), Reply::Written(written));
+        }
+        fixture.add_read(
+            second + 1,
+            Request::ListVersions,
+            create_versions(&[(6, operation)]),
+        );
+        assert_eq!(fixture.list_violated_promises(), expected, "{sequences:?}");
+    }
+}
+
+#[test]
+fn if_greater_skips_a_row_unless_it_exceeds_the_stored_one() {
+    for (row_id, row_count, is_valid) in
+        [(91, 1, true), (91, 0, false), (89, 0, true), (89, 1, false)]
+    {
+        let (mut fixture, second) = (Fixture::new(), LIST_OBJECTS + 1);
+        let append = Request::Write(Write::Append(vec![Row { id: 90, row_id: 90 }]));
+        fixture.add_keyed(second, second, append, create_written(6, 1));
+        let upsert = Request::Write(Write::UpsertIfGreater(vec![Row { id: 90, row_id }]));
+        fixture.add_keyed(second + 1, second + 1, upsert, create_written(7, row_count));
+        let expected = Vec::from_iter((!is_valid).then_some(Promise::ExactRows));
+        assert_eq!(fixture.list_violated_promises(), expected);
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stagedex_core::{ColumnType, Schema};
+use stagedex_core::{ColumnType, Error, Result, Schema};
 
 use super::embeddings;
 use super::format::InputFormat;
@@ -116,6 +116,12 @@ impl Input {
             exact_vector_names: names,
             ..self.clone()
         }
+    }
+
+    /// Returns all bytes of the input.
+    pub fn read_content(&self) -> Result<Bytes> {
+        let content = self.source.read_bytes(0, self.source.len() as usize);
+        content.map_err(Error::unavailable)
     }
 
     pub fn size_bytes(&self) -> u64 {

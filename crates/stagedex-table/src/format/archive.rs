@@ -16,6 +16,8 @@ const MAX_HEAD_OUTCOME_COUNT: usize = 32;
 const MAX_HEAD_OUTCOME_BYTES: usize = 16 << 10;
 /// A spill rewrites the last chunk until it has this many entries, which keeps the record short.
 const CHUNK_ENTRY_COUNT: usize = 1024;
+/// A chunk is also full with this many bytes of grouped writes.
+const CHUNK_OUTCOME_BYTES: usize = 256 << 10;
 /// Outcomes of builds carry their requests, and so are much larger than the others.
 const BUILD_CHUNK_ENTRY_COUNT: usize = 64;
 
@@ -208,6 +210,20 @@ where
             entries.splice(..0, last.iter().cloned());
         }
         self.0.push((objects.add(&entries), Arc::new(entries)));
+    }
+}
+
+impl ChunkList<Outcome> {
+    /// Returns the oldest chunks, without which the others hold at most `max_bytes`.
+    pub fn list_excess_chunks(&self, max_bytes: usize) -> Vec<ObjectId> {
+        let mut total_bytes = 0;
+        let excess = self.0.iter().rev().skip_while(|(_, outcomes)| {
+            total_bytes += count_bytes(outcomes);
+            total_bytes <= max_bytes
+        });
+        let mut ids: Vec<_> = excess.map(|(id, _)| *id).collect();
+        ids.reverse();
+        ids
     }
 }
 
@@ -408,23 +424,6 @@ impl Archive {
         [self.versions.list_ids(), outcome_chunks.concat()].concat()
     }
 
-    /// Returns the oldest chunks of builds, without which the others hold at most `max_bytes`.
-    pub fn list_excess_build_chunks(&self, max_bytes: usize) -> Vec<ObjectId> {
-        let mut total_bytes = 0;
-        let excess = self
-            .build_outcomes
-            .0
-            .iter()
-            .rev()
-            .skip_while(|(_, outcomes)| {
-                total_bytes += count_bytes(outcomes);
-                total_bytes <= max_bytes
-            });
-        let mut ids: Vec<_> = excess.map(|(id, _)| *id).collect();
-        ids.reverse();
-        ids
-    }
-
     /// Changes `outcomes` from those of `previous` to those of this archive.
     pub fn update_outcomes(&self, previous: &Self, outcomes: &mut ArchivedOutcomes) {
         let lists = [
@@ -485,8 +484,10 @@ impl Archive {
         next.versions.append(versions, CHUNK_ENTRY_COUNT, objects);
         next.build_outcomes
             .append(builds, BUILD_CHUNK_ENTRY_COUNT, objects);
-        next.other_outcomes
-            .append(others, CHUNK_ENTRY_COUNT, objects);
+        let last_chunk = self.other_outcomes.0.last();
+        let is_full = last_chunk.is_some_and(|(_, last)| count_bytes(last) >= CHUNK_OUTCOME_BYTES);
+        let entry_count = if is_full { 0 } else { CHUNK_ENTRY_COUNT };
+        next.other_outcomes.append(others, entry_count, objects);
         Some(next)
     }
 

@@ -213,7 +213,11 @@ pub(crate) struct Outcome {
 impl From<Outcome> for crate::Outcome {
     fn from(outcome: Outcome) -> Self {
         let result = match outcome.result {
-            Ok((version, row_count)) => Ok(crate::Committed { version, row_count }),
+            Ok((version, row_count)) => Ok(crate::Committed {
+                version,
+                row_count,
+                sequence: 0,
+            }),
             Err(Rejection::Conflict(cause)) => Err(crate::Rejection::Conflict(cause)),
             Err(Rejection::Aborted(cause)) => Err(crate::Rejection::Aborted(cause)),
             Err(Rejection::Failed(error)) => Err(crate::Rejection::Failed(error.into_current())),
@@ -222,6 +226,7 @@ impl From<Outcome> for crate::Outcome {
             transaction: outcome.transaction.into(),
             result: result.map_err(crate::Rejection::shorten_message),
             summary: outcome.summary,
+            writes: crate::WriteRecords::default(),
         }
     }
 }

@@ -64,17 +64,20 @@ impl ObjectAges {
         self.objects.contains_key(path)
     }
 
+    /// Whether this leader has seen the object unchanged for `age`.
+    pub fn was_listed_for(&self, path: &str, age: Duration) -> bool {
+        self.objects.get(path).is_some_and(|object| {
+            let (start, end) = (object.first_listed_time, self.listing_start_time);
+            has_elapsed(object.modified_time, start, end, age)
+        })
+    }
+
     /// An object that the listing missed counts as new.
     pub async fn is_older(&self, store: &Store, path: &str, age: Duration) -> Result<bool> {
         let Some(object) = self.objects.get(path).filter(|_| !age.is_zero()) else {
             return Ok(age.is_zero());
         };
-        if has_elapsed(
-            object.modified_time,
-            object.first_listed_time,
-            self.listing_start_time,
-            age,
-        ) {
+        if self.was_listed_for(path, age) {
             return Ok(true);
         }
         let is_old = async |modified_time| {

@@ -9,9 +9,9 @@ use stagedex_core::{Error, ErrorKind, Result};
 use super::LeaderContext;
 use crate::format::{Archive, CommitRecord, NewObjects, StoredHead, StoredManifest};
 use crate::{
-    ArchivedOutcomes, Change, CommitContext, CommitRequest, CommitResponse, Head, Manifest,
-    ObjectId, Observation, OpenTransaction, Operation, Rejection, TableCommand, TableResponse,
-    TransactionId, TransactionState, TransactionStatus,
+    ArchivedOutcomes, Change, CommitContext, CommitRequest, CommitResponse, GroupResponse, Head,
+    Manifest, ObjectId, Observation, OpenRequest, OpenTransaction, Operation, Rejection,
+    TableCommand, TableResponse, Transaction, TransactionId, TransactionState, TransactionStatus,
 };
 
 /// A head and what the leader has loaded from it.
@@ -119,7 +119,17 @@ impl<'a> Batch<'a> {
         restore_source: Option<Arc<StoredManifest>>,
     ) -> Result<TableResponse> {
         match command {
+            TableCommand::OpenUncontended { request_id, .. }
+                if self.head.is_contended(*request_id) =>
+            {
+                let fencing_token = self.head.next_transaction_number;
+                Ok(TableResponse::Contended { fencing_token })
+            }
             TableCommand::Open {
+                request_id,
+                request,
+            }
+            | TableCommand::OpenUncontended {
                 request_id,
                 request,
             } => {
@@ -176,7 +186,55 @@ impl<'a> Batch<'a> {
                         .find_outcome_by_key(self.archived, *operation, idempotency_key)?;
                 Ok(self.create_status(TransactionState::Closed(outcome)))
             }
+            TableCommand::OpenGroup { request_id, writes } => {
+                let mut response = GroupResponse {
+                    excluded: self.head.find_excluded_writes(self.archived, writes),
+                    ..GroupResponse::default()
+                };
+                if response.excluded.len() < writes.len() {
+                    response.open = self.open_group(*request_id)?;
+                }
+                Ok(TableResponse::Group(response.into()))
+            }
+            TableCommand::CommitGroup {
+                request,
+                next_request_id,
+            } => {
+                let response = self.commit_group(request, *next_request_id)?;
+                Ok(TableResponse::Group(response.into()))
+            }
         }
+    }
+
+    fn open_group(&mut self, request_id: u64) -> Result<Option<OpenTransaction>> {
+        self.check_latest()?;
+        let request = OpenRequest::new(Operation::Write, None);
+        Ok(match self.head.open(self.archived, request_id, &request)? {
+            TransactionState::Open(transaction) => Some(self.describe_transaction(transaction)),
+            TransactionState::Closed(_) => None,
+        })
+    }
+
+    fn commit_group(
+        &mut self,
+        request: &CommitRequest,
+        next_request_id: Option<u64>,
+    ) -> Result<GroupResponse> {
+        let mut response = GroupResponse::default();
+        // A closed group has bound its own keys.
+        if self.head.transactions.contains_key(&request.transaction) {
+            response.excluded = self
+                .head
+                .find_excluded_writes(self.archived, &request.writes);
+        }
+        if response.excluded.is_empty() {
+            response.commit = Some(self.apply_commit(request, None)?);
+        }
+        if let (Some(CommitResponse::Closed(_)), Some(id)) = (&response.commit, next_request_id) {
+            // The next `OpenGroup` reports the cause of a refusal.
+            response.open = self.open_group(id).unwrap_or_default();
+        }
+        Ok(response)
     }
 
     pub fn apply_cleanup(&mut self, plan: &CleanupPlan) -> Result<()> {
@@ -199,6 +257,9 @@ impl<'a> Batch<'a> {
             .update_expiry_timer(observations, retention_serial);
         self.head.drop_time = plan.drop_time.or(self.head.drop_time);
         let archive = &self.previous.archive;
+        if !plan.expired_outcome_chunks.is_empty() {
+            self.head.fence_forwarded_writes();
+        }
         self.trimmed_archive = archive.trim(&self.head, &plan.expired_outcome_chunks);
         self.is_forced |= plan.min_sequence >= self.head.sequence;
         Ok(())
@@ -261,7 +322,9 @@ impl<'a> Batch<'a> {
             let is_restore = matches!(request.change, Change::Restore { .. });
             let predecessor = self.latest.as_deref().filter(|_| !is_restore);
             let outcome = self.head.recent_outcomes.last().filter(|outcome| {
-                outcome.get_bound_key().is_some() || outcome.transaction.operation.is_listed_build()
+                outcome.get_bound_key().is_some()
+                    || !outcome.writes.is_empty()
+                    || outcome.transaction.operation.is_listed_build()
             });
             let commit = CommitRecord {
                 version: *self.head.get_latest()?,
@@ -300,14 +363,17 @@ impl<'a> Batch<'a> {
     fn create_status(&self, state: TransactionState) -> TableResponse {
         TableResponse::Status(match state {
             TransactionState::Closed(outcome) => TransactionStatus::Closed(outcome),
-            TransactionState::Open(transaction) => TransactionStatus::Open(OpenTransaction {
-                transaction,
-                schema: self
-                    .latest
-                    .as_ref()
-                    .map(|stored| stored.manifest.schema.clone()),
-                keep_alive_interval: self.context.settings.orphan_timeout / 4,
-            }),
+            TransactionState::Open(transaction) => {
+                TransactionStatus::Open(self.describe_transaction(transaction))
+            }
         })
+    }
+
+    fn describe_transaction(&self, transaction: Transaction) -> OpenTransaction {
+        OpenTransaction {
+            transaction,
+            schema: self.latest.as_ref().map(|it| it.manifest.schema.clone()),
+            keep_alive_interval: self.context.settings.orphan_timeout / 4,
+        }
     }
 }

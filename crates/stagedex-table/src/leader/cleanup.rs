@@ -21,6 +21,10 @@ use crate::{ArchivedOutcomes, Head, ObjectId, Observation, TableObject, Transact
 
 /// Twice the hour for which an idempotency key is promised, as slack for the store's clock.
 pub(super) const OUTCOME_RETENTION: Duration = Duration::from_hours(2);
+/// The leader's own clock needs less slack. It applies to the oldest outcomes of writes, while those
+/// exceed [`MAX_WRITE_OUTCOME_BYTES`].
+const SHORT_OUTCOME_RETENTION: Duration = Duration::from_mins(63);
+const MAX_WRITE_OUTCOME_BYTES: usize = 1 << 20;
 const MIN_BUILD_OUTCOME_RETENTION: Duration = Duration::from_hours(24);
 
 /// Given an open build and the name of one of its files, returns why the file is garbage, or
@@ -298,13 +302,23 @@ impl Planner<'_> {
             let expired_count = self.count_older(&chunks, retention).await?;
             plan.expired_outcome_chunks.extend(&chunks[..expired_count]);
         }
-        let excess_chunks = archive.list_excess_build_chunks(MAX_BUILD_OUTCOME_BYTES / 2);
+        let excess_chunks = archive
+            .build_outcomes
+            .list_excess_chunks(MAX_BUILD_OUTCOME_BYTES / 2);
         let expired_count = self.count_older(&excess_chunks, OUTCOME_RETENTION).await?;
         plan.expired_outcome_chunks
             .extend(&excess_chunks[..expired_count]);
+        let layout = &self.table.metadata.layout;
+        let excess_chunks = archive
+            .other_outcomes
+            .list_excess_chunks(MAX_WRITE_OUTCOME_BYTES);
+        let expired_chunks = excess_chunks.into_iter().take_while(|&id| {
+            let path = layout.get_metadata_path(id);
+            self.ages.was_listed_for(&path, SHORT_OUTCOME_RETENTION)
+        });
+        plan.expired_outcome_chunks.extend(expired_chunks);
 
         for object in self.objects {
-            let layout = &self.table.metadata.layout;
             if let Some(TableObject::Metadata(id)) = layout.parse_path(&object.path) {
                 plan.min_sequence = plan.min_sequence.max(id.sequence);
             }

@@ -59,18 +59,18 @@ pub(super) struct Pending {
 impl Pending {
     fn get_commit(&self) -> Option<&CommitRequest> {
         match &self.command {
-            Command::Request(TableCommand::Commit(request)) => Some(request),
+            Command::Request(
+                TableCommand::Commit(request) | TableCommand::CommitGroup { request, .. },
+            ) => Some(request),
             _ => None,
         }
     }
 
     /// Whether the command must wait for the reservation of `holder`.
     fn is_blocked(&self, holder: Option<TransactionId>) -> bool {
-        let transaction = match &self.command {
-            Command::Reserve(transaction, _) => *transaction,
-            Command::Request(TableCommand::Commit(request)) if request.change.is_row_change() => {
-                request.transaction
-            }
+        let transaction = match (&self.command, self.get_commit()) {
+            (Command::Reserve(transaction, _), _) => *transaction,
+            (_, Some(request)) if request.change.is_row_change() => request.transaction,
             _ => return false,
         };
         holder.is_some_and(|holder| holder != transaction)
@@ -219,7 +219,12 @@ impl Committer {
                     .and_then(|source| batch.apply_command(command, source))
                     .map(Some),
             };
-            if let Ok(Some(TableResponse::Commit(CommitResponse::Stale { .. }))) = response {
+            let commit = match &response {
+                Ok(Some(TableResponse::Commit(commit))) => Some(commit),
+                Ok(Some(TableResponse::Group(group))) => group.commit.as_ref(),
+                _ => None,
+            };
+            if let Some(CommitResponse::Stale { .. }) = commit {
                 holder = pending.get_commit().map(|request| request.transaction);
                 decisions.stale_transaction = holder;
             }

@@ -200,6 +200,17 @@ impl Leader {
         &self.context.loader
     }
 
+    /// Identifies the term. Epochs can repeat.
+    pub fn id(&self) -> u64 {
+        self.context.leader_id
+    }
+
+    /// Returns the latest state that this leader has seen. It sends no request.
+    pub fn find_cached_state(&self, table: &str) -> Option<TableState> {
+        let handle = self.tables.lock().get(table)?.clone();
+        handle.last_snapshot.borrow().as_ref().map(TableState::from)
+    }
+
     /// Makes all further calls fail with `Unavailable`. A swap in flight may still land.
     pub fn stop(&self) {
         self.context.is_stopped.store(true, Ordering::Relaxed);
@@ -215,7 +226,10 @@ impl Leader {
             }
             _ => self.find_table(&table).await?,
         };
-        if let TableCommand::Open { .. } = command
+        if let TableCommand::Open { .. }
+        | TableCommand::OpenUncontended { .. }
+        | TableCommand::OpenGroup { .. }
+        | TableCommand::CommitGroup { .. } = command
             && let Some(error) = handle.lineage_error.lock().clone()
         {
             return Err(error);

@@ -6,7 +6,9 @@ use stagedex_core::{
     ColumnType, DeletionFile, DerivedFile, FileRef, FragmentId, IndexSpec, Key, Schema, Segment,
 };
 
-use crate::{Fingerprint, Operation, Outcome, SegmentId, TransactionId, VersionRecord};
+use crate::{
+    Fingerprint, GroupedWrite, Operation, Outcome, SegmentId, TransactionId, VersionRecord,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OpenRequest {
@@ -240,6 +242,8 @@ pub struct CommitRequest {
     pub adopted_index_names: Vec<String>,
     /// Sets [`crate::Manifest::replica_count`].
     pub replica_count: Option<u32>,
+    /// For [`Operation::Write`], the writes whose combined effect `change` is.
+    pub writes: Vec<GroupedWrite>,
 }
 
 impl CommitRequest {
@@ -252,11 +256,16 @@ impl CommitRequest {
             requires_segments: false,
             adopted_index_names: Vec::new(),
             replica_count: None,
+            writes: Vec::new(),
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "most commits close their transaction"
+)]
 pub enum CommitResponse {
     /// The transaction is closed, by this request or an earlier one.
     Closed(Outcome),

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stagedex_core::{Error, ErrorKind, IndexSpec, Result, Schema};
 
+use super::grouped_writes::get_common_operation;
 use super::head::create_key_error;
 use super::rebase::{Rebase, check_build_conflict};
 use crate::{
     ArchivedOutcomes, Change, CommitRequest, CommitResponse, Committed, Compaction, FragmentList,
-    Head, IndexRestore, LayoutCache, Manifest, ObjectId, Operation, Rejection, Transaction,
-    TransactionState, VersionId, VersionRecord,
+    Head, IndexRestore, LayoutCache, Manifest, ObjectId, Operation, Outcome, Rejection,
+    Transaction, TransactionState, VersionId, VersionRecord, WriteRecords,
 };
 
 /// Above the number of columns of any table.
@@ -115,7 +116,16 @@ impl Head {
             ErrorKind::Conflict => Rejection::Conflict(error.message),
             _ => Rejection::Failed(error),
         });
-        let outcome = self.close(transaction, result, &request.summary);
+        let outcome = if transaction.operation == Operation::Write && manifest.is_some() {
+            self.record_outcome(Outcome {
+                transaction,
+                result,
+                summary: Bytes::new(),
+                writes: WriteRecords::new(&request.writes),
+            })
+        } else {
+            self.close(transaction, result, &request.summary)
+        };
         Ok((CommitResponse::Closed(outcome), manifest))
     }
 
@@ -228,6 +238,9 @@ impl Head {
         request: &CommitRequest,
         context: &CommitContext<'_>,
     ) -> Result<(Committed, Option<Manifest>)> {
+        if transaction.operation == Operation::Write {
+            self.check_group_keys(context.archived, &request.writes)?;
+        }
         let change = &request.change;
         let start_rebase = || match (transaction.base, context.latest) {
             (Some(base), Some(latest)) => Ok(Rebase::new(
@@ -255,13 +268,17 @@ impl Head {
         };
         let mut manifest = match (transaction.operation, change) {
             (Operation::Create, Change::Create { schema, auto_index }) => {
+                self.fence_forwarded_writes();
                 self.create_first_manifest(schema, *auto_index)?
             }
-            (Operation::Append | Operation::Import, Change::Append(rows)) => {
+            (Operation::Append | Operation::Import | Operation::Write, Change::Append(rows)) => {
                 row_count = rows.fragments.iter().map(|f| u64::from(f.row_count)).sum();
                 start_rebase()?.apply_append(rows)?
             }
-            (Operation::Upsert | Operation::Update | Operation::Delete, Change::Update(update)) => {
+            (
+                Operation::Upsert | Operation::Update | Operation::Delete | Operation::Write,
+                Change::Update(update),
+            ) => {
                 row_count = update.row_count;
                 start_rebase()?.apply_update(update)?
             }
@@ -334,6 +351,7 @@ impl Head {
             id: version,
             operation: match transaction.operation {
                 Operation::Import => Operation::Append,
+                Operation::Write => get_common_operation(&request.writes),
                 operation => operation,
             },
             build_id,
@@ -344,7 +362,14 @@ impl Head {
         self.recent_versions.push(record);
         self.next_serial += 1;
         self.next_fragment_id = manifest.next_fragment_id;
-        Ok((Committed { version, row_count }, Some(manifest)))
+        Ok((
+            Committed {
+                version,
+                row_count,
+                sequence: 0,
+            },
+            Some(manifest),
+        ))
     }
 
     fn compact_fragments(
@@ -386,6 +411,7 @@ impl Head {
         let committed = Committed {
             version: self.get_latest()?.id,
             row_count: 0,
+            sequence: 0,
         };
         self.latest = None;
         self.transactions.remove(&transaction.id);

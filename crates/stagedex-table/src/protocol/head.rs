@@ -10,7 +10,8 @@ use stagedex_core::{Error, ErrorKind, FORMAT_VERSION, FragmentId, Result};
 
 use crate::{
     ArchivedOutcomes, Committed, Fingerprint, ObjectId, OpenRequest, Operation, Outcome, Rejection,
-    Transaction, TransactionId, TransactionState, VersionId, VersionRecord, validate_table_name,
+    Transaction, TransactionId, TransactionState, VersionId, VersionRecord, WriteRecords,
+    validate_table_name,
 };
 
 const MAX_OPEN_TRANSACTION_COUNT: usize = 10_000;
@@ -96,6 +97,9 @@ pub struct Head {
     /// The closed builds whose files are retained, because they were staged.
     #[serde(default)]
     pub held_builds: BTreeMap<TransactionId, crate::HeldBuild>,
+    /// No group commits a write with a lower [`crate::GroupedWrite::fencing_token`].
+    #[serde(default)]
+    pub min_fencing_token: u64,
 }
 
 impl Head {
@@ -178,6 +182,11 @@ impl Head {
             )));
         }
         self.check_features()?;
+        if epoch > self.epoch {
+            self.abort_groups();
+            // The new leader may have discarded damaged outcomes.
+            self.fence_forwarded_writes();
+        }
         (self.epoch, self.leader_id) = (epoch, leader_id);
         self.set_pin_ttl(pin_ttl);
         self.erase_legacy_causes();
@@ -311,8 +320,9 @@ impl Head {
         id.number < self.next_transaction_number && !self.transactions.contains_key(&id)
     }
 
-    /// Aborts every open transaction.
+    /// Aborts every open transaction, and fences the writes that are on their way to a group.
     pub(crate) fn abort_transactions(&mut self, cause: &str) {
+        self.fence_forwarded_writes();
         for transaction in std::mem::take(&mut self.transactions).into_values() {
             self.close(
                 transaction,
@@ -328,8 +338,17 @@ impl Head {
         result: Result<Committed, Rejection>,
         summary: &Bytes,
     ) -> Outcome {
-        self.transactions.remove(&transaction.id);
-        self.hold_staged_files(&transaction);
+        self.record_outcome(Outcome {
+            transaction,
+            result: result.map_err(Rejection::shorten_message),
+            summary: summary.clone(),
+            writes: WriteRecords::default(),
+        })
+    }
+
+    pub(super) fn record_outcome(&mut self, outcome: Outcome) -> Outcome {
+        self.transactions.remove(&outcome.transaction.id);
+        self.hold_staged_files(&outcome.transaction);
         let is_needed = |version: &VersionId| {
             let builds = self
                 .transactions
@@ -342,11 +361,6 @@ impl Head {
         self.dropped_indexes.retain(|_, version| is_needed(version));
         self.compacted_fragments
             .retain(|(version, _)| is_needed(version));
-        let outcome = Outcome {
-            transaction,
-            result: result.map_err(Rejection::shorten_message),
-            summary: summary.clone(),
-        };
         self.recent_outcomes.push(outcome.clone());
         outcome
     }
@@ -356,9 +370,20 @@ impl Head {
         archived: &ArchivedOutcomes,
         key: Fingerprint,
     ) -> Option<TransactionState> {
-        let is_match = |transaction: &Transaction| transaction.get_bound_key() == Some(key);
-        let is_closed_match = |outcome: &Outcome| outcome.get_bound_key() == Some(key);
-        self.find_transaction(is_match, is_closed_match, archived.find_by_key(key))
+        if let Some(open) = self
+            .transactions
+            .values()
+            .find(|it| it.get_bound_key() == Some(key))
+        {
+            return Some(TransactionState::Open(open.clone()));
+        }
+        let recent = self
+            .recent_outcomes
+            .iter()
+            .find_map(|it| it.resolve_key(key));
+        recent
+            .or_else(|| archived.find_by_key(key))
+            .map(TransactionState::Closed)
     }
 
     pub(super) fn check_absence(&self) -> Result<()> {
@@ -378,20 +403,11 @@ impl Head {
     ) -> Option<TransactionState> {
         let is_match = |transaction: &Transaction| transaction.id.request_id == request_id;
         let archived = archived.find_by_request_id(request_id);
-        self.find_transaction(is_match, |outcome| is_match(&outcome.transaction), archived)
-    }
-
-    fn find_transaction(
-        &self,
-        is_match: impl Fn(&Transaction) -> bool,
-        is_closed_match: impl Fn(&Outcome) -> bool,
-        archived: Option<&Outcome>,
-    ) -> Option<TransactionState> {
         if let Some(open) = self.transactions.values().find(|open| is_match(open)) {
             return Some(TransactionState::Open(open.clone()));
         }
         let mut outcomes = self.recent_outcomes.iter();
-        let outcome = outcomes.find(|outcome| is_closed_match(outcome));
+        let outcome = outcomes.find(|outcome| is_match(&outcome.transaction));
         outcome.or(archived).cloned().map(TransactionState::Closed)
     }
 

@@ -1,6 +1,7 @@
 //! Every safety decision, as pure functions over plain data. The leader, the readers and the model
 //! check all call these.
 
+mod archived_outcomes;
 mod change;
 mod column_ids;
 mod commit;
@@ -8,6 +9,7 @@ mod compaction;
 mod default_index;
 mod expiry;
 mod fragment_list;
+mod grouped_writes;
 mod head;
 mod index_restore;
 mod manifest;
@@ -20,7 +22,9 @@ mod row_segments;
 mod shard;
 mod staging;
 mod transaction;
+mod write_group;
 
+pub use archived_outcomes::ArchivedOutcomes;
 pub use change::{
     CarriedDeletions, Change, CommitRequest, CommitResponse, Compaction, IndexRestore, IndexUpdate,
     NewFragment, NewIndex, NewRows, OpenRequest, RowSegments, RowUpdate,
@@ -28,6 +32,7 @@ pub use change::{
 pub use commit::{CommitContext, IndexCheck};
 pub use expiry::{ExpiryTimer, Observation};
 pub use fragment_list::{FragmentChange, FragmentList, FragmentTotals};
+pub use grouped_writes::{GroupedWrite, WriteRecords};
 pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
@@ -35,6 +40,6 @@ pub use merge_tiers::{MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_
 pub use shard::{LayoutCache, Shard, ShardLayout};
 pub use staging::{HeldBuild, StagedChange, Staging, StagingUpdate};
 pub use transaction::{
-    ArchivedOutcomes, Committed, Operation, Outcome, Rejection, Transaction, TransactionState,
-    VersionRecord,
+    Committed, Operation, Outcome, Rejection, Transaction, TransactionState, VersionRecord,
 };
+pub use write_group::ExcludedWrites;

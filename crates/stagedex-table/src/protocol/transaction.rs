@@ -1,12 +1,11 @@
 //! Open transactions, the outcomes of closed ones, and the records of versions.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 use stagedex_core::{Error, Result};
 
-use crate::{Fingerprint, ObjectId, TransactionId, VersionId};
+use super::grouped_writes::truncate_fingerprint;
+use crate::{Fingerprint, ObjectId, TransactionId, VersionId, WriteRecords};
 
 /// A stored message keeps this many bytes of its start and of its end.
 const MESSAGE_END_BYTES: usize = 1000;
@@ -27,6 +26,8 @@ pub enum Operation {
     DropIndex,
     Update,
     AddColumn,
+    /// A group of row writes. Its version has their operation, unless they differ.
+    Write,
 }
 
 impl Operation {
@@ -45,6 +46,7 @@ impl Operation {
             Self::DropIndex => "drop_index",
             Self::Update => "update",
             Self::AddColumn => "add_column",
+            Self::Write => "write",
         }
     }
 
@@ -54,6 +56,14 @@ impl Operation {
             Self::Create => Fingerprint::compute(&[b"\0create", &key_hash.0[..]].concat()),
             _ => key_hash,
         }
+    }
+
+    /// Whether the operation is one of the writes that can form a group, or such a group.
+    pub fn is_row_write(self) -> bool {
+        matches!(
+            self,
+            Self::Append | Self::Upsert | Self::Update | Self::Delete | Self::Write
+        )
     }
 
     /// Whether the coordinator runs the operation, which therefore has no writer to time out.
@@ -78,6 +88,7 @@ impl Operation {
                 | Self::Update
                 | Self::Delete
                 | Self::Restore
+                | Self::Write
         )
     }
 }
@@ -126,7 +137,8 @@ impl Transaction {
         fingerprint: Option<Fingerprint>,
     ) -> Result<()> {
         let fingerprints = self.fingerprint.zip(fingerprint);
-        if operation == self.operation && fingerprints.is_none_or(|(first, other)| first == other) {
+        let is_equal = |(first, other)| first == other || first == truncate_fingerprint(other);
+        if operation == self.operation && fingerprints.is_none_or(is_equal) {
             return Ok(());
         }
         Err(Error::conflict(format!(
@@ -143,6 +155,9 @@ pub struct Committed {
     pub version: VersionId,
     /// The number of rows written or deleted.
     pub row_count: u64,
+    /// The index among the writes that share the version.
+    #[serde(default)]
+    pub sequence: u32,
 }
 
 /// Why a transaction closed without a commit.
@@ -194,6 +209,9 @@ pub struct Outcome {
     pub result: Result<Committed, Rejection>,
     /// Defined by the writer, such as a build's final counters. Empty after a drop or a timeout.
     pub summary: Bytes,
+    /// The writes of a committed group.
+    #[serde(default)]
+    pub writes: WriteRecords,
 }
 
 /// Earlier releases stored messages of any length. Each is shortened before the next is decoded.
@@ -212,7 +230,10 @@ impl Outcome {
             .as_ref()
             .err()
             .map_or("", Rejection::get_message);
-        self.transaction.description.len() + self.summary.len() + message.len()
+        self.transaction.description.len()
+            + self.summary.len()
+            + message.len()
+            + self.writes.count_bytes()
     }
 
     /// Like [`Self::count_bytes`] for a build, and otherwise 0.
@@ -224,6 +245,29 @@ impl Outcome {
     pub fn get_bound_key(&self) -> Option<Fingerprint> {
         let is_released = self.result.is_err() && !self.transaction.operation.is_scheduled();
         self.transaction.get_bound_key().filter(|_| !is_released)
+    }
+
+    /// Returns the outcome that `key` is bound to: this one, or that of one of `writes`.
+    pub fn resolve_key(&self, key: Fingerprint) -> Option<Self> {
+        if self.get_bound_key() == Some(key) {
+            return Some(self.clone());
+        }
+        let write = self.writes.find_record(key)?;
+        Some(Self {
+            transaction: Transaction {
+                operation: write.operation,
+                key_hash: Some(key),
+                fingerprint: Some(write.fingerprint),
+                ..self.transaction.clone()
+            },
+            result: Ok(Committed {
+                version: self.result.as_ref().ok()?.version,
+                row_count: write.row_count.into(),
+                sequence: write.sequence,
+            }),
+            summary: Bytes::new(),
+            writes: WriteRecords::default(),
+        })
     }
 
     /// Returns the incarnation that the transaction acted on. A failed creation has none.
@@ -256,47 +300,5 @@ impl TransactionState {
         match self {
             Self::Open(transaction) | Self::Closed(Outcome { transaction, .. }) => transaction,
         }
-    }
-}
-
-/// The outcomes that have moved from the head to chunks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ArchivedOutcomes {
-    by_request_id: BTreeMap<u64, Outcome>,
-    request_ids_by_key: BTreeMap<Fingerprint, u64>,
-    /// The sum of [`Outcome::count_build_bytes`].
-    pub(super) build_bytes: usize,
-}
-
-impl ArchivedOutcomes {
-    pub fn insert(&mut self, outcome: Outcome) {
-        let request_id = outcome.transaction.id.request_id;
-        if let Some(key) = outcome.get_bound_key() {
-            self.request_ids_by_key.insert(key, request_id);
-        }
-        self.build_bytes += outcome.count_build_bytes();
-        if let Some(replaced) = self.by_request_id.insert(request_id, outcome) {
-            self.build_bytes -= replaced.count_build_bytes();
-        }
-    }
-
-    pub fn remove(&mut self, outcome: &Outcome) {
-        if let Some(key) = outcome.get_bound_key() {
-            self.request_ids_by_key.remove(&key);
-        }
-        if let Some(removed) = self
-            .by_request_id
-            .remove(&outcome.transaction.id.request_id)
-        {
-            self.build_bytes -= removed.count_build_bytes();
-        }
-    }
-
-    pub fn find_by_request_id(&self, request_id: u64) -> Option<&Outcome> {
-        self.by_request_id.get(&request_id)
-    }
-
-    pub fn find_by_key(&self, key: Fingerprint) -> Option<&Outcome> {
-        self.find_by_request_id(*self.request_ids_by_key.get(&key)?)
     }
 }

@@ -19,3 +19,4 @@ mod scale;
 mod slow_store;
 mod transactions;
 mod upgrade;
+mod write_groups;

@@ -86,6 +86,18 @@ fn retained_delete_costs_a_leader_under_3_kib() {
 }
 
 #[test]
+fn key_of_a_grouped_write_costs_a_leader_under_40_bytes() {
+    run_seed(1, async |cluster| {
+        cluster.commit_large_groups(200).await;
+        // The simulated store frees the memory of what the first pass deletes.
+        measure_takeover(&cluster).await;
+        let key_bytes = measure_takeover(&cluster).await.0 / 200_000;
+        println!("bytes for each key: {key_bytes}");
+        assert!((20..40).contains(&key_bytes));
+    });
+}
+
+#[test]
 fn long_message_is_stored_shortened() {
     run_seed(1, async |cluster| {
         let message = format!("start{}end", "é".repeat(1 << 18));
@@ -118,6 +130,7 @@ fn leader_takes_over_the_long_messages_of_an_earlier_release() {
         let mut head = cluster.get_head().create_successor();
         for transaction in std::mem::take(&mut head.transactions).into_values() {
             head.recent_outcomes.push(Outcome {
+                writes: WriteRecords::default(),
                 transaction,
                 result: Err(Rejection::Aborted("x".repeat(MESSAGE_BYTES as usize))),
                 summary: Bytes::new(),

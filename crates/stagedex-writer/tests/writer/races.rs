@@ -41,6 +41,7 @@ async fn two_upserts_of_one_key_leave_one_row() {
         held.await,
         Ok(WriteResult {
             version: 4,
+            sequence: 0,
             row_count: 2
         })
     );
@@ -65,6 +66,7 @@ async fn a_delete_covers_rows_appended_meanwhile_and_counts_each_row_once() {
         held.await,
         Ok(WriteResult {
             version: 5,
+            sequence: 0,
             row_count: 2
         })
     );
@@ -183,7 +185,13 @@ async fn random_concurrent_histories_are_serializable() {
             .collect();
         history.sort_by_key(|(result, _)| result.version);
         let mut versions = BTreeMap::from([(2, vec![(1, 0), (2, 0), (3, 0)])]);
-        for (WriteResult { version, row_count }, step) in history {
+        for (
+            WriteResult {
+                version, row_count, ..
+            },
+            step,
+        ) in history
+        {
             let mut rows = versions[&(version - 1)].clone();
             match step {
                 Step::Append(new_rows) => rows.extend(new_rows),

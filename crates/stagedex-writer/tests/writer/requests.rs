@@ -64,6 +64,7 @@ async fn a_large_append_is_one_version_of_ordered_bounded_fragments() {
         result,
         Ok(WriteResult {
             version: 2,
+            sequence: 0,
             row_count: 45_000
         })
     );
@@ -122,6 +123,7 @@ async fn a_failed_request_changes_nothing_and_keeps_its_idempotency_key_free() {
         result,
         Ok(WriteResult {
             version: 2,
+            sequence: 0,
             row_count: 1
         })
     );
@@ -141,6 +143,7 @@ async fn a_repeated_key_replays_its_result_unless_the_request_differs() {
         first,
         Ok(WriteResult {
             version: 2,
+            sequence: 0,
             row_count: 2
         })
     );
@@ -153,6 +156,7 @@ async fn a_repeated_key_replays_its_result_unless_the_request_differs() {
             result,
             Ok(WriteResult {
                 version: 3,
+                sequence: 0,
                 row_count: 1
             })
         );
@@ -198,6 +202,7 @@ async fn an_upsert_replaces_every_row_of_a_key_with_its_last() {
         result,
         Ok(WriteResult {
             version: 3,
+            sequence: 0,
             row_count: 9000
         })
     );
@@ -307,6 +312,7 @@ async fn parts_from_several_nodes_commit_once_and_in_order() {
             commit(3).await,
             Ok(WriteResult {
                 version: 2,
+                sequence: 0,
                 row_count: 3
             })
         );

@@ -104,12 +104,34 @@ impl Client {
     }
 
     pub async fn upsert(&self, table: &str, rows: Rows) -> Result<WriteResult> {
+        self.upsert_if_greater(table, rows, None).await
+    }
+
+    /// With a `column`, a row replaces a stored one only if its value in that column is greater.
+    pub async fn upsert_if_greater(
+        &self,
+        table: &str,
+        rows: Rows,
+        column: Option<&str>,
+    ) -> Result<WriteResult> {
         let request = Request::post(&["v1", "tables", table, "upsert"]);
+        let request = request.with_parameter("if_greater", column);
         self.send(request.with_rows(rows)).await
     }
 
     pub async fn update(&self, table: &str, rows: Rows) -> Result<WriteResult> {
+        self.update_if_greater(table, rows, None).await
+    }
+
+    /// With a `column`, a row replaces a stored one only if its value in that column is greater.
+    pub async fn update_if_greater(
+        &self,
+        table: &str,
+        rows: Rows,
+        column: Option<&str>,
+    ) -> Result<WriteResult> {
         let request = Request::post(&["v1", "tables", table, "update"]);
+        let request = request.with_parameter("if_greater", column);
         self.send(request.with_rows(rows)).await
     }
 

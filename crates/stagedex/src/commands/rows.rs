@@ -41,6 +41,9 @@ pub(crate) struct FileArgs {
     /// parquet, arrows, jsonl or csv [default: by extension]
     #[arg(long, value_parser = parse_format)]
     format: Option<RowFormat>,
+    /// Replace a stored row only if the new value in this column is greater, or the stored one is null
+    #[arg(long, value_name = "COLUMN")]
+    if_greater: Option<String>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -116,7 +119,11 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
     print_result(
         &args.client,
         "Appended",
-        &WriteResult { version, row_count },
+        &WriteResult {
+            version,
+            row_count,
+            sequence: 0,
+        },
     )
 }
 
@@ -146,12 +153,20 @@ impl FileArgs {
 }
 
 pub(crate) async fn run_upsert(args: FileArgs) -> Result<()> {
-    let upsert = async |client: &Client, rows| client.upsert(&args.table, rows).await;
+    let upsert = async |client: &Client, rows| {
+        client
+            .upsert_if_greater(&args.table, rows, args.if_greater.as_deref())
+            .await
+    };
     args.write_files("Upserted", upsert).await
 }
 
 pub(crate) async fn run_update(args: FileArgs) -> Result<()> {
-    let update = async |client: &Client, rows| client.update(&args.table, rows).await;
+    let update = async |client: &Client, rows| {
+        client
+            .update_if_greater(&args.table, rows, args.if_greater.as_deref())
+            .await
+    };
     args.write_files("Updated", update).await
 }
 

@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::response::Response;
 use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt};
 use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_writer::MAX_GROUPED_BODY_BYTES;
 
 use super::LimitedBody;
 use super::extract::DEFAULT_MAX_JSON_BYTES;
 use super::transfers::{Transfer, TransferBudget};
 
+/// An upload of under [`MAX_GROUPED_BODY_BYTES`] counts by its length, or by [`MIN_UPLOAD_BYTES`].
 const MAX_UPLOAD_COUNT: u64 = 64;
+const MIN_UPLOAD_BYTES: u64 = 64 << 10;
 const MAX_REQUEST_COUNT: u64 = 8192;
 const MAX_UNRESERVED_REQUEST_COUNT: u64 = MAX_REQUEST_COUNT / 8 * 7;
 const DEFAULT_REQUEST_BYTES: u64 = 512 << 20;
@@ -55,7 +58,7 @@ impl Default for RequestLimits {
 impl RequestLimits {
     pub fn new(request_bytes: u64, response_bytes: u64) -> Self {
         Self {
-            uploads: TransferBudget::new(MAX_UPLOAD_COUNT),
+            uploads: TransferBudget::new(MAX_UPLOAD_COUNT * MAX_GROUPED_BODY_BYTES),
             requests: TransferBudget::new(MAX_REQUEST_COUNT),
             body_unit_bytes: request_bytes / MAX_REQUEST_COUNT,
             responses: Arc::new(TransferBudget::new(response_bytes)),
@@ -74,8 +77,12 @@ impl RequestLimits {
         };
         let upload_suffixes = ["/append", "/upsert", "/update", "/parts/{index}"];
         let _transfer = if upload_suffixes.iter().any(|suffix| route.ends_with(suffix)) {
-            let upload = self.uploads.start_transfer(1).ok_or_else(|| {
-                let message = format!("the node is already receiving {MAX_UPLOAD_COUNT} uploads");
+            let length = request.body().size_hint().exact().unwrap_or(u64::MAX);
+            let size = length.clamp(MIN_UPLOAD_BYTES, MAX_GROUPED_BODY_BYTES);
+            let upload = self.uploads.start_transfer(size).ok_or_else(|| {
+                let message = format!(
+                    "the node is already receiving {MAX_UPLOAD_COUNT} uploads, or more small ones"
+                );
                 Error::new(ErrorKind::Overloaded, message)
             })?;
             request.extensions_mut().insert(upload.clone());
@@ -142,10 +149,10 @@ mod tests {
             count_admitted(&admission, "/v1/tables/{table}/query", 1 << 20).await,
             512
         );
-        assert_eq!(
-            count_admitted(&admission, "/v1/tables/{table}/append", 900).await,
-            64
-        );
+        let count_appends =
+            |body_bytes| count_admitted(&admission, "/v1/tables/{table}/append", body_bytes);
+        assert_eq!(count_appends(900).await, 2048);
+        assert_eq!(count_appends(3 << 20).await, 64);
         assert_eq!(count_admitted(&admission, "/readyz", 0).await, 10_000);
         let small = RequestLimits::new(8 << 20, 0);
         let count_queries =

@@ -9,7 +9,7 @@ use stagedex_build::{Coordinator, CoordinatorOptions};
 use stagedex_core::Error;
 use stagedex_storage::{Store, StoreCounters};
 use stagedex_tier::{DEFAULT_TIER_DIRECTORY, Peers, TierPublisher};
-use stagedex_worker::{IndexPlanner, ParquetImportPlanner};
+use stagedex_worker::{Executor, ExecutorOptions, IndexPlanner, ParquetImportPlanner};
 
 use super::args::{ApiArgs, ImportArgs, SettingsArgs, StoreArgs, parse_address};
 use super::leader_metrics::LeaderCollector;
@@ -20,8 +20,14 @@ use crate::query_log::QueryLog;
 use crate::routes::{ApiNode, QueryService};
 use crate::system;
 use crate::transport::{
-    QueryForwarder, TierTransport, create_leader_routes, create_worker_routes,
+    QueryForwarder, TierTransport, create_leader_routes, create_worker_routes, create_write_routes,
     delete_abandoned_challenges, protect_routes,
+};
+
+/// What the leader spends on `auto_index` while no worker responds.
+const FALLBACK_OPTIONS: ExecutorOptions = ExecutorOptions {
+    thread_count: 2,
+    memory_limit_bytes: 1 << 30,
 };
 
 #[derive(Debug, clap::Args)]
@@ -66,8 +72,10 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     let peers = Peers::follow_tier(&store, DEFAULT_TIER_DIRECTORY, transport);
     peers.set_settings(settings);
     let tier_peers = peers.clone();
+    let fallback_executor = Executor::new(store.clone(), FALLBACK_OPTIONS)?;
     let options = CoordinatorOptions {
         import_planner: Some(Arc::new(import_planner)),
+        fallback_executor: Some(Arc::new(fallback_executor)),
         min_read_bytes: args.min_read_size.as_u64(),
         publisher: Arc::new(TierPublisher(peers.clone())),
         encode_measurements: Arc::new(move |build| {
@@ -89,19 +97,22 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     server.set_query_log(query_log);
     let registry = server.registry_mut();
     registry.register_collector(Box::new(LeaderCollector(coordinator.clone())));
-    let internal_routes = create_leader_routes(coordinator.clone(), peers)
-        .merge(create_worker_routes(coordinator.clone()));
-    let internal_routes = protect_routes(internal_routes, &store);
-    tokio::spawn(delete_abandoned_challenges(store.clone()));
-    let routes = ApiNode::new(
-        store,
+    let node = ApiNode::new(
+        store.clone(),
         client,
         queries,
         Default::default(),
         args.api.max_body_size.as_u64(),
-    )
-    .into_router(registry)
-    .merge(internal_routes);
+    );
+    let internal_routes = create_leader_routes(coordinator.clone(), peers)
+        .merge(create_worker_routes(coordinator.clone()))
+        .merge(create_write_routes(
+            coordinator.clone(),
+            node.writer().clone(),
+        ));
+    let internal_routes = protect_routes(internal_routes, &store);
+    tokio::spawn(delete_abandoned_challenges(store.clone()));
+    let routes = node.into_router(registry).merge(internal_routes);
     // The lease is released at once, so that requests in flight can finish at the next leader.
     let release_lease = async {
         shutdown.cancelled().await;

@@ -73,6 +73,7 @@ impl ApiNode {
         };
         let writer = Writer::new(store.clone(), leader.clone(), writer_options)
             .with_loader(tables.loader().clone())
+            .with_group_client(leader.clone())
             .with_publisher(Arc::new(TierPublisher(queries.peers().clone())));
         let transactions = TransactionClient::new(leader.clone(), store.environment().clone());
         tables.set_leader(transactions.clone());
@@ -97,6 +98,10 @@ impl ApiNode {
     ) -> Self {
         let writer = self.writer.with_spare_memory(options, has_spare_memory);
         Self { writer, ..self }
+    }
+
+    pub fn writer(&self) -> &Writer {
+        &self.writer
     }
 
     pub fn into_router(self, registry: &mut Registry) -> Router {

@@ -1,4 +1,4 @@
-//! Appends, upserts, updates and deletes. The receiving node writes the rows to the store itself.
+//! Appends, upserts, updates and deletes.
 
 use axum::Json;
 use axum::extract::{FromRequest, Request};
@@ -32,6 +32,8 @@ struct RowParameters {
     /// For a table without a schema, a JSON array of columns that it gets even if the first rows of JSON
     /// Lines or CSV omit them.
     column_names: Option<String>,
+    #[param(ignore)]
+    if_greater: Option<String>,
 }
 
 /// A streamed body of rows, in the format that `Content-Type` names.
@@ -47,7 +49,13 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
             file_name,
             partition_types,
             column_names,
+            if_greater,
         }) = Query::parse_uri(&parts.uri)?;
+        let path = parts.uri.path();
+        if if_greater.is_some() && !path.ends_with("/upsert") && !path.ends_with("/update") {
+            let message = "if_greater applies only to upsert and update";
+            return Err(stagedex_core::Error::invalid_input(message).into());
+        }
         let partition_types = serde_json::from_str(partition_types.as_deref().unwrap_or("{}"))
             .map_err(|error| {
                 stagedex_core::Error::invalid_input(error).with_context("partition_types")
@@ -62,6 +70,7 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
             name: file_name.unwrap_or_else(|| "request body".into()),
             partition_types,
             column_names,
+            if_greater,
             format: InputFormat::from_content_type(get_media_type(&parts.headers))?,
             chunks: transfer.track_upload(body.into_stream().boxed()),
         }))
@@ -81,7 +90,7 @@ pub(super) fn create_routes() -> NodeRouter {
         .routes(routes!(abort_transaction))
 }
 
-/// Appends the rows of the body, as one version.
+/// Appends the rows of the body, atomically.
 #[utoipa::path(post, path = "/v1/tables/{table}/append", tag = "rows",
     params(IdempotencyHeader, RowParameters),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
@@ -99,7 +108,8 @@ async fn append_rows(
 
 /// Writes the rows of the body, and deletes every other row that has one of their keys.
 #[utoipa::path(post, path = "/v1/tables/{table}/upsert", tag = "rows",
-    params(IdempotencyHeader, RowParameters),
+    params(IdempotencyHeader, RowParameters, ("if_greater" = Option<String>, Query,
+        description = "A row replaces a stored one only if its value in this column is greater, or the stored value is null")),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
     responses((status = 200, body = WriteResult)))]
 async fn upsert_rows(
@@ -115,7 +125,8 @@ async fn upsert_rows(
 
 /// Changes the rows that have the keys of the body. Omitted values are kept, and unknown keys are skipped.
 #[utoipa::path(post, path = "/v1/tables/{table}/update", tag = "rows",
-    params(IdempotencyHeader, RowParameters),
+    params(IdempotencyHeader, RowParameters, ("if_greater" = Option<String>, Query,
+        description = "A row replaces a stored one only if its value in this column is greater, or the stored value is null")),
     request_body(content(("application/vnd.apache.parquet"), ("application/vnd.apache.arrow.stream"), ("application/x-ndjson"), ("text/csv"))),
     responses((status = 200, body = WriteResult)))]
 async fn update_rows(

@@ -228,10 +228,9 @@ impl LeaderClient {
 
     /// Sends `request` until a leader answers it. `T` is what [`run_request`] encodes for it.
     pub(crate) async fn call<T: DeserializeOwned>(&self, request: LeaderRequest) -> Result<T> {
-        let message = codec::encode(&request);
-        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let (message, deadline) = (codec::encode(&request), Instant::now() + RETRY_TIMEOUT);
         loop {
-            match self.call_once(message.clone(), deadline).await {
+            match self.call_once(LEADER_PATH, message.clone(), deadline).await {
                 Ok((_, response)) => return Ok(response),
                 Err(error) if !error.is_retryable() => return Err(error),
                 // Not `Overloaded`, whatever the last error was: an attempt may have taken effect.
@@ -241,10 +240,20 @@ impl LeaderClient {
         }
     }
 
+    /// Sends `message` to `path` of the leader, once.
+    pub(super) async fn send_message<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        message: Bytes,
+    ) -> Result<T> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        Ok(self.call_once(path, message, deadline).await?.1)
+    }
+
     /// Returns the leader's lease and workers, without waiting for an election.
     pub async fn list_workers(&self) -> Result<(LeaderRecord, Vec<WorkerStatus>)> {
         let message = codec::encode(&LeaderRequest::ListWorkers);
-        let call = || self.call_once(message.clone(), Instant::now());
+        let call = || self.call_once(LEADER_PATH, message.clone(), Instant::now());
         match call().await {
             // The first attempt may have gone to an earlier leader.
             Err(error) if error.is_retryable() => call().await,
@@ -255,6 +264,7 @@ impl LeaderClient {
     /// Waits for the answer while the node still leads and, after `deadline`, still responds.
     async fn call_once<T: DeserializeOwned>(
         &self,
+        path: &str,
         message: Bytes,
         deadline: Instant,
     ) -> Result<(LeaderRecord, T)> {
@@ -264,7 +274,7 @@ impl LeaderClient {
             None => self.discover_leader().await?,
         };
         let result = tokio::select! {
-            result = self.client.call_with_heartbeats(&leader.url, LEADER_PATH, message) => result,
+            result = self.client.call_with_heartbeats(&leader.url, path, message) => result,
             error = self.watch_leader(&leader, deadline) => Err(error),
         };
         if result.as_ref().is_err_and(Error::is_retryable) {
@@ -335,7 +345,6 @@ impl LeaderClient {
 impl TableClient for LeaderClient {
     async fn send_request(&self, request: TableRequest) -> Result<TableResponse> {
         let message = codec::encode(&LeaderRequest::Table(request));
-        let deadline = Instant::now() + RETRY_TIMEOUT;
-        Ok(self.call_once(message, deadline).await?.1)
+        self.send_message(LEADER_PATH, message).await
     }
 }

@@ -30,6 +30,7 @@ mod query_tier;
 mod verify_workers;
 mod websocket;
 mod worker_socket;
+mod write_groups;
 
 pub(crate) use identity::{delete_abandoned_challenges, protect_routes};
 pub use leader::LeaderClient;
@@ -40,6 +41,7 @@ pub(crate) use query_tier::{
 };
 pub use worker_socket::WebSocketConnector;
 pub(crate) use worker_socket::create_worker_routes;
+pub(crate) use write_groups::create_write_routes;
 
 /// The largest message between nodes. A task's assignment lists the outputs of all its inputs.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;

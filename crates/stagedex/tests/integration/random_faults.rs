@@ -281,6 +281,7 @@ fn get_bucket_options(cluster: &LocalCluster) -> BucketOptions {
 /// Whether an append, an upsert and a delete have changed rows. The last line may be incomplete.
 fn has_committed_each_write(history_path: &Path) -> bool {
     let (mut has_append, mut has_upsert, mut has_delete) = (false, false, false);
+    let mut has_shared_version = false;
     let history = std::fs::read(history_path).unwrap();
     for line in history.split(|&byte| byte == b'\n') {
         if let Ok(Event::Exchange(exchange)) = serde_json::from_slice(line)
@@ -291,9 +292,10 @@ fn has_committed_each_write(history_path: &Path) -> bool {
             has_append |= matches!(write, Write::Append(_) | Write::Commit { .. });
             has_upsert |= matches!(write, Write::Upsert(_));
             has_delete |= matches!(write, Write::Delete(_));
+            has_shared_version |= written.sequence > 0;
         }
     }
-    has_append && has_upsert && has_delete
+    has_append && has_upsert && has_delete && has_shared_version
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -379,6 +381,7 @@ async fn check_random_faults(is_extended: bool) {
         "commits of upsert",
         "commits of delete",
         "commits of build",
+        "versions of several writes",
         "writes retried after an unknown outcome",
         "queries to healthy nodes, served",
         "queries to impaired nodes, failed",

@@ -1,0 +1,228 @@
+//! Evaluates, uploads and commits one group, again until no other row change comes first.
+
+use std::sync::Arc;
+
+use arrow_array::RecordBatch;
+use stagedex_core::{Error, Result};
+use stagedex_rows::{Omissions, PartialRows};
+use stagedex_table::{
+    Change, CommitRequest, CommitResponse, GroupResponse, Leader, Manifest, NewRows,
+    OpenTransaction, RowUpdate, TableCommand, TableRequest, TableResponse,
+};
+
+use super::decoding::{Action, measure_batch};
+use super::evaluation::{GroupEffect, evaluate_writes};
+use super::member::Group;
+use super::stored_rows::StoredRows;
+use crate::deletion_files::MatchedRows;
+use crate::run_blocking;
+use crate::slots::SMALL_INPUT_BYTES;
+use crate::small_write::GroupOutcome;
+use crate::transaction::WriteTransaction;
+
+/// Sends `command` to the leader of the owner's own term, whose successor fences it.
+pub(super) async fn send_group_command(
+    leader: &Leader,
+    table: &str,
+    command: TableCommand,
+) -> Result<GroupResponse> {
+    let table = table.into();
+    match leader
+        .handle_request(TableRequest { table, command })
+        .await?
+    {
+        TableResponse::Group(response) => Ok(*response),
+        response => Err(Error::internal(format!("unexpected {response:?}"))),
+    }
+}
+
+pub(super) enum GroupEnd {
+    /// With the transaction that the same swap has opened.
+    Closed(Option<OpenTransaction>),
+    /// No member is left, and the transaction is still open.
+    Empty,
+}
+
+pub(super) struct GroupCommit<'a> {
+    transaction: &'a WriteTransaction<'a>,
+    /// The rows of the last attempt. A compaction or a rebuild leaves them unchanged.
+    uploaded: Option<(Vec<RecordBatch>, NewRows)>,
+    /// The change of the last attempt, unless that only appended.
+    update: Option<RowUpdate>,
+}
+
+impl<'a> GroupCommit<'a> {
+    pub fn new(transaction: &'a WriteTransaction<'a>) -> Self {
+        Self {
+            transaction,
+            uploaded: None,
+            update: None,
+        }
+    }
+
+    /// Removes the members that have a reply from `group`. If `has_next_group`, the commit also opens
+    /// a transaction.
+    pub async fn commit_group(
+        mut self,
+        group: &mut Group,
+        leader: &Leader,
+        has_next_group: impl Fn() -> bool,
+    ) -> Result<GroupEnd> {
+        let WriteTransaction { writer, table, .. } = self.transaction;
+        let environment = writer.store.environment();
+        // While it is open, the transaction holds all versions after its base.
+        let cached = leader.find_cached_state(table);
+        let cached = cached.filter(|it| it.head.transactions.contains_key(&self.transaction.id()));
+        let mut manifest = match cached.and_then(|state| state.manifest) {
+            Some(manifest) => manifest,
+            None => self.transaction.load_base_manifest().await?,
+        };
+        let mut attempts = self.transaction.start_commit();
+        loop {
+            let start_time = environment.now();
+            let effect = self.evaluate_group(group, &manifest).await?;
+            if group.members.is_empty() {
+                return Ok(GroupEnd::Empty);
+            }
+            let evaluation_time = environment.now();
+            let change = self.create_change(group, effect, &manifest).await?;
+            let upload_time = environment.now();
+            let mut request = CommitRequest {
+                writes: group.list_identities(),
+                ..CommitRequest::new(self.transaction.id(), change)
+            };
+            attempts.prepare_commit(&mut request, &manifest).await?;
+            let loading_time = environment.now();
+            let opens_next = !group.deferred.is_empty() || has_next_group();
+            let next_request_id = opens_next.then(|| environment.generate_random());
+            let command = TableCommand::CommitGroup {
+                request,
+                next_request_id,
+            };
+            let response = send_group_command(leader, table, command).await?;
+            tracing::debug!(
+                table,
+                write_count = group.members.len(),
+                evaluation = ?(evaluation_time - start_time),
+                upload = ?(upload_time - evaluation_time),
+                loading = ?(loading_time - upload_time),
+                commit = ?(environment.now() - loading_time),
+                is_closed = matches!(response.commit, Some(CommitResponse::Closed(_))),
+                "sent the commit of a write group"
+            );
+            group.remove_excluded(response.excluded);
+            let Some(commit) = response.commit else {
+                continue;
+            };
+            attempts.record_response(&commit);
+            match commit {
+                CommitResponse::Closed(outcome) => {
+                    group.remove_members(|_, member| {
+                        let outcome = outcome.resolve_key(member.identity.key_hash)?;
+                        Some(outcome.to_result().into())
+                    });
+                    return Ok(GroupEnd::Closed(response.open));
+                }
+                CommitResponse::Stale { latest } | CommitResponse::StaleSegments { latest } => {
+                    attempts.check_deadline()?;
+                    manifest = writer.loader.load_manifest(table, &latest).await?;
+                }
+            }
+        }
+    }
+
+    /// Leaves only the members that take effect after `manifest`.
+    async fn evaluate_group(
+        &self,
+        group: &mut Group,
+        manifest: &Arc<Manifest>,
+    ) -> Result<GroupEffect> {
+        let schema = manifest.schema.clone();
+        group.remove_members(|_, member| {
+            (member.write.schema != schema).then(|| {
+                GroupOutcome::Failed(Error::unavailable(
+                    "the schema changed while the write was queued",
+                ))
+            })
+        });
+        let writes = group.list_writes();
+        let stored = StoredRows::read_rows(self.transaction, manifest, writes.clone()).await?;
+        let mut effect = run_blocking(move || evaluate_writes(&schema, &writes, &stored)).await?;
+        group.apply_decisions(std::mem::take(&mut effect.decisions));
+        Ok(effect)
+    }
+
+    async fn create_change(
+        &mut self,
+        group: &Group,
+        effect: GroupEffect,
+        manifest: &Arc<Manifest>,
+    ) -> Result<Change> {
+        let (transaction, earlier_update) = (self.transaction, self.update.take());
+        let mut actions = group.members.iter().map(|member| &member.write.action);
+        let only_appends = actions.clone().all(|it| matches!(it, Action::Append(..)));
+        let searches_keys = actions.any(|action| !action.list_keys().is_empty());
+        let upload = self.upload_rows(effect.new_rows, manifest);
+        if only_appends {
+            return Ok(Change::Append(upload.await?));
+        }
+        let mut matches = MatchedRows::default();
+        matches.add_rows(effect.deleted_rows, manifest);
+        let key_lookups = async {
+            match earlier_update {
+                Some(update) => Ok(update.derived_files),
+                None if searches_keys => transaction.merge_key_lookups(manifest, None).await,
+                None => Ok(Vec::new()),
+            }
+        };
+        let deletions = transaction.unite_deletions(manifest, &mut matches);
+        let (rows, deletions, derived_files) = futures::try_join!(upload, deletions, key_lookups)?;
+        let row_counts = group
+            .members
+            .iter()
+            .map(|it| u64::from(it.identity.row_count));
+        let update = self.update.insert(RowUpdate {
+            evaluated_version: manifest.version.number,
+            new_rows: Some(rows).filter(|rows| !rows.fragments.is_empty()),
+            deletions,
+            derived_files,
+            row_count: row_counts.sum(),
+        });
+        Ok(Change::Update(update.clone()))
+    }
+
+    async fn upload_rows(
+        &mut self,
+        batches: Vec<RecordBatch>,
+        manifest: &Arc<Manifest>,
+    ) -> Result<NewRows> {
+        let transaction = self.transaction;
+        let mut rows = match self.uploaded.take() {
+            Some((uploaded, rows)) if rows.schema == *manifest.schema && uploaded == batches => {
+                rows
+            }
+            _ => {
+                let targets = Arc::new(transaction.create_index_targets(manifest.clone()));
+                let encoder = transaction.create_encoder(&manifest.schema, &targets, 0, None);
+                // Many clients wait for a group, so it never queues behind a bulk load.
+                let size_bytes = SMALL_INPUT_BYTES.min(batches.iter().map(measure_batch).sum());
+                let batches = batches.clone().into_iter();
+                let batches = batches.map(|rows| {
+                    Ok(PartialRows {
+                        rows,
+                        omissions: Omissions::new(),
+                    })
+                });
+                let upload = transaction.upload_part(encoder, size_bytes, |encoder, outputs| {
+                    encoder.encode_fragments(batches, outputs)
+                });
+                upload.await?.rows
+            }
+        };
+        transaction
+            .complete_segments(&mut rows, &Default::default(), manifest)
+            .await?;
+        self.uploaded = Some((batches, rows.clone()));
+        Ok(rows)
+    }
+}

@@ -1,0 +1,254 @@
+//! The queue of each table's small writes, and the task that commits them group by group.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_table::{Leader, Manifest, OpenTransaction, Rejection, TableCommand};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::commit::{GroupCommit, GroupEnd, send_group_command};
+use super::decoding::{Action, MAX_GROUP_BYTES, decode_write};
+use super::member::{Group, Member};
+use crate::Writer;
+use crate::block_cache::BlockCache;
+use crate::key_cache::KeyCache;
+use crate::small_write::{GroupClient, GroupOutcome, GroupReply, SmallWrite};
+use crate::transaction::{AbortOnDrop, WriteTransaction};
+
+const MAX_GROUP_WRITE_COUNT: usize = 2048;
+/// For the bodies and the decoded rows of all tables.
+const QUEUE_BYTES: usize = 512 << 20;
+/// The memory of a queued write apart from its rows.
+const MEMBER_OVERHEAD_BYTES: u64 = 8 << 10;
+const BLOCK_CACHE_BYTES: u64 = 256 << 20;
+const KEY_CACHE_BYTES: u64 = 256 << 20;
+
+/// Commits the small writes of all tables for the term of one leader. Clones share all state.
+#[derive(Clone)]
+pub struct GroupOwner(Arc<OwnerState>);
+
+struct OwnerState {
+    writer: Writer,
+    leader: Leader,
+    /// A table has an entry exactly while its task runs.
+    queues: Mutex<BTreeMap<String, VecDeque<Member>>>,
+    /// One permit for each byte.
+    memory: Arc<Semaphore>,
+}
+
+impl GroupOwner {
+    /// Shares the limits and the publisher of `writer`.
+    pub fn new(writer: &Writer, leader: Leader) -> Self {
+        let mut writer = writer.clone().with_loader(leader.loader().clone());
+        writer.block_cache = Some(BlockCache::new(BLOCK_CACHE_BYTES));
+        writer.key_cache = Some(KeyCache::new(KEY_CACHE_BYTES));
+        Self(Arc::new(OwnerState {
+            writer,
+            leader,
+            queues: Mutex::default(),
+            memory: Semaphore::new(QUEUE_BYTES).into(),
+        }))
+    }
+
+    pub fn leader_id(&self) -> u64 {
+        self.0.leader.id()
+    }
+}
+
+#[async_trait]
+impl GroupClient for GroupOwner {
+    async fn submit_write(&self, write: SmallWrite) -> Result<GroupReply> {
+        let (leader, table) = (&self.0.leader, write.table.clone());
+        let state = match leader.find_cached_state(&table) {
+            Some(state) => Some(state),
+            None => match leader.fence_table(&table).await {
+                Err(error) if error.is_retryable() => return Err(error),
+                state => state.ok(),
+            },
+        };
+        let manifest = state.and_then(|state| state.manifest);
+        let incarnation = manifest.as_ref().map(|it| it.version.incarnation);
+        let mut outcome = match manifest {
+            Some(manifest) => self.0.run_write(write, manifest).await?,
+            None => GroupOutcome::Declined,
+        };
+        let head = leader.find_cached_state(&table).map(|state| state.head);
+        if !matches!(outcome, GroupOutcome::Committed(_))
+            && incarnation.is_some()
+            && head
+                .as_ref()
+                .is_some_and(|it| it.get_incarnation() != incarnation)
+        {
+            let rejection = Rejection::Aborted(format!("table {table:?} was dropped"));
+            outcome = GroupOutcome::Failed(rejection.to_error());
+        }
+        Ok(GroupReply {
+            outcome,
+            fencing_token: head.map_or(0, |head| head.next_transaction_number),
+        })
+    }
+}
+
+impl OwnerState {
+    /// `manifest` is the latest version when `write` arrived.
+    async fn run_write(
+        self: &Arc<Self>,
+        write: SmallWrite,
+        manifest: Arc<Manifest>,
+    ) -> Result<GroupOutcome> {
+        let (table, identity) = (write.table.clone(), write.identity);
+        let body_bytes = write.content.count_bytes();
+        let body_memory = self.reserve_memory(body_bytes)?;
+        let decoder_slots = &self.writer.choose_limits().decoder_slots;
+        let slot = decoder_slots.acquire_slot(body_bytes, 1).await;
+        let decode = slot.run_work(move || Ok(decode_write(&write, &manifest).ok()));
+        let write = decode.await?;
+        // The group needs a slot too.
+        drop(slot);
+        let Some(write) = write else {
+            return Ok(GroupOutcome::Declined);
+        };
+        let (sender, receiver) = oneshot::channel();
+        let row_bytes = match write.action {
+            Action::DeleteMatches(_) => 0,
+            _ => write.size_bytes,
+        };
+        let member = Member {
+            identity,
+            write: Arc::new(write),
+            sender,
+            _memory: [
+                body_memory,
+                self.reserve_memory(row_bytes + MEMBER_OVERHEAD_BYTES)?,
+            ],
+        };
+        let start_task = |table: &String| {
+            tokio::spawn(self.clone().drain_queue(table.clone()));
+            VecDeque::new()
+        };
+        self.queues
+            .lock()
+            .entry(table)
+            .or_insert_with_key(start_task)
+            .push_back(member);
+        receiver.await.map_err(Error::unavailable)
+    }
+
+    fn reserve_memory(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {
+        let permits = self
+            .memory
+            .clone()
+            .try_acquire_many_owned(size_bytes as u32);
+        permits.map_err(|_| {
+            let message = format!("the leader's queued writes would exceed {QUEUE_BYTES} bytes");
+            Error::new(ErrorKind::Overloaded, message)
+        })
+    }
+
+    async fn drain_queue(self: Arc<Self>, table: String) {
+        let (mut open, mut deferred) = (None, Vec::new());
+        while let Some(mut group) = self.take_group(&table, deferred) {
+            // A panic must not leave the table with a queue and no task.
+            let run = AssertUnwindSafe(self.run_group(&table, &mut group, open.take()));
+            let result = run.catch_unwind().await;
+            let reply = match result.unwrap_or_else(|_| Err(Error::internal("it panicked"))) {
+                Ok(next) => {
+                    open = next;
+                    GroupOutcome::Declined
+                }
+                // Not `Overloaded`, since the commit may have landed.
+                Err(error) if error.is_retryable() => {
+                    GroupOutcome::Failed(Error::unavailable(error))
+                }
+                // The cause, such as a damaged file, may concern only some of the writes.
+                Err(error) => {
+                    tracing::warn!(table, kind = ?error.kind, "a write group failed");
+                    GroupOutcome::Declined
+                }
+            };
+            group.remove_members(|_, _| Some(reply.clone()));
+            group.send_replies();
+            deferred = group.deferred;
+        }
+        if let Some(open) = open {
+            drop(AbortOnDrop::new(&self.writer, &table, open.transaction.id));
+        }
+    }
+
+    /// Returns the oldest writes, after those that are `deferred`. Without any, it removes the queue.
+    fn take_group(&self, table: &str, deferred: Vec<Member>) -> Option<Group> {
+        let mut queues = self.queues.lock();
+        let queue = queues.get_mut(table)?;
+        deferred
+            .into_iter()
+            .rev()
+            .for_each(|it| queue.push_front(it));
+        queue.retain(|member| !member.sender.is_closed());
+        let (mut group, mut key_hashes, mut size_bytes) = (Group::default(), BTreeSet::new(), 0);
+        while size_bytes < MAX_GROUP_BYTES
+            && group.members.len() < MAX_GROUP_WRITE_COUNT
+            && let Some(member) = queue.pop_front()
+        {
+            if key_hashes.insert(member.identity.key_hash) {
+                size_bytes += member.write.size_bytes;
+                group.members.push(member);
+            } else {
+                group.deferred.push(member);
+            }
+        }
+        if group.members.is_empty() {
+            queues.remove(table);
+            return None;
+        }
+        group
+            .members
+            .sort_by_key(|it| !matches!(it.write.action, Action::DeleteMatches(_)));
+        Some(group)
+    }
+
+    /// Commits `group` in the transaction `open`, or else in a new one. Returns that of the next group.
+    async fn run_group(
+        &self,
+        table: &str,
+        group: &mut Group,
+        mut open: Option<OpenTransaction>,
+    ) -> Result<Option<OpenTransaction>> {
+        if open.is_none() {
+            let command = TableCommand::OpenGroup {
+                request_id: self.writer.store.environment().generate_random(),
+                writes: group.list_identities(),
+            };
+            let response = send_group_command(&self.leader, table, command).await?;
+            group.remove_excluded(response.excluded);
+            open = response.open;
+        }
+        let Some(open) = open else {
+            return Ok(None);
+        };
+        let guard = AbortOnDrop::new(&self.writer, table, open.transaction.id);
+        let transaction = WriteTransaction::new(&self.writer, table, open);
+        let has_next_group = || {
+            self.queues
+                .lock()
+                .get(table)
+                .is_some_and(|it| !it.is_empty())
+        };
+        let commit =
+            GroupCommit::new(&transaction).commit_group(group, &self.leader, has_next_group);
+        let result = match transaction.keep_alive_during(commit).await {
+            Ok(GroupEnd::Closed(next)) => Ok(next),
+            Err(error) if error.is_retryable() => return Err(error),
+            result => {
+                guard.abort("no write of its group could commit").await;
+                result.map(|_| None)
+            }
+        };
+        guard.disarm();
+        result
+    }
+}
