@@ -2,6 +2,7 @@
 
 mod load;
 mod proxy;
+mod query_cost;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
@@ -26,6 +27,7 @@ use stagedex_generator::{Generator, split_range};
 
 use self::load::{CompletedWrite, Operation, WriteLoad, format_key_filter, replay_writes};
 use self::proxy::StoreProxy;
+use self::query_cost::measure_query_cpu;
 
 const SAMPLE_ROW_COUNT: u64 = 20_000;
 const CHECKED_KEY_COUNT: usize = 1000;
@@ -68,6 +70,9 @@ pub(crate) struct WritesArgs {
     /// Start a rebuild of all indexes together with the writes
     #[arg(long)]
     rebuild: bool,
+    /// Measure the CPU time of this many queries before the writes, and again after them
+    #[arg(long, value_name = "N")]
+    queries: Option<NonZero<u64>>,
     #[command(flatten)]
     generator: GeneratorArgs,
     #[command(flatten)]
@@ -87,6 +92,8 @@ struct Report {
     version_count: usize,
     store_request_count: u64,
     rebuild_ms: Option<u128>,
+    /// Of the query nodes for each query of a kind, before the writes and after them.
+    query_cpu_us: [BTreeMap<&'static str, u64>; 2],
     /// Of the last version, by kind.
     file_counts: BTreeMap<String, u64>,
     /// During the writes, by process.
@@ -168,6 +175,9 @@ async fn measure_writes(
         cluster.terminate_process(worker).await?;
     }
     let sample_rows = generator.generate_batch(args.rows..args.rows + SAMPLE_ROW_COUNT);
+    let measure_queries =
+        || measure_query_cpu(cluster, &generator, args.queries.map_or(0, NonZero::get));
+    let earlier_query_cpu_us = measure_queries().await?;
     let [earlier_cpu_ms, _] = read_usage(cluster).await?;
     {
         let mut state = proxy.state.lock();
@@ -243,6 +253,7 @@ async fn measure_writes(
         version_count: BTreeSet::from_iter(versions).len(),
         store_request_count,
         rebuild_ms,
+        query_cpu_us: [earlier_query_cpu_us, measure_queries().await?],
         file_counts,
         cpu_ms,
         peak_memory_mib,
