@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_core::Result;
-use stagedex_table::{Change, Manifest};
+use stagedex_table::{Change, Head, Manifest};
 
 use crate::query_sample::QuerySamples;
 use crate::scheduler::FleetSummary;
@@ -22,7 +22,14 @@ pub(crate) struct BuildView<'a> {
 
 pub(crate) trait BuildKind: Send + Sync {
     /// Returns the indexes whose build or drop, like a restore, ends this one in a conflict.
-    fn list_index_names(&self) -> Vec<&str>;
+    fn list_index_names(&self) -> Vec<&str> {
+        Vec::new()
+    }
+
+    /// Fails with `Conflict` if the build, whose base has the number `base_version`, can never commit.
+    fn check_conflict(&self, head: &Head, latest: &Manifest, base_version: u64) -> Result<()> {
+        head.check_build_conflict(latest, base_version, &self.list_index_names())
+    }
 
     /// Returns the indexes that `logged` builds besides those of [`Self::list_index_names`].
     fn list_adopted_index_names(&self, _logged: &LoggedBuild) -> Vec<String> {

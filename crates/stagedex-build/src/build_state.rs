@@ -261,7 +261,7 @@ impl LoggedBuild {
             derived_files: Vec::new(),
         };
         for job in self.list_unreplaced_jobs() {
-            if job.plan.spec.name == spec.name && job.plan.extended_build == extended_build {
+            if *job.plan.spec == *spec && job.plan.extended_build == extended_build {
                 index.segments.extend(job.list_segments());
                 index.derived_files.extend(job.list_derived_files());
             }

@@ -11,7 +11,7 @@ use stagedex_core::{
     DerivedFile, Error, ErrorKind, FileRef, Result, Stage, TaskOutput, codec, split_by_bytes,
 };
 use stagedex_storage::{Store, VERIFY_WINDOW_BYTES};
-use stagedex_table::{Change, Compaction, TableLayout};
+use stagedex_table::{Change, Compaction, Replacement, TableLayout};
 use tokio::sync::{Mutex, Notify};
 
 use crate::protocol::{FILE_CHECK_STAGE, is_intermediate_file};
@@ -44,7 +44,9 @@ fn list_files(change: &Change) -> BTreeSet<&FileRef> {
                 derived_files.extend(update.derived_files.iter().map(|(_, file)| file));
             }
         }
-        Change::Append(rows) | Change::Compact(Compaction { rows, .. }, _) => {
+        Change::Append(rows)
+        | Change::Replace(Replacement { rows, .. })
+        | Change::Compact(Compaction { rows, .. }, _) => {
             files.extend(rows.fragments.iter().map(|fragment| &fragment.file));
             derived_files.extend(rows.fragments.iter().flat_map(|f| &f.derived_files));
         }

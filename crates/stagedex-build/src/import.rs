@@ -2,13 +2,14 @@
 //!
 //! The fragments are written by a sequence of rounds of one job each. Each round is planned from the
 //! logged outputs of the earlier ones, so leases, the log and the sweep treat it like any other
-//! build. With `auto_index`, a further round builds the segments of the new fragments.
+//! build. With `auto_index`, a further round builds the segments of the new fragments. The other modes
+//! build on this one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, ErrorKind, Result, Schema};
-use stagedex_table::{Change, Index, NewRows, RowSegments};
+use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_table::{Change, Head, Index, Manifest, NewRows, RowSegments};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::job::Job;
@@ -25,8 +26,10 @@ pub(crate) fn get_import_planner(options: &CoordinatorOptions) -> Result<&dyn Im
     options.import_planner.as_deref().ok_or_else(refuse)
 }
 
+/// Returns the jobs of the [`ImportPlanner`], which unlike all others read no fragment.
 fn list_fragment_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
-    logged.list_jobs().filter(|job| !job.plan.has_index())
+    let is_fragment_job = |job: &&Job| !job.plan.has_index() && job.plan.fragments.is_empty();
+    logged.list_jobs().filter(is_fragment_job)
 }
 
 fn list_outputs(logged: &LoggedBuild) -> Vec<RoundOutputs> {
@@ -38,18 +41,48 @@ fn list_outputs(logged: &LoggedBuild) -> Vec<RoundOutputs> {
     list_fragment_jobs(logged).map(list).collect()
 }
 
+/// Makes `plans` number the new fragments from 0, and depend on the rounds that wrote them.
+pub(crate) fn link_to_fragments(logged: &LoggedBuild, mut plans: Vec<JobPlan>) -> Vec<JobPlan> {
+    for plan in &mut plans {
+        plan.first_new_ordinal = Some(0);
+        plan.inputs = list_fragment_jobs(logged).map(Job::to_input).collect();
+    }
+    plans
+}
+
 pub(crate) struct Import {
     pub request: ImportRequest,
-    pub base_schema: Arc<Schema>,
+    pub base: Arc<Manifest>,
 }
 
 impl Import {
-    fn collect_rows(&self, view: &BuildView<'_>) -> Result<NewRows> {
+    pub fn collect_rows(&self, view: &BuildView<'_>) -> Result<NewRows> {
         let planner = get_import_planner(view.options)?;
-        let mut rows = planner.collect_rows(&self.base_schema, &list_outputs(view.logged))?;
+        let mut rows = planner.collect_rows(&self.base.schema, &list_outputs(view.logged))?;
         rows.fragments.retain(|fragment| fragment.row_count > 0);
         rows.add_optional_columns(&view.latest.schema);
         Ok(rows)
+    }
+
+    /// Returns the next round that writes the fragments, or `None` if all are written.
+    pub fn plan_fragments(&self, view: &BuildView<'_>) -> Result<Option<JobPlan>> {
+        let (request, schema) = (&self.request, &self.base.schema);
+        let planner = get_import_planner(view.options)?;
+        // This leader may allow less than the one that accepted the request.
+        planner.authorize_request(request)?;
+        let (rounds, memory_bytes) = (list_outputs(view.logged), view.fleet.task_memory_bytes);
+        let Some(graph) = planner.plan_round(request, schema, &rounds, memory_bytes)? else {
+            return Ok(None);
+        };
+        graph.validate(0, 1)?;
+        let plan = JobPlan::new_without_index(schema.clone(), Vec::new(), graph);
+        Ok(link_to_fragments(view.logged, vec![plan]).pop())
+    }
+
+    /// Returns the columns of the base version that no object of the source has.
+    pub fn list_missing_columns(&self, view: &BuildView<'_>) -> Result<Vec<String>> {
+        let planner = get_import_planner(view.options)?;
+        planner.list_missing_columns(&self.base.schema, &list_outputs(view.logged))
     }
 
     /// Plans the segments of each index of the latest version that has none yet.
@@ -87,8 +120,8 @@ impl Import {
 
 impl BuildKind for Import {
     /// An import commits by the rules of an append.
-    fn list_index_names(&self) -> Vec<&str> {
-        Vec::new()
+    fn check_conflict(&self, _: &Head, _: &Manifest, _: u64) -> Result<()> {
+        Ok(())
     }
 
     fn get_staged_timeout(&self) -> Result<Option<Duration>> {
@@ -97,35 +130,10 @@ impl BuildKind for Import {
     }
 
     fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
-        let Self {
-            request,
-            base_schema,
-        } = self;
-        let planner = get_import_planner(view.options)?;
-        // This leader may allow less than the one that accepted the request.
-        planner.authorize_request(request)?;
-        let rounds = list_outputs(view.logged);
-        let mut plans = match planner.plan_round(
-            request,
-            base_schema,
-            &rounds,
-            view.fleet.task_memory_bytes,
-        )? {
-            Some(graph) => {
-                graph.validate(0, 1)?;
-                vec![JobPlan::new_without_index(
-                    base_schema.clone(),
-                    Vec::new(),
-                    graph,
-                )]
-            }
-            None => self.plan_segments(view)?,
-        };
-        for plan in &mut plans {
-            plan.first_new_ordinal = Some(0);
-            plan.inputs = list_fragment_jobs(view.logged).map(Job::to_input).collect();
+        match self.plan_fragments(view)? {
+            Some(plan) => Ok(vec![plan]),
+            None => Ok(link_to_fragments(view.logged, self.plan_segments(view)?)),
         }
-        Ok(plans)
     }
 
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roaring::RoaringBitmap;
-use stagedex_core::{Error, IndexKind, IndexSpec, Result};
+use stagedex_core::{Error, IndexSpec, Result};
 use stagedex_table::{Change, Manifest, TableDemand};
 
 use crate::build_kind::{BuildKind, BuildView};
@@ -13,7 +13,7 @@ use crate::catch_up::{create_shard_map, plan_catch_up};
 use crate::compaction::{plan_after_compaction, plan_rewrites};
 use crate::compaction_policy::select_rebuild_groups;
 use crate::planning::{ModelInputs, RoundPlanner, count_row_ranges};
-use crate::query_sample::QuerySamples;
+use crate::query_sample::{QuerySamples, list_unplanned_columns};
 use crate::scheduler::FleetSummary;
 use crate::sharding::{ShardFragments, ShardMap};
 use crate::{BuildRequest, CoordinatorOptions, JobPlan, LoggedBuild};
@@ -142,14 +142,7 @@ impl IndexBuild {
             }
             // A leader of another release may have resolved the logged definition.
             let spec = jobs.first().map_or(spec, |job| &job.plan.spec);
-            let model = ModelInputs {
-                base_segment: None,
-                query_sample: spec
-                    .kind
-                    .columns()
-                    .first()
-                    .and_then(|it| query_samples.get(it)),
-            };
+            let model = ModelInputs::from_query_samples(spec, query_samples);
             plans.extend(planner.plan_segments(spec, &shards, model)?);
         }
         if self.replaces_all_indexes(manifest) {
@@ -267,28 +260,37 @@ impl IndexBuild {
     }
 
     fn estimate_demand(&self, options: &CoordinatorOptions, manifest: &Manifest) -> TableDemand {
-        let fragments = manifest.fragments.iter();
-        let mut demand = TableDemand {
-            column_bytes: fragments
-                .map(|it| it.estimate_loaded_bytes(&manifest.schema))
-                .sum(),
+        TableDemand {
             replica_count: self.request.replica_count.unwrap_or(manifest.replica_count),
-            current_shard_count: manifest.count_shards(),
-            is_indexed: !manifest.indexes.is_empty(),
-            ..TableDemand::default()
-        };
-        let current = manifest.indexes.iter().map(|index| &index.spec);
-        let specs = current
-            .chain(self.list_specs(manifest))
-            .map(|spec| (&spec.name, spec));
-        for spec in BTreeMap::from_iter(specs).into_values() {
-            let (resident_bytes, range_bytes) =
-                options.planner.estimate_query_bytes(spec, manifest);
-            demand.resident_bytes += resident_bytes;
-            demand.index_range_bytes += range_bytes;
+            ..estimate_demand(options, manifest, self.list_specs(manifest))
         }
-        demand
     }
+}
+
+/// Returns what `manifest` needs of the query tier once `new_specs` are built.
+pub(crate) fn estimate_demand<'a>(
+    options: &CoordinatorOptions,
+    manifest: &'a Manifest,
+    new_specs: Vec<&'a Arc<IndexSpec>>,
+) -> TableDemand {
+    let fragments = manifest.fragments.iter();
+    let mut demand = TableDemand {
+        column_bytes: fragments
+            .map(|it| it.estimate_loaded_bytes(&manifest.schema))
+            .sum(),
+        replica_count: manifest.replica_count,
+        current_shard_count: manifest.count_shards(),
+        is_indexed: !manifest.indexes.is_empty(),
+        ..TableDemand::default()
+    };
+    let current = manifest.indexes.iter().map(|index| &index.spec);
+    let specs = current.chain(new_specs).map(|spec| (&spec.name, spec));
+    for spec in BTreeMap::from_iter(specs).into_values() {
+        let (resident_bytes, range_bytes) = options.planner.estimate_query_bytes(spec, manifest);
+        demand.resident_bytes += resident_bytes;
+        demand.index_range_bytes += range_bytes;
+    }
+    demand
 }
 
 /// Returns those of `shards` that have fragments besides `excluded_ids`, with only these.
@@ -336,12 +338,7 @@ impl BuildKind for IndexBuild {
     }
 
     fn list_sampled_columns(&self, logged: &LoggedBuild) -> Vec<&str> {
-        let is_planned = |name: &str| logged.list_jobs().any(|job| job.plan.spec.name == name);
-        let columns = self.specs.iter().filter_map(|spec| match &spec.kind {
-            IndexKind::Vector { column, .. } if !is_planned(&spec.name) => Some(column.as_str()),
-            _ => None,
-        });
-        Vec::from_iter(BTreeSet::from_iter(columns))
+        list_unplanned_columns(&self.specs, logged)
     }
 
     fn must_compact(&self) -> bool {

@@ -45,6 +45,7 @@ mod progress;
 mod protocol;
 mod query_sample;
 mod reachability;
+mod replacement;
 mod request;
 mod retry;
 pub mod scheduler;
@@ -73,12 +74,12 @@ pub use options::CoordinatorOptions;
 pub use planner::{ImportPlanner, RoundOutputs, SegmentPlanner};
 pub use progress::{AttemptCounters, BuildProgress, StageStatus};
 pub use protocol::{
-    AttemptId, AttemptProgress, BuildScope, Connection, ConnectionToLeader, ConnectionToWorker,
-    INTERMEDIATE_FILE_PREFIX, KEY_LOOKUP_STAGE, LeaderMessage, Lease, LeaseId, TaskId,
-    WorkerCapacity, WorkerDescription, WorkerMessage,
+    AttemptId, AttemptProgress, BuildScope, COLUMN_CHECK_STAGE, Connection, ConnectionToLeader,
+    ConnectionToWorker, INTERMEDIATE_FILE_PREFIX, KEY_LOOKUP_STAGE, LeaderMessage, Lease, LeaseId,
+    TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
 };
 pub use reachability::ReachabilityReporter;
-pub use request::{BuildRequest, ImportRequest, PublishMode};
+pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, WorkerStatus, WorkerTask,

@@ -15,6 +15,8 @@ use crate::description::BuildDescription;
 use crate::driver::Driver;
 use crate::import::Import;
 use crate::index_build::IndexBuild;
+use crate::replacement::ReplacingImport;
+use crate::request::ImportMode;
 use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::{OpenBuild, Term};
@@ -75,19 +77,13 @@ async fn commit_build(
         .map_err(Rejection::Failed)?;
     let (kind, submitted_at) =
         decode_request(&build.transaction, &base).map_err(Rejection::Failed)?;
-    let (base_version, index_names) = (base.version.number, kind.list_index_names());
+    let base_version = base.version.number;
     let driver = Driver::load_build(term, build, &*kind, base, submitted_at);
     let driver = driver.await.map_err(Rejection::Failed)?;
     // The commit would be refused for the same reason, after occupying the fleet for nothing.
     let find_conflict = |state: &TableState| {
-        let latest = state
-            .manifest
-            .as_ref()
-            .filter(|_| build.transaction.operation != Operation::Import)?;
-        state
-            .head
-            .check_build_conflict(latest, base_version, &index_names)
-            .err()
+        let latest = state.manifest.as_ref()?;
+        kind.check_conflict(&state.head, latest, base_version).err()
     };
     let (operation, key) = (build.transaction.operation, driver.key);
     let conflict = term.wait_for_table(&build.scope.table, find_conflict);
@@ -140,14 +136,15 @@ fn decode_request(
             submitted_at,
             ..
         } = BuildDescription::decode(transaction)?;
-        let base_schema = base.schema.clone();
-        return Ok((
-            Box::new(Import {
-                request,
-                base_schema,
-            }),
-            submitted_at,
-        ));
+        let import = Import {
+            request,
+            base: base.clone(),
+        };
+        let kind: Box<dyn BuildKind> = match import.request.mode {
+            ImportMode::Append => Box::new(import),
+            ImportMode::Replace => Box::new(ReplacingImport::new(import)),
+        };
+        return Ok((kind, submitted_at));
     }
     let description = BuildDescription::decode(transaction)?;
     let kind: Box<dyn BuildKind> = if transaction.operation == Operation::AutoIndex {

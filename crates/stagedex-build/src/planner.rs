@@ -46,6 +46,15 @@ pub trait ImportPlanner: Send + Sync + 'static {
         task_memory_bytes: u64,
     ) -> Result<Option<TaskGraph>>;
 
+    /// Returns the columns of `schema` that no object has, once `rounds` are complete.
+    fn list_missing_columns(
+        &self,
+        _schema: &Schema,
+        _rounds: &[RoundOutputs],
+    ) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     /// Returns the rows that `rounds` have written, without segments.
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows>;
 }

@@ -9,6 +9,7 @@ use stagedex_core::{
 use stagedex_table::{Index, Manifest};
 
 use crate::merge_policy::iterate_live_fragments;
+use crate::query_sample::QuerySamples;
 use crate::scheduler::FleetSummary;
 use crate::sharding::ShardFragments;
 use crate::{CoordinatorOptions, JobPlan, JobShard, SegmentPlanner};
@@ -45,6 +46,17 @@ pub(crate) struct ModelInputs<'a> {
 }
 
 impl<'a> ModelInputs<'a> {
+    pub fn from_query_samples(spec: &IndexSpec, query_samples: &'a QuerySamples) -> Self {
+        Self {
+            base_segment: None,
+            query_sample: spec
+                .kind
+                .columns()
+                .first()
+                .and_then(|it| query_samples.get(it)),
+        }
+    }
+
     pub fn from_base_segment(base_segment: Option<&'a Segment>) -> Self {
         Self {
             base_segment,

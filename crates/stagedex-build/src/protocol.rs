@@ -101,6 +101,8 @@ impl AttemptId {
 }
 
 pub(crate) const COMPACTION_STAGE: &str = "compact";
+/// Its tasks fail unless their slices are null in the columns that the graph's parameters name.
+pub const COLUMN_CHECK_STAGE: &str = "column_check";
 pub const KEY_LOOKUP_STAGE: &str = "key_lookup";
 
 /// Starts the name of each file that only later tasks read.
@@ -140,6 +142,7 @@ impl Lease {
             && !self.is_verification()
             && !self.is_file_check()
             && !self.is_key_lookup()
+            && self.stage != COLUMN_CHECK_STAGE
     }
 
     /// Whether the task writes one key lookup for the fragments of its slices.

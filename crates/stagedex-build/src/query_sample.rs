@@ -1,16 +1,17 @@
 //! Stores the query tier's sample of query vectors among a build's intermediate files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use stagedex_core::{FileRef, Result, codec};
+use stagedex_core::{FileRef, IndexKind, IndexSpec, Result, codec};
 use stagedex_table::TableLayout;
 
-use crate::BuildScope;
 use crate::protocol::INTERMEDIATE_FILE_PREFIX;
 use crate::term::Term;
+use crate::{BuildScope, LoggedBuild};
 
 /// After this long, the build is planned without the sample.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -64,4 +65,17 @@ pub(crate) async fn store_query_samples(
         .into_iter()
         .filter_map(|result| result?.ok()?)
         .collect()
+}
+
+/// Returns the columns of those vector indexes of `specs` that `logged` has not planned.
+pub(crate) fn list_unplanned_columns<'a>(
+    specs: impl IntoIterator<Item = &'a Arc<IndexSpec>>,
+    logged: &LoggedBuild,
+) -> Vec<&'a str> {
+    let is_planned = |name: &str| logged.list_jobs().any(|job| job.plan.spec.name == name);
+    let columns = specs.into_iter().filter_map(|spec| match &spec.kind {
+        IndexKind::Vector { column, .. } if !is_planned(&spec.name) => Some(column.as_str()),
+        _ => None,
+    });
+    Vec::from_iter(BTreeSet::from_iter(columns))
 }

@@ -161,10 +161,58 @@ pub struct ImportRequest {
     /// Whether objects are read as Parquet whatever their names end in.
     #[serde(default)]
     pub ignore_extensions: bool,
+    /// The default is `append`.
+    #[serde(default, skip_serializing_if = "ImportMode::is_append")]
+    pub mode: ImportMode,
+    /// For `replace`, the table's version that the source reflects. A later write of rows ends the import
+    /// in `conflict`. The default is the latest version at submission, and a retry keeps it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since_version: Option<u64>,
     /// The default is `auto`.
     #[serde(default, skip_serializing_if = "PublishMode::is_auto")]
     pub publish: PublishMode,
     /// The time after which a staged import is aborted: 6 hours by default, and at most 30 days.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub staged_timeout_ms: Option<u64>,
+}
+
+impl ImportRequest {
+    /// `latest_version` is the number of the table's latest version.
+    pub(crate) fn validate(&self, latest_version: u64) -> Result<()> {
+        self.publish.resolve_timeout(self.staged_timeout_ms)?;
+        let message = match (self.mode, self.since_version) {
+            (ImportMode::Replace, Some(version)) if !(1..=latest_version).contains(&version) => {
+                format!(
+                    "since_version must be from 1 to the latest version {latest_version}, but is \
+                     {version}"
+                )
+            }
+            (ImportMode::Replace, _) | (_, None) => return Ok(()),
+            (_, Some(_)) => "since_version requires mode to be \"replace\"".into(),
+        };
+        Err(Error::invalid_input(message))
+    }
+
+    /// Fixes the defaults of an import whose base version has the number `base_version`.
+    pub(crate) fn resolve_defaults(&mut self, base_version: u64) {
+        if self.mode == ImportMode::Replace {
+            self.since_version.get_or_insert(base_version);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ImportMode {
+    /// Adds the source's rows.
+    #[default]
+    Append,
+    /// Commits exactly the source's rows, with every index rebuilt on them.
+    Replace,
+}
+
+impl ImportMode {
+    pub fn is_append(&self) -> bool {
+        *self == Self::Append
+    }
 }

@@ -48,7 +48,7 @@ pub struct BuildStatus {
     pub rejected_attempt_count: u64,
     /// The location that an import reads; null for a build of indexes.
     pub source: Option<String>,
-    /// The number of rows that a committed import appended; otherwise null.
+    /// The number of rows that a committed import wrote; otherwise null.
     pub row_count: Option<u64>,
     /// The leader's clock at the submission, in milliseconds since the Unix epoch.
     pub submission_time_ms: Option<u64>,

@@ -91,9 +91,8 @@ pub(crate) async fn submit_import(
         retried_build,
     };
     let check = async {
-        request.publish.resolve_timeout(request.staged_timeout_ms)?;
         get_import_planner(&term.options)?.authorize_request(&request)?;
-        fence_table(term, table).await?.head.get_latest()?;
+        request.validate(fence_table(term, table).await?.head.get_latest()?.id.number)?;
         submission.check_earlier_retries().await
     };
     let first_import = submission.admit_request(check.await).await?;
@@ -122,7 +121,8 @@ pub(crate) async fn retry_build(
         return Err(create_refusal("committed"));
     }
     if outcome.transaction.operation == Operation::Import {
-        let request = BuildDescription::decode(&outcome.transaction)?.request;
+        let mut request = BuildDescription::<ImportRequest>::decode(&outcome.transaction)?.request;
+        request.resolve_defaults(outcome.transaction.base.map_or(0, |base| base.id.number));
         return submit_import(term, table, request, idempotency_key, Some(&outcome)).await;
     }
     let first = BuildDescription::<BuildRequest>::decode(&outcome.transaction)?;
@@ -196,7 +196,7 @@ fn check_retry_has_failed(retry: &TransactionState) -> Result<()> {
         TransactionState::Closed(_) => return Ok(()),
     };
     Err(Error::conflict(format!(
-        "the import was already retried as build {}, which is {state}; to append its rows again, \
+        "the import was already retried as build {}, which is {state}; to write its rows again, \
          start a new import",
         retry.transaction().id
     )))

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use stagedex_build::{AttemptControl, Lease, TaskExecutor, WorkerCapacity, run_file_check};
+use stagedex_build::{
+    AttemptControl, COLUMN_CHECK_STAGE, Lease, TaskExecutor, WorkerCapacity, run_file_check,
+};
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
 use stagedex_index::IndexType;
 use stagedex_rows::FragmentCache;
@@ -12,6 +14,7 @@ use stagedex_table::ManifestLoader;
 use tokio::runtime::Handle;
 
 use crate::attempt_memory::AttemptMemory;
+use crate::column_check::run_column_check;
 use crate::compaction::run_compaction_task;
 use crate::compute_permits::ComputePermits;
 use crate::context::{AttemptFiles, run_attempt};
@@ -183,6 +186,8 @@ impl Executor {
                     run_compaction_task(lease, &files)
                 } else if lease.is_key_lookup() {
                     run_key_lookup_task(lease, &files)
+                } else if lease.stage == COLUMN_CHECK_STAGE {
+                    run_column_check(lease, &files)
                 } else if lease.is_verification() {
                     run_verify_task(lease, &files, &manifests)
                 } else if lease.is_import() {

@@ -3,6 +3,7 @@
 //! A coordinator takes [`IndexPlanner`], and a [`stagedex_build::Worker`] takes an [`Executor`].
 
 mod attempt_memory;
+mod column_check;
 mod compaction;
 mod compute_permits;
 mod context;

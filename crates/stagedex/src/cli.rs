@@ -32,6 +32,7 @@ enum Command {
     /// Create, inspect, restore and drop tables
     Table(commands::table::TableArgs),
     /// Append Parquet, Arrow or JSON Lines files to a table, as one version
+    #[command(visible_alias = "import")]
     Append(commands::rows::AppendArgs),
     /// Write a file's rows, replacing the rows that have the same keys
     Upsert(commands::rows::FileArgs),

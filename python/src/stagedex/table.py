@@ -57,16 +57,22 @@ class Table:
         source: str,
         *,
         ignore_extensions: bool = False,
+        mode: Literal["append", "replace"] = "append",
+        since_version: int | None = None,
         publish: Literal["auto", "manual"] = "auto",
         staged_timeout: float | None = None,
         idempotency_key: str | None = None,
     ) -> BuildJob:
-        """Start to append the Parquet objects at or below the URL `source` as one version.
+        """Start to import the Parquet objects at or below the URL `source` as one version.
 
         The workers read them, so `source` must be within the coordinator's `--import-prefixes`.
+        `replace` commits exactly their rows, with every index rebuilt. It ends in `conflict` if rows
+        are written after `since_version`, which is the latest version by default.
         `publish` and `staged_timeout` are those of `create_index`.
         """
         fields: dict[str, object] = {"source": source, "ignore_extensions": ignore_extensions}
+        if mode != "append" or since_version is not None:
+            fields |= {"mode": mode, "since_version": since_version}
         fields |= _describe_publication(publish, staged_timeout)
         status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
         return self.get_build(status["build_id"])

@@ -101,8 +101,17 @@ impl Input {
         part: &InputPart,
         schema: &Schema,
     ) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
-        let batches = self.normalize_part(part, schema, MissingColumns::Refuse)?;
+        let batches = self.read_part_with_omissions(part, schema)?;
         Ok(batches.map(|batch| Ok(batch?.rows)))
+    }
+
+    /// Like [`Self::read_part`], but also tells which optional columns the rows omit.
+    pub fn read_part_with_omissions(
+        &self,
+        part: &InputPart,
+        schema: &Schema,
+    ) -> Result<impl Iterator<Item = Result<PartialRows>>> {
+        self.normalize_part(part, schema, MissingColumns::Refuse)
     }
 
     /// Like [`Self::read_part`], but the rows may omit any column except the key.

@@ -157,7 +157,7 @@ impl Normalizer {
         self.next_row += batch.num_rows() as u64;
         let omissions = match self.missing_columns {
             MissingColumns::Allow => self.find_omissions(&raw.omissions, start, &batch),
-            MissingColumns::Refuse => Omissions::new(),
+            MissingColumns::Refuse => self.find_omissions(&Omissions::new(), start, &batch),
         };
         self.current = Some((raw, start + batch.num_rows()));
         Ok(Some(PartialRows {

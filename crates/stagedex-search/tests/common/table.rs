@@ -78,6 +78,7 @@ impl TestTable {
                 indexes: Vec::new(),
                 next_fragment_id: 0,
                 row_version: 1,
+                write_version: 1,
                 restore_version: 0,
                 layout_cache: stagedex_table::LayoutCache::default(),
             },

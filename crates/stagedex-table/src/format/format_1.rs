@@ -266,6 +266,7 @@ impl From<ManifestRecord> for manifest_record::ManifestRecord {
             replica_count: crate::Manifest::get_default_replica_count(),
             next_fragment_id: stored.next_fragment_id,
             row_version: stored.row_version,
+            write_version: None,
             restore_version: stored.restore_version,
             fragment_chunks: stored.fragment_chunks,
             inline_fragments: stored.inline_fragments.into(),

@@ -146,6 +146,7 @@ impl StoredManifest {
             replica_count: manifest.replica_count,
             next_fragment_id: manifest.next_fragment_id,
             row_version: manifest.row_version,
+            write_version: Some(manifest.write_version),
             restore_version: manifest.restore_version,
             fragment_chunks: Vec::new(),
             inline_fragments: Vec::new(),
@@ -292,6 +293,7 @@ impl StoredManifest {
             indexes: indexes.collect(),
             next_fragment_id: record.next_fragment_id,
             row_version: record.row_version,
+            write_version: record.write_version.unwrap_or(record.row_version),
             restore_version: record.restore_version,
             layout_cache: base
                 .map(|it| it.manifest.layout_cache.clone())

@@ -19,6 +19,9 @@ pub(crate) struct ManifestRecord {
     pub replica_count: u32,
     pub next_fragment_id: FragmentId,
     pub row_version: u64,
+    /// Absent before format 3, where `row_version` stands for it.
+    #[serde(default)]
+    pub write_version: Option<u64>,
     pub restore_version: u64,
     /// Objects of type `Vec<Fragment>`.
     pub fragment_chunks: Vec<ObjectId>,

@@ -178,6 +178,8 @@ pub enum Change {
         name: String,
         next_default: String,
     },
+    /// For [`Operation::Import`].
+    Replace(crate::Replacement),
 }
 
 impl Change {
@@ -191,7 +193,9 @@ impl Change {
 
     pub fn list_new_segments(&self) -> Vec<&Segment> {
         match self {
-            Self::Build(indexes) => indexes.iter().flat_map(|index| &index.segments).collect(),
+            Self::Build(indexes) | Self::Replace(crate::Replacement { indexes, .. }) => {
+                indexes.iter().flat_map(|index| &index.segments).collect()
+            }
             Self::AutoIndex(updates) | Self::RestoreIndexes(IndexRestore { updates, .. }) => {
                 updates
                     .iter()
@@ -221,6 +225,7 @@ impl Change {
                 | Self::Restore { .. }
                 | Self::RestoreIndexes(_)
                 | Self::Compact(..)
+                | Self::Replace(_)
                 | Self::RepairColumnIds
         )
     }

@@ -44,7 +44,7 @@ impl CommitContext<'_> {
             .is_some_and(|latest| latest.schema.columns.is_empty());
         match change {
             Change::Build(indexes) => indexes.iter().try_for_each(|index| check(&index.spec)),
-            Change::RestoreIndexes(_) => {
+            Change::RestoreIndexes(_) | Change::Replace(_) => {
                 next.indexes.iter().try_for_each(|index| check(&index.spec))
             }
             Change::Append(_) | Change::Update(_) if lacked_schema => {
@@ -282,6 +282,13 @@ impl Head {
                 row_count = update.row_count;
                 start_rebase()?.apply_update(update)?
             }
+            (Operation::Import, Change::Replace(replacement)) => {
+                let rebase = start_rebase()?;
+                rebase.latest.check_replacement(replacement.since_version)?;
+                let manifest = rebase.apply_replacement(replacement)?;
+                (row_count, build_id) = (manifest.count_live_rows(), Some(transaction.id));
+                manifest
+            }
             (Operation::Build, Change::Build(indexes)) => {
                 build_id = Some(transaction.id);
                 let rebase = start_rebase()?;
@@ -350,6 +357,7 @@ impl Head {
         let record = VersionRecord {
             id: version,
             operation: match transaction.operation {
+                Operation::Import if matches!(change, Change::Replace(_)) => Operation::Replace,
                 Operation::Import => Operation::Append,
                 Operation::Write => get_common_operation(&request.writes),
                 operation => operation,
@@ -400,6 +408,7 @@ impl Head {
             indexes: Vec::new(),
             next_fragment_id: self.next_fragment_id,
             row_version: 1,
+            write_version: 1,
             restore_version: 0,
             layout_cache: LayoutCache::default(),
         })

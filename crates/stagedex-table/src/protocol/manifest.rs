@@ -78,7 +78,9 @@ pub struct Manifest {
     pub next_fragment_id: FragmentId,
     /// The number of the last version that changed rows.
     pub row_version: u64,
-    /// The number of the last version that a restore committed, or 0.
+    /// Like `row_version`, without compactions and writes of no rows.
+    pub write_version: u64,
+    /// The number of the last version that a restore or a replacement committed, or 0.
     pub restore_version: u64,
     pub layout_cache: LayoutCache,
 }

@@ -18,6 +18,7 @@ mod optional_columns;
 mod preview;
 mod rebase;
 mod repair;
+mod replacement;
 mod row_segments;
 mod shard;
 mod staging;
@@ -37,6 +38,7 @@ pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
 pub use merge_tiers::{MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier};
+pub use replacement::Replacement;
 pub use shard::{LayoutCache, Shard, ShardLayout};
 pub use staging::{HeldBuild, StagedChange, Staging, StagingUpdate};
 pub use transaction::{

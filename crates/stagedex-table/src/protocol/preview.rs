@@ -15,6 +15,7 @@ impl Manifest {
         let start_rebase = |manifest| Rebase::new_preview(transaction, manifest);
         let preview = match change {
             Change::Append(rows) => start_rebase(self).apply_append(rows),
+            Change::Replace(replacement) => start_rebase(self).apply_replacement(replacement),
             Change::Update(update) => {
                 let mut update = update.clone();
                 // After another change of rows, the ids of the update's own fragments are wrong.

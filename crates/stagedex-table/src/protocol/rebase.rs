@@ -2,7 +2,7 @@
 //!
 //! Each cell says what happens to the row's transaction when the column's operation has committed
 //! after its base. A drop of the table aborts every open transaction. A commit that compacts follows
-//! the rules in `compaction` too.
+//! the rules in `compaction` too, and one that replaces all rows those in `replacement`.
 //!
 //! | | a change of rows | build, `drop_index` | `auto_index` | restore |
 //! | --- | --- | --- | --- | --- |
@@ -27,8 +27,8 @@ use stagedex_core::{
 
 use super::row_segments::shift_segment;
 use crate::{
-    Change, Compaction, Index, IndexSegment, IndexUpdate, Manifest, NewIndex, NewRows, RowUpdate,
-    SegmentId, TableLayout, TransactionId,
+    Change, Compaction, FragmentList, Index, IndexSegment, IndexUpdate, Manifest, NewIndex,
+    NewRows, Replacement, RowUpdate, SegmentId, TableLayout, TransactionId,
 };
 
 /// Fails if the table was restored, or one of `index_names` was built, after `base_version`.
@@ -39,7 +39,7 @@ pub(super) fn check_build_conflict<'a>(
 ) -> Result<()> {
     if latest.restore_version > base_version {
         return Err(Error::conflict(format!(
-            "the table was restored in version {}, after base version {base_version}",
+            "the table was restored or replaced in version {}, after base version {base_version}",
             latest.restore_version
         )));
     }
@@ -112,13 +112,39 @@ impl<'a> Rebase<'a> {
     pub fn apply_append(mut self, rows: &NewRows) -> Result<Manifest> {
         self.add_rows(rows)?;
         self.next.row_version = self.next.version.number;
-        Ok(self.next)
+        Ok(self.finish_write(false))
+    }
+
+    fn finish_write(mut self, has_deletions: bool) -> Manifest {
+        if has_deletions || self.next.next_fragment_id > self.latest.next_fragment_id {
+            self.next.write_version = self.next.version.number;
+        }
+        self.next
+    }
+
+    /// The caller has checked that it undoes no write. An index that `replacement` lacks keeps only its
+    /// definition.
+    pub fn apply_replacement(mut self, replacement: &Replacement) -> Result<Manifest> {
+        let (first_id, number) = (self.next.next_fragment_id, self.next.version.number);
+        self.next.fragments = FragmentList::default();
+        let mut indexes = Vec::new();
+        for index in &mut self.next.indexes {
+            index.segments.clear();
+            indexes.extend(replacement.find_index(&index.spec).cloned());
+        }
+        for segment in indexes.iter_mut().flat_map(|index| &mut index.segments) {
+            *segment = shift_segment(std::mem::take(segment), first_id);
+        }
+        self.add_rows(&replacement.rows)?;
+        self.next.row_version = number;
+        (self.next.write_version, self.next.restore_version) = (number, number);
+        self.apply_build(&indexes)
     }
 
     /// The caller has checked that no rows changed after `update.evaluated_version`.
     pub fn apply_update(mut self, update: &RowUpdate) -> Result<Manifest> {
         self.change_rows(update)?;
-        Ok(self.next)
+        Ok(self.finish_write(!update.deletions.is_empty()))
     }
 
     fn change_rows(&mut self, update: &RowUpdate) -> Result<()> {
@@ -172,6 +198,7 @@ impl<'a> Rebase<'a> {
             schema: Arc::new(schema),
             next_fragment_id: self.next.next_fragment_id,
             row_version: version.number,
+            write_version: version.number,
             restore_version: version.number,
             replica_count: self.next.replica_count,
             ..source.clone()

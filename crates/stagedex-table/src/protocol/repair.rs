@@ -18,6 +18,7 @@ impl Head {
         self.next_serial = record.id.serial() + 1;
         let manifest = Manifest {
             row_version: record.id.number,
+            write_version: record.id.number,
             restore_version: record.id.number,
             ..self.substitute_latest(source)?
         };

@@ -74,7 +74,7 @@ impl NewRows {
 
 impl Change {
     /// Whether a commit of `transaction` after `manifest` adds rows that one of its indexes would not
-    /// cover, although `auto_index` is on.
+    /// cover, although `auto_index` is on or it replaces all rows.
     pub fn lacks_segments(
         &self,
         manifest: &Manifest,
@@ -84,6 +84,10 @@ impl Change {
         let rows = match self {
             Self::Append(rows) => Some(rows),
             Self::Update(update) => update.new_rows.as_ref(),
+            Self::Replace(replacement) => {
+                let mut indexes = manifest.indexes.iter();
+                return indexes.any(|index| replacement.find_index(&index.spec).is_none());
+            }
             _ => None,
         };
         let Some(rows) = rows.filter(|_| manifest.auto_index) else {

@@ -159,6 +159,7 @@ impl Head {
         latest: &Manifest,
     ) -> Result<()> {
         let index_change = match change {
+            Change::Replace(it) => return latest.check_replacement(it.since_version),
             Change::Compact(_, change) => change,
             change => change,
         };
@@ -192,6 +193,7 @@ impl Manifest {
         let start_rebase = |latest| Rebase::new(table, id, self.version.number, latest);
         let mut next = match change {
             Change::Append(rows) => start_rebase(self).apply_append(rows)?,
+            Change::Replace(replacement) => start_rebase(self).apply_replacement(replacement)?,
             Change::Build(indexes) => start_rebase(self).apply_build(indexes)?,
             Change::Compact(compaction, change) => {
                 let mut next = start_rebase(self).apply_compaction(compaction, change)?;

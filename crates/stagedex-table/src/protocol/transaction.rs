@@ -21,13 +21,15 @@ pub enum Operation {
     AutoIndex,
     Restore,
     Drop,
-    /// An append whose fragments the tasks of a build write. Its version has `Append`.
+    /// A write whose fragments the tasks of a build write. Its version has the operation of its mode.
     Import,
     DropIndex,
     Update,
     AddColumn,
     /// A group of row writes. Its version has their operation, unless they differ.
     Write,
+    /// Only of a version: an import has replaced all rows.
+    Replace,
 }
 
 impl Operation {
@@ -47,6 +49,7 @@ impl Operation {
             Self::Update => "update",
             Self::AddColumn => "add_column",
             Self::Write => "write",
+            Self::Replace => "replace",
         }
     }
 

@@ -138,7 +138,7 @@ pub fn create_change(
         Operation::DropIndex => Change::DropIndex {
             name: "index".into(),
         },
-        Operation::Import | Operation::Write => return None,
+        Operation::Import | Operation::Write | Operation::Replace => return None,
     })
 }
 

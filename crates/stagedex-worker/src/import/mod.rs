@@ -12,10 +12,13 @@ mod object_reader;
 mod planner;
 mod tasks;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, Schema};
 use stagedex_rows::InputPart;
 use stagedex_storage::{SourceObject, SourceUrl};
+use stagedex_table::NewFragment;
 
 use crate::fragment_writer::{FRAGMENT_COPY_COUNT, MIN_FRAGMENT_BYTES};
 use crate::memory::MIB;
@@ -48,7 +51,7 @@ enum ImportTask {
     List { ignore_extensions: bool },
     /// Outputs [`Inspection`].
     Inspect(Vec<SourceObject>),
-    /// Outputs `Vec<NewFragment>`.
+    /// Outputs [`WrittenRows`].
     Import {
         parts: Vec<(SourceObject, InputPart)>,
         /// The part of the task's memory that enlarges its buffer beyond `MIN_BUFFER_BYTES`.
@@ -66,4 +69,11 @@ struct Inspection {
     /// as its later objects require. An error matters only if no earlier task has such an object. For
     /// a table with a column that can widen, its schema as all of the objects require it.
     schema: Option<Result<Schema>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct WrittenRows {
+    fragments: Vec<NewFragment>,
+    /// The columns that one of the task's objects has, even if they are null.
+    supplied_columns: BTreeSet<String>,
 }

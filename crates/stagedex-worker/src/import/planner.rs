@@ -5,11 +5,11 @@ use stagedex_build::{ImportPlanner, ImportRequest, RoundOutputs};
 use stagedex_core::{Error, ErrorKind, Result, Schema, Stage, TaskGraph, TaskSpec, codec};
 use stagedex_rows::{InputPart, PartitionTypes};
 use stagedex_storage::{SourceObject, SourceUrl};
-use stagedex_table::{NewFragment, NewRows, TABLE_PREFIX};
+use stagedex_table::{NewRows, TABLE_PREFIX};
 
 use super::{
     DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_BUFFER_BYTES,
-    RoundParameters,
+    RoundParameters, WrittenRows,
 };
 use crate::memory::MIB;
 use stagedex_writer::FRAGMENT_BYTES;
@@ -112,11 +112,24 @@ impl ImportPlanner for ParquetImportPlanner {
         }))
     }
 
+    fn list_missing_columns(
+        &self,
+        schema: &Schema,
+        rounds: &[RoundOutputs],
+    ) -> Result<Vec<String>> {
+        let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
+        let is_missing =
+            |name: &String| !written.iter().any(|it| it.supplied_columns.contains(name));
+        let names = schema.columns.iter().map(|column| column.name.clone());
+        Ok(names.filter(is_missing).collect())
+    }
+
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {
         let objects = decode_outputs::<Vec<SourceObject>>(rounds, LIST_ROUND)?.concat();
+        let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
         Ok(NewRows {
             schema: choose_schema(schema, &objects, &decode_outputs(rounds, INSPECT_ROUND)?)?,
-            fragments: decode_outputs::<Vec<NewFragment>>(rounds, IMPORT_ROUND)?.concat(),
+            fragments: written.into_iter().flat_map(|it| it.fragments).collect(),
             segments: Vec::new(),
         })
     }

@@ -1,21 +1,25 @@
 //! Runs the tasks of an import.
 
+use std::collections::BTreeSet;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Column, Error, Result, Schema, TaskOutput, codec};
-use stagedex_rows::{Input, InputPart, check_stored_dates, list_unchecked_date_columns};
+use stagedex_rows::{
+    Input, InputPart, PartialRows, check_stored_dates, list_unchecked_date_columns,
+};
 use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
-use stagedex_table::{Manifest, NewFragment, ReadTarget, TableReader};
+use stagedex_table::{Manifest, ReadTarget, TableReader};
 use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes, fix_text_columns};
 
 use super::listing::SourceListing;
 use super::object_reader::ObjectReader;
 use super::{
     DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_BUFFER_BYTES,
-    MIN_FRAGMENT_BYTES, MIN_TASK_BYTES, RoundParameters,
+    MIN_FRAGMENT_BYTES, MIN_TASK_BYTES, RoundParameters, WrittenRows,
 };
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::fragment_writer::{FragmentWriter, list_fragment_files};
@@ -49,9 +53,9 @@ pub(crate) fn run_import_task(
             parts,
             extra_buffer_bytes,
         } => {
-            let fragments = attempt.write_fragments(&parts, extra_buffer_bytes)?;
-            output.files = list_fragment_files(&fragments);
-            codec::encode(&fragments)
+            let rows = attempt.write_fragments(&parts, extra_buffer_bytes)?;
+            output.files = list_fragment_files(&rows.fragments);
+            codec::encode(&rows)
         }
         ImportTask::Recheck(objects) => listing.recheck_objects(&objects).map(|()| Bytes::new())?,
     };
@@ -132,10 +136,10 @@ impl ImportAttempt<'_> {
         &self,
         parts: &[(SourceObject, InputPart)],
         extra_buffer_bytes: u64,
-    ) -> Result<Vec<NewFragment>> {
+    ) -> Result<WrittenRows> {
         // No object has rows.
         if self.schema.columns.is_empty() {
-            return Ok(Vec::new());
+            return Ok(WrittenRows::default());
         }
         let memory_bytes = self.files.memory.get_task_bytes();
         // An attempt that needed room for large pages has less than was planned.
@@ -148,16 +152,24 @@ impl ImportAttempt<'_> {
         let buffer_bytes = MIN_BUFFER_BYTES + extra_buffer_bytes;
         let columns = StoredColumns::new(&self.schema, true);
         let mut writer = FragmentWriter::new(self.lease, &self.files, columns, fragment_bytes);
+        let mut supplied_columns = BTreeSet::new();
         for (object, part) in parts {
             self.decode_object(object, buffer_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
-                for batch in input.read_part(part, &self.schema)? {
-                    writer.write_batch(&batch?)?;
+                for batch in input.read_part_with_omissions(part, &self.schema)? {
+                    let PartialRows { rows, omissions } = batch?;
+                    let names = self.schema.columns.iter().map(|column| &column.name);
+                    let is_supplied = |name: &&String| !omissions.contains_key(from_ref(*name));
+                    supplied_columns.extend(names.filter(is_supplied));
+                    writer.write_batch(&rows)?;
                 }
                 Ok(())
             })?;
         }
-        writer.finish()
+        Ok(WrittenRows {
+            fragments: writer.finish()?,
+            supplied_columns: supplied_columns.into_iter().cloned().collect(),
+        })
     }
 
     fn decode_object<T>(

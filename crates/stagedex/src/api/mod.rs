@@ -10,8 +10,8 @@ mod rows;
 mod tables;
 
 pub use stagedex_build::{
-    AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, ImportRequest,
-    IndexDefinition, PublishMode, StageStatus, WorkerStatus, WorkerTask,
+    AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, ImportMode,
+    ImportRequest, IndexDefinition, PublishMode, StageStatus, WorkerStatus, WorkerTask,
 };
 pub use stagedex_rows::InputFormat as RowFormat;
 pub use stagedex_search::{

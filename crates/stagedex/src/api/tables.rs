@@ -65,8 +65,8 @@ pub struct VersionList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionDescription {
     pub version: u64,
-    /// `create`, `append`, `upsert`, `update`, `delete`, `build`, `auto_index`, `restore`, `add_column`
-    /// or `drop_index`.
+    /// `create`, `append`, `upsert`, `update`, `delete`, `build`, `auto_index`, `restore`, `add_column`,
+    /// `drop_index` or `replace`.
     pub operation: String,
     pub build_id: Option<String>,
     /// RFC 3339, in UTC.

@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::ClientArgs;
-use super::build::{PublicationArgs, format_build, wait_with_progress};
+use super::build::{PublicationArgs, check_outcome, format_build, wait_with_progress};
 use super::input_files::{find_input_files, find_whole_files};
 use super::output::{create_progress_bar, format_row_count};
-use crate::api::{BuildState, ImportRequest, RowFormat, WriteResult};
+use super::query::parse_variant;
+use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, WriteResult};
 use crate::client::{Client, ClientError, Rows};
 
 #[derive(Debug, clap::Args)]
@@ -26,6 +27,12 @@ pub(crate) struct AppendArgs {
     /// The number of files to upload at once
     #[arg(long, value_name = "N", default_value = "8")]
     parallelism: NonZero<usize>,
+    /// For an import: append, or replace, which also rebuilds every index
+    #[arg(long, default_value = "append", value_parser = parse_variant::<ImportMode>)]
+    mode: ImportMode,
+    /// For replace: the version that the source reflects; a later write is a conflict [default: the latest]
+    #[arg(long, value_name = "VERSION")]
+    since_version: Option<u64>,
     #[command(flatten)]
     publication: PublicationArgs,
     #[command(flatten)]
@@ -68,8 +75,10 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
         staged_timeout_ms,
     } = args.publication;
     ensure!(
-        publish.is_auto() && staged_timeout_ms.is_none(),
-        "--publish and --staged-timeout-ms require an import, whose input is a URL"
+        publish.is_auto()
+            && args.mode.is_append()
+            && staged_timeout_ms.or(args.since_version).is_none(),
+        "--mode, --since-version, --publish and --staged-timeout-ms require an import, whose input is a URL"
     );
     let files = find_input_files(&args.paths, args.format)?;
     let client = args.client.create_client()?;
@@ -98,6 +107,8 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
     let request = ImportRequest {
         source: source.into(),
         ignore_extensions: args.format.is_some(),
+        mode: args.mode,
+        since_version: args.since_version,
         publish: args.publication.publish,
         staged_timeout_ms: args.publication.staged_timeout_ms,
     };
@@ -110,6 +121,9 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
     if build.state == BuildState::Staged {
         return args.client.print_response(&build, format_build);
     }
+    if build.state == BuildState::Conflict {
+        return check_outcome(&build);
+    }
     let Some((version, row_count)) = build.committed_version.zip(build.row_count) else {
         bail!(
             "import {build_id} did not commit: {}",
@@ -118,7 +132,11 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
     };
     print_result(
         &args.client,
-        "Appended",
+        if args.mode.is_append() {
+            "Appended"
+        } else {
+            "Imported"
+        },
         &WriteResult {
             version,
             row_count,

@@ -94,7 +94,7 @@ async fn create_build(
     Ok((StatusCode::ACCEPTED, Json(status)).into_response())
 }
 
-/// Starts an import of Parquet objects, which one commit will append. It is a build: the routes
+/// Starts an import of Parquet objects, whose rows one commit will write. It is a build: the routes
 /// of builds report its progress, abort it and retry it.
 #[utoipa::path(post, path = "/v1/tables/{table}/imports", tag = "builds", params(IdempotencyHeader),
     request_body = ImportRequest, responses((status = 202, body = BuildStatus)))]

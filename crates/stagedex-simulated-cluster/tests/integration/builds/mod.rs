@@ -12,6 +12,7 @@ mod imports;
 mod lifecycle;
 mod lost_records;
 mod publication;
+mod replacement;
 mod shards;
 mod staging;
 mod workers;

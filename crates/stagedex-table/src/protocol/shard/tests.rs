@@ -38,6 +38,7 @@ fn create_manifest() -> Manifest {
         indexes: [2, 3].map(create_index).into(),
         next_fragment_id: 0,
         row_version: 1,
+        write_version: 1,
         restore_version: 0,
         layout_cache: LayoutCache::default(),
     }

@@ -1,0 +1,146 @@
+//! An import that replaces all rows: it writes the fragments, and then builds every index on them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stagedex_core::{Error, Fragment, Result, codec, split_by_bytes};
+use stagedex_table::{Change, Head, Index, Manifest, Replacement};
+
+use crate::build_kind::{BuildKind, BuildView};
+use crate::import::{Import, link_to_fragments};
+use crate::index_build::estimate_demand;
+use crate::planning::{ModelInputs, RoundPlanner};
+use crate::query_sample::list_unplanned_columns;
+use crate::sharding::ShardMap;
+use crate::{COLUMN_CHECK_STAGE, JobPlan, LoggedBuild};
+
+/// The decoded bytes that one task of the column check reads, and the least that a fragment counts as.
+const CHECKED_BYTES_PER_TASK: u64 = 256 << 20;
+const MIN_CHECKED_FRAGMENT_BYTES: u64 = 4 << 20;
+const COLUMN_CHECK_MEMORY_BYTES: u64 = 80 << 20;
+
+pub(crate) struct ReplacingImport {
+    import: Import,
+    since_version: u64,
+}
+
+impl ReplacingImport {
+    pub fn new(import: Import) -> Self {
+        let since_version = import.request.since_version;
+        Self {
+            since_version: since_version.unwrap_or(import.base.version.number),
+            import,
+        }
+    }
+
+    /// Returns the job that fails if a column which the source lacks has a stored value. A value that is
+    /// written later is a conflict.
+    fn plan_column_check(&self, view: &BuildView<'_>) -> Result<Option<JobPlan>> {
+        let (names, schema) = (self.import.list_missing_columns(view)?, &view.latest.schema);
+        let positions = names.iter().map(|name| Ok(schema.find_column(name)?.0));
+        let positions: Vec<usize> = positions.collect::<Result<_>>()?;
+        let count_bytes = |fragment: &Arc<Fragment>| -> u64 {
+            positions
+                .iter()
+                .filter_map(|&it| fragment.column_bytes.get(it))
+                .sum()
+        };
+        let mut fragments = view.latest.fragments.to_vec();
+        fragments.retain(|fragment| count_bytes(fragment) > 0);
+        let groups = split_by_bytes(&fragments, CHECKED_BYTES_PER_TASK, |fragment| {
+            count_bytes(fragment).max(MIN_CHECKED_FRAGMENT_BYTES)
+        });
+        let groups = Vec::from_iter(groups.map(<[_]>::to_vec));
+        let get_memory = |_: &[_]| COLUMN_CHECK_MEMORY_BYTES;
+        let mut plan =
+            JobPlan::from_fragment_groups(schema, COLUMN_CHECK_STAGE, &groups, get_memory);
+        if let Some(plan) = &mut plan {
+            Arc::make_mut(&mut plan.graph).parameters = codec::encode(&names);
+        }
+        Ok(plan)
+    }
+
+    /// Plans each index of the latest version that no job builds as it is now defined.
+    fn plan_indexes(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        let (logged, latest) = (view.logged, &view.latest);
+        let rows = self.import.collect_rows(view)?;
+        let fragments = rows.create_fragments(&rows.schema, 0)?;
+        if fragments.is_empty() {
+            return Err(Error::invalid_input(format!(
+                "source {} has no row; to empty the table, delete its rows",
+                self.import.request.source
+            )));
+        }
+        let mut source = Manifest {
+            schema: Arc::new(rows.schema),
+            fragments: fragments.iter().cloned().collect(),
+            layout_cache: Default::default(),
+            ..Manifest::clone(latest)
+        };
+        source.indexes.iter_mut().for_each(|it| it.segments.clear());
+        let planned_shards = logged.list_index_jobs().flat_map(|job| &job.plan.shards);
+        let shard_count = planned_shards.map(|it| it.shard_index + 1).max();
+        let shard_count = shard_count.unwrap_or_else(|| {
+            let mut demand = estimate_demand(view.options, &source, Vec::new());
+            demand.current_shard_count = latest.count_shards();
+            view.options.publisher.choose_shard_count(&demand)
+        });
+        let shards = ShardMap::new(shard_count).group_fragments(&fragments);
+        let planner = RoundPlanner {
+            options: view.options,
+            schema: &source.schema,
+            fleet: view.fleet,
+            task_row_count: None,
+        };
+        let is_planned = |index: &Index| logged.list_jobs().any(|job| job.plan.spec == index.spec);
+        let mut plans = Vec::new();
+        for Index { spec, .. } in latest.indexes.iter().filter(|index| !is_planned(index)) {
+            let model = ModelInputs::from_query_samples(spec, view.query_samples);
+            plans.extend(planner.plan_segments(spec, &shards, model)?);
+        }
+        if !plans.is_empty() && logged.list_index_jobs().next().is_none() {
+            plans.extend(planner.plan_key_lookups(&source));
+        }
+        Ok(link_to_fragments(logged, plans))
+    }
+}
+
+impl BuildKind for ReplacingImport {
+    fn check_conflict(&self, _: &Head, latest: &Manifest, _: u64) -> Result<()> {
+        latest.check_replacement(self.since_version)
+    }
+
+    fn get_staged_timeout(&self) -> Result<Option<Duration>> {
+        self.import.get_staged_timeout()
+    }
+
+    fn list_sampled_columns(&self, logged: &LoggedBuild) -> Vec<&str> {
+        list_unplanned_columns(self.import.base.indexes.iter().map(|it| &it.spec), logged)
+    }
+
+    fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        if let Some(plan) = self.import.plan_fragments(view)? {
+            return Ok(vec![plan]);
+        }
+        let mut plans = self.plan_indexes(view)?;
+        let mut jobs = view.logged.list_jobs();
+        if !jobs.any(|job| job.plan.graph.stages[0].name == COLUMN_CHECK_STAGE) {
+            plans.extend(self.plan_column_check(view)?);
+        }
+        Ok(plans)
+    }
+
+    fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
+        let mut rows = self.import.collect_rows(view)?;
+        for job in view.logged.list_jobs() {
+            job.attach_derived_files(&mut rows.fragments);
+        }
+        let indexes = view.latest.indexes.iter();
+        let indexes = indexes.map(|index| view.logged.collect_index(&index.spec, None));
+        Ok(Change::Replace(Replacement {
+            since_version: self.since_version,
+            rows,
+            indexes: indexes.filter(|index| !index.segments.is_empty()).collect(),
+        }))
+    }
+}

@@ -1,0 +1,145 @@
+"""Imports that replace or upsert rows."""
+
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from stagedex import BuildError, InvalidInputError, ScalarIndex, TextIndex, VectorIndex
+
+
+@pytest.fixture
+def write_source(cluster, table):
+    """Return a function that writes each table as one object, and returns their prefix."""
+    store, prefixes = cluster.open_store(), []
+
+    def write(*parts):
+        prefixes.append(f"stagedex/incoming/{table.name}/{len(prefixes)}/")
+        for index, rows in enumerate(parts):
+            pq.write_table(rows, f"{prefixes[-1]}{index}.parquet", filesystem=store)
+        return f"s3://{prefixes[-1]}"
+
+    return write
+
+
+def create_rows(keys, revision):
+    return pa.table(
+        {
+            "id": pa.array(keys, pa.int64()),
+            "title": pa.array([f"item revision{revision}"] * len(keys), pa.string()),
+            "revision": pa.array([revision] * len(keys), pa.int64()),
+            "embedding": pa.array([[key, 1] for key in keys], pa.list_(pa.float32(), 2)),
+        }
+    )
+
+
+def read_revisions(query):
+    return [(row["id"], row["revision"]) for row in query.select("revision").limit(10**5).to_list()]
+
+
+def fill_table(table):
+    table.add(create_rows(range(1000), 0))
+    table.create_index(VectorIndex("embedding"), TextIndex("title"), ScalarIndex("revision")).wait()
+
+
+def test_readers_see_the_old_or_the_new_rows_and_never_a_mixture(table, write_source):
+    fill_table(table)
+    source = write_source(create_rows(range(500, 1200), 1), create_rows(range(1200, 2000), 1))
+    old, new = [(key, 0) for key in range(1000)], [(key, 1) for key in range(500, 2000)]
+    queries = [table.search(), table.search("item"), table.search().where("revision >= 0")]
+    queries.append(table.search([0, 1]).nprobes(10_000))
+    with ThreadPoolExecutor(1) as executor:
+        job = table.import_parquet(source, mode="replace")
+        result = executor.submit(job.wait)
+        while not result.done():
+            for query in queries:
+                assert sorted(read_revisions(query)) in (old, new)
+    assert (result.result()["committed_version"], result.result()["row_count"]) == (4, 1500)
+    for query in queries:
+        assert sorted(read_revisions(query)) == new
+        assert query.execute().flat_scan_row_count == 0
+    assert set(table.search().execute().indexes.values()) == {job.build_id}
+    assert table.list_versions()[-1]["operation"] == "replace"
+    assert table.verify()["ok"]
+
+    table.upsert(create_rows([500], 2))
+    assert read_revisions(table.search().where("id = 500")) == [(500, 2)]
+    table.restore(3, indexes_only=True)
+    assert len(read_revisions(table.search("item"))) == 1500
+    table.restore(3)
+    assert read_revisions(table.search()) == old
+
+
+def test_replace_never_undoes_a_later_write(table, write_source):
+    fill_table(table)
+    source = write_source(create_rows(range(10), 1))
+    version = table.update([{"id": 1, "revision": 7}])["version"]
+    job = table.import_parquet(source, mode="replace", since_version=version - 1)
+    for attempt in (lambda: job, job.retry):
+        with pytest.raises(BuildError, match=f"version {version} wrote rows") as failure:
+            attempt().wait()
+        assert failure.value.status["state"] == "conflict"
+    # Neither a compaction nor a delete of no rows is a write.
+    table.rebuild_indexes(purge=True).wait()
+    table.delete("id < 0")
+    table.import_parquet(source, mode="replace", since_version=version).wait()
+    assert table.count_rows() == 10
+
+
+def test_replace_refuses_a_source_without_rows_or_without_a_stored_column(table, write_source):
+    fill_table(table)
+    table.add_column("stock", "Int64")
+    rows = create_rows(range(10), 1)
+    with pytest.raises(BuildError, match="has no row"):
+        table.import_parquet(write_source(rows.slice(0, 0)), mode="replace").wait()
+    with pytest.raises(BuildError, match="title"):
+        table.import_parquet(write_source(rows.drop_columns("title")), mode="replace").wait()
+    table.update([{"id": 999, "stock": 5}])
+    with pytest.raises(BuildError, match='lacks column "stock"'):
+        table.import_parquet(write_source(rows), mode="replace").wait()
+    assert table.count_rows() == 1000
+
+    cleared = rows.append_column("stock", pa.nulls(10, pa.int64()))
+    table.import_parquet(write_source(cleared), mode="replace").wait()
+    table.update([{"id": 1, "stock": 5}])
+    table.update([{"id": 1, "stock": None}])
+    assert table.import_parquet(write_source(rows), mode="replace").wait()["row_count"] == 10
+
+
+def test_replace_fills_an_empty_table_and_its_indexes(table, write_source):
+    table.create_index(VectorIndex("embedding"), TextIndex("title")).wait()
+    table.import_parquet(write_source(create_rows(range(100), 1)), mode="replace").wait()
+    result = table.search([7, 1]).text("item").limit(1).execute()
+    assert result.flat_scan_row_count == 0
+    assert table.verify()["ok"]
+
+
+def test_invalid_options_are_refused(table, write_source):
+    source = write_source(create_rows([1], 1))
+    for options, message in [
+        ({"mode": "merge"}, "unknown variant"),
+        ({"since_version": 1}, "since_version requires"),
+        ({"mode": "replace", "since_version": 2}, "latest version 1"),
+    ]:
+        with pytest.raises(InvalidInputError, match=message):
+            table.import_parquet(source, **options)
+
+
+def test_night_on_the_command_line(cluster, table, write_source, tmp_path):
+    fill_table(table)
+    source, path = write_source(create_rows(range(900), 1)), tmp_path / "queries.jsonl"
+    command = ["import", table.name, source, "--mode=replace"]
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_command(*command, "--since-version=1")
+    assert failure.value.returncode == 3
+    build_id = json.loads(cluster.run_command(*command, "--publish=manual", "--json"))["build_id"]
+    assert read_revisions(table.search().staged_build(build_id)) == [(key, 1) for key in range(900)]
+    path.write_text('{"vector": [5.25, 1]}\n{"vector": [990, 1]}\n')
+    output = cluster.run_command("build", "compare", table.name, build_id, str(path), "--json")
+    assert json.loads(output)["lowest_overlaps"] == [{"line": 2, "overlap": 0.0}]
+    assert table.count_rows() == 1000
+    cluster.run_command("build", "publish", table.name, build_id)
+    assert table.search("revision1").consistency("strong").execute().rows.num_rows == 10
+    assert "Imported 900 rows" in cluster.run_command(*command)
