@@ -83,5 +83,4 @@ Builds differ by about 0.005. With both, three seeds gave 0.956 to 0.971 on thes
 
 - A filter between 0.02% and 0.2% outruns the route in a model of 131,072 partitions, which is the likely cause of the 540 MB. Postings in index order were not built.
 - A limit of 100, as in a hybrid query, reads twice the bytes, rescores 11,800 rows and takes over three times as long.
-- A concentrated shard makes all shards search again.
 - AVX2 has not been timed.

@@ -265,11 +265,16 @@ impl Query {
 
     fn create_search_step(&self, plan: Arc<Plan>) -> Result<Step> {
         let cost = Cost::for_search(&self.snapshot, &plan)?;
-        let operation = match self.ranking.repeated_request.clone() {
+        let repeated_request = self.ranking.repeated_request.as_ref();
+        let shard_indexes = match repeated_request.and_then(|it| it.get_shards()) {
+            Some(indexes) => indexes.to_vec(),
+            None => (0..self.snapshot.shard_count()).collect(),
+        };
+        let operation = match repeated_request.cloned() {
             Some(request) => Operation::Repeat(plan, Arc::new(request)),
             None => Operation::Search(plan),
         };
-        Ok(self.create_step(operation, (0..self.snapshot.shard_count()).collect(), cost))
+        Ok(self.create_step(operation, shard_indexes, cost))
     }
 
     fn create_value_step(&mut self, windows: CollapseWindows, hits: Vec<Hit>) -> Result<Step> {

@@ -1,6 +1,6 @@
 //! Merges the shards' candidates into the rows of a response.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Metric, Result, RowAddress};
@@ -36,12 +36,24 @@ pub(crate) enum RepeatedRequest {
     Collect(Vec<RowAddress>),
 }
 
+impl RepeatedRequest {
+    /// Returns `None` for all shards.
+    pub fn get_shards(&self) -> Option<&[u32]> {
+        match self {
+            Self::Vector(options) => options.get_repeated_shards(),
+            Self::Text(_) | Self::Collect(_) => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Ranking {
     hits: Vec<Hit>,
     text: TextCandidates,
     text_hits: Option<Vec<Hit>>,
     vector_options: RepeatOptions,
+    /// Those of the shards that a repeated vector search omits.
+    kept_estimates: Vec<(u32, ShardEstimates)>,
     /// It is finished once the hits are known.
     pub collected: Collected,
     pub repeated_request: Option<RepeatedRequest>,
@@ -55,7 +67,12 @@ impl Ranking {
         plan: &Plan,
         shards: Vec<Candidates>,
     ) -> Result<Option<Vec<Hit>>> {
-        let mut estimates = Vec::new();
+        let mut estimates = std::mem::take(&mut self.kept_estimates);
+        if !estimates.is_empty() {
+            let found =
+                BTreeSet::from_iter(shards.iter().flat_map(|it| &it.hits).map(|it| it.address));
+            self.hits.retain(|hit| !found.contains(&hit.address));
+        }
         for candidates in shards {
             self.hits.extend(candidates.hits);
             estimates.extend(candidates.estimates);
@@ -66,7 +83,13 @@ impl Ranking {
             .vector_options
             .find_next(&estimates, plan.source.candidate_count)
         {
-            self.hits.clear();
+            if let Some(repeated) = options.get_repeated_shards() {
+                estimates.retain(|(index, _)| !repeated.contains(index));
+                self.kept_estimates = estimates;
+            }
+            if self.kept_estimates.is_empty() {
+                self.hits.clear();
+            }
             self.vector_options = options.clone();
             self.repeated_request = Some(RepeatedRequest::Vector(options));
             return Ok(None);

@@ -22,7 +22,12 @@ pub(super) fn search_vectors<'a>(
     options: &RepeatOptions,
 ) -> Result<Candidates> {
     let mut candidates = Candidates::default();
-    for shard in shards {
+    let is_searched = |shard: &&ShardSelection<'_>| {
+        options
+            .get_repeated_shards()
+            .is_none_or(|it| it.contains(&shard.shard_index))
+    };
+    for shard in shards.iter().filter(is_searched) {
         let mut hits = scan_uncovered_rows(context, shard, plan)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
         if let Some(position) = plan.index_position {

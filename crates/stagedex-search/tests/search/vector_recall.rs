@@ -1,5 +1,7 @@
 //! Indexed vector search against exact search, after appends that the model does not describe.
 
+use std::collections::BTreeSet;
+
 use std::sync::{Arc, Mutex};
 
 use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
@@ -326,8 +328,31 @@ fn shard_with_all_hits_in_many_fragments_keeps_recall() {
     }
     let queries: Vec<_> = topics.iter().flat_map(|it| draw_rows(it, 5)).collect();
     build_index(&mut table, Metric::L2, topics.len());
-    let recall = measure_recall(&create_node(&table), &queries, json!({"limit": 100}));
+    let mut node = create_node(&table);
+    let recall = measure_recall(&node, &queries, json!({"limit": 100}));
     assert!(recall >= MIN_RECALL, "recall is {recall}");
+
+    // Only the shard with the hits searches again, however the shards are grouped into tasks.
+    let mut search_count = 0;
+    for query in &queries {
+        let request = json!({"vector": query, "profile": true});
+        let steps = node.run_query(&request).profile.unwrap().steps;
+        search_count += steps.iter().filter(|it| it.name == "vector_index").count();
+        let expected = find_hits(&node, &request);
+        assert_eq!(
+            BTreeSet::from_iter(expected.iter().map(|it| it.0)).len(),
+            10
+        );
+        for group_length in [5, topics.len(), 1] {
+            node.group_length = group_length;
+            assert_eq!(find_hits(&node, &request), expected);
+        }
+    }
+    let mean_count = search_count as f64 / queries.len() as f64;
+    assert!(
+        (16.5..22.0).contains(&mean_count),
+        "{mean_count} searches of 16 shards"
+    );
 }
 
 #[test]

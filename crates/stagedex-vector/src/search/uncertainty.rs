@@ -163,6 +163,12 @@ pub struct RepeatOptions {
 }
 
 impl RepeatOptions {
+    /// Returns the shards that search again, if the results of the others stay valid.
+    pub fn get_repeated_shards(&self) -> Option<&[u32]> {
+        (self.exact_ranking_bound.is_none() && !self.concentrated_shards.is_empty())
+            .then_some(&self.concentrated_shards)
+    }
+
     /// Takes the result of each shard under these options, after its index. Returns `None` if they
     /// decide the hits, which is so after at most two repeats.
     pub fn find_next(&self, shards: &[(u32, ShardEstimates)], limit: usize) -> Option<Self> {
