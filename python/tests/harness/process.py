@@ -82,7 +82,10 @@ class Process:
         return self.start().wait_until_ready()
 
     def pause(self):
+        """Return once every thread has stopped, or the process has exited."""
         self.child.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_PID, self.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self.child.send_signal(signal.SIGCONT)
