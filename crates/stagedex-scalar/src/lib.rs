@@ -12,6 +12,7 @@ mod filter;
 mod index;
 mod key_order;
 mod matcher;
+mod number_scale;
 mod order_encoder;
 mod row_set;
 mod select;
@@ -26,6 +27,7 @@ pub use key_order::KeyOrder;
 pub use matcher::{
     FilterScope, FilterSources, FirstMatches, MatchEstimate, Matcher, TEST_BATCH_LENGTH,
 };
+pub use number_scale::NumberScale;
 pub use row_set::{RowSet, create_slices};
 pub use select::{ColumnIndex, select_rows};
 pub use value::Value;

@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 use stagedex_core::{Error, Metric, QuantizerKind, Result, TargetRecall};
 use utoipa::ToSchema;
 
+pub use crate::boost::BoostRequest;
 pub use crate::collector_api::{FacetCount, FacetRequest, SortColumn};
 pub use crate::profile::{PlanProfile, QueryProfile, SharedProfile, StepProfile};
 
@@ -26,6 +27,12 @@ pub const MAX_TIMEOUT_MS: u64 = 86_400_000;
 
 /// Keeps every score positive and finite as an `f32`.
 const TEXT_WEIGHT_RANGE: std::ops::RangeInclusive<f64> = 1e-6..=1e6;
+
+const MAX_VECTOR_WEIGHT: f64 = 1e6;
+const MAX_EDITS: u32 = 2;
+const MAX_BOOST_COUNT: usize = 16;
+/// The largest size of all strings of `synonyms`, with one byte added for each.
+const MAX_SYNONYM_BYTES: usize = 64 * 1024;
 
 const MAX_FACET_COUNT: u64 = 64;
 const MAX_FACET_LIMIT: u64 = 10_000;
@@ -73,6 +80,9 @@ pub struct QueryRequest {
     /// Ranks rows by distance to this vector.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vec<f32>>,
+    /// Like `vector`, with the stored vector of the row that has this key. That row is no match.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector_key: Option<serde_json::Value>,
     /// Ranks rows that contain any of these words by BM25.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
@@ -106,9 +116,21 @@ pub struct QueryRequest {
     /// Keeps only the first row of each value of this column, and every row where it is null.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub collapse: Option<String>,
+    /// Multiplies each score by 1 plus the sum of at most 16 weighted signals. It excludes `order_by`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub boosts: Option<Vec<BoostRequest>>,
+    /// Adds `highlights`: the ranges of these text columns that match `text` or `phrase`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highlight: Option<Vec<String>>,
     /// Columns to return in addition to the key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub columns: Option<Vec<String>>,
+    /// Removes the nearest rows whose `_distance` exceeds this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_distance: Option<f64>,
+    /// The weight of the vector's ranking in a hybrid query: 1 by default, and from 0 to 1,000,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector_weight: Option<f64>,
     /// The number of partitions to search. The default is calibrated by the build.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nprobes: Option<u32>,
@@ -140,6 +162,15 @@ pub struct QueryRequest {
     /// The default is `sum`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub combine: Option<TextCombination>,
+    /// Also matches the words that start with the last word of `text`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<bool>,
+    /// Also matches the words within this many edits of each word of `text`: 0 (the default) to 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_edits: Option<u32>,
+    /// For a word of `text`, the words that also match it. Each string must give one token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub synonyms: Option<BTreeMap<String, Vec<String>>>,
     /// The default is 30,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
@@ -175,9 +206,25 @@ impl QueryRequest {
         self.count == Some(true) || self.facets.is_some()
     }
 
+    pub(crate) fn has_vector(&self) -> bool {
+        self.vector.is_some() || self.vector_key.is_some()
+    }
+
+    pub(crate) fn has_boosts(&self) -> bool {
+        self.boosts
+            .as_ref()
+            .is_some_and(|boosts| !boosts.is_empty())
+    }
+
+    pub(crate) fn count_synonym_bytes(&self) -> usize {
+        let entries = self.synonyms.iter().flatten();
+        let words = entries.flat_map(|(word, synonyms)| synonyms.iter().chain([word]));
+        words.map(|word| word.len() + 1).sum()
+    }
+
     /// Whether the response depends on more matches than it has rows.
     pub(crate) fn uses_all_matches(&self) -> bool {
-        self.has_totals() || self.order_by.is_some() || self.collapse.is_some()
+        self.has_totals() || self.order_by.is_some() || self.collapse.is_some() || self.has_boosts()
     }
 
     /// Returns one of several searches that together give this page. Only the first has its totals.
@@ -192,6 +239,7 @@ impl QueryRequest {
             limit: Some(limit as u32),
             offset: None,
             columns: None,
+            highlight: None,
             count: self.count.filter(|_| is_first),
             facets: self.facets.clone().filter(|_| is_first),
             ..self.clone()
@@ -229,7 +277,8 @@ impl QueryRequest {
         if self.text_columns.as_ref().is_some_and(Vec::is_empty) {
             return Err(Error::invalid_input("text_columns must not be empty"));
         }
-        self.validate_text_scoring()?;
+        self.validate_rankings()?;
+        self.validate_scoring()?;
         if self.version.is_some() && self.staged_build.is_some() {
             return Err(Error::invalid_input(
                 "version and staged_build cannot both be set",
@@ -279,17 +328,81 @@ impl QueryRequest {
         Ok(())
     }
 
-    fn validate_text_scoring(&self) -> Result<()> {
-        if self.operator.is_some() && self.text.is_none() {
-            return Err(Error::invalid_input("operator needs text"));
-        }
-        for (name, is_set) in [
-            ("text_weights", self.text_weights.is_some()),
-            ("combine", self.combine.is_some()),
+    /// Checks that each field has the ranking that it modifies.
+    fn validate_rankings(&self) -> Result<()> {
+        let has_words = self.text.is_some() || self.phrase.is_some();
+        let text = ("text", self.text.is_some());
+        let words = ("text or phrase", has_words);
+        let vector = ("vector or vector_key", self.has_vector());
+        let hybrid = (
+            "a vector, and text or phrase",
+            has_words && self.has_vector(),
+        );
+        for (name, is_set, (ranking, has_ranking)) in [
+            ("operator", self.operator.is_some(), text),
+            ("prefix", self.prefix.is_some(), text),
+            ("max_edits", self.max_edits.is_some(), text),
+            ("synonyms", self.synonyms.is_some(), text),
+            ("text_weights", self.text_weights.is_some(), words),
+            ("combine", self.combine.is_some(), words),
+            ("highlight", self.highlight.is_some(), words),
+            ("max_distance", self.max_distance.is_some(), vector),
+            ("vector_weight", self.vector_weight.is_some(), hybrid),
         ] {
-            if is_set && self.text.is_none() && self.phrase.is_none() {
-                return Err(Error::invalid_input(format!("{name} needs text or phrase")));
+            if is_set && !has_ranking {
+                return Err(Error::invalid_input(format!("{name} needs {ranking}")));
             }
+        }
+        let conflict = if self.vector.is_some() && self.vector_key.is_some() {
+            "vector and vector_key"
+        } else if self.has_boosts() && self.order_by.is_some() {
+            "boosts and order_by"
+        } else {
+            return Ok(());
+        };
+        Err(Error::invalid_input(format!(
+            "{conflict} cannot both be set"
+        )))
+    }
+
+    fn validate_scoring(&self) -> Result<()> {
+        let boost_count = self.boosts.as_ref().map_or(0, Vec::len);
+        for (name, value, max) in [
+            (
+                "max_edits",
+                self.max_edits.unwrap_or(0).into(),
+                MAX_EDITS.into(),
+            ),
+            (
+                "vector_weight",
+                self.vector_weight.unwrap_or(1.0),
+                MAX_VECTOR_WEIGHT,
+            ),
+            (
+                "the length of boosts",
+                boost_count as f64,
+                MAX_BOOST_COUNT as f64,
+            ),
+            (
+                "the size of synonyms in bytes",
+                self.count_synonym_bytes() as f64,
+                MAX_SYNONYM_BYTES as f64,
+            ),
+        ] {
+            if !(0.0..=max).contains(&value) {
+                return Err(Error::invalid_input(format!(
+                    "{name} is {value}; it must be between 0 and {max}"
+                )));
+            }
+        }
+        if self
+            .max_distance
+            .is_some_and(|distance| !distance.is_finite())
+        {
+            return Err(Error::invalid_input("max_distance is not a finite number"));
+        }
+        if self.highlight.as_ref().is_some_and(Vec::is_empty) {
+            return Err(Error::invalid_input("highlight must not be empty"));
         }
         let mut weights = self.text_weights.iter().flatten();
         match weights.find(|(_, weight)| !TEXT_WEIGHT_RANGE.contains(weight)) {
@@ -330,6 +443,11 @@ pub struct QueryResponse {
     /// One list for each of the request's `facets`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<Vec<Vec<FacetCount>>>,
+    /// Present if the request has `highlight`. For each of `rows`, an object with the `[start, end)` ranges
+    /// of code points of each column. A list column has such ranges for each element.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Object>>)]
+    pub highlights: Option<Vec<Box<RawValue>>>,
     /// Present if the request has `profile`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub profile: Option<Box<QueryProfile>>,

@@ -6,6 +6,7 @@ use stagedex_core::{Result, RowAddress};
 use stagedex_text::{estimate_sum_cost, estimate_text_cost};
 use stagedex_vector::{estimate_exact_nanoseconds, estimate_search_cost};
 
+use crate::boost::Signal;
 use crate::plan::{Plan, VectorPlan};
 use crate::result_limit::{MAX_COLUMN_BYTES, check_column_bytes};
 use crate::snapshot::{ShardView, Snapshot, sum_column_bytes};
@@ -19,6 +20,10 @@ const TESTED_ROWS_PER_HIT: u64 = 100;
 const TEST_NANOSECONDS: f64 = 10.0;
 /// The fraction of the rows that is assumed to match a filter or a text.
 const MATCHED_FRACTION: f64 = 1.0 / 32.0;
+/// The time to compute one boost of one row.
+const BOOST_NANOSECONDS: f64 = 15.0;
+/// The time to look up one key, or the alternatives of one term, in a cached vocabulary.
+const LOOKUP_NANOSECONDS: f64 = 200_000.0;
 const POINT_READ_NANOSECONDS: f64 = 2000.0;
 /// A returned value is held as read, assembled, and encoded as JSON, which is longer.
 const COLUMN_COPY_COUNT: u64 = 6;
@@ -57,17 +62,42 @@ impl Cost {
         };
         let match_count = view.live_row_count as f64 * matched_fraction;
         cost.add_nanoseconds(match_count * plan.collectors.estimate_match_nanoseconds());
+        for boost in &plan.source.boosts {
+            let row_count = plan
+                .source
+                .vector
+                .as_ref()
+                .map_or(match_count, |_| hit_count as f64);
+            cost.add_nanoseconds(row_count * BOOST_NANOSECONDS);
+            if let Signal::Filter(_, text_matches) = &boost.signal {
+                text_matches
+                    .iter()
+                    .for_each(|text| cost.add_text_search(view, text));
+            }
+        }
         cost.add_filter(snapshot, view, plan);
         // A task that has all shards also reads the columns.
         let row_count = snapshot.count_live_rows().min(plan.fetch.limit as u64);
-        let shard_bytes =
-            sum_column_bytes(snapshot.schema(), &view.column_bytes, &plan.fetch.columns);
+        let columns = plan.fetch.projection.list_read_columns();
+        let shard_bytes = sum_column_bytes(snapshot.schema(), &view.column_bytes, &columns);
         let column_bytes = shard_bytes / view.fragments.row_count().max(1) * row_count;
         cost.add_columns(
-            row_count * plan.fetch.columns.len() as u64,
+            row_count * columns.len() as u64,
             column_bytes.min(MAX_COLUMN_BYTES),
         );
         Ok(cost)
+    }
+
+    /// Returns the cost of `lookup_count` lookups that precede a search, each for `entry_count` results.
+    pub(crate) fn for_lookups(lookup_count: usize, entry_count: usize) -> Self {
+        let (mut cost, entry_count) = (
+            Self::default(),
+            lookup_count.saturating_mul(entry_count) as u64,
+        );
+        cost.add_rows(lookup_count as u64, LOOKUP_NANOSECONDS);
+        cost.add_rows(entry_count, HIT_NANOSECONDS);
+        cost.result_bytes = entry_count.saturating_mul(HIT_BYTES);
+        cost
     }
 
     /// Returns the cost of reading `columns` at `addresses`, by the mean row of each fragment. Fails

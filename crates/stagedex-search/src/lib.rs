@@ -5,13 +5,15 @@
 //! | --- | --- |
 //! | Prepare what all queries of a version share | `snapshot` |
 //! | List and load what a shard's queries need | `resource_list`, `resource`, `deleted_terms` |
-//! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `text_plan`, `cost` |
+//! | Check a request, choose its indexes and estimate its cost | `api`, `plan`, `text_plan`, `boost`, `projection`, `cost` |
+//! | Look up what a plan depends on | `preparation`, `vector_key` |
 //! | Search some shards, or read their rows | `task`, `shard` |
 //! | Count, facet and sort all matches | `collector` |
 //! | Merge the shards' results and encode the response | `query`, `ranking`, `text_ranking`, `pages`, `collapse`, `output` |
 
 pub mod api;
 mod block_deletions;
+mod boost;
 mod collapse;
 mod collector;
 mod collector_api;
@@ -24,7 +26,9 @@ mod local_segment;
 mod output;
 mod pages;
 mod plan;
+mod preparation;
 mod profile;
+mod projection;
 mod query;
 mod ranking;
 mod resource;
@@ -38,6 +42,7 @@ mod snapshot;
 mod task;
 mod text_plan;
 mod text_ranking;
+mod vector_key;
 
 pub use api::*;
 pub use cost::Cost;

@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use stagedex_core::{Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_table::Manifest;
+use stagedex_text::Alternatives;
 
 use crate::api::{MAX_CANDIDATE_COUNT, QueryRequest};
 use crate::plan::{FetchPlan, MIN_FUSED_ROW_COUNT, Plan};
@@ -32,16 +33,17 @@ impl PageWindows {
     /// Returns `None` if the one search of `plan` gives the page.
     pub fn new(plan: &Plan, request: &QueryRequest) -> Option<Self> {
         let (vector, FetchPlan { offset, limit, .. }) = (plan.source.vector.as_ref()?, &plan.fetch);
+        // Totals and boosts are those of the first window at any offset.
+        let has_fixed_matches = request.has_totals() || request.has_boosts();
         let min_candidate_count = match (vector.index_position, &plan.source.text) {
             _ if request.candidate_count.is_some() || !plan.needs_ranking() => return None,
-            (None, None) if !request.has_totals() => return None,
-            (Some(_), None) if !request.has_totals() => *limit,
+            (None, None) if !has_fixed_matches => return None,
+            (Some(_), None) if !has_fixed_matches => *limit,
             _ => MIN_FUSED_ROW_COUNT.max(*limit),
         };
         let window_length = min_candidate_count / limit * limit;
-        // Totals are those of the first window at any offset.
-        let needs_windows = offset + limit > window_length
-            && (offset.is_multiple_of(*limit) || request.has_totals());
+        let needs_windows =
+            offset + limit > window_length && (offset.is_multiple_of(*limit) || has_fixed_matches);
         needs_windows.then(|| Self {
             offset: plan.fetch.offset,
             page_end: plan.fetch.offset + plan.fetch.limit,
@@ -53,12 +55,18 @@ impl PageWindows {
     }
 
     /// Plans the current window of the page `request`.
-    pub fn create_plan(&self, manifest: &Manifest, request: &QueryRequest) -> Result<Plan> {
+    pub fn create_plan(
+        &self,
+        manifest: &Manifest,
+        request: &QueryRequest,
+        alternatives: Option<&Alternatives>,
+    ) -> Result<Plan> {
         let candidate_count = self.window_length.max(self.min_candidate_count);
         let is_first = self.listed_addresses.is_empty();
         Plan::new(
             manifest,
             &request.create_window(candidate_count, self.get_list_length(), is_first),
+            alternatives,
         )
     }
 

@@ -2,17 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Column, ColumnType, Error, IndexKind, Metric, Result, Schema};
-use stagedex_scalar::{Filter, TextMatch};
+use stagedex_scalar::Filter;
 use stagedex_table::Manifest;
-use stagedex_text::MatchMode;
+use stagedex_text::{Alternatives, MatchMode, TermExpansion};
 use stagedex_vector::{Route, VectorQuery};
 
-use crate::api::{QueryRequest, TextOperator};
+use crate::api::QueryRequest;
+use crate::boost::{Boost, compute_max_factor};
 use crate::collector::Collectors;
 use crate::output::ValueField;
-use crate::text_plan::{TextPlan, TextSource};
+use crate::projection::Projection;
+use crate::text_plan::{TextInputs, TextPlan, TextSource, plan_text_matches};
+use crate::vector_key::convert_key;
 
-/// The default `candidate_count` of a hybrid query, and of one that counts, sorts or collapses its
+/// The default `candidate_count` of a hybrid query, and of one that counts, boosts, sorts or collapses its
 /// matches, is at least this.
 pub(crate) const MIN_FUSED_ROW_COUNT: usize = 100;
 const VECTOR_TYPE_HINT: &str = "for a column of embeddings, create the table with a schema that gives \
@@ -35,13 +38,15 @@ pub(crate) struct SourcePlan {
     pub text_matches: Vec<TextPlan>,
     /// The number of rows that each ranking needs.
     pub candidate_count: usize,
+    pub boosts: Vec<Boost>,
+    pub max_distance: Option<f64>,
+    pub vector_weight: f64,
 }
 
 /// Which of the ordered rows the response has, and what of each.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchPlan {
-    /// The requested columns, without the key and without repeats.
-    pub columns: Vec<String>,
+    pub projection: Projection,
     pub offset: usize,
     pub limit: usize,
 }
@@ -58,7 +63,13 @@ pub(crate) struct VectorPlan {
 }
 
 impl Plan {
-    pub fn new(manifest: &Manifest, request: &QueryRequest) -> Result<Self> {
+    /// A `request` with `vector_key` must have that row's `vector`. `alternatives` are the result of
+    /// [`Self::find_expansion`] of an earlier plan.
+    pub fn new(
+        manifest: &Manifest,
+        request: &QueryRequest,
+        alternatives: Option<&Alternatives>,
+    ) -> Result<Self> {
         let schema = &manifest.schema;
         let words = request.text.as_deref().map(|text| (MatchMode::Words, text));
         let text = words.or(request
@@ -80,24 +91,49 @@ impl Plan {
         let vector = request
             .vector
             .as_deref()
-            .map(|vector| planner.plan_vector_search(vector));
-        let text = text.map(|text| TextPlan::new(manifest, request, text, candidate_count));
+            .map(|vector| planner.plan_vector_search(Some(vector)));
+        let create_boost = |(index, boost)| {
+            Boost::new(manifest, boost)
+                .map_err(|error| error.with_context(format!("boosts[{index}]")))
+        };
+        let boosts = request
+            .boosts
+            .iter()
+            .flatten()
+            .enumerate()
+            .map(create_boost)
+            .collect::<Result<Vec<_>>>()?;
+        let inputs = TextInputs {
+            candidate_count,
+            max_factor: vector.is_none().then(|| compute_max_factor(&boosts)),
+            alternatives,
+        };
+        let text = text.map(|text| TextPlan::new(manifest, request, text, inputs));
         let filter = request
             .filter
             .as_deref()
             .map(|text| Filter::parse(text, schema));
-        let (vector, text, filter) = (vector.transpose()?, text.transpose()?, filter.transpose()?);
-        let calls = filter.iter().flat_map(Filter::text_matches);
-        let text_matches = calls
-            .map(|call| plan_text_match(manifest, call))
-            .collect::<Result<_>>()?;
+        let (vector, text, mut filter) =
+            (vector.transpose()?, text.transpose()?, filter.transpose()?);
+        if let Some(key) = &request.vector_key {
+            let keys = std::iter::once(convert_key(schema, key)?);
+            filter
+                .get_or_insert_default()
+                .exclude_values(&schema.key, keys);
+        }
+        let text_matches = filter
+            .as_ref()
+            .map(|filter| plan_text_matches(manifest, filter));
         let mut plan = Self {
             source: SourcePlan {
                 vector,
                 text,
+                text_matches: text_matches.transpose()?.unwrap_or_default(),
                 filter,
-                text_matches,
+                boosts,
                 candidate_count,
+                max_distance: request.max_distance,
+                vector_weight: request.vector_weight.unwrap_or(1.0),
             },
             collectors: Collectors::new(
                 schema,
@@ -105,21 +141,23 @@ impl Plan {
                 if limit == 0 { 0 } else { offset + limit },
             )?,
             fetch: FetchPlan {
-                columns: Vec::new(),
+                projection: Projection::default(),
                 offset,
                 limit,
             },
         };
-        for name in request.columns.iter().flatten() {
-            let is_value = plan.get_value_field().map(ValueField::get_name) == Some(name);
-            if !is_value && *name != schema.key && !plan.fetch.columns.contains(name) {
-                schema
-                    .find_column(name)
-                    .map_err(|error| error.with_context("columns"))?;
-                plan.fetch.columns.push(name.clone());
-            }
-        }
+        plan.fetch.projection = Projection::new(
+            schema,
+            request,
+            plan.source.text.as_ref(),
+            plan.get_value_field(),
+        )?;
         Ok(plan)
+    }
+
+    /// Returns the alternatives that must be looked up before the search. Such a plan has one text source.
+    pub fn find_expansion(&self) -> Option<&TermExpansion> {
+        self.get_text_sources().first()?.expansion.as_ref()
     }
 
     /// Whether the response has rows in the order of the source.
@@ -134,6 +172,7 @@ impl Plan {
 
     pub fn get_value_field(&self) -> Option<ValueField> {
         match self.source.text {
+            _ if !self.source.boosts.is_empty() => Some(ValueField::Score),
             Some(_) => (!self.collectors.has_order()).then_some(ValueField::Score),
             None => self.source.vector.as_ref().map(|_| ValueField::Distance),
         }
@@ -157,17 +196,14 @@ impl Plan {
     }
 }
 
-fn plan_text_match(manifest: &Manifest, call: &TextMatch) -> Result<TextPlan> {
-    let request = QueryRequest {
-        text: Some(call.text.clone()),
-        text_columns: Some(vec![call.column.clone()]),
-        operator: Some(TextOperator::And),
-        ..QueryRequest::default()
+/// Returns the column whose vectors a request with `vector_key` searches.
+pub(crate) fn choose_vector_column(manifest: &Manifest, request: &QueryRequest) -> Result<String> {
+    let planner = Planner {
+        manifest,
+        request,
+        candidate_count: 0,
     };
-    let plan = request
-        .validate()
-        .and_then(|()| TextPlan::new(manifest, &request, (MatchMode::Words, &call.text), 0));
-    plan.map_err(|error| error.with_context("invalid filter: text_match"))
+    Ok(planner.plan_vector_search(None)?.column)
 }
 
 struct Planner<'a> {
@@ -177,12 +213,13 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    fn plan_vector_search(&self, vector: &[f32]) -> Result<VectorPlan> {
+    /// Without `vector`, any dimension fits.
+    fn plan_vector_search(&self, vector: Option<&[f32]>) -> Result<VectorPlan> {
         let (request, schema) = (self.request, &self.manifest.schema);
         let create_plan = |index_position, column: &String, metric| {
             check_vector(schema, column, vector, metric)?;
             let query = VectorQuery {
-                vector: vector.to_vec(),
+                vector: vector.unwrap_or_default().to_vec(),
                 limit: self.candidate_count,
                 nprobes: request.nprobes,
             };
@@ -196,7 +233,7 @@ impl Planner<'_> {
             })
         };
         let requested_column = request.vector_column.as_ref();
-        let mut fitting_columns = list_vector_columns(schema, Some(vector.len()));
+        let mut fitting_columns = list_vector_columns(schema, vector.map(<[_]>::len));
         if requested_column.is_some() || request.vector_index.is_some() {
             fitting_columns = Vec::from_iter(requested_column);
         }
@@ -238,8 +275,8 @@ impl Planner<'_> {
         if let Some(plan) = plan {
             return plan;
         }
-        let column =
-            requested_column.map_or_else(|| find_vector_column(schema, vector.len()), Ok)?;
+        let column = requested_column
+            .map_or_else(|| find_vector_column(schema, vector.map(<[_]>::len)), Ok)?;
         create_plan(None, column, request.metric.unwrap_or_default())
     }
 
@@ -300,8 +337,8 @@ fn list_vector_columns(schema: &Schema, expected_dimension: Option<usize>) -> Ve
 }
 
 /// Returns the only vector column, or else the only one of `expected_dimension`.
-fn find_vector_column(schema: &Schema, expected_dimension: usize) -> Result<&String> {
-    if let [name] = list_vector_columns(schema, Some(expected_dimension))[..] {
+fn find_vector_column(schema: &Schema, expected_dimension: Option<usize>) -> Result<&String> {
+    if let [name] = list_vector_columns(schema, expected_dimension)[..] {
         return Ok(name);
     }
     match list_vector_columns(schema, None)[..] {
@@ -315,18 +352,27 @@ fn find_vector_column(schema: &Schema, expected_dimension: usize) -> Result<&Str
     }
 }
 
-fn check_vector(schema: &Schema, column: &str, vector: &[f32], metric: Metric) -> Result<()> {
-    let message = match schema.find_column(column)?.1.column_type {
-        ColumnType::Vector { dimension, .. } if dimension as usize != vector.len() => format!(
-            "vector has dimension {}, but column {column:?} has dimension {dimension}",
-            vector.len()
-        ),
-        ColumnType::Vector { .. }
+fn check_vector(
+    schema: &Schema,
+    column: &str,
+    vector: Option<&[f32]>,
+    metric: Metric,
+) -> Result<()> {
+    let message = match (&schema.find_column(column)?.1.column_type, vector) {
+        (&ColumnType::Vector { dimension, .. }, Some(vector))
+            if dimension as usize != vector.len() =>
+        {
+            format!(
+                "vector has dimension {}, but column {column:?} has dimension {dimension}",
+                vector.len()
+            )
+        }
+        (ColumnType::Vector { .. }, Some(vector))
             if metric == Metric::Cosine && vector.iter().all(|&x| x == 0.0) =>
         {
             "vector is zero, so it has no cosine distance".into()
         }
-        ColumnType::Vector { .. } => return Ok(()),
+        (ColumnType::Vector { .. }, _) => return Ok(()),
         _ => format!("column {column:?} is not a vector column; {VECTOR_TYPE_HINT}"),
     };
     Err(Error::invalid_input(message))

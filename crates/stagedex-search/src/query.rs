@@ -4,24 +4,30 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
+use serde_json::value::RawValue;
 use stagedex_cache::Cache;
-use stagedex_core::{Result, RowAddress};
+use stagedex_core::{Error, Result, RowAddress};
 use stagedex_index::Hit;
+use stagedex_text::{AlternativeCounts, TermExpansion};
 
 use crate::api::{FacetCount, QueryRequest};
 use crate::collapse::CollapseWindows;
 use crate::collector::{Collected, RowValues, create_empty_facet};
 use crate::cost::Cost;
 use crate::hit_list::list_sorted_addresses;
-use crate::output::{EncodedRows, OutputFormat, QueryOutput, ResponseRows, Summary};
+use crate::output::{OutputFormat, QueryOutput, ResponseRows, Summary};
 use crate::pages::PageWindows;
 use crate::plan::Plan;
+use crate::preparation::{Preparation, Prepared};
 use crate::profile::{PlanProfile, SharedProfile, StepProfile};
+use crate::projection::{ProjectedRows, Projection};
 use crate::ranking::Ranking;
 use crate::result_limit::check_column_bytes;
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
 use crate::task::{Operation, ShardOutput, ShardResult, ShardTask};
+use crate::vector_key::create_absent_key_error;
 
 /// A step within these limits takes less than about 200 microseconds.
 const MAX_CHEAP_REQUEST_BYTES: usize = 1024;
@@ -61,8 +67,9 @@ pub struct Query {
     staleness: Duration,
     /// That of the current search.
     plan: Option<Arc<Plan>>,
-    /// The columns of the response, which the plan of a window lacks.
-    columns: Vec<String>,
+    /// That of the response, which the plan of a window lacks.
+    projection: Projection,
+    preparation: Preparation,
     stage: Stage,
     ranking: Ranking,
     match_count: Option<u64>,
@@ -74,12 +81,12 @@ pub struct Query {
 impl QueryRequest {
     /// Returns `vector`, `text`, `phrase`, `hybrid` or `list`.
     pub fn get_kind(&self) -> &'static str {
-        match (&self.vector, &self.text, &self.phrase) {
-            (Some(_), None, None) => "vector",
-            (Some(_), ..) => "hybrid",
-            (None, Some(_), _) => "text",
-            (None, _, Some(_)) => "phrase",
-            (None, None, None) => "list",
+        match (self.has_vector(), &self.text, &self.phrase) {
+            (true, None, None) => "vector",
+            (true, ..) => "hybrid",
+            (false, Some(_), _) => "text",
+            (false, _, Some(_)) => "phrase",
+            (false, None, None) => "list",
         }
     }
 }
@@ -101,7 +108,8 @@ impl Query {
             format,
             staleness,
             plan: None,
-            columns: Vec::new(),
+            projection: Projection::default(),
+            preparation: Preparation::default(),
             stage: Stage::Search(None),
             ranking: Ranking::default(),
             match_count: None,
@@ -131,15 +139,33 @@ impl Query {
                 &self.request.text,
                 &self.request.phrase,
             ];
-            let length: usize = texts.into_iter().flatten().map(String::len).sum();
+            let boost_filters = self
+                .request
+                .boosts
+                .iter()
+                .flatten()
+                .map(|boost| &boost.filter);
+            let length: usize = texts
+                .into_iter()
+                .chain(boost_filters)
+                .flatten()
+                .map(String::len)
+                .sum();
+            let lists = results.iter().flat_map(|result| match &result.output {
+                ShardOutput::Alternatives(lists) => &lists[..],
+                _ => &[],
+            });
             let facets = self.request.facets.iter().flatten();
             let bound_count: usize = facets.flat_map(|facet| &facet.bounds).map(Vec::len).sum();
-            return length + bound_count <= MAX_CHEAP_REQUEST_BYTES
+            return length + bound_count + self.request.count_synonym_bytes()
+                <= MAX_CHEAP_REQUEST_BYTES
+                && lists.map(AlternativeCounts::count_entries).sum::<usize>()
+                    <= MAX_CHEAP_HIT_COUNT
                 && is_routing_cheap(&self.snapshot, &self.request);
         };
         let (mut hit_count, mut column_bytes) = (plan.source.candidate_count * results.len(), 0);
         let count_bytes =
-            |parts: &[EncodedRows]| parts.iter().map(|part| part.content.len()).sum::<usize>();
+            |rows: &ProjectedRows| rows.count_bytes(|part| part.content.len() as u64) as usize;
         for result in results {
             match &result.output {
                 ShardOutput::Candidates(it) => hit_count += it.collected.count_facet_entries(),
@@ -147,7 +173,9 @@ impl Query {
                     hit_count += collected.count_facet_entries();
                     column_bytes += count_bytes(parts);
                 }
-                ShardOutput::Values(_) => return false,
+                ShardOutput::Values(_) | ShardOutput::Vectors(_) | ShardOutput::Alternatives(_) => {
+                    return false;
+                }
                 ShardOutput::Columns(parts) => column_bytes += count_bytes(parts),
             }
         }
@@ -160,10 +188,11 @@ impl Query {
     /// together cover exactly the shards of the previous step.
     pub fn advance_query(&mut self, results: Vec<ShardResult>) -> Result<Step> {
         let Some(plan) = self.plan.clone() else {
-            return self.plan_search();
+            return self.plan_search(results);
         };
         self.record_step("wait_for_shards", 0);
-        let (mut candidates, mut values, mut parts) = (Vec::new(), RowValues::new(), Vec::new());
+        let (mut candidates, mut values, mut parts) =
+            (Vec::new(), RowValues::new(), ProjectedRows::default());
         let mut complete = None;
         for result in results {
             self.profile.lock().steps.extend(result.steps);
@@ -173,7 +202,10 @@ impl Query {
                     (complete, parts) = (Some((hits, collected)), rows)
                 }
                 ShardOutput::Values(shard_values) => values.extend(shard_values),
-                ShardOutput::Columns(rows) => parts.extend(rows),
+                ShardOutput::Columns(rows) => parts.add_rows(rows),
+                ShardOutput::Vectors(_) | ShardOutput::Alternatives(_) => {
+                    return Err(Error::internal("a search got the result of a lookup"));
+                }
             }
         }
         if matches!(self.stage, Stage::Search(_)) && complete.is_none() {
@@ -199,10 +231,10 @@ impl Query {
                 Some(page) => page,
                 None => return self.start_window(Windows::Collapse(windows)),
             },
-            Stage::Columns(page) => return self.finish_query(&plan, &page, &parts),
+            Stage::Columns(page) => return self.finish_query(&plan, &page, parts),
         };
-        if page.is_empty() || self.columns.is_empty() || !parts.is_empty() {
-            return self.finish_query(&plan, &page, &parts);
+        if page.is_empty() || self.projection.is_empty() || !parts.is_empty() {
+            return self.finish_query(&plan, &page, parts);
         }
         self.create_column_step(page)
     }
@@ -222,20 +254,39 @@ impl Query {
         Ok(())
     }
 
-    fn plan_search(&mut self) -> Result<Step> {
-        let (manifest, request) = (self.snapshot.manifest(), &self.request);
-        request.validate()?;
+    /// `results` are those of a lookup that the plan depends on, or empty at the start.
+    fn plan_search(&mut self, results: Vec<ShardResult>) -> Result<Step> {
+        if results.is_empty() {
+            self.request.validate()?;
+        } else {
+            self.record_step("wait_for_shards", 0);
+        }
+        let (manifest, request) = (self.snapshot.manifest(), &mut self.request);
         // Before the first append there is no schema to check the query against.
         if manifest.schema.columns.is_empty() {
+            if let Some(key) = &request.vector_key {
+                return Err(create_absent_key_error(key));
+            }
             self.match_count = (request.count == Some(true)).then_some(0);
             self.facets = request
                 .facets
                 .as_ref()
                 .map(|facets| facets.iter().map(create_empty_facet).collect());
-            return self.encode_response(&ResponseRows::default());
+            return self.encode_response(&ResponseRows::default(), Vec::new());
         }
-        let plan = Plan::new(manifest, request)?;
-        self.columns.clone_from(&plan.fetch.columns);
+        let mut outputs = Vec::new();
+        for result in results {
+            self.profile.lock().steps.extend(result.steps);
+            outputs.push(result.output);
+        }
+        let plan = match self
+            .preparation
+            .advance_lookups(manifest, request, outputs)?
+        {
+            Prepared::Plan(plan) => *plan,
+            Prepared::Lookup(operation) => return Ok(self.create_lookup_step(operation)),
+        };
+        self.projection.clone_from(&plan.fetch.projection);
         let windows = CollapseWindows::new(manifest, &plan, request)?.map(Windows::Collapse);
         match windows.or_else(|| PageWindows::new(&plan, request).map(Windows::Pages)) {
             Some(windows) => self.start_window(windows),
@@ -245,9 +296,10 @@ impl Query {
 
     fn start_window(&mut self, windows: Windows) -> Result<Step> {
         let (manifest, request) = (self.snapshot.manifest(), &self.request);
+        let alternatives = self.preparation.alternatives.as_ref();
         let plan = match &windows {
-            Windows::Pages(windows) => windows.create_plan(manifest, request)?,
-            Windows::Collapse(windows) => windows.create_plan(manifest, request)?,
+            Windows::Pages(windows) => windows.create_plan(manifest, request, alternatives)?,
+            Windows::Collapse(windows) => windows.create_plan(manifest, request, alternatives)?,
         };
         self.stage = Stage::Search(Some(windows));
         self.start_search(plan)
@@ -261,6 +313,19 @@ impl Query {
         self.profile.lock().plan = self.describe_plan();
         self.record_step("plan", 0);
         self.create_search_step(plan)
+    }
+
+    fn create_lookup_step(&mut self, operation: Operation) -> Step {
+        let cost = match &operation {
+            Operation::CountAlternatives(plan, limit) => Cost::for_lookups(
+                plan.find_expansion()
+                    .map_or(0, TermExpansion::count_lookups),
+                *limit,
+            ),
+            _ => Cost::for_lookups(1, 1),
+        };
+        self.record_step("plan", 0);
+        self.create_step(operation, (0..self.snapshot.shard_count()).collect(), cost)
     }
 
     fn create_search_step(&self, plan: Arc<Plan>) -> Result<Step> {
@@ -298,10 +363,14 @@ impl Query {
     fn create_column_step(&mut self, hits: Vec<Hit>) -> Result<Step> {
         let addresses = list_sorted_addresses(&hits);
         self.stage = Stage::Columns(hits);
-        let cost = Cost::for_columns(&self.snapshot, &self.columns, &addresses)?;
+        let cost = Cost::for_columns(
+            &self.snapshot,
+            &self.projection.list_read_columns(),
+            &addresses,
+        )?;
         let shard_indexes = self.list_shards(&addresses);
         let operation = Operation::ReadColumns {
-            columns: self.columns[..].into(),
+            projection: self.projection.clone().into(),
             addresses: addresses.into(),
         };
         Ok(self.create_step(operation, shard_indexes, cost))
@@ -327,18 +396,33 @@ impl Query {
         }
     }
 
-    fn finish_query(&mut self, plan: &Plan, hits: &[Hit], parts: &[EncodedRows]) -> Result<Step> {
-        check_column_bytes(parts.iter().map(|part| part.column_bytes).sum(), hits.len())?;
-        let columns = std::mem::take(&mut self.columns);
-        self.encode_response(&ResponseRows {
+    fn finish_query(&mut self, plan: &Plan, hits: &[Hit], rows: ProjectedRows) -> Result<Step> {
+        check_column_bytes(rows.count_bytes(|part| part.column_bytes), hits.len())?;
+        let Projection {
+            columns,
+            highlights,
+        } = std::mem::take(&mut self.projection);
+        let mut objects = HashMap::from_iter(rows.highlights);
+        let take_object = |hit: &Hit| {
+            let object = objects.remove(&hit.address).unwrap_or_default();
+            RawValue::from_string(object).map_err(Error::internal)
+        };
+        let highlighted_hits = hits.iter().filter(|_| !highlights.is_empty());
+        let highlights = highlighted_hits.map(take_object).collect::<Result<_>>()?;
+        let rows = ResponseRows {
             hits,
             value_field: plan.get_value_field(),
             columns: &columns,
-            parts,
-        })
+            parts: &rows.parts,
+        };
+        self.encode_response(&rows, highlights)
     }
 
-    fn encode_response(&mut self, rows: &ResponseRows<'_>) -> Result<Step> {
+    fn encode_response(
+        &mut self,
+        rows: &ResponseRows<'_>,
+        highlights: Vec<Box<RawValue>>,
+    ) -> Result<Step> {
         let profile = (self.request.profile == Some(true)).then(|| self.profile.lock().clone());
         let summary = Summary {
             version: self.snapshot.manifest().version.number,
@@ -350,6 +434,7 @@ impl Query {
                 .map_or(0, |plan| self.count_uncovered_rows(plan)),
             match_count: self.match_count,
             facets: self.facets.take(),
+            highlights: self.request.highlight.is_some().then_some(highlights),
             profile: profile.map(Box::new),
         };
         Ok(Step::Done(self.format.encode_response(

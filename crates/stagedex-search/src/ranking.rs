@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Metric, Result, RowAddress};
+use stagedex_core::{Error, Metric, Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_text::TextRequest;
 use stagedex_vector::{RepeatOptions, ShardEstimates};
@@ -18,12 +19,14 @@ const RANK_OFFSET: f64 = 60.0;
 /// The best rows of some shards. Addresses hold fragment ids.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Candidates {
-    /// The nearest rows, or those with the smallest keys if nothing ranks the query.
+    /// The nearest rows. Without a vector and text, those with the greatest boosts and then smallest keys.
     pub hits: Vec<Hit>,
     /// With the index of each shard, if a vector index was searched.
     pub estimates: Vec<(u32, ShardEstimates)>,
     pub text: TextCandidates,
     pub collected: Collected,
+    /// The boosts of the hits of both rankings, if the query has a vector.
+    pub factors: Vec<(RowAddress, f32)>,
 }
 
 /// A search that must follow, because the merged results of the shards do not decide the response.
@@ -51,6 +54,7 @@ pub(crate) struct Ranking {
     hits: Vec<Hit>,
     text: TextCandidates,
     text_hits: Option<Vec<Hit>>,
+    factors: HashMap<RowAddress, f32>,
     vector_options: RepeatOptions,
     /// Those of the shards that a repeated vector search omits.
     kept_estimates: Vec<(u32, ShardEstimates)>,
@@ -75,6 +79,7 @@ impl Ranking {
         }
         for candidates in shards {
             self.hits.extend(candidates.hits);
+            self.factors.extend(candidates.factors);
             estimates.extend(candidates.estimates);
             self.collected.add_results(candidates.collected);
             self.text.add_candidates(candidates.text);
@@ -104,6 +109,12 @@ impl Ranking {
             }
         }
         keep_lowest_hits(&mut self.hits, plan.source.candidate_count);
+        if let Some((vector, max_distance)) =
+            plan.source.vector.as_ref().zip(plan.source.max_distance)
+        {
+            self.hits
+                .retain(|hit| get_distance(vector.metric, hit) <= max_distance);
+        }
         if plan.source.vector.is_some()
             && !plan.collectors.is_empty()
             && !matches!(self.repeated_request, Some(RepeatedRequest::Collect(_)))
@@ -117,14 +128,27 @@ impl Ranking {
 
     fn finish_ranking(&mut self, plan: &Plan) -> Result<Vec<Hit>> {
         let mut hits = std::mem::take(&mut self.hits);
+        let has_boosts = !plan.source.boosts.is_empty() && plan.needs_ranking();
         match (&plan.source.vector, self.text_hits.take()) {
-            (Some(_), Some(text_hits)) => hits = fuse_rankings([hits, text_hits]),
-            (None, Some(text_hits)) => hits = text_hits,
-            // Ranking by minus the inner product keeps small products apart.
-            (Some(vector), None) if vector.metric == Metric::Dot => {
-                hits.iter_mut().for_each(|hit| hit.value += 1.0);
+            (Some(vector), None) if !has_boosts => {
+                hits.iter_mut()
+                    .for_each(|hit| hit.value = get_distance(vector.metric, hit));
             }
-            (_, None) => {}
+            (Some(_), text_hits) => {
+                hits = fuse_rankings([
+                    (hits, plan.source.vector_weight),
+                    (text_hits.unwrap_or_default(), 1.0),
+                ]);
+                for hit in hits.iter_mut().filter(|_| has_boosts) {
+                    let factor = self.factors.get(&hit.address).ok_or_else(|| {
+                        Error::internal("the shards' results omit the boost of a row")
+                    })?;
+                    hit.value = (hit.value as f32 * factor).into();
+                }
+                hits.sort_by(Hit::compare_descending);
+            }
+            (None, Some(text_hits)) => hits = text_hits,
+            (None, None) => hits.iter_mut().for_each(|hit| hit.value = hit.value.abs()),
         }
         if let Some(sorted_hits) = plan.collectors.finish_results(&mut self.collected)? {
             let values = BTreeMap::from_iter(hits.iter().map(|hit| (hit.address, hit.value)));
@@ -141,15 +165,25 @@ impl Ranking {
     }
 }
 
-/// Scores each row by the sum of `1 / (60 + rank)` over the rankings, with ranks from 1.
-fn fuse_rankings(rankings: [Vec<Hit>; 2]) -> Vec<Hit> {
+/// Ranking by minus the inner product, instead of its distance, keeps small products apart.
+fn get_distance(metric: Metric, hit: &Hit) -> f64 {
+    if metric == Metric::Dot {
+        hit.value + 1.0
+    } else {
+        hit.value
+    }
+}
+
+/// Scores each row by the sum of `weight / (60 + rank)` over the rankings, with ranks from 1. The result
+/// is not sorted.
+fn fuse_rankings(rankings: [(Vec<Hit>, f64); 2]) -> Vec<Hit> {
     let mut fused = BTreeMap::new();
-    for ranking in rankings {
+    for (ranking, weight) in rankings {
         for (rank, hit) in (1..).zip(ranking) {
             let entry = fused
                 .entry(hit.address)
                 .or_insert(Hit { value: 0.0, ..hit });
-            entry.value += 1.0 / (RANK_OFFSET + f64::from(rank));
+            entry.value += weight / (RANK_OFFSET + f64::from(rank));
         }
     }
     let mut hits: Vec<_> = fused.into_values().collect();
@@ -157,6 +191,5 @@ fn fuse_rankings(rankings: [Vec<Hit>; 2]) -> Vec<Hit> {
     // response do.
     hits.iter_mut()
         .for_each(|hit| hit.value = f64::from(hit.value as f32));
-    hits.sort_by(Hit::compare_descending);
     hits
 }

@@ -15,7 +15,7 @@ const MAX_CHEAP_ROW_COUNT: usize = 100;
 
 /// Returns whether [`add_route`] is short enough for an async runtime's thread.
 pub(crate) fn is_routing_cheap(snapshot: &Snapshot, request: &QueryRequest) -> bool {
-    if request.vector.is_none() || snapshot.shard_count() == 1 {
+    if !request.has_vector() || snapshot.shard_count() == 1 {
         return true;
     }
     let indexes = snapshot

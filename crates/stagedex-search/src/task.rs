@@ -6,12 +6,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Cancellation, RowAddress};
 use stagedex_index::Hit;
+use stagedex_text::AlternativeCounts;
 
 use crate::collector::{Collected, RowValues};
-use crate::output::{EncodedRows, OutputFormat};
+use crate::output::OutputFormat;
 use crate::plan::Plan;
 use crate::profile::StepProfile;
+use crate::projection::{ProjectedRows, Projection};
 use crate::ranking::{Candidates, RepeatedRequest};
+use crate::vector_key::VectorLookup;
 
 /// One step of a query, the same for all shards. It is valid only for the version that planned it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ impl ShardTask {
     pub fn compute_kind(&self) -> u8 {
         let (operation, plan) = match &self.operation {
             Operation::ReadColumns { .. } | Operation::ReadValues { .. } => return 0,
+            Operation::ReadVectors(_) => return 1,
+            Operation::CountAlternatives(..) => return 2,
             Operation::Search(plan) => (1, plan),
             Operation::Repeat(plan, _) => (2, plan),
         };
@@ -32,8 +37,8 @@ impl ShardTask {
             plan.source.vector.is_some(),
             plan.source.text.is_some(),
             plan.source.filter.is_some(),
-            plan.collectors.is_empty(),
-            plan.fetch.columns.is_empty(),
+            plan.collectors.is_empty() && plan.source.boosts.is_empty(),
+            plan.fetch.projection.is_empty(),
         ];
         flags
             .into_iter()
@@ -43,6 +48,9 @@ impl ShardTask {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
+    ReadVectors(Arc<VectorLookup>),
+    /// Lists at most this many alternatives of each term of the plan's expansion.
+    CountAlternatives(Arc<Plan>, usize),
     Search(Arc<Plan>),
     Repeat(Arc<Plan>, Arc<RepeatedRequest>),
     ReadValues {
@@ -51,7 +59,7 @@ pub(crate) enum Operation {
         addresses: Arc<[RowAddress]>,
     },
     ReadColumns {
-        columns: Arc<[String]>,
+        projection: Arc<Projection>,
         /// Ascending, and of all shards.
         addresses: Arc<[RowAddress]>,
     },
@@ -82,11 +90,15 @@ impl ShardResult {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardOutput {
+    /// A null vector is `None`.
+    Vectors(Vec<Option<Vec<f32>>>),
+    /// For each term.
+    Alternatives(Vec<AlternativeCounts>),
     Candidates(Candidates),
     /// The final hits and their columns, from a search of all shards.
-    Complete(Vec<Hit>, Collected, Vec<EncodedRows>),
+    Complete(Vec<Hit>, Collected, ProjectedRows),
     Values(RowValues),
-    Columns(Vec<EncodedRows>),
+    Columns(ProjectedRows),
 }
 
 /// The conditions of one attempt of a task.

@@ -1,9 +1,15 @@
 //! Chooses the index that searches each column of a text query.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stagedex_core::{ColumnType, Error, IndexKind, Result, Schema, TOKENIZER_VERSION};
+use stagedex_scalar::{Filter, TextMatch};
 use stagedex_table::{Index, Manifest};
-use stagedex_text::{ColumnCombination, MatchMode, TextQuery, TextRequest, check_column_list};
+use stagedex_text::{
+    Alternatives, ColumnCombination, ExpansionOptions, MatchMode, TermExpansion, TextQuery,
+    TextRequest, check_column_list,
+};
 
 use crate::api::{QueryRequest, TextCombination, TextOperator};
 
@@ -20,18 +26,32 @@ pub(crate) struct TextSource {
     pub index_position: Option<usize>,
     /// How the rows that no index covers are tokenized.
     pub kind: IndexKind,
+    /// The searched columns.
+    pub columns: Vec<String>,
     pub request: TextRequest,
+    /// Set if `request` lacks alternatives that must be looked up first.
+    pub expansion: Option<TermExpansion>,
 }
 
 /// The position of an index, or `None` for a scan, and the columns that it searches.
 type ColumnGroup = (Option<usize>, Vec<String>);
+
+/// What a text search takes from the rest of its query.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TextInputs<'a> {
+    pub candidate_count: usize,
+    /// Set if boosts multiply the scores of the text search itself.
+    pub max_factor: Option<f32>,
+    /// The result of [`TextSource::expansion`] in an earlier plan of the query.
+    pub alternatives: Option<&'a Alternatives>,
+}
 
 impl TextPlan {
     pub fn new(
         manifest: &Manifest,
         request: &QueryRequest,
         (mode, text): (MatchMode, &str),
-        candidate_count: usize,
+        inputs: TextInputs<'_>,
     ) -> Result<Self> {
         let requested = request.text_columns.as_deref();
         let groups = match &request.text_index {
@@ -52,7 +72,7 @@ impl TextPlan {
         };
         check_scoring_fields(request, &groups)?;
         let limit = if groups.len() == 1 {
-            candidate_count
+            inputs.candidate_count
         } else {
             0
         };
@@ -67,10 +87,14 @@ impl TextPlan {
             };
             let query = TextQuery::new(&kind, mode, text, Some(&columns))?
                 .with_column_scoring(combination, |index| get_weight(index).unwrap_or(1.0));
+            let (query, expansion) = expand_query(&kind, query, request, inputs.alternatives)?;
             Ok(TextSource {
                 index_position,
                 kind,
-                request: TextRequest::new(query, limit),
+                columns,
+                request: TextRequest::new(query, limit)
+                    .with_max_factor(inputs.max_factor.unwrap_or(1.0)),
+                expansion,
             })
         };
         let sources = groups
@@ -79,6 +103,72 @@ impl TextPlan {
             .collect::<Result<_>>()?;
         Ok(Self { sources })
     }
+}
+
+/// Returns the search for each of [`Filter::text_matches`].
+pub(crate) fn plan_text_matches(manifest: &Manifest, filter: &Filter) -> Result<Vec<TextPlan>> {
+    let plan_call = |call: &TextMatch| {
+        let request = QueryRequest {
+            text: Some(call.text.clone()),
+            text_columns: Some(vec![call.column.clone()]),
+            operator: Some(TextOperator::And),
+            ..QueryRequest::default()
+        };
+        request.validate()?;
+        TextPlan::new(
+            manifest,
+            &request,
+            (MatchMode::Words, &call.text),
+            TextInputs::default(),
+        )
+    };
+    let plans: Result<_> = filter.text_matches().iter().map(plan_call).collect();
+    plans.map_err(|error| error.with_context("invalid filter: text_match"))
+}
+
+/// Returns the name of a field of `request` that gives its terms alternatives.
+fn find_expanding_field(request: &QueryRequest) -> Option<&'static str> {
+    let fields = [
+        ("prefix", request.prefix == Some(true)),
+        ("max_edits", request.max_edits > Some(0)),
+        ("synonyms", request.count_synonym_bytes() > 0),
+    ];
+    fields
+        .into_iter()
+        .find_map(|(name, is_set)| is_set.then_some(name))
+}
+
+/// Returns `query` with its alternatives, or else with the expansion that finds them.
+fn expand_query(
+    kind: &IndexKind,
+    query: TextQuery,
+    request: &QueryRequest,
+    alternatives: Option<&Alternatives>,
+) -> Result<(TextQuery, Option<TermExpansion>)> {
+    if let Some(alternatives) = alternatives {
+        return Ok((query.with_alternatives(alternatives), None));
+    }
+    let Some((text, _)) = request.text.as_ref().zip(find_expanding_field(request)) else {
+        return Ok((query, None));
+    };
+    let options = ExpansionOptions {
+        synonyms: request
+            .synonyms
+            .as_ref()
+            .unwrap_or(const { &BTreeMap::new() }),
+        max_edits: request.max_edits.unwrap_or(0) as u8,
+        has_prefix: request.prefix == Some(true),
+    };
+    let expansion = TermExpansion::new(kind, &query, text, options)?;
+    Ok(
+        match expansion
+            .choose_alternatives(&[])
+            .filter(|_| !expansion.needs_vocabulary())
+        {
+            Some(alternatives) => (query.with_alternatives(&alternatives), None),
+            None => (query, Some(expansion)),
+        },
+    )
 }
 
 fn check_scoring_fields(request: &QueryRequest, groups: &[ColumnGroup]) -> Result<()> {
@@ -91,10 +181,15 @@ fn check_scoring_fields(request: &QueryRequest, groups: &[ColumnGroup]) -> Resul
         )));
     }
     // The tokens of two indexes need not correspond.
-    let field = match (request.operator, request.combine) {
+    let field = match (
+        request.operator,
+        request.combine,
+        find_expanding_field(request),
+    ) {
         _ if groups.len() == 1 => return Ok(()),
-        (Some(TextOperator::And), _) => "operator \"and\"",
-        (_, Some(TextCombination::Max)) => "combine \"max\"",
+        (Some(TextOperator::And), ..) => "operator \"and\"",
+        (_, Some(TextCombination::Max), _) => "combine \"max\"",
+        (.., Some(field)) => field,
         _ => return Ok(()),
     };
     Err(Error::invalid_input(format!(
@@ -149,7 +244,7 @@ fn assign_columns(
         let mut indexes = oldest.clone();
         indexes.retain(|index| index.spec.kind.columns().contains(column));
         if indexes.is_empty() {
-            check_text_column(&manifest.schema, column)?;
+            check_text_column(&manifest.schema, "text_columns", column)?;
             indexes = list_oldest(std::slice::from_ref(column));
         }
         let index = choose_among_equals(&indexes, column)?;
@@ -198,15 +293,16 @@ fn list_string_columns(schema: &Schema) -> Result<Vec<String>> {
     Ok(names)
 }
 
-fn check_text_column(schema: &Schema, name: &str) -> Result<()> {
+/// `field` is the request's field that lists `name`.
+pub(crate) fn check_text_column(schema: &Schema, field: &str, name: &str) -> Result<()> {
     let (_, column) = schema
         .find_column(name)
-        .map_err(|error| error.with_context("text_columns"))?;
+        .map_err(|error| error.with_context(field))?;
     if stagedex_text::is_text_type(&column.column_type) {
         return Ok(());
     }
     Err(Error::invalid_input(format!(
-        "text_columns lists {name:?}, which is not a string column or a list of strings"
+        "{field} lists {name:?}, which is not a string column or a list of strings"
     )))
 }
 

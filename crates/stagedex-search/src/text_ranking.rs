@@ -1,7 +1,7 @@
 //! Merges the text results of the shards.
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::Result;
+use stagedex_core::{Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_text::{TextOutcome, TextRequest, TextResult, keep_best_hits, merge_text_results};
 
@@ -30,6 +30,15 @@ impl TextCandidates {
             results.extend(other_results);
         }
         self.summed_hits.extend(other.summed_hits);
+    }
+
+    pub fn list_addresses(&mut self) -> Vec<RowAddress> {
+        let results = self.source_results.iter_mut().flatten();
+        let addresses =
+            results.flat_map(|result| result.iterate_hits_mut().map(|(_, hit)| hit.address));
+        addresses
+            .chain(self.summed_hits.iter().map(|hit| hit.address))
+            .collect()
     }
 
     /// The candidates must be those of all shards.

@@ -25,8 +25,9 @@ export function showError(id, message) {
 
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createElement("p", { className: "muted" }, emptyText);
+  const createCell = (tag, cell) => createElement(tag, { title: cell?.textContent ?? cell }, cell);
   const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, { title: cell }, cell)));
+    createElement("tr", {}, ...cells.map((cell) => createCell(tag, cell)));
   return createElement(
     "table",
     {},

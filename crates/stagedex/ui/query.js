@@ -1,7 +1,15 @@
 // The query box.
 
 import { sendRequest } from "./api.js";
-import { createTable, formatCount, getElement, showError, updateChildren } from "./dom.js";
+import {
+  createElement,
+  createTable,
+  formatCount,
+  formatNumber,
+  getElement,
+  showError,
+  updateChildren,
+} from "./dom.js";
 
 // Only the response of the latest submission is shown.
 let submissionCount = 0;
@@ -13,10 +21,28 @@ function parseVector(text) {
   return words.map(Number);
 }
 
+function splitList(text) {
+  return text.split(",").map((item) => item.trim()).filter(Boolean);
+}
+
+function parseSortColumn(text) {
+  return { column: text.replace(/:(asc|desc)$/, ""), descending: text.endsWith(":desc") };
+}
+
+function parseMoreFields(text) {
+  try {
+    const fields = JSON.parse(text.trim() || "{}");
+    if (Object.getPrototypeOf(fields) === Object.prototype) return fields;
+  } catch {
+    // The error below also covers invalid JSON.
+  }
+  throw new Error('"More fields" must be a JSON object, such as {"operator": "and"}');
+}
+
 function createRequest(form, table) {
   const fields = Object.fromEntries(new FormData(form));
   const { text, vector, filter, columns, limit } = fields;
-  const names = columns.split(",").map((name) => name.trim()).filter(Boolean);
+  const [names, facets, sortColumns] = [columns, fields.facets, fields.order_by].map(splitList);
   const defaultColumns = table.schema.filter((column) => column.type !== "vector");
   return {
     text: text || undefined,
@@ -26,6 +52,10 @@ function createRequest(form, table) {
     filter: filter || undefined,
     columns: names.length ? names : defaultColumns.map((column) => column.name),
     limit: Number(limit),
+    count: facets.length ? true : undefined,
+    facets: facets.length ? facets.map((column) => ({ column })) : undefined,
+    order_by: sortColumns.length ? sortColumns.map(parseSortColumn) : undefined,
+    ...parseMoreFields(fields.more),
   };
 }
 
@@ -43,14 +73,48 @@ export function renderIndexChoices(table) {
   }
 }
 
-function renderResult(result, elapsedMs) {
+function formatValue(value) {
+  return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+// `ranges` count code points. For a list, they have one entry for each element.
+function highlightValue(value, ranges) {
+  if (Array.isArray(value)) {
+    const elements = value.map((element, index) => highlightValue(element, ranges[index]));
+    return createElement("span", {}, ...elements.flatMap((element) => [", ", element]).slice(1));
+  }
+  const [characters, bounds] = [Array.from(formatValue(value)), [0, ...ranges.flat()]];
+  const pieces = bounds.map((start, index) => {
+    const text = characters.slice(start, bounds[index + 1]).join("");
+    return index % 2 ? createElement("strong", {}, text) : text;
+  });
+  return createElement("span", {}, ...pieces);
+}
+
+function createFacetTable(column, counts) {
+  const formatRange = ({ from, to }) => `${from ?? ""} … ${to ?? ""}`.trim();
+  const rows = counts.map((entry) => [
+    "value" in entry ? formatValue(entry.value) : formatRange(entry),
+    formatNumber(entry.count),
+  ]);
+  return createTable([column, "count"], rows, `No match has a value of ${column}.`);
+}
+
+function renderResult(request, result, elapsedMs) {
   const names = Object.keys(result.rows[0] ?? {});
-  const formatValue = (value) => (typeof value === "string" ? value : JSON.stringify(value));
-  const rows = result.rows.map((row) => names.map((name) => formatValue(row[name])));
+  const rows = result.rows.map((row, index) => {
+    const highlights = new Map(Object.entries(result.highlights?.[index] ?? {}));
+    const createCell = (name) =>
+      highlights.has(name) ? highlightValue(row[name], highlights.get(name)) : formatValue(row[name]);
+    return names.map(createCell);
+  });
   updateChildren("rows", createTable(names, rows, "No row matches."));
+  const createFacet = (counts, index) => createFacetTable(request.facets[index].column, counts);
+  updateChildren("facets", ...(result.facets ?? []).map(createFacet));
+  const total = "match_count" in result ? ` of ${formatNumber(result.match_count)}` : "";
   updateChildren(
     "query-summary",
-    `${formatCount(rows.length, "row")} from version ${result.version} in ` +
+    `${formatCount(rows.length, "row")}${total} from version ${result.version} in ` +
       `${Math.round(elapsedMs)} ms · ${formatCount(result.flat_scan_row_count, "scanned row")}`,
   );
 }
@@ -60,6 +124,7 @@ export function clearQuery() {
   showError("query-error", null);
   updateChildren("query-summary");
   updateChildren("rows");
+  updateChildren("facets");
 }
 
 export async function runQuery(table) {
@@ -68,7 +133,8 @@ export async function runQuery(table) {
   try {
     const request = createRequest(getElement("query-form"), table);
     const result = await sendRequest(["tables", table.name, "query"], request);
-    if (submission === submissionCount) renderResult(result, performance.now() - startTime);
+    const elapsedMs = performance.now() - startTime;
+    if (submission === submissionCount) renderResult(request, result, elapsedMs);
   } catch (error) {
     if (submission === submissionCount) showError("query-error", error.message);
   }

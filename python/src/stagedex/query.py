@@ -35,20 +35,30 @@ class _Array(Protocol):
 Vector = Sequence[float] | _Array
 
 
-def _convert_bound(bound: object) -> object:
-    """Return the JSON form of a facet's bound."""
-    if type(bound).__name__ == "datetime64":
-        return str(bound)
-    if isinstance(bound, datetime.date | datetime.time):
-        return bound.isoformat()
-    value = bound.item() if hasattr(bound, "item") else bound
+def _convert_literal(name: str, literal: object) -> object:
+    """Return the JSON form of a column's value, which is the argument `name` or one of it."""
+    if type(literal).__name__ == "datetime64":
+        return str(literal)
+    if isinstance(literal, datetime.date | datetime.time):
+        return literal.isoformat()
+    value = literal.item() if hasattr(literal, "item") else literal
     if isinstance(value, int | str):
         return value
     if isinstance(value, float | Decimal) and math.isfinite(value):
         if isinstance(value, Decimal) and Decimal(repr(float(value))) != value:
-            raise InvalidInputError(f"bounds has {value}, which has more digits than a float")
+            raise InvalidInputError(f"{name} has {value}, which has more digits than a float")
         return float(value)
-    raise InvalidInputError(f"bounds has {bound!r}; expected a finite number, a string or a time")
+    raise InvalidInputError(f"{name} has {literal!r}; expected a finite number, a string or a time")
+
+
+def _convert_number(name: str, number: float) -> float:
+    try:
+        value = float(number)
+    except (TypeError, ValueError, OverflowError):
+        value = math.nan
+    if not math.isfinite(value):
+        raise InvalidInputError(f"{name} is {number!r}; expected a finite number")
+    return value
 
 
 @dataclass(frozen=True)
@@ -63,6 +73,7 @@ class QueryResult:
     profile: dict[str, Any] | None = None
     match_count: int | None = None
     facets: list[list[dict[str, Any]]] | None = None
+    highlights: list[dict[str, list[Any]]] | None = None
 
 
 class Query:
@@ -99,7 +110,26 @@ class Query:
             components = list(map(float, values))
         except (TypeError, ValueError) as error:
             raise InvalidInputError(f"vector must be a sequence of numbers: {error}") from error
-        return self._replace_fields(vector=components, vector_index=index, vector_column=column)
+        return self._replace_fields(
+            vector=components, vector_key=None, vector_index=index, vector_column=column
+        )
+
+    def vector_key(
+        self, key: int | str, *, index: str | None = None, column: str | None = None
+    ) -> "Query":
+        """Like `vector`, with the stored vector of the row that has `key`, which is no match."""
+        value = _convert_literal("key", key)
+        return self._replace_fields(
+            vector=None, vector_key=value, vector_index=index, vector_column=column
+        )
+
+    def max_distance(self, distance: float) -> "Query":
+        """Remove the nearest rows whose `_distance` exceeds `distance`."""
+        return self._replace_fields(max_distance=_convert_number("distance", distance))
+
+    def vector_weight(self, weight: float) -> "Query":
+        """Weight the vector's ranking in a hybrid query. That of the text has the weight 1."""
+        return self._replace_fields(vector_weight=_convert_number("weight", weight))
 
     def text(
         self,
@@ -110,11 +140,17 @@ class Query:
         operator: Literal["or", "and"] | None = None,
         weights: Mapping[str, float] | None = None,
         combine: Literal["sum", "max"] | None = None,
+        prefix: bool | None = None,
+        max_edits: int | None = None,
+        synonyms: Mapping[str, str | Sequence[str]] | None = None,
     ) -> "Query":
         """Rank the rows that contain any word of `text` by `_score`. It has no query syntax.
 
         `operator="and"` requires every word, each in any column. `weights` multiplies the scores of
         the columns that it names. `combine="max"` scores each word by its best column only.
+
+        A word also matches its `synonyms`, and the words within `max_edits` typos (at most 2). With
+        `prefix`, the last word also matches the words that start with it.
         """
         return self._replace_fields(
             text=text,
@@ -123,6 +159,9 @@ class Query:
             operator=operator,
             text_weights=None if weights is None else _convert_weights(weights),
             combine=combine,
+            prefix=prefix,
+            max_edits=max_edits,
+            synonyms=None if synonyms is None else _convert_synonyms(synonyms),
         )
 
     def phrase(
@@ -179,7 +218,7 @@ class Query:
         It has the `limit` most frequent values of `column` (10 by default), or the ranges between
         the ascending `bounds`. Its values have their JSON form, so a time is a string.
         """
-        values = None if bounds is None else [_convert_bound(bound) for bound in bounds]
+        values = None if bounds is None else [_convert_literal("bounds", it) for it in bounds]
         facet = {"column": column, "limit": limit, "bounds": values}
         return self._replace_fields(facets=[*self._fields.get("facets", ()), facet])
 
@@ -191,6 +230,45 @@ class Query:
     def collapse(self, column: str) -> "Query":
         """Keep only the first row of each value of `column`, and every row where it is null."""
         return self._replace_fields(collapse=column)
+
+    def boost(
+        self,
+        column: str,
+        *,
+        midpoint: float | None = None,
+        origin: object = None,
+        half_life: float | datetime.timedelta | None = None,
+        weight: float = 1,
+    ) -> "Query":
+        """Add `weight * f` to the factor of each row's `_score`, which starts at 1.
+
+        With `midpoint`, f is `x / (x + midpoint)` for the row's value x of `column`. With `origin`
+        and `half_life`, it is `0.5 ** (abs(x - origin) / half_life)`, in seconds for a time.
+        """
+        if isinstance(half_life, datetime.timedelta):
+            half_life = half_life.total_seconds()
+        numbers = {"midpoint": midpoint, "half_life": half_life, "weight": weight}
+        return self._add_boost(
+            column=column,
+            origin=None if origin is None else _convert_literal("origin", origin),
+            **{name: _convert_number(name, it) for name, it in numbers.items() if it is not None},
+        )
+
+    def boost_where(self, predicate: str, *values: object, weight: float = 1) -> "Query":
+        """Like `boost`, with an f of 1 for the rows that match `predicate`, as in `where`."""
+        return self._add_boost(
+            filter=bind_values(predicate, values), weight=_convert_number("weight", weight)
+        )
+
+    def _add_boost(self, **boost: object) -> "Query":
+        return self._replace_fields(boosts=[*self._fields.get("boosts", ()), boost])
+
+    def highlight(self, columns: str | Sequence[str], *more_columns: str) -> "Query":
+        """Set `QueryResult.highlights`: for each row and column, the `[start, end]` of each match.
+
+        They are indexes into the string, as in `text[start:end]`.
+        """
+        return self._replace_fields(highlight=[*list_names(columns), *more_columns])
 
     def profile(self) -> "Query":
         """Set `QueryResult.profile`: the plan, and each step's time, rows and bytes."""
@@ -290,6 +368,7 @@ class Query:
             summary.get("profile"),
             summary.get("match_count"),
             summary.get("facets"),
+            summary.get("highlights"),
         )
 
 
@@ -298,3 +377,10 @@ def _convert_weights(weights: Mapping[str, float]) -> dict[str, float]:
         return {column: float(weight) for column, weight in weights.items()}
     except (AttributeError, TypeError, ValueError) as error:
         raise InvalidInputError(f"weights must map column names to numbers: {error}") from error
+
+
+def _convert_synonyms(synonyms: Mapping[str, str | Sequence[str]]) -> dict[str, list[str]]:
+    try:
+        return {word: [it] if isinstance(it, str) else list(it) for word, it in synonyms.items()}
+    except (AttributeError, TypeError) as error:
+        raise InvalidInputError(f"synonyms must map words to lists of words: {error}") from error

@@ -1,10 +1,10 @@
-"""Runs the examples of docs/python.md and docs/nightly-rebuild.md."""
+"""Runs the examples of the pages in PAGE_NAMES."""
 
 import re
 
 from harness import API_KEY, REPOSITORY
 
-PAGE_NAMES = ["python.md", "nightly-rebuild.md"]
+PAGE_NAMES = ["python.md", "nightly-rebuild.md", "storefront.md"]
 
 
 def test_examples_run_and_duckdb_omits_deleted_rows(cluster, monkeypatch):

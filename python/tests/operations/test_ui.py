@@ -76,6 +76,19 @@ def test_query_box_shows_rows_and_errors(products, page):
     expect(page.locator("#rows")).to_be_empty()
 
 
+def test_query_box_sorts_counts_and_highlights(products, page):
+    open_table(page, products.name)
+    more = '{"prefix": true, "highlight": ["title"]}'
+    submit_query(page, text="ha", facets="category", order_by="id:desc", limit="2", more=more)
+    expect(page.locator("#rows td:first-child")).to_have_text(["198", "194"])
+    expect(page.locator("#rows strong")).to_have_text(["hat", "hat"])
+    expect(page.locator("#facets td")).to_have_text(["0", "17", "2", "17", "1", "16"])
+    expect(page.locator("#query-summary")).to_contain_text("2 rows of 50")
+    submit_query(page, more="[]")
+    expect(page.locator("#query-error")).to_contain_text("JSON object")
+    expect(page.locator("#facets")).to_be_empty()
+
+
 def test_timeline_follows_a_build_and_marks_lost_leases(cluster, products, page):
     open_table(page, products.name)
     with pause_processes(cluster.list_processes("worker")):

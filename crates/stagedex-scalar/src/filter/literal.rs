@@ -185,7 +185,7 @@ fn parse_float(digits: &str, data_type: &DataType) -> Result<f64> {
 }
 
 /// Returns nanoseconds since the Unix epoch. Text without an offset is in the column's time zone.
-fn parse_instant(text: &str, data_type: &DataType) -> Result<i128> {
+pub(crate) fn parse_instant(text: &str, data_type: &DataType) -> Result<i128> {
     if has_invalid_offset(&time_text::normalize_spelling(text)) {
         return Err(Error::invalid_input(format!(
             "the offset of the time '{text:.60}' has more than 59 minutes"

@@ -16,6 +16,7 @@ use stagedex_core::{Key, Result, Schema};
 
 pub(crate) use self::evaluate::{MAX_COMPARED_RANGE_COUNT, compare_columns};
 pub use self::literal::Literal;
+pub(crate) use self::literal::parse_instant;
 pub(crate) use self::pattern::Pattern;
 pub use self::text_match::TextMatch;
 pub(crate) use self::time_text::{
@@ -85,6 +86,16 @@ impl Filter {
     pub fn parse(text: &str, schema: &Schema) -> Result<Self> {
         let parse = || parse::convert_filter(&tokens::parse_expression(text)?, schema);
         parse().map_err(|error| error.with_context("invalid filter"))
+    }
+
+    /// Returns the filter `column = value`, which never compares strings as times.
+    pub fn from_value(column: &str, value: Value<'static>) -> Self {
+        let values = ValueSet::from_ranges(vec![(value.clone(), value.get_successor())]);
+        Self {
+            columns: vec![column.into()],
+            root: Predicate::Column(0, Test::In(values)),
+            text_matches: Vec::new(),
+        }
     }
 
     /// Returns the keys in ascending order, if the filter equals `key_column IN (keys)`. `example` is any

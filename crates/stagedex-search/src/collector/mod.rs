@@ -6,6 +6,7 @@
 mod column_reader;
 mod count;
 mod facets;
+mod first_rows;
 mod key_order;
 mod order;
 mod row_collector;
@@ -18,6 +19,7 @@ use stagedex_index::Hit;
 use self::count::CountCollector;
 pub(crate) use self::facets::create_empty_facet;
 use self::facets::{Facet, FacetCounts};
+pub(crate) use self::first_rows::FirstRows;
 pub(crate) use self::key_order::add_smallest_keys;
 use self::order::{Order, SortedHit};
 pub(crate) use self::row_collector::{RowCollector, ShardRows};

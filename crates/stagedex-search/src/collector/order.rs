@@ -1,20 +1,16 @@
 //! `order_by`: the first matches in the order of some columns.
-//!
-//! Keys only break ties, and are expensive to read. So a shard finds the values of its last needed row,
-//! the cutoff, and then reads the keys of the rows before it, and the smallest keys of those equal to it.
 
 use std::cmp::{Ordering, Reverse};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, RowAddress, Schema};
 use stagedex_index::Hit;
-use stagedex_scalar::{ColumnValues, NULL_CODE, RowSet, Value, ValueType};
+use stagedex_scalar::{ColumnValues, NULL_CODE, Value, ValueType};
 
 use super::column_reader::{ColumnReader, ValueBatch, ValueCollector};
-use super::key_order::find_smallest_keys;
+use super::first_rows::FirstRows;
 use super::row_collector::{RowCollector, ShardRows};
 use crate::api::{MAX_SORT_COLUMN_COUNT, SortColumn};
 
@@ -82,9 +78,7 @@ impl Order {
             order: self,
             shard,
             value_types: value_types.collect::<Result<_>>()?,
-            candidates: Vec::new(),
-            cutoff: None,
-            tied_rows: RowSet::default(),
+            first_rows: FirstRows::new(self.row_count),
             accepted_codes: None,
             results,
         };
@@ -107,12 +101,7 @@ struct SortCollector<'a> {
     order: &'a Order,
     shard: ShardRows<'a>,
     value_types: Vec<ValueType>,
-    /// The rows before `cutoff`.
-    candidates: Vec<(SortKey, RowAddress)>,
-    /// No later row is needed.
-    cutoff: Option<SortKey>,
-    /// The rows that equal `cutoff`.
-    tied_rows: RowSet,
+    first_rows: FirstRows<SortKey>,
     /// The result of [`Self::get_accepted_codes`] for some values of the first column.
     accepted_codes: Option<(Arc<ColumnValues>, RangeInclusive<u64>)>,
     results: &'a mut Vec<SortedHit>,
@@ -129,7 +118,7 @@ impl SortCollector<'_> {
             return codes.clone();
         }
         let locate = |key| self.value_types[0].locate_sort_key(values, key);
-        let codes = match self.cutoff.as_ref().map(|key| &key[0]) {
+        let codes = match self.first_rows.cutoff().map(|key| &key[0]) {
             Some(SortValue::Ascending(key)) => NULL_CODE + 1..=locate(key)[1],
             Some(SortValue::Descending(Reverse(key))) => {
                 locate(key)[0].saturating_add(1)..=values.max_code()
@@ -177,22 +166,6 @@ impl SortCollector<'_> {
             SortValue::new(key, self.order.columns[index].descending)
         })
     }
-
-    /// Moves the cutoff to the last needed candidate, if there are enough.
-    fn lower_cutoff(&mut self) {
-        let row_count = self.order.row_count;
-        if self.candidates.len() < row_count {
-            return;
-        }
-        let (_, (cutoff, _), _) = self.candidates.select_nth_unstable(row_count - 1);
-        let cutoff = &*self.cutoff.insert(cutoff.clone());
-        let tied = self.candidates.iter().filter(|(key, _)| key == cutoff);
-        let mut addresses: Vec<_> = tied.map(|&(_, address)| address).collect();
-        addresses.sort_unstable();
-        (self.tied_rows, self.accepted_codes) = (RowSet::default(), None);
-        self.tied_rows.insert_addresses(&addresses);
-        self.candidates.retain(|(key, _)| key < cutoff);
-    }
 }
 
 impl ValueCollector for SortCollector<'_> {
@@ -201,7 +174,7 @@ impl ValueCollector for SortCollector<'_> {
         position: usize,
         first_column: Option<&Arc<ColumnValues>>,
     ) -> bool {
-        if let Some(cutoff) = &self.cutoff
+        if let Some(cutoff) = self.first_rows.cutoff()
             && self.order.columns[0].column == self.shard.schema.key
         {
             let is_descending = self.order.is_descending();
@@ -215,7 +188,8 @@ impl ValueCollector for SortCollector<'_> {
     }
 
     fn collect_values(&mut self, batch: &ValueBatch<'_>) -> Result<()> {
-        let (mut tied_addresses, mut last_comparison) = (Vec::new(), None);
+        let (mut earlier_rows, mut tied_addresses, mut last_comparison) =
+            (Vec::new(), Vec::new(), None);
         for index in self.preselect_rows(batch) {
             let get_code = |column| {
                 batch
@@ -226,7 +200,7 @@ impl ValueCollector for SortCollector<'_> {
                     })
             };
             let codes: [_; MAX_SORT_COLUMN_COUNT] = std::array::from_fn(get_code);
-            let ordering = match (last_comparison, &self.cutoff) {
+            let ordering = match (last_comparison, self.first_rows.cutoff()) {
                 (_, None) => Ordering::Less,
                 (Some((last_codes, ordering)), _) if last_codes == codes => ordering,
                 (_, Some(cutoff)) => {
@@ -247,39 +221,25 @@ impl ValueCollector for SortCollector<'_> {
                         .iterate_values(batch, &codes)
                         .map(SortValue::into_owned)
                         .collect();
-                    self.candidates.push((key, address));
+                    earlier_rows.push((key, address));
                 }
                 Ordering::Equal => tied_addresses.push(address),
                 Ordering::Greater => {}
             }
         }
-        self.tied_rows.insert_addresses(&tied_addresses);
-        if self.cutoff.is_none() || self.candidates.len() >= 2 * self.order.row_count {
-            self.lower_cutoff();
+        if self
+            .first_rows
+            .add_compared_rows(earlier_rows, &tied_addresses)
+        {
+            self.accepted_codes = None;
         }
         Ok(())
     }
 
     fn finish_shard(&mut self) -> Result<()> {
-        self.lower_cutoff();
-        let mut addresses = Vec::from_iter(self.candidates.iter().map(|&(_, address)| address));
-        addresses.sort_unstable();
-        let mut rows = RowSet::default();
-        rows.insert_addresses(&addresses);
-        let mut keys: HashMap<_, _> = self
-            .candidates
-            .drain(..)
-            .map(|(key, address)| (address, key))
-            .collect();
-        let hits = find_smallest_keys(self.shard, &rows, addresses.len())?.into_iter();
+        let rows = self.first_rows.read_keys(self.shard)?.into_iter();
         self.results
-            .extend(hits.filter_map(|hit| Some(SortedHit(keys.remove(&hit.address)?, hit))));
-        if let Some(cutoff) = &self.cutoff {
-            let tied_count = self.order.row_count - addresses.len();
-            let hits = find_smallest_keys(self.shard, &self.tied_rows, tied_count)?;
-            self.results
-                .extend(hits.into_iter().map(|hit| SortedHit(cutoff.clone(), hit)));
-        }
+            .extend(rows.map(|(key, hit)| SortedHit(key, hit)));
         self.order.keep_first_hits(self.results);
         Ok(())
     }

@@ -68,6 +68,7 @@ impl OutputFormat {
                 rows: json::encode_objects(&schema.key, rows)?,
                 match_count: summary.match_count,
                 facets: summary.facets,
+                highlights: summary.highlights,
                 profile: summary.profile,
             }),
             Self::Arrow => QueryOutput::Arrow(ArrowQueryResponse {

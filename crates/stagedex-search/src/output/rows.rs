@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use stagedex_core::{Error, Result, RowAddress};
 use stagedex_index::Hit;
 
@@ -22,6 +23,8 @@ pub(crate) struct Summary {
     pub match_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<Vec<Vec<FacetCount>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highlights: Option<Vec<Box<RawValue>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub profile: Option<Box<QueryProfile>>,
 }

@@ -1,13 +1,16 @@
-//! Reads and encodes the requested columns of hits.
+//! Reads and encodes the requested columns and highlights of hits.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow_array::ArrayRef;
 use stagedex_core::{Result, RowAddress, split_by_bytes};
 use stagedex_index::{SearchContext, scan_in_parallel};
 
+use super::highlights::encode_highlights;
 use super::task_context::{StepCounts, TaskContext};
-use crate::output::{EncodedRows, OutputFormat};
+use crate::output::OutputFormat;
+use crate::projection::{ProjectedRows, Projection};
 use crate::result_limit::check_column_bytes;
 use crate::snapshot::sum_column_bytes;
 
@@ -17,13 +20,55 @@ const CHUNK_BYTES: u64 = 1 << 20;
 const VALUE_OVERHEAD_BYTES: u64 = 512;
 const NANOSECONDS_PER_BYTE: f64 = 3.0;
 
-/// Returns the columns of those of the ascending `addresses` that are in the task's shards.
-pub(super) fn read_columns(
+/// Projects those of the ascending `addresses` that are in the task's shards.
+pub(super) fn project_rows(
     context: &TaskContext<'_>,
-    columns: &[String],
+    projection: &Projection,
     addresses: &[RowAddress],
     format: OutputFormat,
-) -> Result<Vec<EncodedRows>> {
+) -> Result<ProjectedRows> {
+    let mut rows = ProjectedRows::default();
+    if !projection.columns.is_empty() {
+        rows.parts = encode_chunks(
+            context,
+            "columns",
+            &projection.columns,
+            addresses,
+            |addresses, arrays| {
+                let part = format.encode_rows(addresses, &projection.columns, arrays)?;
+                Ok((part.column_bytes, part))
+            },
+        )?;
+    }
+    if !projection.highlights.is_empty() {
+        let columns = projection.list_highlighted_columns();
+        let chunks = encode_chunks(
+            context,
+            "highlight",
+            &columns,
+            addresses,
+            |addresses, arrays| {
+                let objects = encode_highlights(&projection.highlights, &arrays, &context.cache)?;
+                let size_bytes = objects.iter().map(|object| object.len() as u64).sum();
+                Ok((
+                    size_bytes,
+                    Vec::from_iter(addresses.iter().copied().zip(objects)),
+                ))
+            },
+        )?;
+        rows.highlights = chunks.into_iter().flatten().collect();
+    }
+    Ok(rows)
+}
+
+/// Reads `columns` in chunks of rows. `encode_rows` returns the size of its result, and that result.
+fn encode_chunks<T: Send>(
+    context: &TaskContext<'_>,
+    step_name: &str,
+    columns: &[String],
+    addresses: &[RowAddress],
+    encode_rows: impl Fn(&[RowAddress], Vec<ArrayRef>) -> Result<(u64, T)> + Sync,
+) -> Result<Vec<T>> {
     let (step, snapshot) = (context.start_step(), context.snapshot);
     let (mut rows, mut fragments) = (Vec::new(), Vec::new());
     for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
@@ -56,14 +101,14 @@ pub(super) fn read_columns(
             &addresses,
             &Vec::from_iter(columns.iter().map(String::as_str)),
         )?;
-        let part = format.encode_rows(&addresses, columns, arrays)?;
-        let earlier_bytes = column_bytes.fetch_add(part.column_bytes, Relaxed);
-        check_column_bytes(earlier_bytes + part.column_bytes, rows.len())?;
+        let (part_bytes, part) = encode_rows(&addresses, arrays)?;
+        let earlier_bytes = column_bytes.fetch_add(part_bytes, Relaxed);
+        check_column_bytes(earlier_bytes + part_bytes, rows.len())?;
         Ok(part)
     };
     let estimate = |_: &_| CHUNK_BYTES as f64 * NANOSECONDS_PER_BYTE;
-    let encode_chunks = |chunks: &[_]| chunks.iter().map(encode_chunk).collect::<Result<Vec<_>>>();
-    let parts = scan_in_parallel(&chunks, context.thread_count, estimate, encode_chunks)?;
-    context.finish_step(step, "columns", || StepCounts::from_rows(rows.len()));
+    let encode_group = |chunks: &[_]| chunks.iter().map(encode_chunk).collect::<Result<Vec<_>>>();
+    let parts = scan_in_parallel(&chunks, context.thread_count, estimate, encode_group)?;
+    context.finish_step(step, step_name, || StepCounts::from_rows(rows.len()));
     Ok(parts.into_iter().flatten().collect())
 }

@@ -1,6 +1,8 @@
 //! Runs a task on some shards of a version.
 
+mod boosts;
 mod columns;
+mod highlights;
 mod key_order;
 mod matches;
 mod segment_filter;
@@ -10,12 +12,15 @@ mod text;
 mod text_deletions;
 mod text_match;
 mod vector;
+mod vector_key;
 
 use stagedex_core::Result;
 use stagedex_index::SearchContext;
 use stagedex_scalar::{Filter, RowSet};
+use stagedex_text::RowBoost;
 use stagedex_vector::RepeatOptions;
 
+use self::boosts::{Booster, find_boost_text_rows};
 use self::selection::ShardSelection;
 use self::task_context::{StepCounts, TaskContext};
 use crate::collector::read_values;
@@ -23,7 +28,8 @@ use crate::context::JobState;
 use crate::cost::Cost;
 use crate::hit_list::list_sorted_addresses;
 use crate::output::OutputFormat;
-use crate::plan::Plan;
+use crate::plan::{Plan, SourcePlan};
+use crate::projection::ProjectedRows;
 use crate::ranking::{Candidates, Ranking, RepeatedRequest};
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
@@ -37,6 +43,19 @@ pub(crate) fn run_task(
 ) -> Result<ShardResult> {
     let context = TaskContext::new(snapshot, shard_indexes, job, state)?;
     let output = match &task.operation {
+        Operation::ReadVectors(lookup) => {
+            ShardOutput::Vectors(vector_key::read_vectors(&context, lookup)?)
+        }
+        Operation::CountAlternatives(plan, limit) => {
+            let (all_rows, no_rows) = (Filter::default(), vec![Vec::new(); shard_indexes.len()]);
+            let shards = select_rows(&context, None, &all_rows, &no_rows)?;
+            ShardOutput::Alternatives(text::count_alternatives(
+                &context,
+                &shards,
+                &plan.get_text_sources()[0],
+                *limit,
+            )?)
+        }
         Operation::Search(plan) if context.has_all_shards() => {
             complete_query(&context, plan, task.format)?
         }
@@ -56,9 +75,15 @@ pub(crate) fn run_task(
             }
             ShardOutput::Values(values)
         }
-        Operation::ReadColumns { columns, addresses } => ShardOutput::Columns(
-            columns::read_columns(&context, columns, addresses, task.format)?,
-        ),
+        Operation::ReadColumns {
+            projection,
+            addresses,
+        } => ShardOutput::Columns(columns::project_rows(
+            &context,
+            projection,
+            addresses,
+            task.format,
+        )?),
     };
     let steps = context.into_steps();
     Ok(ShardResult { output, steps })
@@ -77,13 +102,21 @@ fn complete_query(
             break hits;
         }
     };
-    if plan.fetch.columns.is_empty() {
-        return Ok(ShardOutput::Complete(hits, ranking.collected, Vec::new()));
+    if plan.fetch.projection.is_empty() {
+        return Ok(ShardOutput::Complete(
+            hits,
+            ranking.collected,
+            ProjectedRows::default(),
+        ));
     }
     let addresses = list_sorted_addresses(&hits);
-    Cost::for_columns(context.snapshot, &plan.fetch.columns, &addresses)?;
-    let parts = columns::read_columns(context, &plan.fetch.columns, &addresses, format)?;
-    Ok(ShardOutput::Complete(hits, ranking.collected, parts))
+    Cost::for_columns(
+        context.snapshot,
+        &plan.fetch.projection.list_read_columns(),
+        &addresses,
+    )?;
+    let rows = columns::project_rows(context, &plan.fetch.projection, &addresses, format)?;
+    Ok(ShardOutput::Complete(hits, ranking.collected, rows))
 }
 
 /// With `repeated_request`, it repeats only one of the searches.
@@ -93,7 +126,14 @@ fn find_candidates(
     repeated_request: Option<&RepeatedRequest>,
 ) -> Result<Candidates> {
     let all_rows = Filter::default();
-    let find_rows = |&index: &u32| text_match::find_text_match_rows(context, index, &plan.source);
+    let find_rows = |&index: &u32| {
+        text_match::find_text_match_rows(
+            context,
+            index,
+            plan.source.filter.as_ref(),
+            &plan.source.text_matches,
+        )
+    };
     let text_match_rows: Vec<_> = context
         .shard_indexes
         .iter()
@@ -122,15 +162,57 @@ fn find_candidates(
     if let Some(nearest_rows) = nearest_rows.filter(|_| !plan.collectors.is_empty()) {
         candidates.collected = matches::collect_matches(context, shards, plan, nearest_rows)?;
     }
-    if let Some(text) = plan.find_ranked_text() {
-        candidates.text = text::search_sources(context, shards, text, repeated_request)?;
-    } else if plan.source.vector.is_none() && plan.needs_ranking() {
-        candidates.hits =
-            key_order::list_smallest_keys(context, shards, plan.source.candidate_count)?;
+    if plan.needs_ranking() && !matches!(repeated_request, Some(RepeatedRequest::Collect(_))) {
+        rank_rows(
+            context,
+            shards,
+            &plan.source,
+            repeated_request,
+            &mut candidates,
+        )?;
     }
     // A filter that failed has rejected rows which may match.
     context.cache.check_cancellation()?;
     Ok(candidates)
+}
+
+/// Adds the best rows by text, by boosts or by key to `candidates`, which has those of the vector.
+fn rank_rows<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &SourcePlan,
+    repeated_request: Option<&RepeatedRequest>,
+    candidates: &mut Candidates,
+) -> Result<()> {
+    let text_rows = find_boost_text_rows(context, &source.boosts)?;
+    let booster = (!source.boosts.is_empty())
+        .then(|| Booster::new(context, &source.boosts, &text_rows))
+        .transpose()?;
+    if let Some(text) = &source.text {
+        // A hybrid query fuses the ranks of the scores without boosts.
+        let boost = booster
+            .as_ref()
+            .filter(|_| source.vector.is_none())
+            .map(|it| it as &dyn RowBoost);
+        candidates.text = text::search_sources(context, shards, text, boost, repeated_request)?;
+    }
+    match (&source.vector, &source.text, booster) {
+        (Some(_), _, Some(booster)) => {
+            let mut addresses = candidates.text.list_addresses();
+            addresses.extend(candidates.hits.iter().map(|hit| hit.address));
+            let factors = booster.compute_factors(&addresses)?;
+            candidates.factors = addresses.into_iter().zip(factors).collect();
+        }
+        (None, None, Some(booster)) => {
+            candidates.hits = booster.list_best_rows(shards, source.candidate_count)?
+        }
+        (None, None, None) => {
+            candidates.hits =
+                key_order::list_smallest_keys(context, shards, source.candidate_count)?
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 fn select_rows<'a>(

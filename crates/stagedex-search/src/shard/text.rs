@@ -8,8 +8,8 @@ use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, FragmentId, Result, RowAddress, split_by_bytes};
 use stagedex_index::{RowFilter, get_deletion_key, scan_in_parallel};
 use stagedex_text::{
-    DeletedRows, PartMatches, TextRequest, TextResult, TextScope, TextSegment, find_best_sums,
-    search_text, visit_text_matches,
+    AlternativeCounter, AlternativeCounts, DeletedRows, PartMatches, RowBoost, TextRequest,
+    TextResult, TextScope, TextSegment, find_best_sums, search_text, visit_text_matches,
 };
 
 use super::segment_filter::SegmentFilter;
@@ -64,10 +64,11 @@ pub(super) fn search_sources<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
     plan: &TextPlan,
+    boost: Option<&dyn RowBoost>,
     repeated_request: Option<&RepeatedRequest>,
 ) -> Result<TextCandidates> {
     let search_source = |index: usize, request: &TextRequest| {
-        search_shards(context, shards, &plan.sources[index], request)
+        search_shards(context, shards, &plan.sources[index], request, boost)
     };
     let mut candidates = TextCandidates::default();
     if let Some(RepeatedRequest::Text(requests)) = repeated_request {
@@ -81,6 +82,27 @@ pub(super) fn search_sources<'a>(
         candidates.source_results = results.collect::<Result<_>>()?;
     }
     Ok(candidates)
+}
+
+/// Returns the first `limit` alternatives of each term of the source's expansion, whatever the filter.
+pub(super) fn count_alternatives<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &TextSource,
+    limit: usize,
+) -> Result<Vec<AlternativeCounts>> {
+    let Some(expansion) = &source.expansion else {
+        return Ok(Vec::new());
+    };
+    let (step, mut counter) = (context.start_step(), AlternativeCounter::new(expansion));
+    visit_segments(context, shards, source, &source.request, |segments, _| {
+        counter.add_segments(segments, &context.cache)
+    })?;
+    let lists = counter.count_alternatives(limit, &context.cache)?;
+    context.finish_step(step, "text_alternatives", || {
+        StepCounts::from_rows(lists.iter().map(AlternativeCounts::count_entries).sum())
+    });
+    Ok(lists)
 }
 
 /// Passes each selected row that matches `plan` to `visit` once. The addresses of a batch ascend.
@@ -151,11 +173,12 @@ fn search_shards<'a>(
     shards: &'a [ShardSelection<'a>],
     source: &TextSource,
     request: &TextRequest,
+    boost: Option<&dyn RowBoost>,
 ) -> Result<Vec<TextResult>> {
     let mut results = Vec::new();
     visit_segments(context, shards, source, request, |segments, scope| {
         let step = context.start_step();
-        let mut result = search_text(request, segments, scope, &context.cache)?;
+        let mut result = search_text(request, segments, scope, boost, &context.cache)?;
         let hit_count = result.iterate_hits_mut().count();
         context.finish_step(step, "text_index", || StepCounts::from_rows(hit_count));
         results.push(result);

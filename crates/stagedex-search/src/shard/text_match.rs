@@ -9,23 +9,21 @@ use stagedex_scalar::{Filter, RowSet};
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
 use super::text;
-use crate::plan::SourcePlan;
 use crate::snapshot::ShardView;
+use crate::text_plan::TextPlan;
 
 /// The number of fragments whose footers are held at once.
 const FOOTER_GROUP_LENGTH: usize = 128;
 
-/// Returns [`stagedex_scalar::FilterSources::text_match_rows`] for one shard.
+/// Returns [`stagedex_scalar::FilterSources::text_match_rows`] for one shard. `plans` has the search of
+/// each call of `filter`.
 pub(super) fn find_text_match_rows(
     context: &TaskContext<'_>,
     shard_index: u32,
-    plan: &SourcePlan,
+    filter: Option<&Filter>,
+    plans: &[TextPlan],
 ) -> Result<Vec<RowSet>> {
-    let Some(filter) = plan
-        .filter
-        .as_ref()
-        .filter(|_| !plan.text_matches.is_empty())
-    else {
+    let Some(filter) = filter.filter(|_| !plans.is_empty()) else {
         return Ok(Vec::new());
     };
     let (step, all_rows, mut row_sets) = (context.start_step(), Filter::default(), Vec::new());
@@ -36,7 +34,7 @@ pub(super) fn find_text_match_rows(
         &all_rows,
         &[],
     )?];
-    for (call, text) in filter.text_matches().iter().zip(&plan.text_matches) {
+    for (call, text) in filter.text_matches().iter().zip(plans) {
         let mut rows = RowSet::default();
         text::visit_matches(context, &shards, text, &mut |addresses| {
             rows.insert_addresses(addresses);

@@ -8,6 +8,7 @@ mod filters;
 mod fixture;
 mod ordering;
 mod pages;
+mod relevance;
 mod requests;
 mod resources;
 mod results;

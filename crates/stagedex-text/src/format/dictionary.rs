@@ -70,6 +70,45 @@ impl Dictionary {
         let is_complete = self.records.get(end..)?.iter().all(|&byte| byte == 0);
         (is_complete && self.index == encode_group_index(&self.records)).then_some(())
     }
+
+    /// Returns the records from the last group that does not start after `term`.
+    pub fn find_records(&self, term: &[u8]) -> &[u8] {
+        let index = self.index.as_chunks().0;
+        let count = index.partition_point(|entry| {
+            Record::decode(get_group_bytes(&self.records, entry))
+                .is_some_and(|group| group.term <= term)
+        });
+        index
+            .get(count.saturating_sub(1))
+            .map_or(&[], |entry| get_group_bytes(&self.records, entry))
+    }
+}
+
+#[inline(always)]
+fn get_group_bytes<'a>(records: &'a [u8], entry: &IndexEntry) -> &'a [u8] {
+    let offset = u32::from_le_bytes(entry.as_chunks().0[2]);
+    records.get(offset as usize..).unwrap_or_default()
+}
+
+/// Passes each term of `records` that starts with `prefix`, and its payload, to `visit`. Returns `None` if
+/// `visit` does, or if a group is invalid.
+pub fn visit_prefixed_terms<'a>(
+    records: &'a [u8],
+    prefix: &[u8],
+    mut visit: impl FnMut(&[u8], Payload<'a>) -> Option<()>,
+) -> Option<()> {
+    let mut previous_term = None;
+    let groups = iterate_records(records).map(|(_, group)| group);
+    for group in groups.take_while(|group| group.term < prefix || group.term.starts_with(prefix)) {
+        GroupReader::open(&group)?.visit_terms(&mut previous_term, |term, payload| {
+            if term.starts_with(prefix) {
+                visit(term, payload)
+            } else {
+                Some(())
+            }
+        })?;
+    }
+    Some(())
 }
 
 /// The state of a search for the last group that does not start after a term.
@@ -105,8 +144,7 @@ impl<'a> Lookup<'a, '_> {
 
     #[inline(always)]
     fn get_group_bytes(&self, entry: &IndexEntry) -> &'a [u8] {
-        let offset = u32::from_le_bytes(entry.as_chunks().0[2]);
-        self.records.get(offset as usize..).unwrap_or_default()
+        get_group_bytes(self.records, entry)
     }
 
     #[inline(always)]

@@ -256,7 +256,10 @@ impl<'a> Excerpt<'a> {
             .lists
             .iter()
             .map(|(lookup, content)| self.parse_list(lookup.column_index, content));
-        let lists: Vec<_> = lists.collect::<Option<_>>().ok_or_else(create_error)?;
+        let mut lists: Vec<_> = lists.collect::<Option<_>>().ok_or_else(create_error)?;
+        // A query with alternatives may repeat a term.
+        lists.sort_by_key(|list| (list.term, list.column_index));
+        lists.dedup_by_key(|list| (list.term, list.column_index));
         let (rows, row_norms) = self.collect_rows(&lists).ok_or_else(create_error)?;
         self.file.check_range(&self.footer.keys)?;
         let content = self

@@ -34,6 +34,8 @@ pub struct ClauseWeight {
     pub column: usize,
     /// The limit of the score as the frequency grows.
     pub weight: f32,
+    /// Of the clauses of one group, only the best scores.
+    group: u32,
 }
 
 pub struct Weights {
@@ -42,7 +44,8 @@ pub struct Weights {
     /// The two columns with the most tokens, which mostly decide the order of a part's documents.
     pub largest_columns: [usize; 2],
     pub clauses: Vec<ClauseWeight>,
-    combination: ColumnCombination,
+    /// Whether a group may have several clauses.
+    has_groups: bool,
 }
 
 impl Weights {
@@ -62,8 +65,18 @@ impl Weights {
             .chunks(query.terms.len().max(1))
             .enumerate()
         {
+            // A rare misspelling must not outscore its word, so all alternatives share one frequency.
+            let mut max_frequencies = Vec::new();
+            for (origin, &frequency) in query.term_origins.iter().zip(frequencies) {
+                let index = origin.index as usize;
+                max_frequencies.resize(max_frequencies.len().max(index + 1), 0);
+                max_frequencies[index] = frequency.max(max_frequencies[index]);
+            }
             let compute_inverse_frequency = |term_index: usize| {
-                let frequency = frequencies[term_index];
+                let origin = query.term_origins.get(term_index);
+                let frequency = origin.map_or(frequencies[term_index], |it| {
+                    max_frequencies[it.index as usize]
+                });
                 let other_count = columns[column].row_count.saturating_sub(frequency);
                 // Adding 1 first would round away the ratio of a term that nearly every row has.
                 ((other_count as f32 + 0.5) / (frequency as f32 + 0.5)).ln_1p()
@@ -79,9 +92,16 @@ impl Weights {
                     .phrases
                     .get(index)
                     .map_or_else(|| compute_inverse_frequency(index), sum_tokens);
+                let origin = query.term_origins.get(index);
+                let (group, cost) = origin.map_or((index as u32, 0), |it| (it.index, it.cost));
+                let weight = inverse_frequency * (1.0 + K1) * query.column_weights[column];
                 ClauseWeight {
                     column,
-                    weight: inverse_frequency * (1.0 + K1) * query.column_weights[column],
+                    weight: weight / f32::from(1u8 << cost),
+                    group: match query.combination {
+                        ColumnCombination::Sum => group * columns.len() as u32 + column as u32,
+                        ColumnCombination::Max => group,
+                    },
                 }
             }));
         }
@@ -94,13 +114,14 @@ impl Weights {
                 .map(ColumnTotals::compute_average_length)
                 .collect(),
             clauses,
-            combination: query.combination,
+            has_groups: query.combination == ColumnCombination::Max
+                || !query.term_origins.is_empty(),
         })
     }
 
     #[inline(always)]
     pub fn score_match(&self, clause_match: ClauseMatch) -> f64 {
-        let ClauseWeight { column, weight } = self.clauses[clause_match.clause_index as usize];
+        let ClauseWeight { column, weight, .. } = self.clauses[clause_match.clause_index as usize];
         let length = FieldNormReader::id_to_fieldnorm(clause_match.norm);
         let length_term = K1 * (1.0 - B + B * length as f32 / self.average_lengths[column]);
         let frequency = clause_match.frequency as f32;
@@ -109,16 +130,20 @@ impl Weights {
 
     #[inline(always)]
     pub fn score_row(&self, matches: impl Iterator<Item = ClauseMatch>) -> f32 {
-        match self.combination {
-            ColumnCombination::Sum => matches.map(|it| self.score_match(it)).sum::<f64>() as f32,
-            ColumnCombination::Max => self.sum_best_columns(matches),
+        if self.has_groups {
+            self.sum_best_clauses(matches)
+        } else {
+            matches.map(|it| self.score_match(it)).sum::<f64>() as f32
         }
     }
 
-    fn sum_best_columns(&self, matches: impl Iterator<Item = ClauseMatch>) -> f32 {
-        let column_clause_count = (self.clauses.len() / self.average_lengths.len()) as u32;
-        let scores =
-            matches.map(|it| (it.clause_index % column_clause_count, self.score_match(it)));
+    fn sum_best_clauses(&self, matches: impl Iterator<Item = ClauseMatch>) -> f32 {
+        let scores = matches.map(|it| {
+            (
+                self.clauses[it.clause_index as usize].group,
+                self.score_match(it),
+            )
+        });
         let mut scores: SmallVec<[_; 8]> = scores.collect();
         scores.sort_unstable_by_key(|&(index, _)| index);
         let groups = scores.chunk_by(|left, right| left.0 == right.0);

@@ -15,7 +15,7 @@ use super::bound_units::BoundUnits;
 use super::candidates::Candidates;
 use super::clause::PartClauses;
 use super::factors::PartFactors;
-use super::query::TextQuery;
+use super::request::TextRequest;
 use super::selection::Selection;
 use super::source::{SelectiveFilter, Source, SourceChooser};
 use super::step::{ListBound, ListKind, Step};
@@ -55,6 +55,8 @@ pub struct BoundSearch<'a> {
     weights: &'a Weights,
     /// The part's index of each of the query's columns.
     columns: &'a [usize],
+    /// A boost needs the bounds of the documents up to this multiple of the threshold.
+    max_factor: f32,
     pub units: BoundUnits,
     /// The documents of the current part that are not searched for all lists yet.
     rest: Range<u32>,
@@ -67,11 +69,13 @@ pub struct BoundSearch<'a> {
 }
 
 impl<'a> BoundSearch<'a> {
-    pub fn new(weights: &'a Weights, query: &'a TextQuery, mut buffers: BoundBuffers) -> Self {
+    pub fn new(weights: &'a Weights, request: &'a TextRequest, mut buffers: BoundBuffers) -> Self {
+        let query = &request.query;
         buffers.factors.start_search(weights);
         Self {
             weights,
             columns: &query.columns,
+            max_factor: request.max_factor,
             units: BoundUnits::default(),
             rest: 0..0,
             driver_start: None,
@@ -319,7 +323,7 @@ impl<'a> BoundSearch<'a> {
         } = &mut self.buffers;
         let max_bound = match min_bound {
             0 => ListBound::sum_steps(steps).evaluate_pair(factors.get_suffix_pair(window.start)),
-            _ => min_bound.into(),
+            _ => f32::from(min_bound) * self.max_factor,
         };
         sums.start_window(window.clone(), max_bound);
         let (mut bitmap_steps, mut bitmaps) =

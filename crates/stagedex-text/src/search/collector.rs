@@ -3,12 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use stagedex_core::{Key, Result};
+use bytes::Bytes;
+use stagedex_core::{Key, Result, RowAddress};
 use stagedex_index::{Hit, StoredKeyColumn, read_stored_keys};
 
 use super::bm25::RowMatches;
+use super::boost::RowBoost;
 use super::open_part::OpenPart;
-use super::request::TextHit;
+use super::request::{TextHit, TextRequest};
 use crate::format::part::KeysLocation;
 
 /// Covers the rounding of `f32` scores, so that pruning never drops a row that ties.
@@ -23,21 +25,26 @@ const INITIAL_CAPACITY: usize = 96;
 /// Bounds the memory of rows that tie.
 const MAX_UNKEYED_COUNT: usize = 1 << 16;
 
-/// Rows of parts that are not loaded wait for their addresses until there are this many.
-const MAX_UNFILTERED_COUNT: usize = 1 << 14;
+/// Rows wait for their addresses, if their parts are not loaded, and for their boosts, until there are
+/// this many.
+const MAX_PENDING_COUNT: usize = 1 << 14;
 
 pub struct ScoredDocument {
     /// An index of the current group of parts.
     pub part_index: usize,
     pub document: u32,
+    /// It includes `factor`, which is 1 until the boost is known.
     pub score: f32,
+    pub factor: f32,
     pub matches: RowMatches,
 }
 
 /// Keys break ties. They are read late and together, since each is a cache miss or a request, and
 /// later rows displace most hits. The parts of a group are either all loaded or all stored.
-pub struct HitCollector {
+pub struct HitCollector<'a> {
     limit: usize,
+    boost: Option<&'a dyn RowBoost>,
+    max_factor: f32,
     pub is_estimated: bool,
     /// Rows with a lower score are not kept.
     threshold: f32,
@@ -47,32 +54,42 @@ pub struct HitCollector {
     hit_count: usize,
     /// The bits of the best `hit_count` scores.
     scores: BinaryHeap<Reverse<u32>>,
-    unfiltered: Vec<ScoredDocument>,
+    pending: Vec<ScoredDocument>,
+    /// The first boosts are computed early, since they give the threshold.
+    max_pending_count: usize,
     /// Documents that passed their filter, with their rows.
     unkeyed: Vec<(ScoredDocument, u32)>,
     hits: Vec<TextHit>,
 }
 
-impl HitCollector {
+impl<'a> HitCollector<'a> {
     /// `hit_count` replaces `limit` under estimated statistics.
-    pub fn new(limit: usize, hit_count: Option<usize>, min_score: f32) -> Self {
+    pub fn new(
+        request: &TextRequest,
+        hit_count: Option<usize>,
+        boost: Option<&'a dyn RowBoost>,
+    ) -> Self {
+        let limit = request.limit;
         Self {
             limit,
+            boost,
+            max_factor: request.max_factor,
+            max_pending_count: boost.map_or(MAX_PENDING_COUNT, |_| limit.min(MAX_PENDING_COUNT)),
             is_estimated: hit_count.is_some(),
             hit_count: hit_count.unwrap_or(limit),
-            threshold: min_score,
+            threshold: request.min_score,
             omitted_score: 0.0,
             scores: BinaryHeap::with_capacity(INITIAL_CAPACITY),
-            unfiltered: Vec::new(),
+            pending: Vec::new(),
             unkeyed: Vec::with_capacity(INITIAL_CAPACITY),
             hits: Vec::new(),
         }
     }
 
-    /// Returns a score below which a row cannot be in the result.
+    /// Returns a score, without its boost, below which a row cannot be in the result.
     #[inline(always)]
     pub fn get_min_score(&self) -> f64 {
-        f64::from(self.threshold) * PRUNING_FACTOR
+        f64::from(self.threshold) * PRUNING_FACTOR / f64::from(self.max_factor)
     }
 
     /// A document of a loaded part must have passed its filter.
@@ -81,18 +98,19 @@ impl HitCollector {
         parts: &[OpenPart<'_>],
         document: ScoredDocument,
     ) -> Result<()> {
-        if document.score < self.threshold {
+        if document.score * self.max_factor < self.threshold {
             return Ok(());
         }
         match parts[document.part_index].loaded {
-            Some(part) => {
+            Some(part) if self.boost.is_none() => {
                 let row = part.get_row(document.document);
                 self.accept_document(document, row);
             }
-            None => self.unfiltered.push(document),
+            _ => self.pending.push(document),
         }
-        if self.unfiltered.len() >= MAX_UNFILTERED_COUNT {
-            self.filter_documents(parts)?;
+        if self.pending.len() >= self.max_pending_count {
+            self.max_pending_count = MAX_PENDING_COUNT.min(2 * self.max_pending_count);
+            self.resolve_documents(parts)?;
         }
         if self.unkeyed.len() >= MAX_UNKEYED_COUNT.max(self.limit) {
             self.read_keys(parts)?;
@@ -101,7 +119,7 @@ impl HitCollector {
     }
 
     pub fn finish_group(&mut self, parts: &[OpenPart<'_>]) -> Result<()> {
-        self.filter_documents(parts)?;
+        self.resolve_documents(parts)?;
         self.read_keys(parts)
     }
 
@@ -131,42 +149,31 @@ impl HitCollector {
         self.unkeyed.push((document, row));
     }
 
-    /// Reads the addresses of the best unfiltered documents, in growing batches, until the
-    /// threshold excludes the others.
-    fn filter_documents(&mut self, parts: &[OpenPart<'_>]) -> Result<()> {
-        self.unfiltered
+    /// Filters and boosts the best pending documents, in growing batches, until the threshold excludes the
+    /// others.
+    fn resolve_documents(&mut self, parts: &[OpenPart<'_>]) -> Result<()> {
+        self.pending
             .sort_unstable_by(|left, right| left.score.total_cmp(&right.score));
         let mut batch_length = self.limit.saturating_mul(2).max(32);
-        while !self.unfiltered.is_empty() {
+        while !self.pending.is_empty() {
             let batch = self
-                .unfiltered
-                .split_off(self.unfiltered.len().saturating_sub(batch_length));
-            let requests = batch.iter().map(|document| {
-                let part = &parts[document.part_index];
-                (
-                    part.location.file(),
-                    part.header.find_row_range(document.document),
-                )
-            });
-            let contents = parts[0]
-                .location
-                .files()
-                .read_ranges(&requests.collect::<Vec<_>>())?;
-            for (document, content) in batch.into_iter().zip(contents) {
-                let OpenPart {
-                    location, header, ..
-                } = parts[document.part_index];
-                let row = header.decode_row(document.document, &content);
-                if location
-                    .segment
-                    .filter
-                    .contains(header.addresses.get_address(row))
-                {
-                    self.accept_document(document, row);
+                .pending
+                .split_off(self.pending.len().saturating_sub(batch_length));
+            let mut documents = select_documents(parts, batch)?;
+            if let Some(boost) = self.boost {
+                let addresses = documents
+                    .iter()
+                    .map(|(it, row)| get_table_address(&parts[it.part_index], *row));
+                let factors = boost.compute_factors(&Vec::from_iter(addresses))?;
+                for ((document, _), factor) in documents.iter_mut().zip(factors) {
+                    (document.score, document.factor) = (document.score * factor, factor);
                 }
             }
-            self.unfiltered
-                .retain(|document| document.score >= self.threshold);
+            for (document, row) in documents {
+                self.accept_document(document, row);
+            }
+            self.pending
+                .retain(|document| document.score * self.max_factor >= self.threshold);
             batch_length = batch_length.saturating_mul(16);
         }
         Ok(())
@@ -185,15 +192,15 @@ impl HitCollector {
                 .zip(keys)
                 .map(|((document, row), key)| {
                     let part = &parts[document.part_index];
-                    let address = part.header.addresses.get_address(row);
                     TextHit {
                         segment_index: part.location.segment_index,
                         hit: Hit {
-                            address: part.location.segment.filter.get_table_address(address),
+                            address: get_table_address(part, row),
                             key,
                             value: document.score.into(),
                         },
                         matches: document.matches,
+                        factor: document.factor,
                     }
                 }),
         );
@@ -273,19 +280,66 @@ impl HitCollector {
         }
     }
 
-    /// Rows with the same matches tie under any statistics, so only `limit` of them can be hits.
+    /// Rows with the same matches and factor tie under any statistics, so only `limit` of them can be hits.
     fn remove_dominated_hits(&mut self) {
         self.hits.sort_unstable_by(|left, right| {
             left.matches
                 .cmp(&right.matches)
+                .then(left.factor.total_cmp(&right.factor))
                 .then_with(|| left.hit.compare_descending(&right.hit))
         });
         let groups = self
             .hits
-            .chunk_by(|left, right| left.matches == right.matches);
+            .chunk_by(|left, right| left.matches == right.matches && left.factor == right.factor);
         let ranks: Vec<_> = groups.flat_map(|group| 0..group.len()).collect();
         let mut ranks = ranks.into_iter();
         self.hits
             .retain(|_| ranks.next().is_some_and(|rank| rank < self.limit));
     }
+}
+
+fn get_table_address(part: &OpenPart<'_>, row: u32) -> RowAddress {
+    let address = part.header.addresses.get_address(row);
+    part.location.segment.filter.get_table_address(address)
+}
+
+/// Returns those of `documents` that pass their filter, with their rows.
+fn select_documents(
+    parts: &[OpenPart<'_>],
+    documents: Vec<ScoredDocument>,
+) -> Result<Vec<(ScoredDocument, u32)>> {
+    if parts[0].loaded.is_some() {
+        let find_row = |it: ScoredDocument| {
+            let row = parts[it.part_index].loaded?.get_row(it.document);
+            Some((it, row))
+        };
+        return Ok(documents.into_iter().filter_map(find_row).collect());
+    }
+    let requests = documents.iter().map(|document| {
+        let part = &parts[document.part_index];
+        (
+            part.location.file(),
+            part.header.find_row_range(document.document),
+        )
+    });
+    let contents = parts[0]
+        .location
+        .files()
+        .read_ranges(&Vec::from_iter(requests))?;
+    let select = |(document, content): (ScoredDocument, Bytes)| {
+        let OpenPart {
+            location, header, ..
+        } = parts[document.part_index];
+        let row = header.decode_row(document.document, &content);
+        let is_selected = location
+            .segment
+            .filter
+            .contains(header.addresses.get_address(row));
+        is_selected.then_some((document, row))
+    };
+    Ok(documents
+        .into_iter()
+        .zip(contents)
+        .filter_map(select)
+        .collect())
 }

@@ -59,7 +59,7 @@ pub fn merge_text_results(request: &TextRequest, results: Vec<TextResult>) -> Re
     for result in results {
         for mut hit in result.hits {
             if result.estimate.is_some() {
-                hit.hit.value = weights.score_row(hit.matches.into_iter()).into();
+                hit.hit.value = (weights.score_row(hit.matches.into_iter()) * hit.factor).into();
             }
             hits.push(hit.hit);
         }
@@ -73,7 +73,9 @@ pub fn merge_text_results(request: &TextRequest, results: Vec<TextResult>) -> Re
     for estimate in &estimates {
         if estimate.max_omitted_score > 0.0 {
             let estimated_weights = Weights::new(&request.query, &estimate.statistics)?;
-            if bound_omitted_score(estimate, &estimated_weights, &weights) >= last_score {
+            if bound_omitted_score(estimate, &estimated_weights, &weights, request.max_factor)
+                >= last_score
+            {
                 let statistics = Some(statistics);
                 return Ok(TextOutcome::Repeat(Box::new(TextRequest {
                     statistics,
@@ -88,8 +90,14 @@ pub fn merge_text_results(request: &TextRequest, results: Vec<TextResult>) -> Re
 /// Returns an upper bound on the exact score of a row that a search with `estimate` omitted.
 ///
 /// The exact score of a clause exceeds its estimate by at most the ratio of the weights, times that
-/// of the average lengths. The worst row has its estimated score in the clauses of highest ratio.
-fn bound_omitted_score(estimate: &Estimate, estimated: &Weights, exact: &Weights) -> f64 {
+/// of the average lengths. The worst row has its estimated score in the clauses of highest ratio, and
+/// the greatest boost.
+fn bound_omitted_score(
+    estimate: &Estimate,
+    estimated: &Weights,
+    exact: &Weights,
+    max_factor: f32,
+) -> f64 {
     let clauses = estimated
         .clauses
         .iter()
@@ -109,11 +117,14 @@ fn bound_omitted_score(estimate: &Estimate, estimated: &Weights, exact: &Weights
             });
     let mut clauses: Vec<_> = clauses.collect();
     clauses.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
-    let (mut remaining_score, mut bound) = (f64::from(estimate.max_omitted_score), 0.0);
+    let (mut remaining_score, mut bound) = (
+        f64::from(estimate.max_omitted_score) / f64::from(max_factor),
+        0.0,
+    );
     for (ratio, max_score) in clauses {
         let score = max_score.min(remaining_score);
         remaining_score -= score;
         bound += score * ratio;
     }
-    bound * ROUNDING_FACTOR
+    bound * f64::from(max_factor) * ROUNDING_FACTOR
 }

@@ -1,6 +1,8 @@
 //! BM25 search of some segments on one node, and the merge of such results.
 
+mod alternatives;
 mod bm25;
+mod boost;
 mod bound_units;
 mod bounds;
 mod candidates;
@@ -9,6 +11,8 @@ mod clause_matching;
 mod collector;
 mod deleted_rows;
 mod document_set;
+mod edits;
+mod expansion;
 mod factors;
 mod index_sums;
 mod kernels;
@@ -31,12 +35,17 @@ mod stored_part;
 mod stripes;
 mod term_counter;
 mod term_counts;
+mod vocabulary;
 mod window_sums;
 
+pub use self::alternatives::{AlternativeCounts, Alternatives, MAX_ALTERNATIVE_COUNT};
+pub use self::boost::RowBoost;
 pub use self::deleted_rows::DeletedRows;
+pub use self::expansion::{AlternativeCounter, ExpansionOptions, TermExpansion};
 pub use self::index_sums::find_best_sums;
 pub use self::matches::{PartMatches, visit_text_matches};
 pub use self::merge::{TextOutcome, merge_text_results};
+pub(crate) use self::query::PhraseToken;
 pub use self::query::{ColumnCombination, MatchMode, TextQuery};
 pub use self::request::{
     TextCost, TextRequest, TextResult, TextScope, TextSegment, estimate_sum_cost,

@@ -7,6 +7,7 @@ use stagedex_core::{Result, RowAddress};
 use stagedex_index::{Prefilter, SearchContext};
 
 use super::bm25::{RowMatches, Weights};
+use super::boost::RowBoost;
 use super::bounds::{BoundBuffers, BoundSearch};
 use super::clause::PartClauses;
 use super::clause_matching::ClauseMatcher;
@@ -39,7 +40,8 @@ pub struct PartSearch<'a> {
     weights: &'a Weights,
     context: &'a dyn SearchContext,
     bounds: BoundSearch<'a>,
-    collector: HitCollector,
+    boost: Option<&'a dyn RowBoost>,
+    collector: HitCollector<'a>,
     buffers: ScoreBuffers,
 }
 
@@ -62,6 +64,7 @@ impl<'a> PartSearch<'a> {
         request: &'a TextRequest,
         weights: &'a Weights,
         hit_count: Option<usize>,
+        boost: Option<&'a dyn RowBoost>,
         context: &'a dyn SearchContext,
     ) -> Self {
         let (bound_buffers, buffers) = BUFFERS.take().unwrap_or_default();
@@ -69,8 +72,9 @@ impl<'a> PartSearch<'a> {
             request,
             weights,
             context,
-            bounds: BoundSearch::new(weights, &request.query, bound_buffers),
-            collector: HitCollector::new(request.limit, hit_count, request.min_score),
+            bounds: BoundSearch::new(weights, request, bound_buffers),
+            boost,
+            collector: HitCollector::new(request, hit_count, boost),
             buffers,
         }
     }
@@ -165,11 +169,43 @@ impl<'a> PartSearch<'a> {
             &mut self.buffers.candidates,
         ) {
             self.context.check_cancellation()?;
+            if let Some(boost) = self.boost {
+                self.lower_bounds(part, boost)?;
+            }
             self.buffers
                 .candidates
                 .retain(|(_, document)| !self.buffers.scored_documents.contains(document));
             self.score_candidates(parts, part_index, clauses, selectivity)?;
         }
+        Ok(())
+    }
+
+    /// The threshold of the bounds assumes the greatest factor. This scales each candidate's bound by its
+    /// own, which costs far less than its exact score, and removes those that then fall short.
+    fn lower_bounds(&mut self, part: &OpenPart<'_>, boost: &dyn RowBoost) -> Result<()> {
+        let Some(loaded) = part.loaded else {
+            return Ok(());
+        };
+        let (min_bound, filter) = (self.get_min_bound(), part.location.segment.filter);
+        let ScoreBuffers {
+            candidates,
+            addresses,
+            ..
+        } = &mut self.buffers;
+        addresses.clear();
+        addresses.extend(
+            candidates
+                .iter()
+                .map(|&(_, document)| filter.get_table_address(loaded.get_address(document))),
+        );
+        let scale = 1.0 / self.request.max_factor;
+        for ((bound, _), factor) in candidates.iter_mut().zip(boost.bound_factors(addresses)?) {
+            // A greater bound may be saturated.
+            if *bound < u16::MAX.into() {
+                *bound = (*bound as f32 * factor * scale) as u32 + 2;
+            }
+        }
+        candidates.retain(|&(bound, _)| bound >= min_bound.into());
         Ok(())
     }
 
@@ -276,6 +312,7 @@ impl<'a> PartSearch<'a> {
                     part_index,
                     document,
                     score,
+                    factor: 1.0,
                     matches,
                 },
             )?;

@@ -3,13 +3,15 @@
 //! 1. The root matches any of its **tokens**, or all of them, and sums their scores.
 //! 2. A token is one term or phrase, and its alternative stems and spellings. It sums their scores.
 //! 3. A term or phrase has a **clause** in each column, and takes the sum or the maximum of their
-//!    weighted scores.
+//!    weighted scores. A term with **alternatives** has a clause for each, and in each column takes the
+//!    best.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, IndexKind, Result};
 
+use super::alternatives::Alternatives;
 use crate::definition::{TextDefinition, check_column_list};
 use crate::format::word_pair::encode_pair_term;
 use crate::tokenizer::{ELEMENT_GAP, SKIP_TERMS, TextRole, Tokenizer};
@@ -47,6 +49,13 @@ pub(crate) struct PhraseToken {
     pub pair_index: Option<usize>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TermOrigin {
+    /// The index of the text's term that this is an alternative of.
+    pub index: u32,
+    pub cost: u8,
+}
+
 /// A term, its position, and a second term that may stand there instead.
 type QueryToken = (String, u32, Option<String>);
 
@@ -55,8 +64,10 @@ pub struct TextQuery {
     /// The index of each searched column among those of the text index.
     pub(crate) columns: Vec<usize>,
     pub(crate) indexed_column_count: usize,
-    /// Distinct and sorted.
+    /// Sorted. A term is repeated if it is an alternative of several.
     pub(crate) terms: Vec<String>,
+    /// For each of `terms`, unless the query has no alternatives.
+    pub(crate) term_origins: Vec<TermOrigin>,
     /// Empty if any term matches. Otherwise the phrase, and its alternative stems and spellings.
     pub(crate) phrases: Vec<Vec<PhraseToken>>,
     /// The terms of the consecutive tokens of `phrases` in a part's dictionary of word pairs.
@@ -170,6 +181,7 @@ impl TextQuery {
         }
         Ok(Self {
             required_tokens,
+            term_origins: Vec::new(),
             column_weights: vec![1.0; columns.len()],
             combination: ColumnCombination::Sum,
             columns: (0..indexed.len())
@@ -200,6 +212,42 @@ impl TextQuery {
             ..self
         }
     }
+
+    /// Replaces each term with its alternatives, which must be those of an expansion of this query.
+    #[must_use]
+    pub fn with_alternatives(self, alternatives: &Alternatives) -> Self {
+        let mut entries = Vec::new();
+        for (list, index) in alternatives.0.iter().zip(0..) {
+            entries.extend(list.iter().map(|it| {
+                (
+                    it.term.clone(),
+                    TermOrigin {
+                        index,
+                        cost: it.cost,
+                    },
+                )
+            }));
+        }
+        entries.sort_by(|left, right| left.0.cmp(&right.0));
+        let (terms, term_origins): (_, Vec<_>) = entries.into_iter().unzip();
+        let mut term_indexes = vec![Vec::new(); self.terms.len()];
+        for (term_index, origin) in term_origins.iter().enumerate() {
+            term_indexes[origin.index as usize].push(term_index);
+        }
+        let expand_token = |token: &Vec<usize>| {
+            token
+                .iter()
+                .flat_map(|&index| &term_indexes[index])
+                .copied()
+                .collect()
+        };
+        Self {
+            required_tokens: self.required_tokens.iter().map(expand_token).collect(),
+            terms,
+            term_origins,
+            ..self
+        }
+    }
 }
 
 /// Sets the `pair_index` of the tokens of `phrases`, and returns [`TextQuery::pair_terms`].
@@ -223,23 +271,34 @@ fn link_word_pairs(phrases: &mut [Vec<PhraseToken>], terms: &[String]) -> Vec<Ve
     pair_terms
 }
 
+/// Returns the terms of each token of `text`: one, or the stems of one word.
+pub(super) fn list_tokens(tokenizer: &mut Tokenizer, text: &str) -> Vec<Vec<String>> {
+    let (mut tokens, mut position) = (Vec::<Vec<String>>::new(), None);
+    tokenizer.visit_tokens(text, TextRole::Words, &mut |token| {
+        let has_same_position = position.replace(token.position) == Some(token.position);
+        match tokens.last_mut() {
+            Some(last) if token.is_alternative && has_same_position => last.push(token.term.into()),
+            _ => tokens.push(vec![token.term.into()]),
+        }
+    });
+    tokens
+}
+
 /// Returns [`TextQuery::required_tokens`] for `text`, which has the sorted `terms`.
 fn list_required_tokens(
     tokenizer: &mut Tokenizer,
     text: &str,
     terms: &[String],
 ) -> Vec<Vec<usize>> {
-    let (mut tokens, mut position) = (Vec::<Vec<usize>>::new(), None);
-    tokenizer.visit_tokens(text, TextRole::Words, &mut |token| {
-        let Ok(term_index) = terms.binary_search_by_key(&token.term, String::as_str) else {
-            return;
-        };
-        let has_same_position = position.replace(token.position) == Some(token.position);
-        match tokens.last_mut() {
-            Some(last) if token.is_alternative && has_same_position => last.push(term_index),
-            _ => tokens.push(vec![term_index]),
-        }
-    });
+    let find_indexes = |token: Vec<String>| {
+        Vec::from_iter(
+            token
+                .iter()
+                .filter_map(|term| terms.binary_search(term).ok()),
+        )
+    };
+    let mut tokens = Vec::from_iter(list_tokens(tokenizer, text).into_iter().map(find_indexes));
+    tokens.retain(|indexes| !indexes.is_empty());
     tokens.sort_unstable();
     tokens.dedup();
     if tokens.len() > 1 { tokens } else { Vec::new() }

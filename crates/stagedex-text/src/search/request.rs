@@ -19,6 +19,8 @@ use super::term_counts::TermCounts;
 pub struct TextRequest {
     pub(super) query: TextQuery,
     pub(super) limit: usize,
+    /// The greatest factor of a [`super::RowBoost`].
+    pub(super) max_factor: f32,
     /// Those of the whole version, in a repeated request.
     pub(super) statistics: Option<TextStatistics>,
     /// Rows with a lower score are omitted. Like `rows`, it needs `statistics`, and stays on one node.
@@ -35,10 +37,17 @@ impl TextRequest {
         Self {
             query,
             limit,
+            max_factor: 1.0,
             statistics: None,
             min_score: 0.0,
             rows: None,
         }
+    }
+
+    /// Each search for this request must get a [`super::RowBoost`] with factors up to `max_factor`.
+    #[must_use]
+    pub fn with_max_factor(self, max_factor: f32) -> Self {
+        Self { max_factor, ..self }
     }
 
     pub fn query(&self) -> &TextQuery {
@@ -109,6 +118,8 @@ pub struct TextHit {
     pub hit: Hit,
     /// The inputs of the score. It is empty if the statistics were exact.
     pub matches: RowMatches,
+    /// The row's boost, which the score includes.
+    pub factor: f32,
 }
 
 /// Sorts `hits` by descending score, then key, then address, and keeps the first `limit`.
@@ -122,7 +133,7 @@ pub fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) {
 pub struct Estimate {
     pub statistics: TextStatistics,
     /// A row that the result omits has at most this estimated score, or has the same matches as
-    /// `limit` rows with smaller keys.
+    /// `limit` rows with smaller keys and the same factor.
     pub max_omitted_score: f32,
     /// For each clause, whether an omitted row may match it.
     pub has_clauses: Vec<bool>,

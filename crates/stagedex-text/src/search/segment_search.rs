@@ -7,6 +7,7 @@ use stagedex_core::{FileRef, Result};
 use stagedex_index::SearchContext;
 
 use super::bm25::Weights;
+use super::boost::RowBoost;
 use super::merge::choose_hit_count;
 use super::part_search::PartSearch;
 use super::part_set::PartSet;
@@ -21,6 +22,7 @@ pub fn search_text(
     request: &TextRequest,
     segments: &[TextSegment<'_>],
     scope: TextScope<'_>,
+    boost: Option<&dyn RowBoost>,
     context: &dyn SearchContext,
 ) -> Result<TextResult> {
     let query = &request.query;
@@ -65,7 +67,7 @@ pub fn search_text(
         statistics = total;
     }
     let weights = Weights::new(query, &statistics)?;
-    let mut search = PartSearch::new(request, &weights, hit_count, context);
+    let mut search = PartSearch::new(request, &weights, hit_count, boost, context);
     parts.visit_parts(&loaded_parts, |parts| search.search_parts(parts))?;
     // This also reports a failed test of a filter.
     context.check_cancellation()?;

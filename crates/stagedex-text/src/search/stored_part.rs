@@ -96,7 +96,9 @@ impl<'a> StoredPart<'a> {
             );
             for (term_index, range) in ranges.ok_or_else(|| location.create_error())? {
                 lookups.push((parts.len(), term_index, range.start));
-                requests.push((location.file(), range));
+                // A longer block is one group, whose payloads all start in its first bytes.
+                let end = range.end.min(range.start + BLOCK_BYTES as u64);
+                requests.push((location.file(), range.start..end));
             }
             parts.push(Self {
                 location,
@@ -216,19 +218,42 @@ impl<'a> StoredPart<'a> {
     }
 }
 
-/// Returns the index of each of `terms`, which ascend, that `records` may have, and the range that
-/// has the start of its payload. Returns `None` if `blocks` is invalid.
+/// Returns the part's footer, and records that include all whose terms start with `prefix`.
+pub fn read_prefix_records(
+    location: PartLocation<'_>,
+    prefix: &[u8],
+) -> Result<(Arc<OpenFooter>, Bytes)> {
+    let footer = open_footers(&[location])?.remove(0);
+    // No UTF-8 text has the byte 255.
+    let bounds = [prefix.to_vec(), [prefix, &[u8::MAX]].concat()];
+    let records = &footer.header.sections.records;
+    let blocks =
+        find_blocks(&footer.blocks, records, &bounds).ok_or_else(|| location.create_error())?;
+    let start = match blocks.first() {
+        Some((0, block)) => block.start,
+        _ => records.start,
+    };
+    let range = start..blocks.last().map_or(start, |(_, block)| block.end) + PADDING_BYTES as u64;
+    let content = location
+        .files()
+        .read_ranges(&[(location.file(), range)])?
+        .remove(0);
+    Ok((footer, content))
+}
+
+/// Returns the index of each of `terms`, which ascend, that `records` may have, and the range of
+/// its block. Returns `None` if `blocks` is invalid.
 fn find_blocks(
     blocks: &[u8],
     records: &Range<u64>,
-    terms: &[String],
+    terms: &[impl AsRef<[u8]>],
 ) -> Option<Vec<(usize, Range<u64>)>> {
     let get_start = |block: &Record<'_>| {
         Some(records.start + u64::from(u32::from_le_bytes(*block.payload.first_chunk()?)))
     };
     let mut blocks = iterate_records(blocks).map(|(_, block)| block).peekable();
     let (mut current, mut ranges) = (None, Vec::new());
-    for (term_index, term) in terms.iter().map(String::as_bytes).enumerate() {
+    for (term_index, term) in terms.iter().map(AsRef::as_ref).enumerate() {
         while let Some(block) = blocks.next_if(|block| block.term <= term) {
             current = Some(block);
         }
@@ -237,8 +262,7 @@ fn find_blocks(
         let end = blocks
             .peek()
             .map_or(records.end.checked_sub(PADDING_BYTES as u64), get_start)?;
-        // A longer block is one group, whose payloads all start in its first bytes.
-        ranges.push((term_index, start..end.min(start + BLOCK_BYTES as u64)));
+        ranges.push((term_index, start..end));
     }
     Some(ranges)
 }

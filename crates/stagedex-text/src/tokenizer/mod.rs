@@ -3,8 +3,10 @@
 pub mod ascii;
 mod names;
 mod normalization;
+mod offsets;
 mod runs;
 mod short_term;
+mod splitter;
 mod token;
 mod unspaced;
 mod word_filters;
@@ -12,17 +14,15 @@ mod word_filters;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use icu_normalizer::ComposingNormalizerBorrowed;
 use stagedex_core::{Error, Result, TOKENIZER_VERSION};
 use tantivy::tokenizer::Language;
 
 use self::ascii::{Span, visit_spans};
 use self::names::{BaseTokenizer, parse_name};
-use self::normalization::{
-    PART_SEPARATORS, complete_digraphs, normalize_text, remove_accents, strip_symbols,
-};
-use self::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
+use self::normalization::{PART_SEPARATORS, complete_digraphs, remove_accents, strip_symbols};
+use self::runs::RunClass;
 pub use self::short_term::ShortTerm;
+use self::splitter::RunSplitter;
 use self::token::TokenSink;
 pub use self::token::{
     ELEMENT_GAP, MAX_TERM_BYTES, NGRAM_DISTANCE, SKIP_TERMS, TextRole, TextToken, find_skip_term,
@@ -37,6 +37,7 @@ const STOP_WORD_SUFFIX: char = ' ';
 pub struct Tokenizer {
     base: BaseTokenizer,
     rules: WordRules,
+    version: u32,
 }
 
 impl Tokenizer {
@@ -54,7 +55,11 @@ impl Tokenizer {
             is_version_1: version == 1,
             has_version_3_rules: version >= 3,
         };
-        Ok(Self { base, rules })
+        Ok(Self {
+            base,
+            rules,
+            version,
+        })
     }
 
     /// Whether [`Span::Tokens`] holds final tokens, so that only [`Span::Text`] needs this tokenizer.
@@ -75,10 +80,9 @@ impl Tokenizer {
             position: 0,
             visit,
         };
-        if matches!(self.base, BaseTokenizer::Whitespace) {
-            self.rules.split_at_whitespace(text, sink);
-        } else if self.keeps_ascii_words() || self.is_turkic() {
-            // A build has already taken the ASCII words out, or their lowercase form differs.
+        let splitter = self.get_splitter();
+        if splitter.splits_at_whitespace || self.keeps_ascii_words() || splitter.is_turkic {
+            // A build has already taken the ASCII words out, or they have other rules.
             self.split_unicode_text(text, sink);
         } else {
             visit_spans(text, &mut Default::default(), |span| match span {
@@ -134,21 +138,29 @@ impl Tokenizer {
         self.emits_ngrams() && self.rules.has_version_3_rules
     }
 
-    fn is_turkic(&self) -> bool {
-        matches!(&self.base, BaseTokenizer::Language(filters) if filters.language == Language::Turkish)
+    fn get_splitter(&self) -> RunSplitter {
+        RunSplitter {
+            version: self.version,
+            splits_at_whitespace: matches!(self.base, BaseTokenizer::Whitespace),
+            is_turkic: matches!(&self.base, BaseTokenizer::Language(filters) if filters.language == Language::Turkish),
+        }
     }
 
     fn split_unicode_text(&mut self, text: &str, sink: &mut TokenSink<'_>) {
-        if self.rules.is_version_1 {
-            visit_runs_version_1(text, |class, run| self.emit_run(class, run, sink));
-        } else if self.rules.has_version_3_rules {
-            let text = normalize_text(text, self.is_turkic(), true);
-            visit_runs_version_3(&text, |class, run| {
-                self.emit_run_with_parts(class, run, sink)
-            });
+        let splitter = self.get_splitter();
+        splitter.visit_runs(&splitter.normalize_text(text), |class, run| {
+            self.emit_normalized_run(class, run, sink)
+        });
+    }
+
+    fn emit_normalized_run(&mut self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
+        if matches!(self.base, BaseTokenizer::Whitespace) {
+            sink.emit_term(&self.rules.fold_word(run), 0);
+            sink.position += 1;
+        } else if self.rules.is_version_1 {
+            self.emit_run(class, &run.to_lowercase(), sink);
         } else {
-            let text = normalize_text(text, self.is_turkic(), false);
-            visit_runs(&text, |class, run| self.emit_run(class, run, sink));
+            self.emit_run_with_parts(class, run, sink);
         }
     }
 
@@ -249,12 +261,7 @@ impl Tokenizer {
     ) {
         let is_version_1 = self.rules.is_version_1;
         let (has_version_3_rules, role) = (self.rules.has_version_3_rules, sink.role);
-        let joins_marks = match class {
-            RunClass::Han => false,
-            RunClass::Hangul => true,
-            _ => !is_version_1 && !has_version_3_rules,
-        };
-        let clusters = Clusters::new(run, joins_marks);
+        let clusters = Clusters::new(run, self.joins_marks(class));
         let ranges = match (class, &self.base) {
             (RunClass::Han, BaseTokenizer::Chinese) if has_version_3_rules => {
                 clusters.list_chinese_words_version_3(role)
@@ -271,13 +278,26 @@ impl Tokenizer {
             (RunClass::Dictionary(_), _) => clusters.list_dictionary_words(sink.role),
             _ => clusters.list_unigrams(),
         };
-        let has_gaps = is_version_1 && matches!(self.base, BaseTokenizer::Ngram { .. });
-        let stride = 1 + usize::from(has_gaps);
+        let stride = self.get_cluster_stride();
         let cluster_count = clusters.count_clusters_before(end);
         for range in ranges.into_iter().filter(|range| range.0 < cluster_count) {
             sink.emit_term(clusters.get_text(range), range.0 * stride);
         }
         sink.position += (cluster_count * stride) as u32;
+    }
+
+    /// Whether a mark belongs to the cluster before it in a run of `class`.
+    fn joins_marks(&self, class: RunClass) -> bool {
+        match class {
+            RunClass::Han => false,
+            RunClass::Hangul => true,
+            _ => self.version == 2,
+        }
+    }
+
+    /// Returns the distance between the positions of consecutive clusters.
+    fn get_cluster_stride(&self) -> usize {
+        1 + usize::from(self.rules.is_version_1 && self.emits_ngrams())
     }
 }
 
@@ -309,20 +329,11 @@ impl WordRules {
         }
     }
 
-    fn split_at_whitespace(self, text: &str, sink: &mut TokenSink<'_>) {
-        let is_separator = |character: char| {
-            character.is_ascii_whitespace()
-                || self.has_version_3_rules && character.is_whitespace()
-                || !self.is_version_1 && !character.is_ascii() && character.is_whitespace()
-        };
-        let text = if self.is_version_1 {
-            text.into()
+    fn get_ngram_distance(self) -> u32 {
+        if self.has_version_3_rules {
+            NGRAM_DISTANCE
         } else {
-            ComposingNormalizerBorrowed::new_nfc().normalize(text)
-        };
-        for word in text.split(is_separator).filter(|word| !word.is_empty()) {
-            sink.emit_term(&self.fold_word(word), 0);
-            sink.position += 1;
+            1
         }
     }
 
@@ -337,7 +348,7 @@ impl WordRules {
         let ends = starts.clone().skip(length).chain([word.len()]);
         for (start, end) in starts.zip(ends) {
             sink.emit_term(&self.fold_word(&word[start..end]), 0);
-            sink.position += 1 + u32::from(self.has_version_3_rules);
+            sink.position += self.get_ngram_distance();
         }
     }
 

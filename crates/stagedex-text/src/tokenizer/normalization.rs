@@ -10,6 +10,7 @@ use icu_properties::{CodePointMapData, CodePointSetData};
 use super::runs::visit_runs_version_3;
 
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
+const HALFWIDTH_VOICING_SIGNS: [char; 2] = ['\u{FF9E}', '\u{FF9F}'];
 
 /// The start and the end of attached symbols in normalized text, across which nothing is composed.
 /// Both are default-ignorable, so none remains from the input.
@@ -138,7 +139,7 @@ fn is_attached_symbol(character: char) -> bool {
     match CodePointMapData::<GeneralCategory>::new().get(character) {
         GeneralCategory::OtherNumber | GeneralCategory::LetterNumber => true,
         // The halfwidth voicing signs must compose with their kana.
-        _ if matches!(character, '\u{FF9E}' | '\u{FF9F}') => false,
+        _ if HALFWIDTH_VOICING_SIGNS.contains(&character) => false,
         category => {
             let categories =
                 GeneralCategoryGroup::Symbol.union(GeneralCategoryGroup::ModifierLetter);
@@ -162,6 +163,14 @@ fn is_optional_sign(character: char) -> bool {
         '\u{591}'..='\u{5C7}' => is_mark(character),
         _ => false,
     }
+}
+
+/// Whether normalization may reorder `character`, or the marks after it, with the marks before it.
+pub fn continues_marks(character: char) -> bool {
+    is_mark(character)
+        || HALFWIDTH_VOICING_SIGNS.contains(&character)
+        || character != ZERO_WIDTH_SPACE
+            && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
 }
 
 pub fn is_mark(character: char) -> bool {

@@ -1,6 +1,5 @@
 //! Splits text into runs: maximal sequences of letters, digits and marks of one class of scripts.
 
-use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
 
@@ -111,11 +110,11 @@ pub fn visit_runs_version_3(normalized_text: &str, visit: impl FnMut(RunClass, &
     split_runs(normalized_text, classify_character_version_3, visit);
 }
 
-/// Passes each run of `text` to `visit`, in NFC and lowercased, as tokenizer version 1 defines.
-pub fn visit_runs_version_1(text: &str, mut visit: impl FnMut(RunClass, &str)) {
+/// Like [`visit_runs`], as tokenizer version 1 defines.
+pub fn visit_runs_version_1(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
     split_runs(
-        &ComposingNormalizerBorrowed::new_nfc().normalize(text),
+        normalized_text,
         |character, _| classify_character_version_1(character),
-        |class, run| visit(class, &run.to_lowercase()),
+        visit,
     );
 }

@@ -79,6 +79,17 @@ impl Segments {
         Ok(self)
     }
 
+    pub fn list_segments<'a>(&'a self, filter: &'a dyn RowFilter) -> Vec<TextSegment<'a>> {
+        let segments = self.segments.iter().map(|segment| TextSegment {
+            segment,
+            filter,
+            context: self,
+            is_counted: true,
+            deleted_rows: None,
+        });
+        segments.collect()
+    }
+
     /// Searches each `shard_length` segments separately. Returns the hits and the number of rounds.
     pub fn search_shards(
         &self,
@@ -87,14 +98,7 @@ impl Segments {
         limit: usize,
         filter: &dyn RowFilter,
     ) -> Result<(Vec<Hit>, usize)> {
-        let segments = self.segments.iter().map(|segment| TextSegment {
-            segment,
-            filter,
-            context: self,
-            is_counted: true,
-            deleted_rows: None,
-        });
-        let segments: Vec<_> = segments.collect();
+        let segments = self.list_segments(filter);
         let scope = if shard_length >= segments.len() {
             TextScope::WholeVersion
         } else {
@@ -106,7 +110,7 @@ impl Segments {
         for round_count in 1..=2 {
             let results = segments
                 .chunks(shard_length)
-                .map(|shard| search_text(&request, shard, scope, self));
+                .map(|shard| search_text(&request, shard, scope, None, self));
             match merge_text_results(&request, results.collect::<Result<_>>()?)? {
                 TextOutcome::Hits(hits) => return Ok((hits, round_count)),
                 TextOutcome::Repeat(next_request) => request = *next_request,

@@ -10,8 +10,34 @@ use bytes::Bytes;
 use stagedex_core::{FileSource, IndexKind, RangeRequest, Result};
 use stagedex_index::{AllRows, CreateObject, IndexType, SearchContext, SharedObject};
 use stagedex_text::{
-    MatchMode, TextIndex, TextQuery, TextRequest, TextScope, TextSegment, search_text,
+    AlternativeCounter, ExpansionOptions, MatchMode, TermExpansion, TextIndex, TextQuery,
+    TextRequest, TextScope, TextSegment, search_text,
 };
+
+/// Returns a query with completions and corrections. The text's last word is repeated without its last
+/// character, so that one term is an alternative of two.
+fn expand_query(segments: &Segments, kind: &IndexKind, text: &str) -> TextQuery {
+    let mut last_word = text
+        .split_whitespace()
+        .last()
+        .unwrap_or_default()
+        .to_owned();
+    last_word.pop();
+    let text = format!("{text} {last_word}");
+    let query = TextQuery::new(kind, MatchMode::Words, &text, None).unwrap();
+    let options = ExpansionOptions {
+        synonyms: &Default::default(),
+        max_edits: 2,
+        has_prefix: true,
+    };
+    let expansion = TermExpansion::new(kind, &query, &text, options).unwrap();
+    let mut counter = AlternativeCounter::new(&expansion);
+    counter
+        .add_segments(&segments.list_segments(&AllRows), segments)
+        .unwrap();
+    let counts = counter.count_alternatives(50, segments).unwrap();
+    query.with_alternatives(&expansion.choose_alternatives(&[counts]).unwrap())
+}
 
 /// This also fails if tokenizer version 1 no longer gives the tokens of that release.
 #[test]
@@ -67,6 +93,20 @@ fn converted_parts_give_the_results_of_a_new_build() {
             }
         }
         assert!(hit_count > row_count);
+        for text in rows[..5].iter().flatten().flatten() {
+            let text = String::from_iter(text.chars().take(40));
+            let [expected, results @ ..] = [&rebuilt, &loaded, &stored].map(|segments| {
+                search_all(
+                    segments,
+                    &expand_query(segments, &build.spec.kind, &text),
+                    row_count,
+                )
+            });
+            assert!(
+                results.iter().all(|hits| *hits == expected),
+                "{name}: {text}"
+            );
+        }
     }
 }
 
@@ -142,11 +182,12 @@ fn search_of_an_unloaded_part_reads_only_its_ranges() {
         deleted_rows: None,
     };
     let request = TextRequest::new(query, 10);
-    let mut result = search_text(&request, &[segment], TextScope::WholeVersion, context).unwrap();
+    let mut result =
+        search_text(&request, &[segment], TextScope::WholeVersion, None, context).unwrap();
     assert!(result.iterate_hits_mut().count() > 0);
     let read_bytes = context.read_bytes.load(Ordering::Relaxed);
     assert!(read_bytes < 200_000, "the search read {read_bytes} bytes");
     // Only the first search counts the rows with tokens.
-    search_text(&request, &[segment], TextScope::WholeVersion, context).unwrap();
+    search_text(&request, &[segment], TextScope::WholeVersion, None, context).unwrap();
     assert!(context.read_bytes.load(Ordering::Relaxed) < 2 * read_bytes);
 }

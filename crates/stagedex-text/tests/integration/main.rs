@@ -5,6 +5,7 @@ mod common;
 
 mod build;
 mod format_1;
+mod highlights;
 mod matches;
 mod ngram_phrases;
 mod phrase_reads;

@@ -60,7 +60,7 @@ fn reads_of_a_folded_phrase_are_a_small_multiple_of_an_unaccented_one() {
         };
         let query = TextQuery::new(&build.spec.kind, MatchMode::Phrase, phrase, None).unwrap();
         let request = TextRequest::new(query, 10);
-        let result = search_text(&request, &[segment], TextScope::WholeVersion, context);
+        let result = search_text(&request, &[segment], TextScope::WholeVersion, None, context);
         assert_eq!(result.unwrap().iterate_hits_mut().count(), 10);
         context.read_count.load(Ordering::Relaxed)
     };

@@ -15,9 +15,9 @@ pub use stagedex_build::{
 };
 pub use stagedex_rows::InputFormat as RowFormat;
 pub use stagedex_search::{
-    ColumnDescription, Consistency, FacetCount, FacetRequest, IndexDescription, QueryProfile,
-    QueryRequest, QueryResponse, SortColumn, TableDescription, TextCombination, TextOperator,
-    VerifyRequest, VerifyResponse,
+    BoostRequest, ColumnDescription, Consistency, FacetCount, FacetRequest, IndexDescription,
+    QueryProfile, QueryRequest, QueryResponse, SortColumn, TableDescription, TextCombination,
+    TextOperator, VerifyRequest, VerifyResponse,
 };
 pub use stagedex_writer::{PartResult, WriteResult};
 

@@ -11,8 +11,8 @@ use stagedex_core::Metric;
 use super::ClientArgs;
 use super::output::{format_row_count, format_table, print_line};
 use crate::api::{
-    Consistency, FacetCount, FacetRequest, QueryProfile, QueryRequest, SortColumn, TextCombination,
-    TextOperator,
+    BoostRequest, Consistency, FacetCount, FacetRequest, QueryProfile, QueryRequest, SortColumn,
+    TextCombination, TextOperator,
 };
 
 /// The longest value that the table of results shows in full.
@@ -24,6 +24,9 @@ pub(crate) struct QueryArgs {
     /// Rank by distance to this vector: numbers separated by commas, with or without brackets
     #[arg(long, allow_hyphen_values = true, value_parser = parse_vector)]
     vector: Option<Box<[f32]>>,
+    /// Rank by distance to the vector of the row with this key. Write a string of digits in double quotes
+    #[arg(long, value_name = "KEY", allow_hyphen_values = true, value_parser = parse_key)]
+    vector_key: Option<Value>,
     /// Rank rows that contain any of these words
     #[arg(long, allow_hyphen_values = true)]
     text: Option<String>,
@@ -55,9 +58,22 @@ pub(crate) struct QueryArgs {
     /// Keep only the first row of each value of this column
     #[arg(long, value_name = "COLUMN")]
     collapse: Option<String>,
+    /// Raise the scores of some rows, as a JSON object such as {"column": "sales", "midpoint": 50}. It
+    /// may be repeated
+    #[arg(long = "boost", value_name = "JSON", value_parser = parse_boost)]
+    boosts: Option<Vec<BoostRequest>>,
+    /// Also show the ranges of these text columns that match --text or --phrase
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    highlight: Option<Vec<String>>,
     /// Columns to return in addition to the key
     #[arg(long, value_delimiter = ',')]
     columns: Option<Vec<String>>,
+    /// Remove the nearest rows whose distance exceeds this
+    #[arg(long, value_name = "DISTANCE", allow_hyphen_values = true, value_parser = parse_number)]
+    max_distance: Option<f64>,
+    /// The weight of the vector's ranking in a hybrid query [default: 1]
+    #[arg(long, value_name = "WEIGHT", value_parser = parse_number)]
+    vector_weight: Option<f64>,
     /// The number of partitions to search [default: calibrated by the build]
     #[arg(long)]
     nprobes: Option<u32>,
@@ -88,6 +104,15 @@ pub(crate) struct QueryArgs {
     /// sum or max: how a word's scores in several columns are joined [default: sum]
     #[arg(long, value_parser = parse_variant::<TextCombination>)]
     combine: Option<TextCombination>,
+    /// Also match the words that start with the last word of --text
+    #[arg(long)]
+    prefix: bool,
+    /// Also match the words within 1 or 2 edits of each word of --text [default: 0]
+    #[arg(long, value_name = "COUNT")]
+    max_edits: Option<u32>,
+    /// Words that also match a word of --text, such as 'photo=image;picture,tv=television'
+    #[arg(long, value_name = "WORD=SYNONYMS", value_delimiter = ',', value_parser = parse_synonyms)]
+    synonyms: Option<Vec<(String, Vec<String>)>>,
     /// The time after which the query fails [default: 30000]
     #[arg(long)]
     timeout_ms: Option<u64>,
@@ -123,6 +148,7 @@ pub(crate) struct VerifyArgs {
 pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
     let request = QueryRequest {
         vector: args.vector.map(Vec::from),
+        vector_key: args.vector_key,
         text: args.text,
         phrase: args.phrase,
         filter: args.filter,
@@ -135,7 +161,11 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
             .order_by
             .map(|columns| columns.iter().map(|it| parse_sort_column(it)).collect()),
         collapse: args.collapse,
+        boosts: args.boosts,
+        highlight: args.highlight,
         columns: args.columns,
+        max_distance: args.max_distance,
+        vector_weight: args.vector_weight,
         nprobes: args.nprobes,
         exhaustive: args.exhaustive.then_some(true),
         metric: args.metric,
@@ -146,6 +176,9 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         operator: args.operator,
         text_weights: args.text_weights.map(BTreeMap::from_iter),
         combine: args.combine,
+        prefix: args.prefix.then_some(true),
+        max_edits: args.max_edits,
+        synonyms: args.synonyms.map(BTreeMap::from_iter),
         timeout_ms: args.timeout_ms,
         version: args.version,
         staged_build: args.staged_build,
@@ -189,9 +222,31 @@ pub(crate) async fn run_verify(args: VerifyArgs) -> Result<()> {
 
 fn parse_weight(text: &str) -> Result<(String, f64)> {
     let (column, weight) = text.rsplit_once('=').context("expected COLUMN=WEIGHT")?;
-    let weight: f64 = weight.parse()?;
-    ensure!(weight.is_finite(), "the weight must be a finite number");
-    Ok((column.into(), weight))
+    Ok((column.into(), parse_number(weight)?))
+}
+
+fn parse_number(text: &str) -> Result<f64> {
+    let number: f64 = text.parse()?;
+    ensure!(number.is_finite(), "{text:?} must be a finite number");
+    Ok(number)
+}
+
+fn parse_synonyms(text: &str) -> Result<(String, Vec<String>)> {
+    let (word, synonyms) = text
+        .split_once('=')
+        .context("expected WORD=SYNONYM;SYNONYM")?;
+    Ok((word.into(), synonyms.split(';').map(String::from).collect()))
+}
+
+fn parse_boost(text: &str) -> serde_json::Result<BoostRequest> {
+    serde_json::from_str(text)
+}
+
+/// A key that is no JSON integer or string is a string.
+fn parse_key(text: &str) -> Result<Value> {
+    let value = serde_json::from_str(text).ok();
+    let is_key = |value: &Value| value.is_i64() || value.is_u64() || value.is_string();
+    Ok(value.filter(is_key).unwrap_or_else(|| text.into()))
 }
 
 /// Parses the JSON name of an enum's variant.
@@ -254,6 +309,8 @@ struct PrintedResponse<'a> {
     match_count: Option<u64>,
     #[serde(default)]
     facets: Vec<Vec<FacetCount>>,
+    #[serde(borrow)]
+    highlights: Option<Vec<&'a RawValue>>,
     profile: Option<QueryProfile>,
 }
 
@@ -280,11 +337,23 @@ fn format_rows(response: &PrintedResponse<'_>, requested_columns: &[String]) -> 
         let position = requested_columns.iter().position(|column| column == name);
         (position, name.starts_with('_'))
     });
-    let cells = rows.iter().map(|row| {
-        let values = header.iter().map(|name| row.get(*name));
+    let cells = rows.iter().enumerate().map(|(index, row)| {
+        let highlights = response
+            .highlights
+            .iter()
+            .map(move |objects| objects.get(index));
+        let values = header.iter().map(|name| row.get(*name)).chain(highlights);
         values.map(|value| value.map_or_else(String::new, |value| format_value(value)))
     });
-    format!("{}\n\n{summary}", format_table(&header, cells))
+    let titles = [
+        &header[..],
+        response
+            .highlights
+            .as_ref()
+            .map_or(&[], |_| &["highlights"]),
+    ]
+    .concat();
+    format!("{}\n\n{summary}", format_table(&titles, cells))
 }
 
 fn format_facet(column: &str, counts: &[FacetCount]) -> Result<String> {

@@ -29,12 +29,32 @@ pub struct Catalog {
     rows: Vec<(RowAddress, Value)>,
 }
 
+/// Returns one of 3,000 words of 2 to 10 letters, of which many are within two edits of each other.
+pub fn generate_name(random: &mut StdRng) -> String {
+    let random = &mut SmallRng::seed_from_u64(3000_f64.powf(random.random()) as u64);
+    (0..random.random_range(2..11))
+        .map(|_| *['a', 'a', 'b', 'é'].choose(random).unwrap())
+        .collect()
+}
+
+fn generate_text(random: &mut StdRng, word_count: usize) -> String {
+    let generate_word = |_| {
+        if random.random_bool(0.5) {
+            generate_name(random)
+        } else {
+            generate_words(random, 1)
+        }
+    };
+    Vec::from_iter((0..word_count).map(generate_word)).join(" ")
+}
+
 fn generate_row(id: i64, random: &mut StdRng) -> Value {
     let tags = (0..random.random_range(0..4)).map(|_| format!("t{}", random.random_range(0..8)));
     let tags = Vec::from_iter(tags);
     let mut row = json!({
         "embedding": generate_vector(random),
-        "title": generate_words(random, id.rem_euclid(9) as usize),
+        "title": generate_text(random, id.rem_euclid(9) as usize),
+        "notes": Vec::from_iter((0..id.rem_euclid(4)).map(|index| generate_text(random, 1 + index as usize))),
         "brand": format!("b{}", 40_f64.powf(random.random()) as u32),
         "price": f64::from(random.random_range(-40..400)) / 4.0,
         "stock": random.random_range(-2..6),
@@ -95,6 +115,7 @@ impl Catalog {
             ("is_new", create_type("Boolean")),
             ("released", create_type("Date32")),
             ("updated", ColumnType::Text),
+            ("notes", create_type("List(Utf8View)")),
             ("tags", create_type("List(Utf8View)")),
         ]);
         Self {

@@ -5,6 +5,7 @@
 mod catalog;
 mod oracle;
 mod requests;
+mod text_oracle;
 
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -13,7 +14,7 @@ use stagedex_core::Metric;
 use self::catalog::Catalog;
 use crate::common::*;
 
-const QUERY_COUNT: usize = 80;
+const QUERY_COUNT: usize = 120;
 
 fn compare_queries(catalog: &Catalog, state: &str, random: &mut StdRng) {
     let mut nodes = [
@@ -22,8 +23,9 @@ fn compare_queries(catalog: &Catalog, state: &str, random: &mut StdRng) {
     ];
     let mut row_count = 0;
     for _ in 0..QUERY_COUNT {
-        let (request, filter) = requests::generate_request(random);
-        let expected = oracle::answer_query(&catalog.list_live_rows(), &request, &filter);
+        let live_rows = catalog.list_live_rows();
+        let (request, filters) = requests::generate_request(random, &live_rows);
+        let (expected, scores) = oracle::answer_query(&live_rows, &request, &filters);
         // Only the cold node keeps the text segments that it builds for a query.
         let needs_text_scan = !catalog.has_text_index() && request.to_string().contains("text");
         for node in &mut nodes[usize::from(needs_text_scan)..] {
@@ -32,9 +34,15 @@ fn compare_queries(catalog: &Catalog, state: &str, random: &mut StdRng) {
             let response = node.run_query(&request);
             let rows: Vec<Value> = response.decode_rows().unwrap();
             let ids = Vec::from_iter(rows.iter().map(|row| &row["id"]));
-            let actual =
-                json!({"ids": ids, "match_count": response.match_count, "facets": response.facets});
+            let actual = json!({"ids": ids, "match_count": response.match_count, "facets": response.facets, "highlights": response.highlights});
             assert_eq!(actual, expected, "{state}: {request}");
+            for (row, &score) in rows.iter().zip(&scores) {
+                let ratio = row["_score"].as_f64().unwrap() / f64::from(score);
+                assert!(
+                    score == 0.0 || (ratio - 1.0).abs() < 1e-5,
+                    "{state}: {request}: {row}"
+                );
+            }
             row_count += rows.len();
         }
     }
@@ -52,7 +60,7 @@ fn run_history(seed: u64, shard_count: usize, fragment_row_count: usize) {
     compare_queries(&catalog, "unindexed", random);
 
     let mut specs = Vec::from(["brand", "stock", "tags"].map(create_scalar_spec));
-    specs.push(create_text_spec("words", &["title"], true));
+    specs.push(create_text_spec("words", &["title", "notes"], true));
     specs.push(create_vector_spec("vectors", "embedding", Metric::L2));
     catalog.table.build_indexes(&specs, shard_count);
     compare_queries(&catalog, "indexed", random);

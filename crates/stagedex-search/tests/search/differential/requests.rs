@@ -5,8 +5,9 @@ use std::cmp::Ordering;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use super::catalog::TIME_TEXTS;
-use super::oracle::{FilterModel, compare_values, list_tokens};
+use super::catalog::{TIME_TEXTS, generate_name};
+use super::oracle::{FilterModel, FilterModels, compare_values};
+use super::text_oracle::list_tokens;
 use crate::fixture::{generate_vector, generate_words};
 
 const SCALAR_COLUMNS: [&str; 9] = [
@@ -97,24 +98,105 @@ fn generate_facet(random: &mut StdRng) -> Value {
     }
 }
 
-/// Also returns the model of the request's filter.
-pub fn generate_request(random: &mut StdRng) -> (Value, FilterModel) {
+/// Returns a word of the catalog, often with its end cut off or with a typo.
+fn generate_query_word(random: &mut StdRng) -> String {
+    let word = if random.random_bool(0.5) {
+        generate_name(random)
+    } else {
+        generate_words(random, 1)
+    };
+    let mut characters = Vec::from_iter(word.chars());
+    let index = random.random_range(1..characters.len());
+    match random.random_range(0..8) {
+        0 | 1 => characters.truncate(index),
+        2 => characters.swap(index - 1, index),
+        3 => characters.insert(index, 'x'),
+        _ => {}
+    }
+    String::from_iter(characters)
+}
+
+fn add_text(request: &mut Value, random: &mut StdRng) {
+    let words = Vec::from_iter((0..random.random_range(1..4)).map(|_| generate_query_word(random)));
+    let columns = [
+        &["title"][..],
+        &["notes"],
+        &["title", "notes"],
+        &["title", "notes"],
+    ];
+    let columns = *columns.choose(random).unwrap();
+    (request["text"], request["text_columns"]) = (words.join(" ").into(), json!(columns));
+    let synonym_count = *[1, 3, 300].choose(random).unwrap();
+    let synonyms = Vec::from_iter((0..synonym_count).map(|_| generate_query_word(random)));
+    for (name, probability, value) in [
+        ("operator", 0.3, json!("and")),
+        ("combine", 0.3, json!("max")),
+        (
+            "text_weights",
+            0.3,
+            json!({columns[0]: random.random_range(0.1..4.0)}),
+        ),
+        ("prefix", 0.4, json!(true)),
+        ("max_edits", 0.4, json!(random.random_range(1..3))),
+        ("synonyms", 0.2, json!({&words[0]: synonyms, "w2": ["w3"]})),
+        (
+            "highlight",
+            0.3,
+            json!(["title", "notes"][..random.random_range(1..3)]),
+        ),
+    ] {
+        if random.random_bool(probability) {
+            request[name] = value;
+        }
+    }
+}
+
+fn add_vector(request: &mut Value, random: &mut StdRng, rows: &[&Value]) {
+    match rows
+        .choose(random)
+        .filter(|row| row["embedding"].is_array() && random.random_bool(0.4))
+    {
+        Some(row) => request["vector_key"] = row["id"].clone(),
+        None => request["vector"] = generate_vector(random).into(),
+    }
+    // With these, a vector search is exact.
+    request["exhaustive"] = true.into();
+    request["candidate_count"] = random.random_range(1..150).into();
+    if random.random_bool(0.3) {
+        request["max_distance"] = random.random_range(2.0..20.0).into();
+    }
+    if request.get("text").is_some() && random.random_bool(0.5) {
+        request["vector_weight"] = json!([0.0, 0.3, 4.0].choose(random));
+    }
+}
+
+fn generate_boost(random: &mut StdRng) -> (Value, FilterModel) {
+    let (sql, model) = generate_filter(random, 1);
+    let mut boost = match random.random_range(0..6) {
+        0 => json!({"column": "price", "midpoint": 20}),
+        1 => json!({"column": "stock", "midpoint": 0.5}),
+        2 => json!({"column": "price", "origin": 30.5, "half_life": 10}),
+        3 => json!({"column": "released", "origin": "2024-05-14", "half_life": 2e6}),
+        _ => json!({"filter": sql}),
+    };
+    if random.random_bool(0.7) {
+        boost["weight"] = json!([0.0, 0.05, 0.5, 3.0, 1000.0].choose(random));
+    }
+    (boost, model)
+}
+
+/// `rows` are the live rows. Also returns the models of the request's filters.
+pub fn generate_request(random: &mut StdRng, rows: &[&Value]) -> (Value, FilterModels) {
     let (mut request, mut filter): (_, FilterModel) = (json!({}), Box::new(|_| Some(true)));
     if random.random_bool(0.6) {
         let (sql, model) = generate_filter(random, 2);
         (request["filter"], filter) = (sql.into(), model);
     }
-    if random.random_bool(0.5) {
-        let word_count = random.random_range(1..3);
-        request["text"] = generate_words(random, word_count).into();
-        request["text_columns"] = json!(["title"]);
-        request["operator"] = json!(["or", "or", "and"].choose(random));
+    if random.random_bool(0.6) {
+        add_text(&mut request, random);
     }
     if random.random_bool(0.3) {
-        // With these, a vector search is exact.
-        request["vector"] = generate_vector(random).into();
-        request["exhaustive"] = true.into();
-        request["candidate_count"] = random.random_range(1..150).into();
+        add_vector(&mut request, random, rows);
     }
     request["limit"] = random.random_range(1..40).into();
     request["offset"] = json!([0, 0, 0, 7, 300].choose(random));
@@ -129,7 +211,14 @@ pub fn generate_request(random: &mut StdRng) -> (Value, FilterModel) {
             .map(|_| generate_facet(random))
             .collect();
     }
-    if random.random_bool(0.5) {
+    let mut boosts = Vec::new();
+    if random.random_bool(0.35) {
+        let requests: Vec<_>;
+        (requests, boosts) = (0..random.random_range(1..4))
+            .map(|_| generate_boost(random))
+            .unzip();
+        request["boosts"] = requests.into();
+    } else if random.random_bool(0.5) {
         let columns = 0..random.random_range(1..4);
         let generate_column = |_| json!({"column": SCALAR_COLUMNS.choose(random), "descending": random.random_bool(0.5)});
         request["order_by"] = columns.map(generate_column).collect();
@@ -140,5 +229,5 @@ pub fn generate_request(random: &mut StdRng) -> (Value, FilterModel) {
     if random.random_bool(0.3) {
         request["columns"] = json!(["brand"]);
     }
-    (request, filter)
+    (request, FilterModels { filter, boosts })
 }

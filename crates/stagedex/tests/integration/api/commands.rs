@@ -104,6 +104,21 @@ async fn flags_of_builds_and_queries_take_effect() {
         ("--text red --text-columns b --version 2", vec![2]),
         ("--text hat+wool --operator and --version 2", vec![1]),
         ("--text red --version 2", vec![2, 1]),
+        ("--text woo --prefix --highlight a,b --version 2", vec![1]),
+        ("--text wolo --max-edits 1 --version 2", vec![1]),
+        ("--text yarn --synonyms yarn=silk;wool --version 2", vec![1]),
+        (
+            r#"--text red --boost {"filter":"id=1","weight":50}"#,
+            vec![1, 2],
+        ),
+        (
+            "--vector-key 1 --vector-index first --max-distance 99",
+            vec![2],
+        ),
+        (
+            "--vector-key 2 --vector-index first --text red --vector-weight 2",
+            vec![1],
+        ),
         ("--text red --order-by a:desc,id --collapse b", vec![1, 2]),
         (
             "--text red --text-weights a=2,b=0.1 --combine max --version 2",

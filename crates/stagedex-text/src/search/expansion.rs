@@ -1,0 +1,295 @@
+//! Finds the alternatives of a query's terms: synonyms, completions of a prefix, and corrections of typos.
+//!
+//! See `journal/text-alternatives.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stagedex_core::{Error, IndexKind, Result};
+use stagedex_index::SearchContext;
+
+use super::alternatives::{Alternative, AlternativeCounts, Alternatives, MAX_ALTERNATIVE_COUNT};
+use super::edits::visit_near_terms;
+use super::query::{TextQuery, list_tokens};
+use super::request::TextSegment;
+use super::term_counts::TermCounts;
+use super::vocabulary::Vocabulary;
+use crate::definition::TextDefinition;
+
+/// The most terms of a query with `max_edits`.
+const MAX_EDITED_TERM_COUNT: usize = 64;
+
+/// The fewest code points of a term with one edit, and of one with two.
+const MIN_EDITED_LENGTHS: [usize; 2] = [4, 8];
+
+const PREFIX_COST: u8 = 1;
+
+#[derive(Clone, Copy)]
+pub struct ExpansionOptions<'a> {
+    pub synonyms: &'a BTreeMap<String, Vec<String>>,
+    pub max_edits: u8,
+    /// Whether the last token is a prefix.
+    pub has_prefix: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TermExpansion {
+    /// For each term of the query.
+    rules: Vec<TermRule>,
+    /// Like [`TextQuery::columns`].
+    columns: Vec<usize>,
+    indexed_column_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct TermRule {
+    term: String,
+    /// The term and its synonyms.
+    exact_terms: BTreeSet<String>,
+    max_edits: u8,
+    is_prefix: bool,
+}
+
+impl TermRule {
+    fn needs_vocabulary(&self) -> bool {
+        self.is_prefix || self.max_edits > 0 || self.exact_terms.len() > MAX_ALTERNATIVE_COUNT
+    }
+
+    /// Passes the index and the cost of each alternative to `visit`, possibly several times.
+    fn visit_alternatives(
+        &self,
+        initial: char,
+        vocabulary: &Vocabulary,
+        mut visit: impl FnMut(usize, u8),
+    ) {
+        for term in self
+            .exact_terms
+            .iter()
+            .filter(|term| term.starts_with(initial))
+        {
+            let first = vocabulary.find_prefix(term.as_bytes()).next();
+            if let Some(index) =
+                first.filter(|&index| vocabulary.get_term(index) == term.as_bytes())
+            {
+                visit(index, 0);
+            }
+        }
+        if !self.term.starts_with(initial) {
+            return;
+        }
+        if self.is_prefix {
+            vocabulary
+                .find_prefix(self.term.as_bytes())
+                .for_each(|index| visit(index, PREFIX_COST));
+        }
+        if self.max_edits > 0 {
+            visit_near_terms(vocabulary, &self.term, self.max_edits, visit);
+        }
+    }
+}
+
+impl TermExpansion {
+    /// `query` has the words of `text`, for the text index `index`.
+    pub fn new(
+        index: &IndexKind,
+        query: &TextQuery,
+        text: &str,
+        options: ExpansionOptions<'_>,
+    ) -> Result<Self> {
+        if options.max_edits > 0 && query.terms.len() > MAX_EDITED_TERM_COUNT {
+            return Err(Error::invalid_input(format!(
+                "text has {} tokens; the limit with max_edits is {MAX_EDITED_TERM_COUNT}",
+                query.terms.len()
+            )));
+        }
+        let tokenizer = &mut TextDefinition::parse(index)?.tokenizer;
+        let prefixes = list_tokens(tokenizer, text)
+            .pop()
+            .filter(|_| options.has_prefix)
+            .unwrap_or_default();
+        let create_rule = |term: &String| {
+            let length = term.chars().count();
+            let edit_count = MIN_EDITED_LENGTHS
+                .iter()
+                .filter(|&&min| length >= min)
+                .count();
+            let max_edits = if term.contains(char::is_numeric) {
+                0
+            } else {
+                edit_count as u8
+            };
+            TermRule {
+                term: term.clone(),
+                exact_terms: [term.clone()].into(),
+                max_edits: max_edits.min(options.max_edits),
+                is_prefix: prefixes.contains(term),
+            }
+        };
+        let mut rules = Vec::from_iter(query.terms.iter().map(create_rule));
+        let mut tokenize_word = |word: &String| {
+            let [terms] = list_tokens(tokenizer, word)
+                .try_into()
+                .map_err(|tokens: Vec<_>| {
+                    Error::invalid_input(format!(
+                        "synonyms has {:?}, which gives {} tokens; each string must give one",
+                        String::from_iter(word.chars().take(60)),
+                        tokens.len()
+                    ))
+                })?;
+            Result::<Vec<String>>::Ok(terms)
+        };
+        for (word, synonyms) in options.synonyms {
+            let synonyms = synonyms
+                .iter()
+                .map(&mut tokenize_word)
+                .collect::<Result<Vec<_>>>()?;
+            // A word with two stems gets its synonyms once.
+            if let Ok(index) = query.terms.binary_search(&tokenize_word(word)?[0]) {
+                rules[index]
+                    .exact_terms
+                    .extend(synonyms.into_iter().flatten());
+            }
+        }
+        Ok(Self {
+            rules,
+            columns: query.columns.clone(),
+            indexed_column_count: query.indexed_column_count,
+        })
+    }
+
+    /// Whether the alternatives depend on the terms of the table.
+    pub fn needs_vocabulary(&self) -> bool {
+        self.rules.iter().any(TermRule::needs_vocabulary)
+    }
+
+    /// Returns the number of terms whose alternatives are looked up.
+    pub fn count_lookups(&self) -> usize {
+        self.rules
+            .iter()
+            .filter(|rule| rule.needs_vocabulary())
+            .count()
+    }
+
+    /// `counts` must cover every segment of the version once, or be empty unless it
+    /// [needs the vocabulary](Self::needs_vocabulary). Returns `None` if longer lists must be counted.
+    pub fn choose_alternatives(&self, counts: &[Vec<AlternativeCounts>]) -> Option<Alternatives> {
+        let choose = |(index, rule): (usize, &TermRule)| {
+            let create_exact = |term: &String| Alternative {
+                term: term.clone(),
+                cost: 0,
+            };
+            if !rule.needs_vocabulary() {
+                return Some(rule.exact_terms.iter().map(create_exact).collect());
+            }
+            AlternativeCounts::choose_first(&Vec::from_iter(
+                counts.iter().map(|lists| &lists[index]),
+            ))
+        };
+        self.rules
+            .iter()
+            .enumerate()
+            .map(choose)
+            .collect::<Option<_>>()
+            .map(Alternatives)
+    }
+}
+
+/// The vocabularies of some segments, for one expansion.
+pub struct AlternativeCounter<'a> {
+    expansion: &'a TermExpansion,
+    /// By their first character, each with the counts of its deleted rows.
+    vocabularies: BTreeMap<char, Vec<SegmentVocabulary>>,
+}
+
+type SegmentVocabulary = (Arc<Vocabulary>, Vec<Arc<TermCounts>>);
+
+impl<'a> AlternativeCounter<'a> {
+    pub fn new(expansion: &'a TermExpansion) -> Self {
+        let rules = expansion
+            .rules
+            .iter()
+            .filter(|rule| rule.needs_vocabulary());
+        let initials = rules
+            .flat_map(|rule| &rule.exact_terms)
+            .filter_map(|term| term.chars().next());
+        Self {
+            expansion,
+            vocabularies: initials.map(|initial| (initial, Vec::new())).collect(),
+        }
+    }
+
+    /// `cache` keeps the deleted documents.
+    pub fn add_segments(
+        &mut self,
+        segments: &[TextSegment<'_>],
+        cache: &dyn SearchContext,
+    ) -> Result<()> {
+        for segment in segments.iter().filter(|segment| segment.is_counted) {
+            for (&initial, vocabularies) in &mut self.vocabularies {
+                let vocabulary =
+                    Vocabulary::load(segment, initial, self.expansion.indexed_column_count, cache)?;
+                vocabularies.push((
+                    vocabulary,
+                    segment.get_deleted_terms().unwrap_or_default().to_vec(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first `limit` alternatives of each term, by their live rows in the added segments.
+    pub fn count_alternatives(
+        &self,
+        limit: usize,
+        context: &dyn SearchContext,
+    ) -> Result<Vec<AlternativeCounts>> {
+        let count_rule = |rule: &TermRule| {
+            let mut entries = Vec::new();
+            let vocabularies = self.vocabularies.iter().filter(|_| rule.needs_vocabulary());
+            for (&initial, segments) in vocabularies {
+                for (vocabulary, deleted_terms) in segments {
+                    context.check_cancellation()?;
+                    let mut matches = Vec::new();
+                    rule.visit_alternatives(initial, vocabulary, |index, cost| {
+                        matches.push((index, cost))
+                    });
+                    matches.sort();
+                    matches.dedup_by_key(|&mut (index, _)| index);
+                    context.try_grow((matches.len() * size_of::<(&[u8], u8, u64)>()) as u64)?;
+                    entries.extend(matches.into_iter().map(|(index, cost)| {
+                        let frequency = self.count_live_rows(vocabulary, deleted_terms, index);
+                        (vocabulary.get_term(index), cost, frequency)
+                    }));
+                }
+            }
+            Ok(AlternativeCounts::new(entries, limit))
+        };
+        self.expansion.rules.iter().map(count_rule).collect()
+    }
+
+    /// Sums the frequencies of a term over the searched columns.
+    fn count_live_rows(
+        &self,
+        vocabulary: &Vocabulary,
+        deleted_terms: &[Arc<TermCounts>],
+        index: usize,
+    ) -> u64 {
+        let (term, frequencies) = (
+            vocabulary.get_term(index),
+            vocabulary.get_frequencies(index),
+        );
+        let columns = self
+            .expansion
+            .columns
+            .iter()
+            .filter(|&&column| frequencies[column] > 0);
+        let count_column = |&column: &usize| {
+            let deleted = deleted_terms
+                .iter()
+                .map(|counts| u64::from(counts.columns[column].get_frequency(term)));
+            frequencies[column].saturating_sub(deleted.sum())
+        };
+        columns.map(count_column).sum()
+    }
+}

@@ -1,0 +1,47 @@
+//! The first two steps of a tokenizer: normalization, and the split into runs.
+
+use std::borrow::Cow;
+
+use icu_normalizer::ComposingNormalizerBorrowed;
+
+use super::normalization::normalize_text;
+use super::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
+
+#[derive(Clone, Copy)]
+pub struct RunSplitter {
+    pub version: u32,
+    pub splits_at_whitespace: bool,
+    pub is_turkic: bool,
+}
+
+impl RunSplitter {
+    /// Version 1 converts each run to lowercase later.
+    pub fn normalize_text(self, text: &str) -> Cow<'_, str> {
+        match (self.splits_at_whitespace, self.version) {
+            (true, 1) => text.into(),
+            (true, _) | (false, 1) => ComposingNormalizerBorrowed::new_nfc().normalize(text),
+            (false, version) => normalize_text(text, self.is_turkic, version >= 3).into(),
+        }
+    }
+
+    /// Each run is a slice of `normalized_text`.
+    pub fn visit_runs(self, normalized_text: &str, mut visit: impl FnMut(RunClass, &str)) {
+        match (self.splits_at_whitespace, self.version) {
+            (true, _) => {
+                let words = normalized_text.split(|character| self.is_whitespace(character));
+                words
+                    .filter(|word| !word.is_empty())
+                    .for_each(|word| visit(RunClass::Word, word));
+            }
+            (false, 1) => visit_runs_version_1(normalized_text, visit),
+            (false, 2) => visit_runs(normalized_text, visit),
+            (false, _) => visit_runs_version_3(normalized_text, visit),
+        }
+    }
+
+    fn is_whitespace(self, character: char) -> bool {
+        character.is_ascii_whitespace()
+            || character.is_whitespace()
+                && (self.version >= 3 || self.version == 2 && !character.is_ascii())
+    }
+}

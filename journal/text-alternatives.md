@@ -1,0 +1,14 @@
+# Prefixes, typos, synonyms and highlights
+
+**Problem.** A word keeps its 50 most frequent alternatives in the live rows of the whole table, so that a result depends on neither shards nor parts. A shard has up to 50 dictionaries, and a prototype that scanned them took 23 to 37 ms for a prefix at 125 million rows.
+
+| Decision | Alternative, rejected by arithmetic and not built |
+| --- | --- |
+| The first query for a first letter merges that range of a segment's dictionaries, and the cache keeps it | A stored vocabulary adds a serial merge to every build, also for tables that never use it. Scanning the parts repeats the merge in each query. |
+| Deleted rows are subtracted by their [term counts](text-deleted-rows.md) | A vocabulary for each version would be merged again after each commit. |
+| Each task lists its first 200 alternatives. The receiver proves that no omitted one can be among the first 50, or asks for 8 times as many. | Complete lists have every term with one letter, from every shard. The first 50 of each shard give results that depend on the shards. |
+| Edits walk the sorted terms with a table of distances, and skip each prefix that is too distant | An automaton for each word costs more to build than a walk of one letter's terms. |
+| An alternative is an ordinary term of the search, and only the exact score takes the maximum of a word's alternatives | A second search loop. The bounds still sum, so they are looser than necessary. |
+| A term that is an alternative of two words is listed twice | One clause with two weights would break the proof of estimated statistics. |
+
+**Highlights** tokenize the returned rows again, since stored offsets would about double the positions. Normalization changes lengths, so the normalized text is aligned with the shortest pieces of the original that produce it. A property test showed that a piece must also keep the halfwidth voicing signs and the ignorable characters after it, because normalization reorders marks across them.
