@@ -56,6 +56,11 @@ pub trait RowFilter: Sync {
         }
     }
 
+    /// Keeps those of the ascending `addresses` that pass. It can decide a whole fragment at once.
+    fn retain_ascending_rows(&self, addresses: &mut Vec<RowAddress>) {
+        addresses.retain(|&address| self.contains(address));
+    }
+
     /// Replaces the fragment's ordinal in `address` with its id. The result orders rows that tie in
     /// value and key, so that every segment and the merge agree on their order.
     fn get_table_address(&self, address: RowAddress) -> RowAddress {

@@ -35,7 +35,12 @@ impl RowSet {
     pub fn insert_addresses(&mut self, addresses: &[RowAddress]) {
         for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
             let offsets = self.0.entry(group[0].fragment_id()).or_default();
-            offsets.extend(group.iter().map(|address| address.offset()));
+            let iterate_offsets =
+                |start: usize| group[start..].iter().map(|address| address.offset());
+            // Appending is several times faster, but stops at the first offset that does not ascend.
+            if let Err(error) = offsets.append(iterate_offsets(0)) {
+                offsets.extend(iterate_offsets(error.valid_until() as usize));
+            }
         }
     }
 

@@ -168,6 +168,43 @@ impl RowFilter for SegmentFilter<'_> {
         }
     }
 
+    fn retain_ascending_rows(&self, addresses: &mut Vec<RowAddress>) {
+        self.context
+            .tested_row_count
+            .fetch_add(addresses.len() as u64, Relaxed);
+        let mut matches = vec![false; addresses.len()];
+        for shard in &self.shards {
+            let (mut start, mut located_rows) = (0, Vec::new());
+            for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
+                let (first, indexes) =
+                    (self.get_table_address(group[0]), start..start + group.len());
+                start = indexes.end;
+                let rows = group
+                    .iter()
+                    .map(|row| RowAddress::new(first.fragment_id(), row.offset()));
+                match shard.find_position(first) {
+                    Some(position) if shard.selection.filter.is_none() => {
+                        shard
+                            .selection
+                            .test_live_rows(position, rows, &mut matches[indexes]);
+                    }
+                    Some(position) => located_rows
+                        .extend(indexes.zip(rows).map(|(index, row)| (index, position, row))),
+                    None => {}
+                }
+            }
+            shard
+                .selection
+                .test_located_rows(&located_rows, &mut matches);
+        }
+        let mut count = 0;
+        for (index, is_match) in matches.into_iter().enumerate() {
+            addresses[count] = addresses[index];
+            count += usize::from(is_match);
+        }
+        addresses.truncate(count);
+    }
+
     fn selectivity(&self) -> f64 {
         let fractions = self
             .shards

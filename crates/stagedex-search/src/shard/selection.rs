@@ -135,6 +135,30 @@ impl<'a> ShardSelection<'a> {
         }
     }
 
+    /// Sets `matches` to whether each of `rows`, which are in the fragment at `position`, is live.
+    pub fn test_live_rows(
+        &self,
+        position: usize,
+        rows: impl Iterator<Item = RowAddress>,
+        matches: &mut [bool],
+    ) {
+        if !self.view.has_deletions[position] {
+            return matches.fill(true);
+        }
+        let rows = rows.zip(matches);
+        if let Some((deletions, first_row)) = self.find_block_deletions(position) {
+            return rows.for_each(|(row, is_live)| {
+                *is_live = !deletions.contains(first_row.wrapping_add(row.offset()))
+            });
+        }
+        match self.find_deletions(position).map(Option::unwrap_or_default) {
+            Ok(deleted) => {
+                rows.for_each(|(row, is_live)| *is_live = !deleted.contains(row.offset()))
+            }
+            Err(error) => self.cache.defer_error(error),
+        }
+    }
+
     pub fn is_live(&self, address: RowAddress) -> bool {
         let position = self.view.fragments.find_position(address.fragment_id());
         position.is_some_and(|position| !self.is_deleted(position, address))

@@ -35,7 +35,7 @@ pub struct ClauseWeight {
     /// The limit of the score as the frequency grows.
     pub weight: f32,
     /// Of the clauses of one group, only the best scores.
-    group: u32,
+    pub group: u32,
 }
 
 pub struct Weights {
@@ -45,7 +45,7 @@ pub struct Weights {
     pub largest_columns: [usize; 2],
     pub clauses: Vec<ClauseWeight>,
     /// Whether a group may have several clauses.
-    has_groups: bool,
+    pub has_groups: bool,
 }
 
 impl Weights {

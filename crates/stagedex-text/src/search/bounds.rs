@@ -109,6 +109,7 @@ impl<'a> BoundSearch<'a> {
             for step in &mut self.buffers.steps {
                 step.set_units(clauses, &self.units, &self.buffers.factors);
             }
+            self.share_group_bounds(clauses);
         }
         let min_bound = self.units.compute_min_bound(min_score);
         let BoundBuffers { factors, steps, .. } = &self.buffers;
@@ -145,8 +146,15 @@ impl<'a> BoundSearch<'a> {
         output.extend(found.filter(|&(sum, document)| sum > 0 && document < self.rest.end));
         if self.driver_start == Some(self.rest.end) {
             self.remove_drivers(unread_count);
+            self.share_group_bounds(clauses);
         }
         true
+    }
+
+    #[inline(always)]
+    fn share_group_bounds(&mut self, clauses: &PartClauses<'_>) {
+        let BoundBuffers { factors, steps, .. } = &mut self.buffers;
+        Step::share_group_bounds(steps, clauses, (self.weights, &self.units, factors));
     }
 
     /// Keeps the candidates of `source` that pass `filter` and reach `min_bound`.

@@ -55,15 +55,9 @@ pub fn visit_text_matches(
 }
 
 impl PartMatches<'_> {
-    /// Returns the index of the part's segment, and that of its file in the segment.
-    pub fn get_location(&self) -> (usize, usize) {
-        let location = self.part.location;
-        (location.segment_index, location.file_index)
-    }
-
     /// Removes the segment's deleted rows, and returns a bit for each position of the part's file.
     /// Returns `None` if only the segment's filter knows the deleted rows. `cache` keeps them.
-    pub fn select_live_positions(&mut self, cache: &dyn SearchContext) -> Result<Option<&[u64]>> {
+    fn select_live_positions(&mut self, cache: &dyn SearchContext) -> Result<Option<&[u64]>> {
         let part = self.part;
         if part.is_excerpt || part.location.segment.deleted_rows.is_none() {
             return Ok(None);
@@ -93,37 +87,11 @@ impl PartMatches<'_> {
     /// Passes the matches that pass the segment's filter to `visit`, in ascending order. Their
     /// addresses hold fragment ids.
     pub fn visit_rows(&self, visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>) -> Result<()> {
-        let (segment, mut results) = (self.part.location.segment, Vec::new());
-        self.visit_segment_rows(
-            |addresses| {
-                results.resize(addresses.len(), false);
-                segment.filter.test_rows(addresses, &mut results);
-                let mut results = results.iter();
-                addresses.retain(|_| results.next() == Some(&true));
-            },
-            visit,
-        )
-    }
-
-    /// Like [`Self::visit_rows`], but without the exact test of the filter and of deletion.
-    pub fn visit_untested_rows(
-        &self,
-        visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>,
-    ) -> Result<()> {
-        self.visit_segment_rows(|_| {}, visit)
-    }
-
-    /// `retain_rows` gets each batch first, with addresses that hold fragment ordinals.
-    fn visit_segment_rows(
-        &self,
-        mut retain_rows: impl FnMut(&mut Vec<RowAddress>),
-        visit: &mut dyn FnMut(&[RowAddress]) -> Result<()>,
-    ) -> Result<()> {
         let (segment, mut addresses) = (self.part.location.segment, Vec::new());
         for rows in self.list_rows()?.chunks(BATCH_LENGTH) {
             addresses.clear();
             addresses.extend(self.part.header.addresses.iterate_addresses(rows));
-            retain_rows(&mut addresses);
+            segment.filter.retain_ascending_rows(&mut addresses);
             // This also reports a failed test of the filter.
             segment.context.check_cancellation()?;
             for group in addresses.chunk_by_mut(|a, b| a.fragment_id() == b.fragment_id()) {

@@ -98,6 +98,30 @@ impl Step {
             };
             (bound as f32 / cost as f32).to_bits()
         });
+        Self::share_group_bounds(steps, clauses, (weights, units, factors));
+    }
+
+    /// Only the best of a term's alternatives in a column scores. So this reduces the bound of each of their
+    /// lists to its excess over the earlier ones, and every prefix of `steps` still sums to a bound.
+    #[inline(always)]
+    pub fn share_group_bounds(
+        steps: &mut [Self],
+        clauses: &PartClauses<'_>,
+        (weights, units, factors): (&Weights, &BoundUnits, &PartFactors),
+    ) {
+        if !weights.has_groups {
+            return;
+        }
+        let mut max_bounds = Vec::<[ListBound; 2]>::new();
+        for step in steps {
+            step.set_units(clauses, units, factors);
+            let group = weights.clauses[clauses.clauses[step.clause as usize].clause_index].group;
+            let index = group as usize * weights.average_lengths.len() + step.column as usize;
+            max_bounds.resize(max_bounds.len().max(index + 1), Default::default());
+            let max_bound = &mut max_bounds[index][step.kind as usize];
+            step.bound = step.bound.compute_excess(*max_bound);
+            *max_bound += step.bound;
+        }
     }
 
     #[inline(always)]
@@ -153,6 +177,13 @@ impl ListBound {
             sum += step.bound;
         }
         sum
+    }
+
+    fn compute_excess(self, other: Self) -> Self {
+        Self {
+            weights: [0, 1].map(|index| self.weights[index].saturating_sub(other.weights[index])),
+            constant: self.constant.saturating_sub(other.constant),
+        }
     }
 
     /// `factors` are those of the tracked columns.
