@@ -39,3 +39,9 @@
 A real server with 8 million rows, alternating with the old one three times, used 1.2 times less CPU for five to nine words, 2.4 times less for phrases, and 7% more for two or three words. Larger parts and larger shards were not measured in the product.
 
 Pairs are collected from the inverter's batches, instead of in a second token stream, which cost the prototype up to 1.5 microseconds a row. They have their own dictionary, so statistics and vocabulary scans never see them.
+
+## Which segments get pairs
+
+A profile of two builds of all indexes, on 2 million rows of 64 dimensions and a shared machine, put about 0.43 microseconds a row into pairs: 0.28 to collect them, 0.11 to write them, and an estimated 0.04 to check the files. That is 4.6% of the 9.3 that all processes spent, and twice what the text benchmark alone had shown.
+
+Cost and gain both grow with the rows, so in CPU time pairs pay after about 5,000 phrases a build at any size. Size matters only for latency. Without pairs, the p99 of a phrase is 8 ms for each GiB of text, so it nears a budget of 100 ms at 10 GiB (extrapolated from 7.5 million rows). Smaller segments now get no pairs, and build as fast as before.

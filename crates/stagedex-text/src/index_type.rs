@@ -48,10 +48,12 @@ impl IndexType for TextIndex {
         let text_bytes: u64 = columns
             .map(|(index, _)| sum_fragments(&|fragment| fragment.column_bytes[index]))
             .sum();
+        // Word pairs take about as much as a tenth more text.
+        let pair_bytes = u64::from(text_bytes >= build::MIN_PAIRED_TEXT_BYTES) * text_bytes / 10;
         QueryBytes {
-            resident_bytes: text_bytes * 11 / 40
+            resident_bytes: (text_bytes + pair_bytes) / 4
                 + sum_fragments(&|fragment| u64::from(fragment.row_count) * RESIDENT_ROW_BYTES),
-            range_bytes: text_bytes * 4 / 25,
+            range_bytes: (text_bytes + pair_bytes) / 7,
         }
     }
 

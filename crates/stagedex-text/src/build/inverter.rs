@@ -70,6 +70,7 @@ fn sort_terms(terms: &TermList) -> Vec<SortedTerm> {
 
 pub struct Inverter<'a> {
     pub has_positions: bool,
+    pub has_word_pairs: bool,
     pub report_progress: &'a dyn Fn() -> Result<()>,
 }
 
@@ -172,7 +173,7 @@ impl Inverter<'_> {
         let sorted_terms = sort_terms(&stream.terms);
         let choose_pairs = || WordPairs::choose_pairs(&stream.terms, &cursors, stream.tokens.len());
         // A single row may take all of a task's memory, and pairs would exclude no other.
-        let mut pairs = (self.has_positions && rows.len() > 1)
+        let mut pairs = (self.has_positions && self.has_word_pairs && rows.len() > 1)
             .then(choose_pairs)
             .flatten();
         // The gaps, whose term id is 0, all overwrite the first occurrence.

@@ -16,3 +16,4 @@ mod word_pairs;
 pub use self::document_buffer::TextColumn;
 pub use self::plan::plan_segment;
 pub use self::task::run_task;
+pub use word_pairs::MIN_PAIRED_TEXT_BYTES;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FragmentSlice, PlanRequest, Result, Stage, TaskGraph, TaskSpec, codec};
 
+use super::word_pairs::MIN_PAIRED_TEXT_BYTES;
 use crate::definition::TextDefinition;
 
 const MIB: u64 = 1 << 20;
@@ -44,6 +45,7 @@ pub struct TaskParameters {
     pub kind: TaskKind,
     /// Whether the task outputs the segment.
     pub is_last: bool,
+    pub has_word_pairs: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,6 +74,7 @@ struct Planner<'a> {
     request: &'a PlanRequest<'a>,
     columns: Vec<usize>,
     has_one_part: bool,
+    has_word_pairs: bool,
     graph: TaskGraph,
 }
 
@@ -81,6 +84,7 @@ pub fn plan_segment(request: &PlanRequest<'_>) -> Result<TaskGraph> {
         request,
         columns: definition.resolve_columns(request.schema)?,
         has_one_part: false,
+        has_word_pairs: false,
         graph: TaskGraph {
             parameters: Bytes::new(),
             stages: Vec::new(),
@@ -91,6 +95,14 @@ pub fn plan_segment(request: &PlanRequest<'_>) -> Result<TaskGraph> {
     };
     let parts = planner.split_parts();
     planner.has_one_part = parts.len() == 1;
+    let fragments = request.rows.fragments().iter();
+    let sizes = fragments.flat_map(|fragment| {
+        planner
+            .columns
+            .iter()
+            .map(|&column| fragment.column_bytes[column])
+    });
+    planner.has_word_pairs = sizes.sum::<u64>() >= MIN_PAIRED_TEXT_BYTES;
     let max_row_count = request.task_row_count.unwrap_or(u64::MAX).max(1);
     planner.add_stage("text");
     if parts.iter().all(|p| p.end - p.start <= max_row_count) {
@@ -218,6 +230,7 @@ impl Planner<'_> {
             parameters: codec::encode(&TaskParameters {
                 kind: kind.clone(),
                 is_last,
+                has_word_pairs: self.has_word_pairs,
             }),
             range_index: 0,
         });

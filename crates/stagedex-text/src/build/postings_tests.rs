@@ -124,6 +124,7 @@ fn invert_with_tantivy(texts: &[Option<String>], tokenizer: &Tokenizer) -> (Segm
 fn assert_same_index(buffer: DocumentBuffer, (reader, field): &(SegmentReader, Field)) {
     let inverter = Inverter {
         has_positions: true,
+        has_word_pairs: true,
         report_progress: &|| Ok(()),
     };
     let files = MemoryFiles::default();

@@ -42,9 +42,13 @@ const MIN_SUMMARIZED_ROW_COUNT: u64 = 32_768;
 const SUMMARY_BATCH_LENGTH: usize = 32;
 
 pub fn run_task(task: &TaskAssignment, context: &dyn TaskContext) -> Result<TaskOutput> {
-    let TaskParameters { kind, is_last } = codec::decode(&task.task.parameters)?;
+    let TaskParameters {
+        kind,
+        is_last,
+        has_word_pairs,
+    } = codec::decode(&task.task.parameters)?;
     let has_several_parts = matches!(kind, TaskKind::Collect);
-    let mut output = write_parts(task, kind, context)?;
+    let mut output = write_parts(task, kind, has_word_pairs, context)?;
     if has_several_parts || is_last && output.rows.row_count >= MIN_SUMMARIZED_ROW_COUNT {
         output
             .files
@@ -78,6 +82,7 @@ fn write_frequency_table(
 fn write_parts(
     task: &TaskAssignment,
     kind: TaskKind,
+    has_word_pairs: bool,
     context: &dyn TaskContext,
 ) -> Result<TaskOutput> {
     let definition = TextDefinition::parse(&task.spec.kind)?;
@@ -90,7 +95,9 @@ fn write_parts(
         TaskKind::Merge { column_bytes } => {
             let runs: Vec<_> = input_files.collect();
             let first_input = runs.first().copied();
-            TaskRunner::new(task, context, definition, &column_bytes, first_input).merge_runs(&runs)
+            let mut runner = TaskRunner::new(task, context, definition, &column_bytes, first_input);
+            runner.has_word_pairs = has_word_pairs;
+            runner.merge_runs(&runs)
         }
         kind @ (TaskKind::Invert | TaskKind::Tokenize) => {
             let columns = definition.resolve_columns(&task.schema)?;
@@ -98,6 +105,7 @@ fn write_parts(
             let first_input = task.slices.first().map(|slice| &slice.fragment.file);
             let mut runner = TaskRunner::new(task, context, definition, &column_bytes, first_input);
             runner.writes_runs = matches!(kind, TaskKind::Tokenize);
+            runner.has_word_pairs = has_word_pairs;
             runner.read_rows(task)
         }
     }
@@ -107,6 +115,7 @@ struct TaskRunner<'a> {
     context: &'a dyn TaskContext,
     definition: TextDefinition<'a>,
     writes_runs: bool,
+    has_word_pairs: bool,
     hash_seed: u64,
     max_input_bytes: usize,
     max_buffer_bytes: usize,
@@ -133,6 +142,7 @@ impl<'a> TaskRunner<'a> {
             context,
             definition,
             writes_runs: false,
+            has_word_pairs: false,
             hash_seed: XxHash3_64::oneshot(&checksum.to_le_bytes()),
             max_input_bytes,
             max_buffer_bytes: (memory_bytes - max_input_bytes).min(MAX_BUFFER_BYTES),
@@ -253,6 +263,7 @@ impl<'a> TaskRunner<'a> {
         self.output.rows += buffer.addresses.iter().collect();
         let content = buffer.encode_part(&Inverter {
             has_positions: self.definition.has_positions,
+            has_word_pairs: self.has_word_pairs,
             report_progress: &|| context.report_progress(),
         })?;
         let positions = content

@@ -12,6 +12,10 @@ use crate::format::word_pair::{MAX_PAIRED_WORD_BYTES, encode_pair_term};
 use crate::instruction_set::run_kernel;
 use crate::memory::{allocate_zeroed, request_huge_pages};
 
+/// Only a segment with this much text has pairs. They add about 5% to the CPU time of a build with vectors,
+/// and without them the slowest 1% of the phrases take 8 ms for each GiB.
+pub const MIN_PAIRED_TEXT_BYTES: u64 = 10 << 30;
+
 /// Two words form a pair if the product of their shares of the tokens is at least 1 divided by this.
 const MAX_SHARE_DIVISOR: u64 = 30_000;
 

@@ -485,7 +485,7 @@ fn word_pairs_do_not_change_the_results_of_phrases() {
     };
     let generate_row =
         |index: usize| [index % 4, index % 50].map(|count| Some(generate_words(random, count)));
-    let table = create_table(&Vec::from_iter((0..8000).map(generate_row)), 8000);
+    let table = create_table(&Vec::from_iter((0..8001).map(generate_row)), 8000);
     for tokenizer in [
         "default",
         "whitespace",
@@ -495,8 +495,18 @@ fn word_pairs_do_not_change_the_results_of_phrases() {
     ] {
         let mut build = Build::new(&table);
         build.spec = create_spec(&COLUMNS, Some(tokenizer), true);
+        let unpaired_bytes = build.build_parts().resident_bytes;
+        // Only a large segment has pairs, so the last row's fragment claims to be large.
+        let mut fragments = build.rows.fragments().to_vec();
+        std::sync::Arc::make_mut(&mut fragments[1]).column_bytes = [8, 8, 10 << 30].into();
+        (build.rows, build.path_prefix) =
+            (stagedex_core::RowSpace::new(fragments), "paired".into());
         let stored = build.store_parts();
         let (loaded, mut hit_count) = (stored.clone().load_files().unwrap(), 0);
+        assert!(
+            loaded.resident_bytes > unpaired_bytes + unpaired_bytes / 50,
+            "{tokenizer}"
+        );
         for word_count in [2, 2, 3, 4].repeat(25) {
             let text = generate_words(random, word_count);
             let query = TextQuery::new(&build.spec.kind, MatchMode::Phrase, &text, None).unwrap();
