@@ -46,3 +46,5 @@ all+facets             cpu    49.72 http    49.62 python    49.44 matches 100000
 all+sort price         cpu    20.27 http    20.21 python    19.89 matches 0
 all+sort id desc       cpu     1.31 http     1.40 python     1.59 matches 0
 ```
+
+On 2 million rows of real words, a profile then showed over half of a sort's time in the test of each text match: finding its fragment, an absent filter, and deletion. Deciding a fragment at once, and appending to the bitmaps of `text_match` instead of inserting, changed the CPU time of facets from 14.2 to 8.4 ms, of a sort from 12.1 to 7.4, and of `NOT text_match` from 24.9 to 10.4. Each is one run on a shared machine. A match still costs a random read to map its document to its row, which values in document order would avoid.

@@ -8,7 +8,9 @@
 | Deleted rows are subtracted by their [term counts](text-deleted-rows.md) | A vocabulary for each version would be merged again after each commit. |
 | Each task lists its first 200 alternatives. The receiver proves that no omitted one can be among the first 50, or asks for 8 times as many. | Complete lists have every term with one letter, from every shard. The first 50 of each shard give results that depend on the shards. |
 | Edits walk the sorted terms with a table of distances, and skip each prefix that is too distant | An automaton for each word costs more to build than a walk of one letter's terms. |
-| An alternative is an ordinary term of the search, and only the exact score takes the maximum of a word's alternatives | A second search loop. The bounds still sum, so they are looser than necessary. |
+| An alternative is an ordinary term of the search, and only the exact score takes the maximum of a word's alternatives | A second search loop. |
 | A term that is an alternative of two words is listed twice | One clause with two weights would break the proof of estimated statistics. |
 
 **Highlights** tokenize the returned rows again, since stored offsets would about double the positions. Normalization changes lengths, so the normalized text is aligned with the shortest pieces of the original that produce it. A property test showed that a piece must also keep the halfwidth voicing signs and the ignorable characters after it, because normalization reorders marks across them.
+
+**Bounds.** At first the bounds of a word's alternatives were summed, so their 100 lists were nearly all essential. Now each list adds only its excess over the word's earlier lists in that column. For a word and a prefix of one letter, in 2 million rows of real words on a shared machine, the median fell from 11.3 ms to between 5.2 and 6.9. The mean CPU time fell only from 11.1 to between 7.4 and 10.7, since each candidate is now tested against many lists instead. A prefix of three letters did not gain. Uniting a word's lists in one bitmap for each window is the next step.
