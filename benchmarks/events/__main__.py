@@ -14,7 +14,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from ..fleet.api import FleetError
-from . import capacity, nodes, overload, requests, writes
+from . import capacity, impairments, nodes, overload, requests, tables, writes
 from .cluster import Cluster
 from .session import Session
 
@@ -27,6 +27,9 @@ EVENTS: dict[str, Callable[[Session], None]] = {
     "slow-store": writes.measure_slow_store,
     "rebuilds": writes.measure_rebuilds,
     "busy-rebuild": writes.measure_busy_rebuild,
+    "busy-resharding": writes.measure_busy_resharding,
+    "busy-rebuild-on-disk": writes.measure_busy_rebuild_on_disk,
+    "busy-rebuild-without-room": writes.measure_busy_rebuild_without_room,
     "repeated-rebuilds": writes.measure_repeated_rebuilds,
     "filters": requests.measure_filters,
     "expensive-queries": requests.measure_expensive_queries,
@@ -35,13 +38,16 @@ EVENTS: dict[str, Callable[[Session], None]] = {
     "restarts": nodes.measure_restarts,
     "node-loss": nodes.measure_node_loss,
     "partitions": nodes.measure_partitions,
-    "slow-node": overload.measure_slow_node,
+    "slow-node": impairments.measure_slow_node,
+    "denied-node": impairments.measure_denied_node,
+    "hung-disk": impairments.measure_hung_disk,
     "zone-loss": overload.measure_zone_loss,
     "spike": overload.measure_spike,
     "writes-without-workers": overload.measure_writes_without_workers,
     "disk-cache": capacity.measure_disk_cache,
     "text-on-disk": capacity.measure_text_on_disk,
     "four-tables": capacity.measure_four_tables,
+    "many-tables": tables.measure_many_tables,
 }
 
 
@@ -74,7 +80,7 @@ def parse_options() -> argparse.Namespace:
     add("--threads", type=int, default=4, help="of each query node and worker")
     add("--store-latency", type=float, default=10, help="in milliseconds")
     add("--store-bandwidth", type=float, default=400, help="in megabytes a second")
-    parser.set_defaults(proxies_peers=False)
+    parser.set_defaults(proxies_peers=False, proxies_store=True)
     return parser.parse_args()
 
 
@@ -82,11 +88,16 @@ def run_event(name: str, options: argparse.Namespace) -> list[str]:
     """Returns the checks that failed."""
     sharded = {"shard_count": options.shard_count or options.query_nodes}
     overrides = {
-        "busy-rebuild": {"shard_count": 1},
+        "busy-rebuild": sharded,
+        "busy-resharding": sharded,
+        "busy-rebuild-on-disk": sharded,
+        "busy-rebuild-without-room": sharded,
         "restarts": sharded,
         "node-loss": sharded,
         "partitions": sharded | {"proxies_peers": True},
         "slow-node": sharded,
+        "denied-node": sharded,
+        "hung-disk": sharded,
         "zone-loss": {
             "query_nodes": 6,
             "shard_count": 3,
@@ -96,6 +107,8 @@ def run_event(name: str, options: argparse.Namespace) -> list[str]:
         "writes-without-workers": sharded,
         "disk-cache": {"query_nodes": 1, "dimension": 768, "rate": options.rate // 3},
         "text-on-disk": {"query_nodes": 1, "rate": options.rate // 3},
+        # The proxy cannot carry thousands of requests a second.
+        "many-tables": {"proxies_store": False},
         "four-tables": {"rows": options.rows // capacity.TABLE_COUNT},
     }
     options = argparse.Namespace(**vars(options) | overrides.get(name, {}))

@@ -1,7 +1,7 @@
 """A fleet on one machine, with a loopback address for each process.
 
 The query nodes and their clients have half of the cores, and all else has the other half, as if it
-ran on other machines."""
+ran on other machines. Pinned nodes have their own cores, and their clients share the rest."""
 
 import argparse
 import os
@@ -10,6 +10,7 @@ import signal
 import threading
 import urllib.request
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -34,8 +35,12 @@ IMPORT_PREFIX = "incoming"
 IMPORT_FLAG = f"--import-prefixes=s3://stagedex/{IMPORT_PREFIX}"
 RECALL_QUERY_COUNT = 200
 PEER_PROXY_PORT = FIRST_PORT + 9
+ACCESS_DENIED_RESPONSE = (
+    b"HTTP/1.1 403 Forbidden\r\nContent-Length: 40\r\n\r\n<Error><Code>AccessDenied</Code></Error>"
+)
 CORES = sorted(os.sched_getaffinity(0))
-QUERY_CORES, OTHER_CORES = CORES[: (len(CORES) + 1) // 2], CORES[len(CORES) // 2 :]
+# Workers must not delay the clients that share their cores.
+WORKER_NICENESS = 10
 
 
 @contextmanager
@@ -49,6 +54,14 @@ def use_cores(cores: list[int]) -> Iterator[None]:
         os.sched_setaffinity(0, previous_cores)
 
 
+def split_cores(options: argparse.Namespace) -> tuple[list[int], list[int]]:
+    """Returns the cores of the query nodes, and those of the other processes."""
+    count = (len(CORES) + 1) // 2
+    if options.pin_query_nodes:
+        count = max(1, min(options.query_nodes * options.threads, len(CORES) - 1))
+    return CORES[:count], CORES[count:] or CORES
+
+
 def get_role_address(role: str, host: str) -> Address:
     return host.partition(":")[0], FIRST_PORT + PORT_OFFSETS[role]
 
@@ -58,7 +71,8 @@ class Cluster:
 
     def __init__(self, options: argparse.Namespace, name: str, stack: ExitStack) -> None:
         self.options, self.stack, self.network = options, stack, Network()
-        stack.enter_context(use_cores(OTHER_CORES))
+        self.query_cores, self.other_cores = split_cores(options)
+        stack.enter_context(use_cores(self.other_cores))
         directory = stack.enter_context(TemporaryDirectory(dir=options.directory))
         self.directory, self.log_directory = Path(directory), options.output_directory / name
         network = f"127.{secrets.randbelow(200) + 10}.{secrets.randbelow(256)}"
@@ -71,7 +85,8 @@ class Cluster:
         self.defaults = vars(parse_arguments([*flags, "run", "scenario"])) | vars(options)
         self.defaults |= {
             "directory": self.directory,
-            "store_hosts": [proxy_host],
+            "competing_build_delay": None,
+            "store_hosts": [proxy_host if options.proxies_store else store_host],
             "worker_hosts": self.worker_hosts,
             "query_hosts": self.query_hosts,
         }
@@ -108,18 +123,26 @@ class Cluster:
         has_proxy = role == "query-node" and self.options.proxies_peers
         proxy_url = f"http://{host.partition(':')[0]}:{PEER_PROXY_PORT}"
         arguments.advertise = proxy_url if has_proxy else None
-        with use_cores(self.list_query_cores(host) if role == "query-node" else OTHER_CORES):
+        cores = self.list_query_cores(host) if role == "query-node" else self.other_cores
+
+        def start_in_thread() -> None:
+            """The process inherits this thread's cores and priority."""
+            os.sched_setaffinity(0, cores)
+            os.nice(WORKER_NICENESS if role == "worker" else 0)
             # Linux may give each session an equal share of the CPU, whatever its threads' priority.
             start_role(arguments, is_detached=False)
+
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(start_in_thread).result()
 
     def get_query_index(self, host: str) -> int:
         return (self.query_hosts + self.spare_query_hosts).index(host)
 
     def list_query_cores(self, host: str) -> list[int]:
         if not self.options.pin_query_nodes:
-            return QUERY_CORES
-        start = self.get_query_index(host) * self.options.threads
-        return [QUERY_CORES[(start + i) % len(QUERY_CORES)] for i in range(self.options.threads)]
+            return self.query_cores
+        cores, start = self.query_cores, self.get_query_index(host) * self.options.threads
+        return [cores[(start + i) % len(cores)] for i in range(self.options.threads)]
 
     def kill_process(self, role: str, host: str) -> None:
         stop_role(self.describe_process(role, host), signal.SIGKILL)
@@ -154,13 +177,23 @@ class Cluster:
         yield
         self.start_query_nodes([host])
 
-    @contextmanager
-    def isolate_query_node(self, host: str) -> Iterator[None]:
-        """Cuts the node off from the store and, with `proxies_peers`, from all other nodes."""
+    def get_query_pid(self, host: str) -> int:
         pid = find_role_pid(self.describe_process("query-node", host))
         if pid is None:
             raise FleetError(f"query node {host} is not running")
-        with self.network.isolate_process(pid, get_role_address("query-node", host)):
+        return pid
+
+    @contextmanager
+    def deny_query_node(self, host: str) -> Iterator[None]:
+        """Answers the node's requests to the store with 403."""
+        with self.network.isolate_process(self.get_query_pid(host), None, ACCESS_DENIED_RESPONSE):
+            yield
+
+    @contextmanager
+    def isolate_query_node(self, host: str) -> Iterator[None]:
+        """Cuts the node off from the store and, with `proxies_peers`, from all other nodes."""
+        address = get_role_address("query-node", host)
+        with self.network.isolate_process(self.get_query_pid(host), address):
             yield
 
     def read_metric(self, host: str, name: str, label: str = "") -> float | None:

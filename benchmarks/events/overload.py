@@ -2,70 +2,20 @@
 
 import threading
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from itertools import count
 
-from ..fleet.api import FleetError, is_ready
-from ..fleet.faults import throttle_process
 from ..fleet.load import send_rows
 from ..fleet.queries import run_query_load
-from ..fleet.roles import find_role_pid, get_role_url
-from .cluster import Cluster
 from .session import Session, get_phase
 
-EJECTION_SECONDS = 5
 MAX_P99_MS = 250
 WRITER_COUNT, WRITE_ROW_COUNT = 4, 10
 
 
-def measure_baseline_at(session: Session, share: float) -> int:
-    """Measures the baseline at `share` of the tier's highest rate, and returns that rate."""
-    session.warm_up(rate=100, skip_recall=True)
-    session.cluster.wait_until_loaded()
-    rate = int(session.measure_capacity() * share)
-    session.baseline = session.measure_steady_load(rate=rate, skip_recall=True)
-    return rate
-
-
-@contextmanager
-def throttle_query_node(cluster: Cluster, host: str, speed: float) -> Iterator[None]:
-    pid = find_role_pid(cluster.describe_process("query-node", host))
-    if pid is None:
-        raise FleetError(f"query node {host} is not running")
-    with throttle_process(pid, speed):
-        yield
-
-
-def measure_slow_node(session: Session) -> None:
-    """One node at a third of its speed, at 60% of the highest rate: its first 5 s, and the rest."""
-    cluster, host = session.cluster, session.cluster.query_hosts[0]
-    load = {
-        "rate": measure_baseline_at(session, 0.6),
-        "after": 0,
-        "skip_recall": True,
-        "ready_count": 1,
-    }
-    with throttle_query_node(cluster, host, 1 / 3):
-        with session.measure_event("slow node, first 5 s", **load) as report:
-            time.sleep(EJECTION_SECONDS)
-            report["may_be_slow"] = True
-            report["requirements"]["ejection"] = not is_ready(get_role_url("query-node", host))
-        report = session.measure_steady_load(
-            rate=load["rate"],
-            skip_recall=True,
-            ready_count=1,
-            duration=2 * session.options.duration,
-        )
-    max_p99_ms = 3 * get_phase(session.baseline)["p99_ms"]
-    report["requirements"]["p99 within 3 times"] = get_phase(report)["p99_ms"] <= max_p99_ms
-    session.report_event("slow node", report | {"may_be_slow": True})
-
-
 def measure_zone_loss(session: Session) -> None:
     """One of three zones of two nodes each is killed, at 40% of the highest rate."""
-    cluster, rate = session.cluster, measure_baseline_at(session, 0.4)
+    cluster, rate = session.cluster, session.measure_baseline_at(0.4)
     zone_count = session.options.zones
     # Without zones, the worst case is the loss of a shard's two owners, which have equal shares.
     by_share = sorted(cluster.query_hosts, key=lambda it: cluster.count_share_bytes(it, "loaded"))
@@ -92,7 +42,7 @@ def measure_zone_loss(session: Session) -> None:
 
 def measure_spike(session: Session) -> None:
     """150% of the highest rate."""
-    capacity, duration = 2 * measure_baseline_at(session, 0.5), 2 * session.options.duration
+    capacity, duration = 2 * session.measure_baseline_at(0.5), 2 * session.options.duration
     report = session.measure_steady_load(
         rate=int(1.5 * capacity), duration=duration, skip_recall=True
     )
@@ -108,7 +58,7 @@ def measure_spike(session: Session) -> None:
 
 def measure_writes_without_workers(session: Session) -> None:
     """Appends of 10 rows from 4 clients, with no worker, at 50% of the highest rate."""
-    cluster, rate = session.cluster, measure_baseline_at(session, 0.5)
+    cluster, rate = session.cluster, session.measure_baseline_at(0.5)
     for host in cluster.worker_hosts:
         cluster.kill_process("worker", host)
     first_ids, stop_event = count(session.options.rows, WRITE_ROW_COUNT), threading.Event()

@@ -7,8 +7,11 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 CHUNK_BYTES = 256 << 10
+# Each takes two threads. Further ones wait in the listen queue.
+MAX_CONNECTION_COUNT = 1024
 
 Address = tuple[str, int]
 
@@ -24,10 +27,12 @@ def list_local_ports(pid: int) -> set[int]:
 
 
 class Partition:
-    """Holds back the traffic to `address`, and all proxied traffic of the process `pid`."""
+    """Holds back the traffic to `address`, and all proxied traffic of the process `pid`. With a
+    `response`, the proxy answers each of its HTTP requests with that instead."""
 
-    def __init__(self, pid: int, address: Address) -> None:
-        self.pid, self.address, self.healed = pid, address, threading.Event()
+    def __init__(self, pid: int, address: Address | None, response: bytes) -> None:
+        self.pid, self.address, self.response = pid, address, response
+        self.healed = threading.Event()
         self.listing_time, self.ports = time.monotonic(), list_local_ports(pid)
 
     def is_client(self, port: int, connection_time: float) -> bool:
@@ -42,8 +47,10 @@ class Network:
         self.partition: Partition | None = None
 
     @contextmanager
-    def isolate_process(self, pid: int, address: Address) -> Iterator[None]:
-        self.partition = partition = Partition(pid, address)
+    def isolate_process(
+        self, pid: int, address: Address | None, response: bytes = b""
+    ) -> Iterator[None]:
+        self.partition = partition = Partition(pid, address, response)
         try:
             yield
         finally:
@@ -63,6 +70,16 @@ class Proxy(socketserver.ThreadingTCPServer):
         # For both directions of all connections together.
         self.bytes_per_second = float("inf")
         self.lock, self.link_free_time = threading.Lock(), 0.0
+        self.connection_slots = threading.Semaphore(MAX_CONNECTION_COUNT)
+
+    def get_request(self) -> tuple[socket.socket, Address]:
+        if not self.connection_slots.acquire(timeout=1):
+            raise TimeoutError
+        return self.socket.accept()
+
+    def close_request(self, request: Any) -> None:
+        super().close_request(request)
+        self.connection_slots.release()
 
     def wait_for_bandwidth(self, byte_count: int) -> None:
         with self.lock:
@@ -78,29 +95,34 @@ class ProxyConnection(socketserver.BaseRequestHandler):
 
     def handle(self) -> None:
         self.expects_request, self.start_time = True, time.monotonic()
-        self.unrelated_partition: Partition | None = None
+        self.is_affected: dict[Partition, bool] = {}
         with suppress(OSError), socket.create_connection(self.server.target_address) as target:
             responses = threading.Thread(target=self.copy_stream, args=(target, self.request))
             responses.start()
             self.copy_stream(self.request, target)
             responses.join()
 
-    def wait_during_partition(self) -> None:
+    def find_partition(self) -> Partition | None:
+        """Returns the partition that affects this connection."""
         partition = self.server.network.partition
-        if partition is None or partition is self.unrelated_partition:
-            return
-        is_target = partition.address == self.server.target_address
-        if is_target or partition.is_client(self.client_address[1], self.start_time):
-            partition.healed.wait()
-        else:
-            self.unrelated_partition = partition
+        if partition and partition not in self.is_affected:
+            is_target = partition.address == self.server.target_address
+            port = self.client_address[1]
+            self.is_affected[partition] = is_target or partition.is_client(port, self.start_time)
+        return partition if partition and self.is_affected[partition] else None
 
     def copy_stream(self, source: socket.socket, destination: socket.socket) -> None:
         is_request = source is self.request
         with suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while chunk := source.recv(CHUNK_BYTES):
-                self.wait_during_partition()
+                partition = self.find_partition()
+                if partition and not partition.response:
+                    partition.healed.wait()
+                elif partition and is_request:
+                    if b" HTTP/1.1\r\n" in chunk:
+                        source.sendall(partition.response)
+                    continue
                 # In HTTP/1.1, the client's first bytes after a response start a new request.
                 if is_request and self.expects_request and self.server.latency_seconds:
                     time.sleep(self.server.latency_seconds)

@@ -8,13 +8,15 @@ from typing import Any
 from ..fleet.api import record_result
 from ..fleet.queries import list_query_failures, run_query_load
 from ..fleet.summary import format_errors, format_query_usage
-from .cluster import OTHER_CORES, QUERY_CORES, Cluster, use_cores
+from .cluster import Cluster, use_cores
 
 Report = dict[str, Any]
 
 # An event may raise p99 by this factor, plus this many milliseconds.
 MAX_P99_FACTOR, MAX_P99_INCREASE_MS = 1.5, 3
 MAX_WORST_SECOND_P99_MS = 100
+# The factor for events on a tier that runs at most of its highest rate.
+MAX_BUSY_P99_FACTOR = 3
 
 
 def get_phase(report: Report) -> dict[str, Any]:
@@ -29,7 +31,8 @@ def compute_query_cpu_seconds(report: Report) -> float:
 class Session:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.options = cluster, cluster.options
-        self.client_cores = OTHER_CORES if self.options.pin_query_nodes else QUERY_CORES
+        is_pinned = self.options.pin_query_nodes
+        self.client_cores = cluster.other_cores if is_pinned else cluster.query_cores
         self.failures: list[str] = []
         # The load without an event.
         self.baseline: Report = {}
@@ -71,6 +74,14 @@ class Session:
         if list_query_failures(self.baseline):
             self.report_event("without an event", self.baseline)
 
+    def measure_baseline_at(self, share: float) -> int:
+        """Measures the baseline at `share` of the tier's highest rate, and returns that rate."""
+        self.warm_up(rate=100, skip_recall=True)
+        self.cluster.wait_until_loaded()
+        rate = int(self.measure_capacity() * share)
+        self.baseline = self.measure_steady_load(rate=rate, skip_recall=True)
+        return rate
+
     @contextmanager
     def measure_event(self, name: str, **overrides: Any) -> Iterator[Report]:
         """Set `figure` in the yielded report to replace the default, the event's duration."""
@@ -86,13 +97,15 @@ class Session:
 
     def report_event(self, name: str, report: Report) -> None:
         """The report's `requirements` tell whether each of the event's own was met. This adds
-        those on latency, unless the report has `may_be_slow`."""
+        those on latency: a `max_p99_factor` if the report has one, and none if it `may_be_slow`."""
         phase, failures = get_phase(report), list_query_failures(report)
         peak_bytes, limit_bytes = max(report["peak_memory_bytes"]), self.cluster.memory_limit_bytes
         if limit_bytes and peak_bytes > limit_bytes:
             failures.append("a node exceeded its memory limit")
         baseline_p99_ms = get_phase(self.baseline)["p99_ms"]
-        if not report.get("may_be_slow"):
+        if factor := report.get("max_p99_factor"):
+            report["requirements"]["p99"] = phase["p99_ms"] <= factor * baseline_p99_ms
+        elif not report.get("may_be_slow"):
             report["requirements"] |= {
                 "p99": phase["p99_ms"] <= MAX_P99_FACTOR * baseline_p99_ms + MAX_P99_INCREASE_MS,
                 "worst second": phase["worst_second_p99_ms"] < MAX_WORST_SECOND_P99_MS,

@@ -18,13 +18,15 @@ from ..fleet.load import (
 )
 from ..fleet.roles import get_role_url
 from ..fleet.summary import format_appends
+from .capacity import restart_with_disks
 from .cluster import IMPORT_PREFIX
-from .session import Session
+from .session import MAX_BUSY_P99_FACTOR, Session
 
 APPEND_PERCENTAGES = [1.5, 20, 100]
 UNINDEXED_TABLE = "unindexed"
 MAX_SMALL_APPEND_DELAY_MS = 100
 REPEATED_REBUILD_COUNT = 4
+TIGHT_ROOM_FACTOR = 1.25
 
 
 def measure_appends(session: Session, name: str = "append", **overrides: Any) -> None:
@@ -119,34 +121,56 @@ def measure_slow_store(session: Session) -> None:
 
 
 def measure_rebuild(
-    session: Session, name: str, may_be_slow: bool = False, **overrides: Any
+    session: Session, name: str, max_p99_factor: float | None = None, **overrides: Any
 ) -> None:
+    """`overrides` apply to the queries and to the build."""
     cluster = session.cluster
     version = cluster.describe_table()["version"]
     with session.measure_event(name, **overrides) as report, ThreadPoolExecutor() as pool:
         appends = pool.submit(append_during_build, cluster.create_arguments(), version)
-        report |= {"figure": cluster.run_build(), "may_be_slow": may_be_slow}
+        report |= {"figure": cluster.run_build(**overrides), "max_p99_factor": max_p99_factor}
         appends.result()
 
 
-def measure_busy_rebuild(session: Session) -> None:
-    """A rebuild with 1.5% appended, on unsharded nodes at two thirds of their highest rate."""
-    session.measure_baseline()
-    rate = int(session.measure_capacity() * 2 / 3)
-    session.measure_baseline(rate=rate)
-    measure_rebuild(session, f"rebuild at {rate} queries a second", rate=rate)
+def measure_busy_rebuild(session: Session, name: str = "busy rebuild", **overrides: Any) -> None:
+    """A rebuild with 1.5% appended, at 70% of the highest rate."""
+    rate = session.measure_baseline_at(0.7)
+    name = f"{name} at {rate} queries a second"
+    measure_rebuild(session, name, MAX_BUSY_P99_FACTOR, rate=rate, skip_recall=True, **overrides)
+
+
+def measure_busy_resharding(session: Session) -> None:
+    """The same, and the shard count doubles."""
+    measure_busy_rebuild(session, "resharding", shard_count=2 * session.options.shard_count)
+
+
+def measure_busy_rebuild_on_disk(session: Session) -> None:
+    """The same, on nodes with `--cache-dir` and memory for 1.25 times their resident files."""
+    cluster = session.cluster
+    cluster.restart_tier(has_disk=True)
+    cluster.wait_until_ready(cluster.query_hosts)
+    cluster.wait_until_loaded()
+    sizes = [cluster.read_metric(host, "cache_memory_bytes") or 0 for host in cluster.query_hosts]
+    limit = restart_with_disks(session, int(TIGHT_ROOM_FACTOR * max(sizes)))
+    measure_busy_rebuild(session, f"rebuild on disk ({limit})")
+
+
+def measure_busy_rebuild_without_room(session: Session) -> None:
+    """The same, on nodes without a disk that together have room for 1.25 times the indexes."""
+    cluster = session.cluster
+    cache_bytes = TIGHT_ROOM_FACTOR * cluster.get_index_bytes() / len(cluster.query_hosts)
+    cluster.restart_tier(f"--cache-size={int(cache_bytes)}")
+    measure_busy_rebuild(session, "rebuild without room")
 
 
 def measure_rebuilds(session: Session) -> None:
-    """A rebuild with 1.5% appended, on nodes that are two thirds full, and on a tier with room for
-    1.25 times the indexes."""
-    cluster, index_bytes = session.cluster, session.cluster.get_index_bytes()
-    for name, factor in (("two thirds full", 1.5), ("room 1.25", 1.25 / len(cluster.query_hosts))):
-        cluster.restart_tier(f"--cache-size={int(index_bytes * factor)}")
-        # Only a build adapts the number of shards to the nodes' size.
-        cluster.run_build()
-        session.measure_baseline()
-        measure_rebuild(session, f"rebuild, {name}", may_be_slow=factor < 1.5)
+    """A rebuild with 1.5% appended, on nodes that are two thirds full."""
+    cluster = session.cluster
+    cluster.restart_tier(f"--cache-size={int(1.5 * cluster.get_index_bytes())}")
+    # Only a build adapts the number of shards to the nodes' size.
+    cluster.run_build()
+    session.measure_baseline()
+    measure_rebuild(session, "rebuild, two thirds full")
 
 
 def measure_repeated_rebuilds(session: Session) -> None:
