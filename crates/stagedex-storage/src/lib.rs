@@ -50,7 +50,7 @@ pub use checksum::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, verify_objec
 pub use counters::StoreCounters;
 pub use deletion::DeletionFailure;
 pub use file::StoreFileSource;
-pub use listing::ObjectInfo;
+pub use listing::{ObjectInfo, VersionListing};
 pub use object_store;
 pub use options::{CloudProvider, StoreOptions};
 pub use read_back::{READ_BACK_LABEL, VERIFY_WINDOW_BYTES};

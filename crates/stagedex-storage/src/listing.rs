@@ -1,5 +1,6 @@
 //! Listings, metadata and the store's clock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{ready, try_join_all};
@@ -8,9 +9,9 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta};
 use stagedex_core::{Error, Result};
 
-use crate::Store;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT, SMALL_REQUEST_TIMEOUT};
 use crate::store::{Location, RESERVED_DIRECTORY};
+use crate::{ObjectVersion, Store};
 
 /// The size of a listing's page and of a bulk delete on S3.
 pub(crate) const KEYS_PER_REQUEST: usize = 1000;
@@ -21,6 +22,18 @@ pub struct ObjectInfo {
     pub size_bytes: u64,
     /// Unix time on the store's clock, which may be rounded down to a second.
     pub modified_time: Duration,
+}
+
+/// The ETags of the objects below one directory, by path.
+pub struct VersionListing(BTreeMap<String, String>);
+
+impl VersionListing {
+    /// Whether the object at `path` had `version` at some time during the listing.
+    pub fn has_version(&self, path: &str, version: &ObjectVersion) -> bool {
+        // Azure quotes an ETag in a header, but not in a listing.
+        let etags = self.0.get(path).zip(version.etag.as_ref());
+        etags.is_some_and(|(listed, known)| listed.trim_matches('"') == known.trim_matches('"'))
+    }
 }
 
 pub(crate) fn get_modified_time(metadata: &ObjectMeta) -> Duration {
@@ -42,6 +55,30 @@ impl Store {
         objects.retain(|object| !is_reserved(&object.path));
         objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(objects)
+    }
+
+    /// Lists the versions of the objects below `directory`. One request replaces the conditional
+    /// reads of up to 1,000 records.
+    pub async fn list_versions(&self, directory: &str) -> Result<VersionListing> {
+        let endpoint_indexes = 0..self.shared.endpoints.len();
+        let listings = endpoint_indexes.map(|index| self.list_versions_on(index, directory));
+        let listings = try_join_all(listings).await?;
+        Ok(VersionListing(listings.into_iter().flatten().collect()))
+    }
+
+    /// Omits the objects that reads would look for on another endpoint.
+    async fn list_versions_on(
+        &self,
+        endpoint_index: usize,
+        directory: &str,
+    ) -> Result<Vec<(String, String)>> {
+        let select = |metadata: &ObjectMeta| {
+            let path = self.strip_prefix(&metadata.location);
+            let etag = metadata.e_tag.clone().filter(|etag| !etag.is_empty())?;
+            (self.select_endpoint(path) == endpoint_index).then(|| (path.to_owned(), etag))
+        };
+        self.select_objects(endpoint_index, directory, usize::MAX, &select)
+            .await
     }
 
     /// Whether [`Self::list`] would return any object.

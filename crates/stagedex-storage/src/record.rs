@@ -26,7 +26,7 @@ const FIRST_BOUND_FORMAT_VERSION: u16 = 3;
 /// Identifies one write of an object: its ETag, and on GCS its generation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectVersion {
-    etag: Option<String>,
+    pub(crate) etag: Option<String>,
     generation: Option<String>,
 }
 

@@ -95,6 +95,9 @@ pub(super) struct PollHistory {
     running_time: Duration,
     /// The first poll after the last pause or idle period.
     resumption: Option<Timestamp>,
+    /// The `running_time` by which a read has followed the first listing that showed a change since
+    /// `last_success`.
+    listed_change_time: Option<Duration>,
     /// The time of the last tick, if the table was idle and the store has not answered since.
     idle_poll_time: Option<Duration>,
     /// Twice the time before `resumption` in which no poll after `last_success` read the head. It covers
@@ -135,12 +138,15 @@ impl PollHistory {
         })
     }
 
-    pub fn get_next_tick_time(&self, interval: Duration) -> Duration {
+    /// Aligned ticks are at multiples of `interval`, so those of all tables coincide.
+    pub fn get_next_tick_time(&self, interval: Duration, is_aligned: bool) -> Duration {
         let interval = self
             .idle_poll_time
             .map_or(interval, |_| interval.min(IDLE_RETRY_INTERVAL));
-        self.last_tick_time
-            .map_or(Duration::ZERO, |time| time + interval)
+        self.last_tick_time.map_or(Duration::ZERO, |time| {
+            let phase = time.as_nanos().checked_rem(interval.as_nanos());
+            time + interval - Duration::from_nanos(phase.filter(|_| is_aligned).unwrap_or(0) as u64)
+        })
     }
 
     /// Requires a poll that begins after `arrival`, and that has not ended yet.
@@ -201,6 +207,16 @@ impl PollHistory {
         self.pending_start = start;
     }
 
+    /// Records that the poll's listing did not confirm the head, and returns the start of the read
+    /// that follows. The time of a fast listing is no evidence that this read is slow.
+    pub fn record_listed_change(&mut self, start: Timestamp, now: Duration) -> Timestamp {
+        if now - start.time < SLOW_READ_LATENCY {
+            self.listed_change_time
+                .get_or_insert(self.running_time + POLL_INTERVAL);
+        }
+        Timestamp { time: now, ..start }
+    }
+
     /// The poll may still have to read the manifest.
     pub fn record_head_read(&mut self, start: Timestamp, now: Duration) {
         (self.idle_poll_time, self.excused_duration) = (None, Duration::ZERO);
@@ -234,7 +250,7 @@ impl PollHistory {
             last_concurrent_number: self.started_number,
             loaded,
         });
-        self.last_failure = None;
+        (self.last_failure, self.listed_change_time) = (None, None);
         self.is_unreachable = false;
     }
 
@@ -334,7 +350,9 @@ impl PollHistory {
         let resumption_time = self
             .resumption
             .map_or(Duration::ZERO, |resumption| resumption.running_time);
-        let next_poll_time = resumption_time.max(start.running_time + POLL_INTERVAL);
+        let next_poll_time = resumption_time
+            .max(start.running_time + POLL_INTERVAL)
+            .max(self.listed_change_time.unwrap_or_default());
         self.running_time.saturating_sub(next_poll_time)
     }
 

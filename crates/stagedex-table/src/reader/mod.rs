@@ -2,6 +2,7 @@
 
 mod follower;
 mod freshness;
+mod head_listing;
 mod lease;
 mod pins;
 mod staged;
@@ -17,6 +18,7 @@ use stagedex_storage::Store;
 pub use self::follower::TableFollower;
 pub use self::freshness::MAX_STALENESS;
 use self::freshness::{Freshness, View};
+use self::head_listing::HeadLister;
 pub use self::lease::{FileKind, VersionFile, VersionLease};
 use self::pins::SharedLeader;
 use self::staged::ChangeCache;
@@ -57,12 +59,19 @@ pub struct TableReader {
     /// The running polls of all tables.
     poll_budget: Arc<PollBudget>,
     staged_changes: Arc<ChangeCache>,
+    head_lister: Arc<HeadLister>,
+}
+
+fn create_polling_store(store: &Store) -> Store {
+    let store = store.with_retry_timeout(HEAD_RETRY_TIMEOUT);
+    store.with_min_attempt_timeout(HEAD_ATTEMPT_TIMEOUT)
 }
 
 impl TableReader {
     pub fn new(store: Store) -> Self {
         Self {
             loader: ManifestLoader::new(store.clone()),
+            head_lister: Arc::new(HeadLister::new(create_polling_store(&store))),
             store,
             leader: Arc::default(),
             watchers: Arc::default(),
@@ -302,9 +311,7 @@ impl TableReader {
         if let Some(watcher) = watchers.get(table) {
             return watcher.clone();
         }
-        let store = self.store.with_retry_timeout(HEAD_RETRY_TIMEOUT);
-        let metadata =
-            MetadataStore::new(store.with_min_attempt_timeout(HEAD_ATTEMPT_TIMEOUT), table);
+        let metadata = MetadataStore::new(create_polling_store(&self.store), table);
         let registry = Arc::downgrade(&self.watchers);
         let watcher = Arc::new(HeadWatcher::new(
             metadata,
@@ -312,6 +319,7 @@ impl TableReader {
             self.leader.clone(),
             registry,
             self.poll_budget.clone(),
+            self.head_lister.clone(),
         ));
         watchers.insert(table.into(), watcher.clone());
         watcher

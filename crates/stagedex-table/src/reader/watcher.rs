@@ -11,11 +11,13 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stagedex_core::{Error, Result, SharedEnvironment};
+use stagedex_storage::VersionListing;
 use tokio::sync::Notify;
 
 use super::freshness::{
     Freshness, IDLE_POLL_INTERVAL, IDLE_RETRY_INTERVAL, LoadedHead, PollHistory, Timestamp, View,
 };
+use super::head_listing::HeadLister;
 use super::pins::{Pins, SharedLeader};
 use crate::ManifestLoader;
 use crate::format::{MetadataStore, StoredHead};
@@ -175,6 +177,7 @@ pub(super) struct HeadWatcher {
     loader: ManifestLoader,
     registry: Weak<Watchers>,
     budget: Arc<PollBudget>,
+    lister: Arc<HeadLister>,
     pub pins: Arc<Pins>,
     state: Mutex<State>,
     /// Notified after each tick and after the end of each poll.
@@ -189,6 +192,7 @@ impl HeadWatcher {
         leader: SharedLeader,
         registry: Weak<Watchers>,
         budget: Arc<PollBudget>,
+        lister: Arc<HeadLister>,
     ) -> Self {
         Self {
             pins: Arc::new(Pins::new(metadata.clone(), leader)),
@@ -196,6 +200,7 @@ impl HeadWatcher {
             loader,
             registry,
             budget,
+            lister,
             state: Mutex::default(),
             history_changed: Notify::new(),
             demand_changed: Notify::new(),
@@ -273,20 +278,24 @@ impl HeadWatcher {
 
     async fn run_polls(self: Arc<Self>) {
         let mut polls = RunningPolls::default();
-        let mut permit = None;
+        let (mut permit, mut use_guard) = (None, None);
         while let Some(interval) = self.choose_interval_or_stop() {
+            let is_in_use = interval != IDLE_POLL_INTERVAL;
+            if is_in_use != use_guard.is_some() {
+                use_guard = is_in_use.then(|| CountGuard::new(&self.lister.table_count));
+            }
+            let is_listed = is_in_use && self.lister.is_enabled();
             if polls.0.len() < IDLE_POLL_COUNT {
                 permit = None;
             }
             let delay = {
                 let history = &mut self.state.lock().history;
                 let now = self.environment().now();
-                let start = if now >= history.get_next_tick_time(interval) {
+                let is_required = !history.is_required_poll_started();
+                let start = if now >= history.get_next_tick_time(interval, is_listed) {
                     self.history_changed.notify_waiters();
                     Some(history.start_periodic_poll(now, interval))
-                } else if !history.is_required_poll_started()
-                    && polls.0.len() < MAX_REQUESTED_POLL_COUNT
-                {
+                } else if is_required && polls.0.len() < MAX_REQUESTED_POLL_COUNT {
                     Some(history.start_poll(now))
                 } else {
                     None
@@ -298,10 +307,14 @@ impl HeadWatcher {
                         interval,
                         now,
                     );
-                    let poll = self.read_head(start).boxed();
+                    let poll = if is_listed && !is_required {
+                        self.confirm_head(start).boxed()
+                    } else {
+                        self.read_head(start).boxed()
+                    };
                     polls.add_poll(start, poll, max_count, history);
                 }
-                history.get_next_tick_time(interval) - now
+                history.get_next_tick_time(interval, is_listed) - now
             };
             tokio::select! {
                 biased;
@@ -314,17 +327,42 @@ impl HeadWatcher {
         }
     }
 
+    /// Like [`Self::read_head`], but needs no request of its own if the head has not changed.
+    async fn confirm_head(&self, start: Timestamp) -> Result<LoadedHead> {
+        // Most polls read nothing, and should not allocate the large state of a read.
+        let read_head = || self.read_head(start).boxed();
+        let use_listing = |listing: Arc<VersionListing>| async move {
+            let path = self.metadata.layout.get_head_path();
+            let is_current = |loaded: &LoadedHead| {
+                let version = loaded.stored.version.as_ref();
+                version.is_some_and(|version| listing.has_version(&path, version))
+            };
+            let Some(loaded) = self.get_loaded_head().filter(is_current) else {
+                let now = self.environment().now();
+                let start = self.state.lock().history.record_listed_change(start, now);
+                return self.read_head(start).boxed().await;
+            };
+            self.record_head_read(&loaded.stored, start);
+            Ok(loaded)
+        };
+        self.lister.run_poll(use_listing, read_head).await
+    }
+
+    fn record_head_read(&self, stored: &StoredHead, start: Timestamp) {
+        self.pins.observe_head(&stored.head, start.time);
+        let now = self.environment().now();
+        self.state.lock().history.record_head_read(start, now);
+        if now >= start.time + IDLE_RETRY_INTERVAL {
+            *self.budget.slow_period_end.lock() = now + SLOW_ANSWER_PERIOD;
+        }
+    }
+
     /// Reads the head, and its latest manifest unless that is cached, as it is after a push.
     async fn read_head(&self, start: Timestamp) -> Result<LoadedHead> {
         let _guard = CountGuard::new(&self.budget.poll_count);
         let previous = self.get_loaded_head().map(|loaded| loaded.stored);
         let load_latest = |stored: StoredHead| async move {
-            self.pins.observe_head(&stored.head, start.time);
-            let now = self.environment().now();
-            self.state.lock().history.record_head_read(start, now);
-            if now >= start.time + IDLE_RETRY_INTERVAL {
-                *self.budget.slow_period_end.lock() = now + SLOW_ANSWER_PERIOD;
-            }
+            self.record_head_read(&stored, start);
             let latest = match stored.head.latest {
                 Some(record) => Some(
                     self.loader

@@ -14,7 +14,7 @@ use crate::reads::{resolve_number, resolve_version};
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// Delays and counts all requests of `node`.
-fn delay_requests(cluster: &Cluster, node: &Node, latency: Duration) -> Rule {
+pub fn delay_requests(cluster: &Cluster, node: &Node, latency: Duration) -> Rule {
     let (objects, id) = (cluster.simulation.object_store(), node.id());
     objects.add_persistent_rule(Fault::Delay(latency), move |request| request.node == id)
 }
@@ -25,7 +25,7 @@ async fn start_warm_reader(cluster: &Cluster) -> (Node, TableReader) {
     (node, reader)
 }
 
-fn read_without_waiting(reader: &TableReader) -> VersionLease {
+pub fn read_without_waiting(reader: &TableReader) -> VersionLease {
     let result = resolve_version(reader, ReadTarget::Bounded).now_or_never();
     result.expect("a warm bounded read does not wait").unwrap()
 }
@@ -33,8 +33,18 @@ fn read_without_waiting(reader: &TableReader) -> VersionLease {
 /// Reads every 20 ms beside one append every 300 ms, after the store has become slow. Checks that
 /// `staleness` is truthful, and returns its maximum.
 async fn measure_staleness(cluster: &Cluster, latency: Duration, is_pushed: bool) -> Duration {
+    let warm_reader = start_warm_reader(cluster).await;
+    measure_reader_staleness(cluster, warm_reader, latency, is_pushed).await
+}
+
+/// Like [`measure_staleness`], for a reader that has read the table.
+pub async fn measure_reader_staleness(
+    cluster: &Cluster,
+    (node, reader): (Node, TableReader),
+    latency: Duration,
+    is_pushed: bool,
+) -> Duration {
     let simulation = &cluster.simulation;
-    let (node, reader) = start_warm_reader(cluster).await;
     cluster
         .subscribers
         .0

@@ -8,6 +8,7 @@ mod deletion_log;
 mod failover;
 mod freshness;
 mod index_restore;
+mod many_tables;
 mod memory;
 mod publication;
 mod random_faults;

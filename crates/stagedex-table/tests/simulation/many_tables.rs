@@ -1,0 +1,136 @@
+//! A reader with so many tables in use that their polls share listings of the heads.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use stagedex_simulation::{Fault, Node, Operation};
+use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader};
+
+use crate::cluster::*;
+use crate::freshness::{delay_requests, measure_reader_staleness, read_without_waiting};
+use crate::reads::{resolve_number, resolve_version};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const OTHER_TABLE_COUNT: usize = 20;
+
+/// Returns a reader that has read `TABLE`, and `other_count` further tables.
+async fn start_busy_reader(cluster: &Cluster, other_count: usize) -> (Node, TableReader) {
+    let (node, reader) = cluster.start_reader();
+    let names = Vec::from_iter((0..other_count).map(|index| format!("table-{index}")));
+    join_all(names.iter().map(async |name| {
+        let created = cluster.client.create_table(name, "id", true, None);
+        created.await.unwrap();
+        let read = reader.resolve_version(name, ReadTarget::Bounded, SECOND);
+        read.await.unwrap();
+    }))
+    .await;
+    resolve_number(&reader, ReadTarget::Bounded).await;
+    cluster.simulation.sleep(SECOND).await;
+    (node, reader)
+}
+
+#[test]
+fn request_count_does_not_grow_with_the_tables_in_use() {
+    run_seed(0, async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, 200).await;
+        let requests = delay_requests(&cluster, &node, Duration::ZERO);
+        for _ in 0..100 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            assert!(read_without_waiting(&reader).staleness() <= MAX_STALENESS);
+        }
+        assert!((39..=41).contains(&requests.match_count()));
+    });
+}
+
+#[test]
+fn bounded_reads_keep_their_limit_and_do_not_wait_for_a_slow_store() {
+    for (latency_ms, limit_ms, is_pushed) in [
+        (0, 1000, false),
+        (100, 1000, false),
+        (300, 1000, false),
+        (400, 1000, false),
+        (300, 1000, true),
+        (400, 1000, true),
+        (470, 1000, true),
+        (700, 2400, true),
+        (2000, 5000, true),
+    ] {
+        run_scenario(async move |cluster| {
+            let reader = start_busy_reader(&cluster, OTHER_TABLE_COUNT).await;
+            let latency = MILLISECOND * latency_ms;
+            let staleness = measure_reader_staleness(&cluster, reader, latency, is_pushed).await;
+            assert!(staleness <= MILLISECOND * limit_ms, "{staleness:?}");
+        });
+    }
+}
+
+#[test]
+fn listings_that_fail_or_hang_do_not_raise_the_staleness() {
+    for fault in [Fault::Fail, Fault::DropRequest] {
+        run_scenario(async move |cluster| {
+            let reader = start_busy_reader(&cluster, OTHER_TABLE_COUNT).await;
+            let (objects, id) = (cluster.simulation.object_store(), reader.0.id());
+            let listings = objects.add_persistent_rule(fault, move |request| {
+                request.node == id && request.operation == Operation::List
+            });
+            let staleness = measure_reader_staleness(&cluster, reader, Duration::ZERO, false).await;
+            assert!(staleness <= MAX_STALENESS, "{staleness:?}");
+            assert!(listings.match_count() > 0);
+        });
+    }
+}
+
+#[test]
+fn slow_store_gets_a_bounded_number_of_reads() {
+    run_seed(0, async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, 200).await;
+        let requests = delay_requests(&cluster, &node, SECOND * 2);
+        for _ in 0..100 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            assert!(read_without_waiting(&reader).staleness() <= SECOND * 5);
+        }
+        // A read for each poll would make 8,000.
+        assert!(requests.match_count() < 4000, "{}", requests.match_count());
+    });
+}
+
+#[test]
+fn strong_read_sees_a_commit_that_follows_a_listing() {
+    run_scenario(async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, OTHER_TABLE_COUNT).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let listings = objects.add_persistent_rule(Fault::HoldResponse, move |request| {
+            request.node == id && request.operation == Operation::List
+        });
+        listings.wait_until_matched().await;
+        let version = cluster.append_rows(1).await;
+        listings.release();
+        assert_eq!(
+            resolve_number(&reader, ReadTarget::Strong).await,
+            version.number
+        );
+    });
+}
+
+#[test]
+fn reads_are_served_through_an_outage_but_not_stale_after_a_pause() {
+    run_scenario(async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, OTHER_TABLE_COUNT).await;
+        node.set_store_reachable(false);
+        cluster.append_rows(1).await;
+        for _ in 0..100 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            assert_eq!(read_without_waiting(&reader).record().id.number, 1);
+        }
+        node.set_store_reachable(true);
+        cluster.simulation.sleep(SECOND).await;
+        assert_eq!(read_without_waiting(&reader).record().id.number, 2);
+
+        cluster.simulation.sleep(SECOND * 20).await;
+        node.pause_for(SECOND * 5);
+        cluster.append_rows(1).await;
+        cluster.simulation.sleep(SECOND * 2).await;
+        let lease = resolve_version(&reader, ReadTarget::Bounded).await.unwrap();
+        assert_eq!(lease.record().id.number, 3);
+    });
+}
