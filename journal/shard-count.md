@@ -38,3 +38,14 @@ build on the version that already had it. A node now skips that preview.
 Two loaded replicas before and after an atomic commit need room for four. With room for three, the
 served version has one while the last new replica loads. With room for under two, as for 1.25 times
 the indexes in all, part of the new version is unloaded at the commit, unless a disk holds it. The dry run says so.
+
+## A rebuild that seemed 14% larger
+
+`test_full_tier_survives_the_loss_of_a_node_after_a_rebuild` has four nodes of 36 MiB, which just hold
+one old and two new replicas. It failed, and passed with 40 MiB. The first guess was that four shards
+need more than two. But the index files had the same size, and a rebuild into two shards did not grow.
+
+The rebuild compacts each shard's fragments. With four shards, a merged fragment has every fourth run
+of keys. Only nearly consecutive keys counted as sorted, so its key order was estimated at 12 bytes a
+row, or 1.1 MiB a shard, although the loaded one takes almost nothing. A fragment now records whether its keys
+ascend, and the test passes with 36 MiB. Tables with time-ordered string keys gain the same.

@@ -157,7 +157,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
-| H3 | A rebuild on a nearly full tier commits unloaded shards | Partly fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md), [3](../shard-count.md) |
+| H3 | A rebuild on a nearly full tier commits unloaded shards | Fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md), [3](../shard-count.md) |
 | H4 | A rebuild with appends overloads a busy tier | Partly fixed | [1](h4-no-backpressure.md) |
 | H5 | A store outage stops `bounded` queries | Fixed | [1](h5-polls-of-many-tables.md), [2](h5-served-version-was-unloaded.md), [3](h5-waiting-queries-filled-the-budget.md) |
 | H6 | A node never becomes ready | Fixed | [1](h6-first-build.md), [2](h6-unreadable-object.md) |

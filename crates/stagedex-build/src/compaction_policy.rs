@@ -157,6 +157,7 @@ mod tests {
                     column_bytes: vec![u64::from(row_count) * ROW_BYTES],
                     deletions: None,
                     key_range: None,
+                    has_sorted_keys: false,
                     derived_files: Vec::new(),
                 }));
                 self.next_id += 1;

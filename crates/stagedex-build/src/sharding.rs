@@ -214,6 +214,7 @@ mod tests {
                 column_bytes: vec![bytes],
                 deletions: None,
                 key_range: None,
+                has_sorted_keys: false,
                 derived_files: Vec::new(),
             })
         };

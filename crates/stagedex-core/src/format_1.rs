@@ -66,6 +66,7 @@ impl From<Fragment> for Arc<crate::Fragment> {
             column_bytes: fragment.column_bytes,
             deletions,
             key_range: fragment.key_range,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         })
     }

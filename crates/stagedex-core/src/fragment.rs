@@ -94,6 +94,9 @@ pub struct Fragment {
     pub deletions: Option<DeletionFile>,
     /// Inclusive bounds on [`Fragment::truncate_key`] of every key, if they are known.
     pub key_range: Option<(Key, Key)>,
+    /// Whether the keys are known to be in ascending order. Only estimates may rely on it.
+    #[serde(default)]
+    pub has_sorted_keys: bool,
     /// Those of one column and encoding are in ascending order of `offsets`.
     pub derived_files: Vec<DerivedFile>,
 }
@@ -279,6 +282,7 @@ mod tests {
             column_bytes: vec![u64::from(row_count) * 10],
             deletions: None,
             key_range: None,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         });
         RowSpace::new(fragments.map(Arc::new).collect())

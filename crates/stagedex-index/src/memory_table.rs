@@ -58,6 +58,7 @@ impl MemoryTable {
                 column_bytes: columns.map(|c| c.get_buffer_memory_size() as u64).collect(),
                 deletions: (deletions.rows.row_count > 0).then_some(deletions),
                 key_range: None,
+                has_sorted_keys: false,
                 derived_files: Vec::new(),
             })
         });

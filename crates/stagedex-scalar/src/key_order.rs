@@ -62,7 +62,7 @@ impl KeyOrder {
 
     /// Estimates [`Self::count_bytes`].
     pub fn estimate_bytes(fragment: &Fragment) -> u64 {
-        if Self::is_likely_sorted(fragment) {
+        if fragment.has_sorted_keys || Self::is_likely_sorted(fragment) {
             return 8 * u64::from(fragment.row_count.div_ceil(SORTED_STRIDE));
         }
         Self::count_unsorted_bytes(fragment)

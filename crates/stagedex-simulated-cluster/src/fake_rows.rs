@@ -37,6 +37,7 @@ pub(crate) async fn write_fragment(store: &Store, path: &str, rows: &[Row]) -> R
         row_count: rows.len() as u32,
         column_bytes,
         key_range: None,
+        has_sorted_keys: false,
         derived_files: Vec::new(),
     })
 }

@@ -39,6 +39,7 @@ fn describe_fragment(encoded: EncodedFragment, path: &str) -> (EncodedFile, NewF
         row_count: fragment.row_count,
         column_bytes: fragment.column_bytes,
         key_range: fragment.key_range,
+        has_sorted_keys: fragment.has_sorted_keys,
         derived_files: Vec::new(),
     };
     (file, fragment)

@@ -9,27 +9,9 @@ from harness import (
     create_vectors,
     poll_until,
 )
-from query_tier import test_query_tier
-from query_tier.test_query_tier import (
-    INDEXES,
-    assert_queries_need_no_store,
-    rebuild_without_later_loads,
-)
+from query_tier.test_query_tier import INDEXES
 
 from . import mark_known_issue
-
-full_tier = test_query_tier.full_tier
-
-
-@mark_known_issue("H3: a rebuild that raises the shard count commits with one owner of a shard")
-def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
-    table, nodes = full_tier
-    version = rebuild_without_later_loads(table, nodes, 4)
-    for node in nodes:
-        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
-    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
-    nodes.pop().stop()
-    assert_queries_need_no_store(nodes)
 
 
 @mark_known_issue("H4: appends add segments without limit while merges are slow")

@@ -78,6 +78,16 @@ def assert_queries_need_no_store(nodes):
     assert run_concurrently(send_query, range(24), 6) == [200] * 24
 
 
+def test_full_tier_survives_the_loss_of_a_node_after_a_rebuild(full_tier):
+    table, nodes = full_tier
+    version = rebuild_without_later_loads(table, nodes, 4)
+    for node in nodes:
+        node.send_query(vector=[0.0] * 64, columns=[], min_version=version).require_success()
+    nodes.sort(key=lambda node: node.sum_metric("share_bytes", '"loaded"'))
+    nodes.pop().stop()
+    assert_queries_need_no_store(nodes)
+
+
 def test_full_tier_needs_no_store_at_the_commit_of_a_rebuild_of_the_same_shard_count(full_tier):
     table, nodes = full_tier
     table.rebuild_indexes(shard_count=2).wait()

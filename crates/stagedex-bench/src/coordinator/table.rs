@@ -50,6 +50,7 @@ pub(super) async fn prepare_append(
             file: store.write_file(&path, Vec::new()).await?,
             row_count: row_count as u32,
             column_bytes: row_bytes.iter().map(|bytes| bytes * row_count).collect(),
+            has_sorted_keys: true,
             key_range: Some((
                 Key::Signed(ids.start as i64),
                 Key::Signed(ids.end as i64 - 1),

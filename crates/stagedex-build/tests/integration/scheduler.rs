@@ -60,6 +60,7 @@ fn create_plan(tasks: Vec<TaskSpec>) -> LogEntry {
         column_bytes: Vec::new(),
         deletions: None,
         key_range: None,
+        has_sorted_keys: false,
         derived_files: Vec::new(),
     };
     LogEntry::Plan(vec![JobPlan::new(

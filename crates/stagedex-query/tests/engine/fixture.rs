@@ -288,6 +288,7 @@ impl Fixture {
                 row_count,
                 column_bytes,
                 key_range,
+                has_sorted_keys,
                 ..
             } = encoded.into_fragment(id, file);
             fragments.push(NewFragment {
@@ -295,6 +296,7 @@ impl Fixture {
                 row_count,
                 column_bytes,
                 key_range,
+                has_sorted_keys,
                 derived_files: Vec::new(),
             });
             self.rows.extend(

@@ -38,6 +38,7 @@ pub struct EncodedFragment {
     pub row_count: u32,
     column_bytes: Vec<u64>,
     key_range: Option<(Key, Key)>,
+    has_sorted_keys: bool,
 }
 
 impl EncodedFragment {
@@ -57,6 +58,7 @@ impl EncodedFragment {
             column_bytes: self.column_bytes,
             deletions: None,
             key_range: self.key_range,
+            has_sorted_keys: self.has_sorted_keys,
             derived_files: Vec::new(),
         }
     }
@@ -88,6 +90,7 @@ pub struct FragmentEncoder {
     row_count: u32,
     column_bytes: Vec<u64>,
     key_range: Option<(Key, Key)>,
+    has_sorted_keys: bool,
 }
 
 impl FragmentEncoder {
@@ -131,6 +134,7 @@ impl FragmentEncoder {
             row_count: 0,
             column_bytes: vec![0; schema.columns.len()],
             key_range: None,
+            has_sorted_keys: true,
         })
     }
 
@@ -162,7 +166,8 @@ impl FragmentEncoder {
                 .map_err(Error::internal)?;
         }
         self.row_count += batch.num_rows() as u32;
-        let (min, max) = compute_key_range(batch.column(self.key_index))?;
+        let (min, max, is_sorted) = compute_key_range(batch.column(self.key_index))?;
+        self.has_sorted_keys &= is_sorted && self.key_range.iter().all(|(_, last)| *last < min);
         self.key_range = Some(match self.key_range.take() {
             Some((old_min, old_max)) => (min.min(old_min), max.max(old_max)),
             None => (min, max),
@@ -191,6 +196,7 @@ impl FragmentEncoder {
             row_count: self.row_count,
             column_bytes: self.column_bytes,
             key_range: self.key_range,
+            has_sorted_keys: self.has_sorted_keys,
         })
     }
 }
@@ -330,16 +336,23 @@ fn write_file(
     Ok((content.into_chunks(), footer_length))
 }
 
-/// Returns the truncated least and greatest of `keys`, which is not empty.
-fn compute_key_range(keys: &dyn Array) -> Result<(Key, Key)> {
-    fn find_extreme_rows<T: Ord>(row_count: usize, get: impl Fn(usize) -> T) -> [Option<usize>; 2] {
+/// Returns the truncated least and greatest of `keys`, which is not empty, and whether they ascend.
+fn compute_key_range(keys: &dyn Array) -> Result<(Key, Key, bool)> {
+    fn find_extreme_rows<T: Ord>(
+        row_count: usize,
+        get: impl Fn(usize) -> T,
+    ) -> ([Option<usize>; 2], bool) {
+        if (0..row_count).map(&get).is_sorted() {
+            return ([Some(0), row_count.checked_sub(1)], true);
+        }
         let get = |row: &usize| get(*row);
-        [
+        let rows = [
             (0..row_count).min_by_key(get),
             (0..row_count).max_by_key(get),
-        ]
+        ];
+        (rows, false)
     }
-    let rows = downcast_integer_array!(
+    let (rows, is_sorted) = downcast_integer_array!(
         keys => find_extreme_rows(keys.len(), |row| keys.value(row)),
         DataType::Utf8View => {
             let keys = keys.as_string_view();
@@ -348,7 +361,11 @@ fn compute_key_range(keys: &dyn Array) -> Result<(Key, Key)> {
         other => return Err(Error::internal(format!("key column has type {other}"))),
     );
     let [min, max] = rows.map(|row| read_key(keys, row.unwrap_or(0)));
-    Ok((Fragment::truncate_key(&min?), Fragment::truncate_key(&max?)))
+    Ok((
+        Fragment::truncate_key(&min?),
+        Fragment::truncate_key(&max?),
+        is_sorted,
+    ))
 }
 
 /// Encodes `batch` as a fragment in `files`, for tests and benchmarks.

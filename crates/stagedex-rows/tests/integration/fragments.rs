@@ -7,7 +7,7 @@ use crate::common::{collect_rows, damage, generate_rows};
 use arrow_array::builder::StringViewBuilder;
 use arrow_array::*;
 use arrow_schema::DataType;
-use arrow_select::concat::concat;
+use arrow_select::concat::{concat, concat_batches};
 use arrow_select::take::take;
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{
@@ -436,4 +436,26 @@ fn reads_of_a_column_lie_within_its_range() {
         }
         assert!(total_bytes < fragment.file.content_length);
     }
+}
+
+#[test]
+fn fragment_records_whether_its_keys_ascend() {
+    let rows = generate_rows(&mut StdRng::seed_from_u64(1), 300, 4, 0.0);
+    let schema = MemoryTable::new("id", vec![rows.clone()]).schema;
+    let encode = |batches: &[RecordBatch]| {
+        let mut encoder = FragmentEncoder::new(&schema).unwrap();
+        for batch in batches {
+            encoder.push_batch(batch).unwrap();
+        }
+        let files = MemoryFiles::default();
+        let fragment = encoder.finish().unwrap().store_in_memory(&files, 0);
+        fragment.has_sorted_keys
+    };
+    let [first, last] = [0, 200].map(|offset| rows.slice(offset, 100));
+    assert!(encode(&[first.clone(), last.clone()]));
+    let swapped = [last, first];
+    assert!(!encode(&swapped));
+    assert!(!encode(
+        &[concat_batches(&rows.schema(), &swapped).unwrap()]
+    ));
 }

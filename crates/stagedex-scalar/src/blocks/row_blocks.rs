@@ -132,6 +132,7 @@ mod tests {
             column_bytes: Vec::new(),
             deletions: None,
             key_range: None,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         };
         let blocks = RowBlocks::new(&FragmentSet::new(

@@ -47,6 +47,9 @@ pub struct NewFragment {
     pub column_bytes: Vec<u64>,
     /// See [`stagedex_core::Fragment::key_range`].
     pub key_range: Option<(Key, Key)>,
+    /// See [`stagedex_core::Fragment::has_sorted_keys`].
+    #[serde(default)]
+    pub has_sorted_keys: bool,
     /// Their `column_id` is that of [`NewRows::schema`].
     pub derived_files: Vec<DerivedFile>,
 }

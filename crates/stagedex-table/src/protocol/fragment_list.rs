@@ -341,6 +341,7 @@ pub(super) mod tests {
             column_bytes: vec![8],
             deletions: None,
             key_range: None,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         })
     }

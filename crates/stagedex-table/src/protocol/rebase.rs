@@ -503,6 +503,7 @@ impl NewRows {
                     .ok_or_else(|| Error::invalid_input("column_bytes lacks a column"))?,
                 deletions: None,
                 key_range: fragment.key_range.clone(),
+                has_sorted_keys: fragment.has_sorted_keys,
                 derived_files,
             }))
         });

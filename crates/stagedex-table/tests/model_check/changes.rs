@@ -30,6 +30,7 @@ fn create_rows(id: TransactionId) -> NewRows {
             row_count: 1,
             column_bytes: vec![1],
             key_range: None,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         }],
         segments: Vec::new(),

@@ -74,6 +74,7 @@ pub fn create_rows(file: FileRef, row_count: u32) -> NewRows {
             row_count,
             column_bytes: vec![8, 400],
             key_range: None,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         }],
         segments: Vec::new(),

@@ -188,6 +188,7 @@ impl Writer {
             row_count: 10,
             column_bytes: vec![80],
             key_range: None,
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         };
         let rows = NewRows {

@@ -51,6 +51,7 @@ fn plan_graph_with(
         column_bytes: vec![8 * FRAGMENT_ROW_COUNT, 1536 * FRAGMENT_ROW_COUNT],
         deletions: None,
         key_range: None,
+        has_sorted_keys: false,
         derived_files: Vec::new(),
     };
     let fragments = (0..(row_count / FRAGMENT_ROW_COUNT) as u32).map(create_fragment);

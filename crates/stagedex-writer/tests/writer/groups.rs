@@ -336,6 +336,7 @@ async fn a_group_finds_a_row_that_a_compaction_moved() {
             row_count: source.row_count,
             column_bytes: source.column_bytes.clone(),
             key_range: source.key_range.clone(),
+            has_sorted_keys: false,
             derived_files: Vec::new(),
         };
         let compaction = Compaction {

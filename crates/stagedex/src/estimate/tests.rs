@@ -98,6 +98,7 @@ fn create_table(case: Case) -> (Schema, RowSpace) {
             column_bytes: row_sizes.map(|row_bytes| row_bytes * row_count).into(),
             deletions: None,
             key_range: None,
+            has_sorted_keys: false,
             derived_files: refine_file.into_iter().collect(),
         })
     });

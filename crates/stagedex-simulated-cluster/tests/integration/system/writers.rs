@@ -188,6 +188,7 @@ impl Writer {
                 row_count: rows.len() as u32,
                 column_bytes: vec![8, 8],
                 key_range: None,
+                has_sorted_keys: false,
                 derived_files: Vec::new(),
             });
         }
