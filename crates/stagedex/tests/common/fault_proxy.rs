@@ -176,6 +176,7 @@ impl Link {
         });
         match &fault {
             Some((Fault::Throttle, _)) => return create_response(StatusCode::SERVICE_UNAVAILABLE),
+            Some((Fault::Deny, _)) => return create_response(StatusCode::FORBIDDEN),
             Some((Fault::HoldRequest, release)) => release.cancelled().await,
             _ => {}
         }

@@ -21,6 +21,8 @@ pub enum Fault {
     FailAfterApplying,
     /// Answers 503 without forwarding.
     Throttle,
+    /// Answers 403 without forwarding.
+    Deny,
 }
 
 #[derive(Clone, Debug)]

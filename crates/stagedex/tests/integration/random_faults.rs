@@ -1,4 +1,5 @@
-//! Runs the black-box checker against real processes while each role is killed, paused and cut off.
+//! Runs the black-box checker against real processes while each role is killed, paused and cut off,
+//! and a query node is slowed and denied access to the store.
 //!
 //! `STAGEDEX_TEST_SEED` selects the order of the faults and the workload. A failed run keeps its
 //! directory, with the history and the logs.
@@ -22,7 +23,7 @@ use stagedex_check::history::{Event, Reply, Request, Write};
 use stagedex_check::{
     BucketOptions, Fault, Recorder, Timers, Workload, WorkloadOptions, check_history,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const LEASE_TIMEOUT_MS: u64 = 2000;
 const TIMERS: Timers = Timers {
@@ -33,6 +34,8 @@ const TIMERS: Timers = Timers {
 };
 const MAX_ROUND_COUNT: u64 = 5;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A slowed process runs for this long, and then pauses for twice as long.
+const TIME_SLICE: Duration = Duration::from_millis(10);
 const TIME_BETWEEN_FAULTS: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +48,10 @@ enum Action {
     CutFromNodes(LinkState),
     /// Makes the store answer 500 to a third of the writes that it applies.
     LoseAcknowledgements,
+    /// Makes the store answer 403 to the process, until it fails `/readyz`.
+    DenyStoreAccess,
+    /// Lets the process run for a third of the time.
+    SlowDown,
 }
 
 type Cut = (Vec<Arc<FaultProxy>>, LinkState);
@@ -60,7 +67,11 @@ struct Injector<'a> {
 impl Injector<'_> {
     /// Injects each fault of the store, the leader and a query node once, in random order.
     async fn disrupt_nodes(&self, mut random: SmallRng) {
-        let mut faults = vec![(Role::Store, Action::LoseAcknowledgements)];
+        let mut faults = vec![
+            (Role::Store, Action::LoseAcknowledgements),
+            (Role::QueryNode, Action::DenyStoreAccess),
+            (Role::QueryNode, Action::SlowDown),
+        ];
         for role in [Role::Store, Role::Coordinator, Role::QueryNode] {
             faults.extend(list_process_actions(&mut random).map(|action| (role, action)));
             if role != Role::Store {
@@ -146,11 +157,27 @@ impl Injector<'_> {
                 wait_for_effect.await;
                 rule.wait_for_requests(10).await;
             }
+            Action::DenyStoreAccess => {
+                let (store, denied) = (&self.network.store, process.clone());
+                let _rule = store.inject_fault(RequestFault::Deny, move |it| it.is_of(&denied));
+                wait_for_effect.await;
+                wait_until(&description, async || !self.is_ready(process).await).await;
+            }
+            Action::SlowDown => {
+                let mut wait_for_effect = std::pin::pin!(wait_for_effect);
+                while timeout(TIME_SLICE, &mut wait_for_effect).await.is_err() {
+                    self.cluster.pause_process(process).await.unwrap();
+                    sleep(2 * TIME_SLICE).await;
+                    self.cluster.resume_process(process).await.unwrap();
+                }
+            }
         }
         let recovery = format!("recovery from {description}");
         wait_until(&recovery, async || self.is_ready(process).await).await;
         let impaired_nodes = match (process.role, action) {
-            (_, Action::CutFromNodes(_) | Action::LoseAcknowledgements) => Vec::new(),
+            (_, Action::CutFromNodes(_) | Action::LoseAcknowledgements | Action::SlowDown) => {
+                Vec::new()
+            }
             (Role::Store, _) => list_node_urls(self.cluster),
             _ => process.url.iter().cloned().collect(),
         };
@@ -160,7 +187,7 @@ impl Injector<'_> {
             end: self.recorder.get_time(),
             impaired_nodes,
             blocks_store_access: process.role == Role::Store
-                || matches!(action, Action::CutFromStore(_)),
+                || matches!(action, Action::CutFromStore(_) | Action::DenyStoreAccess),
             ..Fault::default()
         }));
     }
@@ -329,6 +356,10 @@ async fn check_random_faults(is_extended: bool) {
     .with_flags(Role::Coordinator, timer_flags)
     .with_flags(Role::QueryNode, ["--threads=2"])
     .with_flags(Role::Worker, ["--threads=1"]);
+    // The loss of a query node is then that of a zone.
+    options.command_hooks.push(Arc::new(|process, command| {
+        command.env("STAGEDEX_ZONE", process.index.to_string());
+    }));
     let network = FaultNetwork::install(&mut options);
     let cluster = LocalCluster::start(options).await.unwrap();
     let workload = Workload::prepare(WorkloadOptions {
