@@ -48,3 +48,28 @@ outage. A result may be stale for one tick after a recovery, where the probe all
 A table without queries is polled every 30 s, and at each push. Its first query waits for one read of
 the head. Trusting pushes instead would have saved that read, but a lost push would then give a
 result that is 30 s stale beside a healthy store.
+
+## Many tables
+
+With 2,000 recently queried tables, a node sent 7,900 reads a second. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Poll a table less often if it has few queries | Its queries would wait for the store, or be too stale. |
+| Ask the leader for all changes | A deposed leader cannot prove that nothing has changed, and queries must not need one. |
+| One object that every commit also writes | A second write for each commit, and one contended object for all tables |
+| **List `heads/`, and compare the ETags** | It needs no writer, and proves what a conditional read does. |
+
+From 16 tables in use, their ticks are aligned, and their polls wait 50 ms for one listing. `python3 -m
+benchmarks.events many-tables` measured 13 requests a second for each node, of which 12 are three pages
+four times a second. The node still runs a timer for each table, and used 0.28 cores of a shared machine without any query.
+
+Two first attempts were wrong. One returned to reads of every head while listings were late. But in
+the benchmark those reads overloaded the store's proxy until no query succeeded, so late listings would
+have stayed late. A late listing now starts at most 128 reads at a time. The other counted the
+listing before the read of a changed head as latency of the store: at 300 ms and without pushes, the simulation
+found results that were 1.58 s stale. That time is now subtracted, and the largest staleness is 1.0 s.
+
+A listing counts as a read, with its 50 ms. If reads take about 350 to 450 ms, a listing and a read
+exceed the limit, so a query can wait briefly after a change of its table's head. No cloud store was
+measured; one that takes over 500 ms for all pages gets the 128 reads all the time.

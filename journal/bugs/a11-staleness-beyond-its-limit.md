@@ -35,3 +35,14 @@ A silent store still blocks no query of a table in use, since the limit grows wi
 ## Two promises conflict on a node without pushes
 
 Such a node learns of a commit by up to three reads, each of which needs the previous one: the head, the manifest, and a new chunk. At a latency of L, its version is then up to 3L + 250 ms old. The limit is 1 s, or 1 s + 2L above 500 ms, so that exceeds it for L from 250 to 500 ms and above 750 ms. A query in that interval must either wait, against guarantee 5, or be too stale. It waits. Keeping both needs a format in which the head holds the latest change. `test_node_without_pushes_does_not_wait_for_a_slow_store` is expected to fail. So are `test_first_query_after_a_pause_does_not_wait_for_a_slow_store` and `test_first_query_of_an_idle_table_does_not_wait_for_a_slow_store`, and `first_read_after_ten_idle_minutes_does_not_wait_for_a_slow_store` in the table's simulation.
+
+## Why the three waits stay
+
+A node that has not heard from the store since time T cannot tell a table without commits from one with a commit just after T.
+Once T is older than the limit, it must wait for a read, or risk an answer that is too stale.
+
+| Case | What would avoid the wait |
+| --- | --- |
+| After a pause | Nothing: a stopped process cannot poll. |
+| The first query of an idle table | Polling every table for ever, and loading its manifest. [One listing](../head-watcher.md#many-tables) could do that, but an idle node would pay for 350,000 listings a day. |
+| A node without pushes | A head that holds the latest change. Every poll of a changed head, and every swap, would then carry it. |

@@ -95,9 +95,9 @@ pub(super) struct PollHistory {
     running_time: Duration,
     /// The first poll after the last pause or idle period.
     resumption: Option<Timestamp>,
-    /// The `running_time` by which a read has followed the first listing that showed a change since
-    /// `last_success`.
-    listed_change_time: Option<Duration>,
+    /// The end and the duration of a recent listing that a read had to follow. Polls take that much
+    /// longer, which is no evidence of slow reads.
+    listing_delay: Option<(Duration, Duration)>,
     /// The time of the last tick, if the table was idle and the store has not answered since.
     idle_poll_time: Option<Duration>,
     /// Twice the time before `resumption` in which no poll after `last_success` read the head. It covers
@@ -193,6 +193,8 @@ impl PollHistory {
             let max_duration = (tick_time + MAX_STALENESS).saturating_sub(poll.start.time);
             self.excused_duration = max_duration.min(self.excused_duration + 2 * wait_duration);
         }
+        self.listing_delay
+            .take_if(|(time, _)| now > *time + MAX_STALENESS);
         self.idle_poll_time = (interval == IDLE_POLL_INTERVAL).then_some(now);
         let previous_time = self.last_tick_time.replace(now).unwrap_or(now);
         self.running_time += POLL_INTERVAL.min(now - previous_time);
@@ -208,11 +210,11 @@ impl PollHistory {
     }
 
     /// Records that the poll's listing did not confirm the head, and returns the start of the read
-    /// that follows. The time of a fast listing is no evidence that this read is slow.
+    /// that follows.
     pub fn record_listed_change(&mut self, start: Timestamp, now: Duration) -> Timestamp {
-        if now - start.time < SLOW_READ_LATENCY {
-            self.listed_change_time
-                .get_or_insert(self.running_time + POLL_INTERVAL);
+        // A shorter one adds no tick, and a longer one is itself a slow read.
+        if (POLL_INTERVAL..SLOW_READ_LATENCY).contains(&(now - start.time)) {
+            self.listing_delay = Some((now, now - start.time));
         }
         Timestamp { time: now, ..start }
     }
@@ -250,7 +252,7 @@ impl PollHistory {
             last_concurrent_number: self.started_number,
             loaded,
         });
-        (self.last_failure, self.listed_change_time) = (None, None);
+        self.last_failure = None;
         self.is_unreachable = false;
     }
 
@@ -350,10 +352,10 @@ impl PollHistory {
         let resumption_time = self
             .resumption
             .map_or(Duration::ZERO, |resumption| resumption.running_time);
-        let next_poll_time = resumption_time
-            .max(start.running_time + POLL_INTERVAL)
-            .max(self.listed_change_time.unwrap_or_default());
-        self.running_time.saturating_sub(next_poll_time)
+        let next_poll_time = resumption_time.max(start.running_time + POLL_INTERVAL);
+        let (_, listing_delay) = self.listing_delay.unwrap_or_default();
+        self.running_time
+            .saturating_sub(next_poll_time + listing_delay)
     }
 
     /// Like [`Self::measure_next_poll`], without the polls that were cancelled, which show nothing.
