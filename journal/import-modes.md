@@ -21,3 +21,21 @@ It counts as a restore for open transactions, because they already know that not
 **Missing columns.** Only a column that was added later may be absent from an input. Its size in the manifest does not tell whether it has values, because a compaction stores nulls, and the size in the new fragments does not tell an absent column from one of nulls. So the import tasks report the columns that they saw, and workers scan the stored values of the others.
 
 **Not built: `if_greater` for `replace`.** It must know which keys were written after `since_version`, across compactions, and the filters of later deletes. Neither is recorded. Filters are deliberately absent from outcomes, since they quote rows.
+
+## `upsert`
+
+| Option | Verdict |
+| --- | --- |
+| The leader runs the writer's upsert over the imported fragments | It holds every key of the source in one process, and the leader carries no rows. |
+| Shuffle both sides by the hash of the key | Linear, but it rewrites the keys of the whole table for a source of any size. |
+| **A block nested loop on the workers** | Chosen. A task holds 256 MiB of source keys and scans 16 million rows for them. Ranges of keys prune the pairs. |
+
+By arithmetic, 30 million rows into 2 billion with random keys are 15 groups and 1,800 tasks. The cost is quadratic, so a plan of over 2 million pairs of a group and a fragment is refused in favour of `replace`.
+
+Fragments that arrive meanwhile are the build's catch-up rounds, and the last runs under its reservation. The commit is an ordinary `RowUpdate`, whose `evaluated_version` is set only when nothing is unmatched.
+
+A first design matched new fragments against all source rows. With `if_greater` that loses a key: a stored 9 discards the source's 5, another writer replaces the 9 by a 1, and the discarded 5 then deletes the 1. Later rounds therefore omit discarded rows.
+
+Each pair of rows is decided alone. If a table already has two rows of one key, on both sides of the source's value, the lesser is deleted and the source's row skipped, whereas a plain upsert keeps both.
+
+It cannot be staged, because a query would have to match the fragments written since the last round.

@@ -8,6 +8,7 @@ use stagedex_table::{Change, Head, Manifest};
 
 use crate::query_sample::QuerySamples;
 use crate::scheduler::FleetSummary;
+use crate::upsert::UpsertingImport;
 use crate::{CoordinatorOptions, JobPlan, LoggedBuild};
 
 /// The state from which a driver takes its next step.
@@ -24,6 +25,10 @@ pub(crate) trait BuildKind: Send + Sync {
     /// Returns the indexes whose build or drop, like a restore, ends this one in a conflict.
     fn list_index_names(&self) -> Vec<&str> {
         Vec::new()
+    }
+
+    fn as_upsert(&self) -> Option<&UpsertingImport> {
+        None
     }
 
     /// Fails with `Conflict` if the build, whose base has the number `base_version`, can never commit.

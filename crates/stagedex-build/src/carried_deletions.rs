@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use stagedex_core::{DeletionFile, Error, ErrorKind, FragmentId, Result};
+use stagedex_core::{DeletionFile, Error, ErrorKind, FileRef, FragmentId, Result};
 use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{
     CarriedDeletions, Compaction, DeletionReader, Manifest, Rewrite, TableLayout,
@@ -26,9 +27,9 @@ struct RewriteState {
 }
 
 pub(crate) struct DeletionTranslator<'a> {
-    store: &'a Store,
+    pub store: &'a Store,
     scope: &'a BuildScope,
-    reader: DeletionReader,
+    pub reader: DeletionReader,
     /// The files of the previous call, most of which the next one can use again.
     written_files: BTreeMap<RewriteState, Vec<CarriedDeletions>>,
 }
@@ -105,20 +106,12 @@ impl<'a> DeletionTranslator<'a> {
         deleted_offsets: Vec<RoaringBitmap>,
         first_fragment_index: u32,
     ) -> Result<Vec<CarriedDeletions>> {
-        let layout = TableLayout::new(&self.scope.table);
         let mut files = Vec::new();
         for (fragment_index, offsets) in (first_fragment_index..).zip(deleted_offsets) {
             if offsets.is_empty() {
                 continue;
             }
-            let name = format!(
-                "{FILE_NAME_PREFIX}{:016x}",
-                self.store.environment().generate_random()
-            );
-            let path = layout.get_file_path(self.scope.transaction, &name);
-            let content = DeletionFile::encode_offsets(&offsets);
-            let encoded = EncodedFile::encode(&path, vec![content.clone()], 0);
-            let file = self.store.upload_verified_file(encoded).await?;
+            let (file, content) = self.write_file(&offsets).await?;
             files.push(CarriedDeletions {
                 fragment_index,
                 file,
@@ -126,5 +119,19 @@ impl<'a> DeletionTranslator<'a> {
             });
         }
         Ok(files)
+    }
+
+    /// Returns a new deletion file of the build, and its content.
+    pub async fn write_file(&self, offsets: &RoaringBitmap) -> Result<(FileRef, Bytes)> {
+        let layout = TableLayout::new(&self.scope.table);
+        let name = format!(
+            "{FILE_NAME_PREFIX}{:016x}",
+            self.store.environment().generate_random()
+        );
+        let path = layout.get_file_path(self.scope.transaction, &name);
+        let content = DeletionFile::encode_offsets(offsets);
+        let encoded = EncodedFile::encode(&path, vec![content.clone()], 0);
+        let file = self.store.upload_verified_file(encoded).await?;
+        Ok((file, content))
     }
 }

@@ -18,6 +18,8 @@ use crate::measurements::encode_commit_summary;
 use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::Term;
+use crate::upsert::collect_matched_rows;
+use crate::upsert_deletions::UpsertDeletions;
 use crate::{BuildScope, JobPlan};
 
 /// A build whose seal and swap take longer than this lets a conflicting build overtake it.
@@ -25,6 +27,9 @@ const COMMIT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long writers wait while the query tier loads the last deletion files of a compaction.
 const DELETION_LOADING_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Each stale commit of an upsert delays the other writers, for up to 8 s.
+const MAX_STALE_UPSERT_COUNT: u32 = 8;
 
 /// Runs the build until its transaction is closed.
 pub(crate) async fn run_to_commit(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result<()> {
@@ -42,6 +47,8 @@ async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result
         driver,
         rounds: FinalRounds::default(),
         stale_segments_count: 0,
+        stale_upsert_count: 0,
+        upsert_deletions: UpsertDeletions::default(),
     };
     commit.driver.sample_queries().await;
     if let Some(timeout) = commit.driver.kind.get_staged_timeout()? {
@@ -86,6 +93,8 @@ pub(crate) struct PendingCommit<'a> {
     pub driver: Driver<'a>,
     pub rounds: FinalRounds,
     stale_segments_count: u32,
+    stale_upsert_count: u32,
+    upsert_deletions: UpsertDeletions,
     deletions: DeletionTranslator<'a>,
 }
 
@@ -139,13 +148,27 @@ impl PendingCommit<'_> {
                 .update_compaction(compaction, &compacted.rewrites, &view.latest)
                 .await?;
         }
-        Ok(change)
+        let (upsert, rows) = match (self.driver.kind.as_upsert(), change) {
+            (Some(upsert), Change::Append(rows)) => (upsert, rows),
+            (_, change) => return Ok(change),
+        };
+        let matched = collect_matched_rows(view.logged)?;
+        let update =
+            self.upsert_deletions
+                .create_update(&self.deletions, rows, &matched, &view.latest);
+        let mut update = update.await?;
+        if upsert.has_matched_latest(&view)? {
+            update.evaluated_version = view.latest.version.number;
+        }
+        Ok(Change::Update(update))
     }
 
-    /// Whether the commit should cover every row, as the indexes that it replaces do.
+    /// Whether the commit must match every row, or should cover every row as the indexes that it
+    /// replaces do.
     fn delays_writers(&self) -> bool {
-        self.driver.build.transaction.operation == Operation::Build
-            && self.driver.create_view().latest.auto_index
+        self.driver.kind.as_upsert().is_some()
+            || (self.driver.build.transaction.operation == Operation::Build
+                && self.driver.create_view().latest.auto_index)
     }
 
     pub fn plan_catch_up(&self, min_row_count: u64) -> Result<Vec<JobPlan>> {
@@ -192,7 +215,11 @@ impl PendingCommit<'_> {
             }
             _ => self.release_rows().await?,
         }
+        let damaged_count = damage.len();
         damage.retain(|error| !self.deletions.discard_damaged_file(error));
+        if damage.len() < damaged_count {
+            self.upsert_deletions = UpsertDeletions::default();
+        }
         if !damage.is_empty() {
             self.driver.invalidate_files(damage).await?;
         }
@@ -241,7 +268,7 @@ impl PendingCommit<'_> {
 
     /// Seals the jobs and commits them. A compaction is stale if its sources have lost further rows.
     /// The leader then delays the writers for a second or more. Returns false if the change lacks the
-    /// segments of an index that was just committed.
+    /// segments of an index that was just committed, or the matches of an upsert in new fragments.
     async fn send_commit(
         &mut self,
         mut change: Change,
@@ -272,6 +299,18 @@ impl PendingCommit<'_> {
             if matches!(response, CommitResponse::StaleSegments { .. }) {
                 self.stale_segments_count += 1;
                 return Ok(false);
+            }
+            if self.driver.kind.as_upsert().is_some() {
+                self.stale_upsert_count += 1;
+                if self.stale_upsert_count > MAX_STALE_UPSERT_COUNT {
+                    return Err(Error::conflict(format!(
+                        "other writes committed first {MAX_STALE_UPSERT_COUNT} times while the \
+                         workers matched their rows; retry with more workers or a smaller source"
+                    )));
+                }
+                if self.driver.start_round(self.plan_catch_up(1)?).await? {
+                    return Ok(false);
+                }
             }
             change = self.create_change().await?;
             let preparation = pin!(announcer.prepare_change(change.clone()));

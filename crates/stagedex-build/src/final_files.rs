@@ -11,7 +11,7 @@ use stagedex_core::{
     DerivedFile, Error, ErrorKind, FileRef, Result, Stage, TaskOutput, codec, split_by_bytes,
 };
 use stagedex_storage::{Store, VERIFY_WINDOW_BYTES};
-use stagedex_table::{Change, Compaction, Replacement, TableLayout};
+use stagedex_table::{Change, Compaction, Replacement, RowUpdate, TableLayout};
 use tokio::sync::{Mutex, Notify};
 
 use crate::protocol::{FILE_CHECK_STAGE, is_intermediate_file};
@@ -45,6 +45,10 @@ fn list_files(change: &Change) -> BTreeSet<&FileRef> {
             }
         }
         Change::Append(rows)
+        | Change::Update(RowUpdate {
+            new_rows: Some(rows),
+            ..
+        })
         | Change::Replace(Replacement { rows, .. })
         | Change::Compact(Compaction { rows, .. }, _) => {
             files.extend(rows.fragments.iter().map(|fragment| &fragment.file));

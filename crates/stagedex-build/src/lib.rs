@@ -48,6 +48,7 @@ mod reachability;
 mod replacement;
 mod request;
 mod retry;
+mod row_match;
 pub mod scheduler;
 mod sharding;
 mod staging;
@@ -57,6 +58,8 @@ mod submission;
 mod supervisor;
 mod term;
 mod unlogged_job;
+mod upsert;
+mod upsert_deletions;
 mod verification;
 mod worker;
 
@@ -80,9 +83,11 @@ pub use protocol::{
 };
 pub use reachability::ReachabilityReporter;
 pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode};
+pub use row_match::{MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, WorkerStatus, WorkerTask,
 };
+pub use upsert::MATCHED_ROW_BYTES;
 pub use verification::VerifyJob;
 pub use worker::{AttemptControl, LeaderConnector, TaskExecutor, Worker};

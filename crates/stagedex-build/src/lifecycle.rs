@@ -20,6 +20,7 @@ use crate::request::ImportMode;
 use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::{OpenBuild, Term};
+use crate::upsert::UpsertingImport;
 
 /// Runs the build until a head shows it closed, whoever closed it.
 pub(crate) async fn run_build(term: &Term, build: OpenBuild) {
@@ -142,6 +143,7 @@ fn decode_request(
         };
         let kind: Box<dyn BuildKind> = match import.request.mode {
             ImportMode::Append => Box::new(import),
+            ImportMode::Upsert => Box::new(UpsertingImport(import)),
             ImportMode::Replace => Box::new(ReplacingImport::new(import)),
         };
         return Ok((kind, submitted_at));

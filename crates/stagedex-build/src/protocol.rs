@@ -142,7 +142,7 @@ impl Lease {
             && !self.is_verification()
             && !self.is_file_check()
             && !self.is_key_lookup()
-            && self.stage != COLUMN_CHECK_STAGE
+            && ![COLUMN_CHECK_STAGE, crate::ROW_MATCH_STAGE].contains(&&*self.stage)
     }
 
     /// Whether the task writes one key lookup for the fragments of its slices.

@@ -168,6 +168,9 @@ pub struct ImportRequest {
     /// in `conflict`. The default is the latest version at submission, and a retry keeps it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since_version: Option<u64>,
+    /// For `upsert`, a column: a row replaces a stored one only if its value there is greater.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_greater: Option<String>,
     /// The default is `auto`.
     #[serde(default, skip_serializing_if = "PublishMode::is_auto")]
     pub publish: PublishMode,
@@ -181,6 +184,12 @@ impl ImportRequest {
     pub(crate) fn validate(&self, latest_version: u64) -> Result<()> {
         self.publish.resolve_timeout(self.staged_timeout_ms)?;
         let message = match (self.mode, self.since_version) {
+            (ImportMode::Append | ImportMode::Replace, _) if self.if_greater.is_some() => {
+                "if_greater is supported only with mode \"upsert\"".into()
+            }
+            (ImportMode::Upsert, _) if !self.publish.is_auto() => {
+                "an import with mode \"upsert\" cannot be staged; omit publish".into()
+            }
             (ImportMode::Replace, Some(version)) if !(1..=latest_version).contains(&version) => {
                 format!(
                     "since_version must be from 1 to the latest version {latest_version}, but is \
@@ -207,6 +216,8 @@ pub enum ImportMode {
     /// Adds the source's rows.
     #[default]
     Append,
+    /// Adds the source's rows, and deletes every other row that has one of their keys.
+    Upsert,
     /// Commits exactly the source's rows, with every index rebuilt on them.
     Replace,
 }

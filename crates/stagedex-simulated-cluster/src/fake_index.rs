@@ -25,7 +25,7 @@ use stagedex_simulation::{Node, SimulationHandle};
 use stagedex_storage::Store;
 use stagedex_table::{Manifest, TransactionId};
 
-use crate::fake_rows::{list_live_rows, run_fragment_task, run_key_lookup_task};
+use crate::fake_rows::{list_live_rows, run_fragment_task, run_key_lookup_task, run_match_task};
 
 const STAGES: [(&str, u8); 5] = [
     ("train", 3),
@@ -340,6 +340,9 @@ impl FakeExecutor {
         }
         if lease.is_key_lookup() {
             return run_key_lookup_task(&self.store, lease).await;
+        }
+        if lease.stage == stagedex_build::ROW_MATCH_STAGE {
+            return run_match_task(&self.store, lease).await;
         }
         if lease.is_import() || lease.is_compaction() {
             return run_fragment_task(&self.store, lease).await;

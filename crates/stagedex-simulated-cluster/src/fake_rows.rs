@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stagedex_build::{ImportPlanner, ImportRequest, Lease, RoundOutputs};
+use stagedex_build::{
+    ImportMode, ImportPlanner, ImportRequest, Lease, MatchParameters, MatchedRows, RoundOutputs,
+};
 use stagedex_core::{
     DerivedFile, Error, Fragment, FragmentSlice, Result, RowAddress, Schema, Stage, TaskGraph,
     TaskOutput, TaskSpec, codec,
@@ -78,6 +80,9 @@ pub async fn read_rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>> {
 pub(crate) async fn run_fragment_task(store: &Store, lease: &Lease) -> Result<TaskOutput> {
     let mut output = TaskOutput::default();
     let mut rows = generate_rows(store, IMPORT_TASK_ROW_COUNT * u32::from(lease.is_import()));
+    if let Ok(value) = codec::decode(&lease.assignment.task.parameters) {
+        rows = Vec::from_iter((1..=IMPORT_TASK_ROW_COUNT as u8).map(|key| (key, value)));
+    }
     let slices = &lease.assignment.slices;
     let reads = Vec::from_iter(
         slices
@@ -128,7 +133,40 @@ pub(crate) async fn run_key_lookup_task(store: &Store, lease: &Lease) -> Result<
     Ok(output)
 }
 
-/// Takes `source` as a number of tasks, each of which generates 100 rows.
+/// Runs a task of an upsert. Its `if_greater` compares the values, and no two rows of a key have equal ones.
+pub(crate) async fn run_match_task(store: &Store, lease: &Lease) -> Result<TaskOutput> {
+    let parameters: MatchParameters = codec::decode(&lease.assignment.graph_parameters)?;
+    let (mut source, mut matched) = (Vec::new(), MatchedRows::default());
+    for fragment in &parameters.source {
+        let rows = read_fragment(store, fragment).await?.into_iter();
+        source.extend(rows.map(|(offset, row)| (RowAddress::new(fragment.id, offset), row)));
+    }
+    source.retain(|(address, _)| !parameters.discarded_rows.contains(*address));
+    let mut output = TaskOutput::default();
+    for FragmentSlice { fragment, .. } in &lease.assignment.slices {
+        for (offset, (key, value)) in read_fragment(store, fragment).await? {
+            let address = RowAddress::new(fragment.id, offset);
+            output.rows += address.into();
+            match source.iter().rfind(|(_, row)| row.0 == key) {
+                Some(&(last, _)) if parameters.finds_repeats && address < last => {
+                    matched.discarded.insert(address)
+                }
+                Some(&(last, row)) if !parameters.finds_repeats => {
+                    match parameters.if_greater.is_none() || row.1 > value {
+                        true => matched.replaced.insert(address),
+                        false => matched.discarded.insert(last),
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    output.metadata = codec::encode(&matched);
+    Ok(output)
+}
+
+/// Takes `source` as a number of tasks, each of which generates 100 rows. In an upsert, they have the keys
+/// 1 to 100, and the value 500 plus the index of their task.
 pub(crate) struct FakeImportPlanner;
 
 impl ImportPlanner for FakeImportPlanner {
@@ -151,7 +189,7 @@ impl ImportPlanner for FakeImportPlanner {
             memory_bytes: 0,
             parameters: Bytes::new(),
         };
-        let graph = TaskGraph {
+        let mut graph = TaskGraph {
             parameters: Bytes::new(),
             stages: vec![Stage {
                 name: "import".into(),
@@ -161,6 +199,11 @@ impl ImportPlanner for FakeImportPlanner {
             segment_count: 1,
             model_task: None,
         };
+        if request.mode == ImportMode::Upsert {
+            for (value, task) in (500_u64..).zip(&mut graph.tasks) {
+                task.parameters = codec::encode(&value);
+            }
+        }
         Ok(rounds.is_empty().then_some(graph))
     }
 

@@ -14,18 +14,18 @@ use stagedex_table::{
 
 use crate::fake_rows::{generate_rows, write_fragment};
 use crate::{
-    SimulatedCluster, StartedAttempt, create_build_request, create_schema, list_live_rows,
+    Row, SimulatedCluster, StartedAttempt, create_build_request, create_schema, list_live_rows,
     read_segment_rows,
 };
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Appends one fragment of `row_count` rows, whose declared size is larger by `extra_bytes`.
+/// Appends one fragment of the result of `create_rows`, whose declared size is larger by `extra_bytes`.
 async fn append_fragment(
     client: &TransactionClient,
     store: &Store,
     table: &str,
-    row_count: u32,
+    create_rows: impl FnOnce() -> Vec<Row>,
     extra_bytes: u64,
 ) -> Result<Committed> {
     let status = client.open(table, OpenRequest::new(Operation::Append, None));
@@ -34,7 +34,7 @@ async fn append_fragment(
         TransactionStatus::Closed(outcome) => return outcome.to_result(),
     };
     let path = TableLayout::new(table).get_file_path(id, "rows");
-    let mut fragment = write_fragment(store, &path, &generate_rows(store, row_count)).await?;
+    let mut fragment = write_fragment(store, &path, &create_rows()).await?;
     fragment.column_bytes[1] += extra_bytes;
     let change = Change::Append(NewRows {
         schema: create_schema(),
@@ -57,7 +57,19 @@ impl SimulatedCluster {
             &self.create_client(node),
             &node.store(),
             table,
-            row_count,
+            || generate_rows(&node.store(), row_count),
+            0,
+        )
+        .await
+    }
+
+    pub async fn append_given_rows(&self, table: &str, rows: &[Row]) -> Result<Committed> {
+        let node = self.simulation.test_node();
+        append_fragment(
+            &self.create_client(&node),
+            &node.store(),
+            table,
+            || rows.to_vec(),
             0,
         )
         .await
@@ -81,7 +93,7 @@ impl SimulatedCluster {
             &self.create_client(&node),
             &node.store(),
             table,
-            row_count,
+            || generate_rows(&node.store(), row_count),
             extra_bytes,
         )
         .await

@@ -67,7 +67,7 @@ impl DeletionReader {
                 }
                 let (omitted, deleted) = try_join(
                     self.read_offsets(source, true),
-                    self.read_offsets(current, false),
+                    self.read_latest_offsets(current),
                 )
                 .await?;
                 let translate =
@@ -87,6 +87,11 @@ impl DeletionReader {
             .iter()
             .map(slice_positions)
             .collect())
+    }
+
+    /// Returns the deleted offsets of `fragment`, which is of the latest version.
+    pub async fn read_latest_offsets(&self, fragment: &Fragment) -> Result<RoaringBitmap> {
+        self.read_offsets(fragment, false).await
     }
 
     async fn read_offsets(&self, fragment: &Fragment, is_planned: bool) -> Result<RoaringBitmap> {

@@ -16,10 +16,7 @@ pub(crate) fn run_column_check(lease: &Lease, files: &AttemptFiles) -> Result<Ta
     reader.scan_rows(&assignment.slices, &columns, &mut |batch| {
         let mut columns = names.iter().zip(&batch.columns);
         if let Some((name, _)) = columns.find(|(_, it)| it.logical_null_count() < it.len()) {
-            return Err(Error::invalid_input(format!(
-                "the source lacks column {name:?}, which has stored values; add the column to the \
-                 source, with nulls to clear them"
-            )));
+            return Err(create_missing_column_error(name));
         }
         rows += batch.addresses.into_iter().collect();
         Ok(())
@@ -28,4 +25,11 @@ pub(crate) fn run_column_check(lease: &Lease, files: &AttemptFiles) -> Result<Ta
         rows,
         ..TaskOutput::default()
     })
+}
+
+pub(crate) fn create_missing_column_error(name: &str) -> Error {
+    Error::invalid_input(format!(
+        "the source lacks column {name:?}, which has stored values; add the column to the \
+                 source, with nulls to clear them"
+    ))
 }

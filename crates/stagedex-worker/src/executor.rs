@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use stagedex_build::{
-    AttemptControl, COLUMN_CHECK_STAGE, Lease, TaskExecutor, WorkerCapacity, run_file_check,
+    AttemptControl, COLUMN_CHECK_STAGE, Lease, ROW_MATCH_STAGE, TaskExecutor, WorkerCapacity,
+    run_file_check,
 };
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
 use stagedex_index::IndexType;
@@ -22,6 +23,7 @@ use crate::import::run_import_task;
 use crate::index_types::{get_index_type, get_overhead_bytes};
 use crate::key_lookup::run_key_lookup_task;
 use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
+use crate::row_match::run_row_match;
 use crate::shared_files::SharedFiles;
 use crate::verification::run_verify_task;
 
@@ -188,6 +190,8 @@ impl Executor {
                     run_key_lookup_task(lease, &files)
                 } else if lease.stage == COLUMN_CHECK_STAGE {
                     run_column_check(lease, &files)
+                } else if lease.stage == ROW_MATCH_STAGE {
+                    run_row_match(lease, &files)
                 } else if lease.is_verification() {
                     run_verify_task(lease, &files, &manifests)
                 } else if lease.is_import() {

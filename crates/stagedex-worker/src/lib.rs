@@ -13,6 +13,7 @@ mod import;
 mod index_types;
 mod key_lookup;
 mod memory;
+mod row_match;
 mod shared_files;
 mod uploads;
 mod verification;

@@ -41,6 +41,7 @@ pub use group::GroupOwner;
 pub use key_lookups::plan_build_lookups;
 pub use limits::{FRAGMENT_BYTES, WriterOptions};
 pub use multipart::PartResult;
+pub use order_column::{check_order_values, compare_order_values, find_order_column};
 pub use small_write::{GroupClient, GroupOutcome, GroupReply, MAX_GROUPED_BODY_BYTES, SmallWrite};
 pub use stored_columns::StoredColumns;
 pub use writer::{WriteResult, Writer};

@@ -6,7 +6,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Float64Type;
 use arrow_array::{Array, ArrayRef, RecordBatch, new_empty_array};
 use arrow_cast::cast;
-use arrow_ord::ord::make_comparator;
+use arrow_ord::ord::{DynComparator, make_comparator};
 use arrow_schema::{DataType, SortOptions};
 use arrow_select::concat::concat;
 use stagedex_core::{Error, Result, RowAddress, Schema};
@@ -16,7 +16,7 @@ use stagedex_rows::Input;
 use crate::key_budget::KeyBudget;
 
 /// Fails unless `schema` has a column `name` whose values have an order. Returns its index.
-pub(crate) fn find_order_column(schema: &Schema, name: &str) -> Result<usize> {
+pub fn find_order_column(schema: &Schema, name: &str) -> Result<usize> {
     let (index, column) = schema
         .find_column(name)
         .map_err(|it| it.with_context("if_greater"))?;
@@ -54,13 +54,8 @@ fn normalize_values(values: &ArrayRef) -> Result<ArrayRef> {
     ))
 }
 
-/// Returns the column `name` of `rows`, which have `schema`. Fails if a value is null or NaN.
-pub(crate) fn extract_order_values(
-    rows: &RecordBatch,
-    schema: &Schema,
-    name: &str,
-) -> Result<ArrayRef> {
-    let values = rows.column(find_order_column(schema, name)?);
+/// Fails if one of `values`, which are of the column `name`, is null or NaN.
+pub fn check_order_values(values: &ArrayRef, name: &str) -> Result<()> {
     let normalized = normalize_values(values)?;
     let floats = normalized.as_primitive_opt::<Float64Type>();
     if values.logical_null_count() > 0
@@ -70,6 +65,24 @@ pub(crate) fn extract_order_values(
             "if_greater needs a value of column {name:?} in every row, but one is null, NaN or omitted"
         )));
     }
+    Ok(())
+}
+
+/// Returns the order of an element of `left` and one of `right`, which have one type. Null is the least.
+pub fn compare_order_values(left: &ArrayRef, right: &ArrayRef) -> Result<DynComparator> {
+    let options = SortOptions::default().nulls_first();
+    make_comparator(&normalize_values(left)?, &normalize_values(right)?, options)
+        .map_err(Error::internal)
+}
+
+/// Returns the column `name` of `rows`, which have `schema`. Fails if a value is null or NaN.
+pub(crate) fn extract_order_values(
+    rows: &RecordBatch,
+    schema: &Schema,
+    name: &str,
+) -> Result<ArrayRef> {
+    let values = rows.column(find_order_column(schema, name)?);
+    check_order_values(values, name)?;
     // A copy of the strings releases the buffers around them.
     Ok(values
         .as_string_view_opt()
@@ -125,9 +138,7 @@ impl OrderColumn {
         stored: &ArrayRef,
     ) -> Result<impl Fn(RowAddress, usize) -> bool + use<'_>> {
         let values = cast(&self.values, stored.data_type()).map_err(Error::internal)?;
-        let (values, stored) = (normalize_values(&values)?, normalize_values(stored)?);
-        let options = SortOptions::default().nulls_first();
-        let compare = make_comparator(&values, &stored, options).map_err(Error::internal)?;
+        let compare = compare_order_values(&values, stored)?;
         Ok(move |row, stored_index| compare(self.locate_row(row), stored_index).is_gt())
     }
 

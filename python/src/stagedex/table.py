@@ -57,8 +57,9 @@ class Table:
         source: str,
         *,
         ignore_extensions: bool = False,
-        mode: Literal["append", "replace"] = "append",
+        mode: Literal["append", "upsert", "replace"] = "append",
         since_version: int | None = None,
+        if_greater: str | None = None,
         publish: Literal["auto", "manual"] = "auto",
         staged_timeout: float | None = None,
         idempotency_key: str | None = None,
@@ -66,13 +67,14 @@ class Table:
         """Start to import the Parquet objects at or below the URL `source` as one version.
 
         The workers read them, so `source` must be within the coordinator's `--import-prefixes`.
+        `upsert` deletes the other rows of their keys, and takes `if_greater` like `upsert`.
         `replace` commits exactly their rows, with every index rebuilt. It ends in `conflict` if rows
         are written after `since_version`, which is the latest version by default.
         `publish` and `staged_timeout` are those of `create_index`.
         """
         fields: dict[str, object] = {"source": source, "ignore_extensions": ignore_extensions}
-        if mode != "append" or since_version is not None:
-            fields |= {"mode": mode, "since_version": since_version}
+        if (mode, since_version, if_greater) != ("append", None, None):
+            fields |= {"mode": mode, "since_version": since_version, "if_greater": if_greater}
         fields |= _describe_publication(publish, staged_timeout)
         status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
         return self.get_build(status["build_id"])

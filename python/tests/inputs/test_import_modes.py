@@ -1,6 +1,8 @@
 """Imports that replace or upsert rows."""
 
+import itertools
 import json
+import random
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -120,6 +122,8 @@ def test_invalid_options_are_refused(table, write_source):
     source = write_source(create_rows([1], 1))
     for options, message in [
         ({"mode": "merge"}, "unknown variant"),
+        ({"mode": "replace", "if_greater": "revision"}, "if_greater is supported only"),
+        ({"mode": "upsert", "publish": "manual"}, "cannot be staged"),
         ({"since_version": 1}, "since_version requires"),
         ({"mode": "replace", "since_version": 2}, "latest version 1"),
     ]:
@@ -143,3 +147,69 @@ def test_night_on_the_command_line(cluster, table, write_source, tmp_path):
     cluster.run_command("build", "publish", table.name, build_id)
     assert table.search("revision1").consistency("strong").execute().rows.num_rows == 10
     assert "Imported 900 rows" in cluster.run_command(*command)
+
+
+@pytest.mark.parametrize("if_greater", [None, "revision"])
+@pytest.mark.parametrize("key_type", [pa.int64(), pa.string()])
+def test_upsert_equals_a_series_of_upserts(table, write_source, if_greater, key_type):
+    generator, expected = random.Random(1), {}
+
+    def create_part(keys, is_stored=False):
+        revisions = [generator.randrange(4) for _ in keys]
+        part = create_rows(keys, 0).set_column(2, "revision", [revisions])
+        part = part.set_column(1, "title", [[f"item {generator.random()}" for _ in keys]])
+        part = part.set_column(0, "id", part["id"].cast(key_type))
+        for row in part.select(["id", "title", "revision"]).to_pylist():
+            old = expected.get(row["id"])
+            if is_stored or not (if_greater and old and old["revision"] >= row["revision"]):
+                expected[row["id"]] = row
+        return part
+
+    for start in (0, 500, 5000):
+        table.add(create_part(range(start, start + 500), is_stored=True))
+    table.create_index(VectorIndex("embedding"), TextIndex("title")).wait()
+    stored = dict(expected)
+    parts = [create_part(generator.choices(range(300, 1500), k=700)) for _ in range(3)]
+    status = table.import_parquet(write_source(*parts), mode="upsert", if_greater=if_greater).wait()
+    assert status["row_count"] == sum(stored.get(key) != row for key, row in expected.items())
+    for query in (table.search(), table.search("item")):
+        rows = query.select("title", "revision").limit(10**4).to_arrow()
+        rows = rows.select(["id", "title", "revision"]).sort_by("id").to_pylist()
+        assert rows == [expected[key] for key in sorted(expected)]
+    assert table.list_versions()[-1]["operation"] == "upsert"
+    assert table.verify()["ok"]
+
+
+def test_upsert_keeps_the_greater_rows_of_concurrent_writers(cluster, connection, write_source):
+    table = connection.create_table("upserted-during-writes")
+    fill_table(table)
+    source, expected = write_source(create_rows(range(2000), 1)), dict.fromkeys(range(2000), 1)
+    flags = ["--mode=upsert", "--if-greater=revision"]
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(cluster.run_command, "import", table.name, source, *flags)
+        for revision in itertools.count(2):
+            keys = [revision * 7 % 2000, revision * 13 % 2000]
+            table.upsert(create_rows(sorted(set(keys)), revision))
+            expected |= dict.fromkeys(keys, revision)
+            if result.done():
+                break
+    assert "Imported" in result.result()
+    assert read_revisions(table.search().consistency("strong")) == sorted(expected.items())
+    assert table.verify()["ok"]
+
+
+def test_upsert_refuses_to_erase_a_value_or_to_compare_a_null(table, write_source):
+    assert table.import_parquet(write_source(create_rows([1, 2], 1)), mode="upsert").wait()
+    table.add_column("stock", "Int64")
+    table.update([{"id": 2, "stock": 5}])
+    table.import_parquet(write_source(create_rows([1, 3], 2)), mode="upsert").wait()
+    for options, message in [
+        ({}, 'lacks column "stock"'),
+        ({"if_greater": "stock"}, "null, NaN or omitted"),
+        ({"if_greater": "embedding"}, "numbers, times or strings"),
+        ({"if_greater": "unknown"}, "unknown"),
+    ]:
+        job = table.import_parquet(write_source(create_rows([2], 3)), mode="upsert", **options)
+        with pytest.raises(BuildError, match=message):
+            job.wait()
+    assert read_revisions(table.search()) == [(1, 2), (2, 1), (3, 2)]

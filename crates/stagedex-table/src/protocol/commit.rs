@@ -276,7 +276,11 @@ impl Head {
                 start_rebase()?.apply_append(rows)?
             }
             (
-                Operation::Upsert | Operation::Update | Operation::Delete | Operation::Write,
+                Operation::Import
+                | Operation::Upsert
+                | Operation::Update
+                | Operation::Delete
+                | Operation::Write,
                 Change::Update(update),
             ) => {
                 row_count = update.row_count;
@@ -358,6 +362,7 @@ impl Head {
             id: version,
             operation: match transaction.operation {
                 Operation::Import if matches!(change, Change::Replace(_)) => Operation::Replace,
+                Operation::Import if matches!(change, Change::Update(_)) => Operation::Upsert,
                 Operation::Import => Operation::Append,
                 Operation::Write => get_common_operation(&request.writes),
                 operation => operation,

@@ -27,12 +27,15 @@ pub(crate) struct AppendArgs {
     /// The number of files to upload at once
     #[arg(long, value_name = "N", default_value = "8")]
     parallelism: NonZero<usize>,
-    /// For an import: append, or replace, which also rebuilds every index
+    /// For an import: append, upsert, or replace, which also rebuilds every index
     #[arg(long, default_value = "append", value_parser = parse_variant::<ImportMode>)]
     mode: ImportMode,
     /// For replace: the version that the source reflects; a later write is a conflict [default: the latest]
     #[arg(long, value_name = "VERSION")]
     since_version: Option<u64>,
+    /// For upsert: skip a row unless its value in this column is greater than the stored one
+    #[arg(long, value_name = "COLUMN")]
+    if_greater: Option<String>,
     #[command(flatten)]
     publication: PublicationArgs,
     #[command(flatten)]
@@ -77,8 +80,9 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
     ensure!(
         publish.is_auto()
             && args.mode.is_append()
+            && args.if_greater.is_none()
             && staged_timeout_ms.or(args.since_version).is_none(),
-        "--mode, --since-version, --publish and --staged-timeout-ms require an import, whose input is a URL"
+        "--mode, --since-version, --if-greater, --publish and --staged-timeout-ms require an import, whose input is a URL"
     );
     let files = find_input_files(&args.paths, args.format)?;
     let client = args.client.create_client()?;
@@ -109,6 +113,7 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
         ignore_extensions: args.format.is_some(),
         mode: args.mode,
         since_version: args.since_version,
+        if_greater: args.if_greater.clone(),
         publish: args.publication.publish,
         staged_timeout_ms: args.publication.staged_timeout_ms,
     };

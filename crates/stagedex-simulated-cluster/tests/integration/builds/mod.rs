@@ -15,4 +15,5 @@ mod publication;
 mod replacement;
 mod shards;
 mod staging;
+mod upserts;
 mod workers;

@@ -1,0 +1,202 @@
+//! An import that upserts: it writes the fragments, and workers find the rows that they replace.
+//!
+//! | Rule | Without it |
+//! | --- | --- |
+//! | It commits only after every fragment of the latest version is matched | A concurrent write, or a compaction, leaves two rows of one key |
+//! | A later round omits the rows that are already discarded | A discarded row replaces a later write, and its key is lost |
+//! | A restore is a conflict | It misses the revived rows of fragments that it has matched |
+
+use std::sync::Arc;
+
+use stagedex_core::{Error, Fragment, FragmentId, Key, Result, Schema, codec, split_by_bytes};
+use stagedex_table::{Change, Head, Manifest};
+
+use crate::build_kind::{BuildKind, BuildView};
+use crate::import::{Import, link_to_fragments};
+use crate::job::Job;
+use crate::{JobPlan, LoggedBuild, MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
+
+/// The memory of one group of the source, which takes this much for each row besides its values.
+const GROUP_BYTES: u64 = 256 << 20;
+pub const MATCHED_ROW_BYTES: u64 = 128;
+const SCAN_MEMORY_BYTES: u64 = 80 << 20;
+/// The rows that one task scans, and the least that a fragment counts as.
+const SCANNED_ROWS_PER_TASK: u64 = 16 << 20;
+const MIN_FRAGMENT_ROW_COUNT: u64 = 64 << 10;
+/// The leader holds and logs each fragment once for each group that may have one of its keys.
+const MAX_PLANNED_FRAGMENT_COUNT: usize = 2_000_000;
+
+pub(crate) struct UpsertingImport(pub Import);
+
+fn list_match_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
+    let jobs = logged.list_jobs();
+    jobs.filter(|job| job.plan.graph.stages[0].name == ROW_MATCH_STAGE)
+}
+
+/// Returns the union of the accepted outputs.
+pub(crate) fn collect_matched_rows(logged: &LoggedBuild) -> Result<MatchedRows> {
+    let mut matched = MatchedRows::default();
+    for accepted in list_match_jobs(logged).flat_map(Job::list_accepted) {
+        let output: MatchedRows = codec::decode(&accepted.output.metadata)?;
+        matched.replaced.add_rows(output.replaced);
+        matched.discarded.add_rows(output.discarded);
+    }
+    Ok(matched)
+}
+
+/// Returns those of `fragments` whose range of keys overlaps that of `group`.
+fn select_overlapping(group: &[Arc<Fragment>], fragments: &[Arc<Fragment>]) -> Vec<Arc<Fragment>> {
+    let ranges: Option<Vec<&(Key, Key)>> = group.iter().map(|it| it.key_range.as_ref()).collect();
+    let range = ranges.and_then(|ranges| {
+        let min = ranges.iter().map(|(min, _)| min).min()?;
+        Some((min, ranges.iter().map(|(_, max)| max).max()?))
+    });
+    let may_overlap = |fragment: &&Arc<Fragment>| {
+        let ranges = range.zip(fragment.key_range.as_ref());
+        ranges.is_none_or(|((min, max), (first, last))| first <= max && min <= last)
+    };
+    fragments.iter().filter(may_overlap).cloned().collect()
+}
+
+impl UpsertingImport {
+    /// Plans the join of the source with itself, unless that is planned, and with the fragments of the
+    /// latest version that no job has matched.
+    fn plan_matches(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        let (logged, latest) = (view.logged, &view.latest);
+        let is_first_round = list_match_jobs(logged).next().is_none();
+        // Ids ascend with commits, and each round has matched all that preceded it.
+        let matched_ids = list_match_jobs(logged).filter_map(|job| job.fragment_ids.max());
+        let ids = matched_ids.max().map_or(0, |id| id + 1)..FragmentId::MAX;
+        let stored = Vec::from_iter(latest.fragments.iterate_range(ids).cloned());
+        if stored.is_empty() && !is_first_round {
+            return Ok(Vec::new());
+        }
+        let rows = self.0.collect_rows(view)?;
+        if rows.fragments.is_empty() {
+            return Ok(Vec::new());
+        }
+        let schema = &Arc::new(match latest.schema.columns.is_empty() {
+            true => rows.schema.clone(),
+            false => latest.schema.merge_types(&rows.schema)?,
+        });
+        let source = rows.create_fragments(schema, 0)?;
+        let if_greater = &self.0.request.if_greater;
+        let names = if_greater.iter().chain([&schema.key]);
+        let positions = names.map(|name| Ok(schema.find_column(name)?.0));
+        let positions: Vec<usize> = positions.collect::<Result<_>>()?;
+        let count_bytes = |fragment: &Arc<Fragment>| {
+            let value_bytes: u64 = positions.iter().map(|&it| fragment.column_bytes[it]).sum();
+            value_bytes + MATCHED_ROW_BYTES * u64::from(fragment.row_count)
+        };
+        let missing_columns = self.list_missing_columns(view, schema)?;
+        let (discarded, mut plans) = (collect_matched_rows(logged)?.discarded, Vec::new());
+        let mut fragment_count = 0;
+        for group in split_by_bytes(&source, GROUP_BYTES, count_bytes) {
+            let group_bytes = GROUP_BYTES.min(group.iter().map(count_bytes).sum());
+            let find_discarded =
+                |it: &Arc<Fragment>| Some((it.id, discarded.0.get(&it.id)?.clone()));
+            for finds_repeats in [true, false].into_iter().filter(|it| is_first_round || !it) {
+                let targets =
+                    select_overlapping(group, if finds_repeats { &source } else { &stored });
+                fragment_count += targets.len();
+                check_fragment_count(fragment_count)?;
+                let Some(mut plan) = plan_scan(schema, &targets, group_bytes) else {
+                    continue;
+                };
+                Arc::make_mut(&mut plan.graph).parameters = codec::encode(&MatchParameters {
+                    source: group.to_vec(),
+                    discarded_rows: RowSet(group.iter().filter_map(find_discarded).collect()),
+                    finds_repeats,
+                    if_greater: if_greater.clone(),
+                    missing_columns: missing_columns.clone(),
+                });
+                plans.extend(
+                    link_to_fragments(logged, vec![plan])
+                        .into_iter()
+                        .map(|plan| JobPlan {
+                            first_new_ordinal: finds_repeats.then_some(0),
+                            is_catch_up: !is_first_round,
+                            ..plan
+                        }),
+                );
+            }
+        }
+        Ok(plans)
+    }
+
+    /// Includes the columns of `schema` that were added after the base version.
+    fn list_missing_columns(&self, view: &BuildView<'_>, schema: &Schema) -> Result<Vec<String>> {
+        let (mut names, base) = (self.0.list_missing_columns(view)?, &self.0.base.schema);
+        let optional = schema.columns.iter().filter(|column| column.is_optional);
+        let added = optional.filter(|column| base.find_column(&column.name).is_err());
+        names.extend(added.map(|column| column.name.clone()));
+        Ok(names)
+    }
+
+    /// Whether the complete jobs have matched every fragment of the latest version.
+    pub fn has_matched_latest(&self, view: &BuildView<'_>) -> Result<bool> {
+        let is_restored = view.latest.restore_version > self.0.base.version.number;
+        Ok(!is_restored && view.logged.is_complete() && self.plan_matches(view)?.is_empty())
+    }
+}
+
+fn plan_scan(
+    schema: &Arc<Schema>,
+    fragments: &[Arc<Fragment>],
+    group_bytes: u64,
+) -> Option<JobPlan> {
+    let tasks = split_by_bytes(fragments, SCANNED_ROWS_PER_TASK, |fragment| {
+        MIN_FRAGMENT_ROW_COUNT.max(fragment.row_count.into())
+    });
+    let tasks = Vec::from_iter(tasks.map(<[_]>::to_vec));
+    JobPlan::from_fragment_groups(schema, ROW_MATCH_STAGE, &tasks, |_| {
+        SCAN_MEMORY_BYTES + group_bytes
+    })
+}
+
+fn check_fragment_count(fragment_count: usize) -> Result<()> {
+    if fragment_count <= MAX_PLANNED_FRAGMENT_COUNT {
+        return Ok(());
+    }
+    Err(Error::invalid_input(format!(
+        "the upsert would scan data files over {MAX_PLANNED_FRAGMENT_COUNT} times; import the source \
+         in parts, or with mode \"replace\""
+    )))
+}
+
+impl BuildKind for UpsertingImport {
+    fn as_upsert(&self) -> Option<&Self> {
+        Some(self)
+    }
+
+    fn check_conflict(&self, head: &Head, latest: &Manifest, base_version: u64) -> Result<()> {
+        head.check_build_conflict(latest, base_version, &[])
+    }
+
+    fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        if let Some(plan) = self.0.plan_fragments(view)? {
+            return Ok(vec![plan]);
+        }
+        let mut plans = self.0.plan_round(view)?;
+        if list_match_jobs(view.logged).next().is_none() {
+            plans.extend(self.plan_matches(view)?);
+        }
+        Ok(plans)
+    }
+
+    fn plan_catch_up(&self, view: &BuildView<'_>, min_row_count: u64) -> Result<Vec<JobPlan>> {
+        if list_match_jobs(view.logged).map(Job::is_complete).min() != Some(true) {
+            return Ok(Vec::new());
+        }
+        let plans = self.plan_matches(view)?;
+        let is_large = plans
+            .iter()
+            .any(|plan| plan.shards[0].rows.end >= min_row_count);
+        Ok(if is_large { plans } else { Vec::new() })
+    }
+
+    /// Returns the new rows as an append. The commit adds the deletions.
+    fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
+        self.0.create_change(view)
+    }
+}
