@@ -124,6 +124,14 @@ pub enum Request {
         source: String,
         rows: Vec<Row>,
     },
+    /// A build of [`ALL_INDEXES`] that waits to be published.
+    StageBuild,
+    StartReplacement {
+        source: String,
+        rows: Vec<Row>,
+        is_staged: bool,
+    },
+    PublishBuild(String),
     RetryBuild(String),
     GetBuild(String),
     AbortBuild(String),
@@ -209,6 +217,8 @@ pub struct Query {
     pub text_column: Option<TextColumn>,
     pub returns_all_columns: bool,
     pub accepts_arrow: bool,
+    #[serde(default)]
+    pub staged_build: Option<String>,
 }
 
 impl Query {
@@ -295,10 +305,17 @@ pub struct Build {
 #[serde(rename_all = "snake_case")]
 pub enum BuildState {
     Running,
+    Staged,
     Committed,
     Conflict,
     Aborted,
     Failed,
+}
+
+impl BuildState {
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Running | Self::Staged)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

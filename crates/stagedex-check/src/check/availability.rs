@@ -4,7 +4,9 @@ use super::damage::names_damaged_file;
 use super::freshness::MAX_BOUNDED_STALENESS_MS;
 use super::model::Model;
 use super::{Promise, Report};
-use crate::history::{Consistency, Credential, Exchange, Fault, History, Reply, Request, Write};
+use crate::history::{
+    Consistency, Credential, Exchange, Fault, History, Query, Reply, Request, Write,
+};
 
 /// The time without a commit or an impaired node after which the caches count as warm.
 const WARM_UP_MS: u64 = 15_000;
@@ -124,6 +126,11 @@ fn is_documented(history: &History, exchange: &Exchange) -> bool {
         (409, "conflict", request) => matches!(
             request,
             Request::ReuseKey(_)
+                | Request::PublishBuild(_)
+                | Request::Query(Query {
+                    staged_build: Some(_),
+                    ..
+                })
                 | Request::UploadPart { .. }
                 | Request::Write(Write::Commit { .. })
         ),

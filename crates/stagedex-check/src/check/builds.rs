@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::model::{Commit, Model};
 use super::operations::{get_first_start, group_attempts};
+use super::publication::check_replacement;
 use super::{Promise, Report};
 use crate::history::{
     ALL_INDEXES, Build, BuildState, Exchange, History, IndexName, Reply, Request, Time, Write,
@@ -14,6 +15,10 @@ pub(super) struct ObservedBuild<'a> {
     pub names: &'a [IndexName],
     /// The rows of an import, which has no `names`.
     pub imported_rows: Option<&'a [Row]>,
+    /// Whether `imported_rows` replace all others.
+    pub is_replacement: bool,
+    /// Whether it waits to be published.
+    pub is_staged: bool,
     /// The start of the first attempt to submit it.
     pub start: Time,
     /// The first final state that was seen, or else the last state.
@@ -39,8 +44,10 @@ pub(super) fn resolve_builds<'a>(history: &'a History, report: &mut Report) -> B
         }
         let definition = match &exchange.request {
             Request::StartBuild(names) => Some((names.as_slice(), None)),
-            Request::StartPurge => Some((&ALL_INDEXES[..], None)),
-            Request::StartImport { rows, .. } => Some((&[][..], Some(rows.as_slice()))),
+            Request::StartPurge | Request::StageBuild => Some((&ALL_INDEXES[..], None)),
+            Request::StartImport { rows, .. } | Request::StartReplacement { rows, .. } => {
+                Some((&[][..], Some(rows.as_slice())))
+            }
             Request::RetryBuild(id) => builds
                 .get(id.as_str())
                 .map(|retried| (retried.names, retried.imported_rows)),
@@ -56,6 +63,15 @@ pub(super) fn resolve_builds<'a>(history: &'a History, report: &mut Report) -> B
         let observed = ObservedBuild {
             names,
             imported_rows,
+            is_replacement: matches!(exchange.request, Request::StartReplacement { .. }),
+            is_staged: matches!(
+                exchange.request,
+                Request::StageBuild
+                    | Request::StartReplacement {
+                        is_staged: true,
+                        ..
+                    }
+            ),
             start,
             build,
             exchange,
@@ -75,9 +91,8 @@ fn update_build<'a>(
     report: &mut Report,
 ) {
     let get_outcome = |build: &Build| (build.state, build.base_version, build.committed_version);
-    let is_concurrent_read =
-        build.state == BuildState::Running && exchange.start <= observed.exchange.end;
-    if observed.build.state == BuildState::Running {
+    let is_concurrent_read = !build.state.is_final() && exchange.start <= observed.exchange.end;
+    if !observed.build.state.is_final() {
         (observed.build, observed.exchange) = (build, exchange);
     } else if get_outcome(build) != get_outcome(observed.build) && !is_concurrent_read {
         let problem = format!("{:?} became {build:?}", observed.build);
@@ -101,7 +116,7 @@ fn check_final_state(history: &History, observed: &ObservedBuild, report: &mut R
         {
             return;
         }
-        BuildState::Running => (Promise::Progress, "never ended"),
+        BuildState::Running | BuildState::Staged => (Promise::Progress, "never ended"),
         BuildState::Failed if !has_fault => (Promise::SingleBuildOutcome, "failed without a fault"),
         BuildState::Aborted if !has_fault && !is_abort_requested => {
             (Promise::SingleBuildOutcome, "was aborted without a cause")
@@ -117,6 +132,10 @@ fn check_final_state(history: &History, observed: &ObservedBuild, report: &mut R
 pub(super) fn check_conflicts(builds: &Builds, model: &Model, report: &mut Report) {
     for observed in builds.values() {
         let build = observed.build;
+        if observed.is_replacement {
+            check_replacement(observed, model, report);
+            continue;
+        }
         let mut later_commits = model.commits.range(build.base_version + 1..);
         let winner = later_commits.find(|(_, commit)| match commit {
             Commit::Write(write) => match write.write {
@@ -124,7 +143,9 @@ pub(super) fn check_conflicts(builds: &Builds, model: &Model, report: &mut Repor
                 Write::DropIndex(name) => observed.names.contains(name),
                 _ => false,
             },
-            Commit::Build(other) => other.names.iter().any(|name| observed.names.contains(name)),
+            Commit::Build(other) => {
+                other.is_replacement || other.names.iter().any(|name| observed.names.contains(name))
+            }
         });
         let problem = match (build.state, winner) {
             // Like any append, an import may commit after a restore.

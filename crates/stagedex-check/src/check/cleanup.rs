@@ -113,7 +113,8 @@ fn find_idle_start(history: &History, model: &Model) -> Time {
 
 fn is_from_uncommitted_build(path: &str, builds: &Builds) -> bool {
     let mut path_builds = path.split('/').filter_map(|part| builds.get(part));
-    path_builds.any(|observed| observed.build.committed_version.is_none())
+    // The files of a staged build expire like a version.
+    path_builds.any(|observed| observed.build.committed_version.is_none() && !observed.is_staged)
 }
 
 fn check_files_exist(

@@ -10,6 +10,7 @@ mod freshness;
 mod fusion;
 mod model;
 mod operations;
+mod publication;
 mod results;
 mod text_scores;
 mod vector_distances;
@@ -36,6 +37,9 @@ pub enum Promise {
     SingleBuildOutcome,
     /// A build commits only if no restore, and no build or drop of its indexes, followed its base.
     ConflictRule,
+    /// A staged build commits only after a request to publish it, and answers queries exactly until it
+    /// is published or ends.
+    Publication,
     /// A version is the result of one commit, or of row writes whose `sequence` counts from 0. Every
     /// commit was requested or is `auto_index`.
     SingleCommitPerVersion,
@@ -169,7 +173,8 @@ pub fn check_history(history: &History) -> Report {
     let builds = builds::resolve_builds(history, &mut report);
     let model = Model::replay(history, &writes, &builds, &mut report);
     builds::check_conflicts(&builds, &model, &mut report);
-    results::check_results(history, &model, &mut report);
+    publication::check_publications(history, &builds, &mut report);
+    results::check_results(history, &builds, &model, &mut report);
     freshness::check_freshness(history, &model, &mut report);
     freshness::check_pins(history, &model, &mut report);
     availability::check_availability(history, &mut report);

@@ -41,6 +41,7 @@ impl<'a> Commit<'a> {
 
     fn get_operation(self) -> &'static str {
         match self {
+            Self::Build(build) if build.is_replacement => "replace",
             Self::Build(build) => build.imported_rows.map_or("build", |_| "append"),
             Self::Write(write) => match write.write {
                 Write::Append(_) | Write::Commit { .. } => "append",
@@ -90,7 +91,13 @@ impl Snapshot {
         next.is_none_or(|next| next.id != row.id)
     }
 
-    fn apply_build(&mut self, observed: &ObservedBuild) {
+    pub fn apply_build(&mut self, observed: &ObservedBuild) {
+        if observed.is_replacement {
+            self.rows = Rc::default();
+            for build_id in self.indexes.values_mut() {
+                build_id.clone_from(&observed.build.build_id);
+            }
+        }
         if let Some(rows) = observed.imported_rows {
             self.append_rows(rows);
         }

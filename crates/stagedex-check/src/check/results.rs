@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use super::builds::Builds;
 use super::model::{Model, Snapshot};
 use super::vector_distances::VectorSearch;
 use super::{Promise, Report, Violation, fusion, text_scores};
@@ -31,14 +32,23 @@ impl Contents {
     }
 }
 
-pub(super) fn check_results(history: &History, model: &Model, report: &mut Report) {
+pub(super) fn check_results(
+    history: &History,
+    builds: &Builds,
+    model: &Model,
+    report: &mut Report,
+) {
     let mut contents = Contents::default();
     let mut recalls = [("unfiltered", Vec::new()), ("filtered", Vec::new())];
     for exchange in &history.exchanges {
         let check = match (&exchange.request, &exchange.reply) {
             (Request::Query(query), Reply::Rows(result)) => {
                 report.increment_statistic("queries checked");
-                let snapshot = model.get_snapshot(result.version);
+                let mut snapshot = model.get_snapshot(result.version).clone();
+                if let Some(build) = query.staged_build.as_deref().and_then(|id| builds.get(id)) {
+                    report.increment_statistic("queries of a staged build checked");
+                    snapshot.apply_build(build);
+                }
                 let recalls = &mut recalls[usize::from(query.filter.is_some())].1;
                 if query.words.is_some() {
                     report.increment_statistic("queries checked with exact BM25 statistics");
@@ -46,7 +56,7 @@ pub(super) fn check_results(history: &History, model: &Model, report: &mut Repor
                 if query.returns_all_columns {
                     report.increment_statistic("queries checked with all columns");
                 }
-                check_result(query, history.metric, result, snapshot, &mut contents)
+                check_result(query, history.metric, result, &snapshot, &mut contents)
                     .map(|recall| recalls.extend(recall))
             }
             (_, Reply::Table(table)) => check_table(table, model.get_snapshot(table.version)),

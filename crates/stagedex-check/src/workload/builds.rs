@@ -47,7 +47,7 @@ impl Workload {
         }
     }
 
-    /// Returns the build in its final state, or `None` if it has none before the deadline.
+    /// Returns the build once it is staged or final, or `None` if that is not before the deadline.
     pub(super) async fn run_build(&self, request: &Request, should_abort: bool) -> Option<Build> {
         let Reply::Build(Build { build_id, .. }) = self.send_with_new_key(request).await else {
             return None;
@@ -57,6 +57,10 @@ impl Workload {
             let request = Request::AbortBuild(build_id.clone());
             self.send_until_definite(&request, None).await;
         }
+        self.wait_for_build(build_id).await
+    }
+
+    pub(super) async fn wait_for_build(&self, build_id: String) -> Option<Build> {
         let request = Request::GetBuild(build_id);
         while !self.is_past_deadline() {
             match self.send_until_definite(&request, None).await {

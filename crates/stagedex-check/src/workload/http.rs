@@ -138,6 +138,21 @@ impl HttpClient {
             Request::StartBuild(names) => post_json("/builds", self.encode_build(names, false)),
             Request::StartPurge => post_json("/builds", self.encode_build(&ALL_INDEXES, true)),
             Request::StartImport { source, .. } => post_json("/imports", json!({"source": source})),
+            Request::StageBuild => {
+                let mut body = self.encode_build(&ALL_INDEXES, false);
+                body["publish"] = json!("manual");
+                post_json("/builds", body)
+            }
+            Request::StartReplacement {
+                source, is_staged, ..
+            } => {
+                let publish = if *is_staged { "manual" } else { "auto" };
+                post_json(
+                    "/imports",
+                    json!({"source": source, "mode": "replace", "publish": publish}),
+                )
+            }
+            Request::PublishBuild(id) => post(&format!("/builds/{id}/publish")),
             Request::RetryBuild(id) => post(&format!("/builds/{id}/retry")),
             Request::GetBuild(id) => get(&format!("/builds/{id}?wait_ms={BUILD_WAIT_MS}")),
             Request::AbortBuild(id) => post(&format!("/builds/{id}/abort")),
@@ -208,6 +223,9 @@ impl HttpClient {
         if let Some(filter) = query.filter {
             body["filter"] = json!(self.format_filter(filter));
         }
+        if let Some(build_id) = &query.staged_build {
+            body["staged_build"] = json!(build_id);
+        }
         match query.consistency {
             Consistency::Bounded => {}
             Consistency::Strong => body["consistency"] = json!("strong"),
@@ -240,6 +258,9 @@ fn decode_reply(request: &Request, status: u16, body: &[u8]) -> Result<Reply> {
         Request::StartBuild(_)
         | Request::StartPurge
         | Request::StartImport { .. }
+        | Request::StageBuild
+        | Request::StartReplacement { .. }
+        | Request::PublishBuild(_)
         | Request::RetryBuild(_)
         | Request::GetBuild(_)
         | Request::AbortBuild(_) => Reply::Build(from_slice(body)?),

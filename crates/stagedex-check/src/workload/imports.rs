@@ -37,7 +37,7 @@ impl Workload {
     }
 
     /// Returns the URL of a new prefix whose objects hold `rows`.
-    async fn upload_source(&self, bucket: &Bucket, rows: &[Row]) -> Result<String> {
+    pub(super) async fn upload_source(&self, bucket: &Bucket, rows: &[Row]) -> Result<String> {
         let prefix = format!("{}/", self.allocate_key());
         for (index, rows) in rows.chunks(OBJECT_ROW_COUNT).enumerate() {
             let content = encode_parquet(rows, self.options.key_type);

@@ -9,6 +9,7 @@ mod damage;
 mod formats;
 mod http;
 mod imports;
+mod nights;
 mod queries;
 mod writes;
 
@@ -18,7 +19,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -52,6 +53,8 @@ pub enum WriteMix {
     All,
     /// No upsert, update or delete.
     AppendOnly,
+    /// Staged builds and replacements, with one writer. It needs a bucket for imports.
+    Nightly,
     /// One build and no write, so that the caches hold all that queries read.
     None,
 }
@@ -167,6 +170,12 @@ impl Workload {
             return self.complete_run(clients, faults).await;
         }
         self.stop_time.store(Time::MAX, Relaxed);
+        if self.options.write_mix == WriteMix::Nightly {
+            let options = self.options.import_bucket.as_ref();
+            let options = options.context("the nightly mix needs a bucket for imports")?;
+            clients.spawn(self.clone().run_nights(Bucket::open(options)?));
+            return self.complete_run(clients, faults).await;
+        }
         if self.options.burst_query_count > 0 {
             clients.spawn(self.clone().run_bursts());
         }

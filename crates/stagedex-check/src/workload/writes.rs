@@ -130,7 +130,7 @@ impl Workload {
         }
     }
 
-    async fn generate_write(&self, random: &mut (impl Rng + Send)) -> Option<Write> {
+    pub(super) async fn generate_write(&self, random: &mut (impl Rng + Send)) -> Option<Write> {
         let row_count = random.random_range(1..=MAX_WRITE_ROW_COUNT);
         let first_key = self.choose_key(random);
         let allocate_rows_with_old_keys = || {

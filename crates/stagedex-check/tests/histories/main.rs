@@ -3,3 +3,4 @@
 mod corrupted;
 mod extended;
 mod fixture;
+mod publication;

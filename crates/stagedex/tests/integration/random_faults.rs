@@ -21,11 +21,12 @@ use stagedex::client::Client;
 use stagedex::local_cluster::{ClusterOptions, LocalCluster, ProcessInfo, Role};
 use stagedex_check::history::{Event, Reply, Request, Write};
 use stagedex_check::{
-    BucketOptions, Fault, Recorder, Timers, Workload, WorkloadOptions, check_history,
+    BucketOptions, Fault, Recorder, Timers, Workload, WorkloadOptions, WriteMix, check_history,
 };
 use tokio::time::{sleep, timeout};
 
 const LEASE_TIMEOUT_MS: u64 = 2000;
+const IMPORT_PREFIX: &str = "s3://stagedex/incoming";
 const TIMERS: Timers = Timers {
     pin_ttl_ms: 4000,
     cleanup_interval_ms: 1000,
@@ -325,17 +326,47 @@ fn has_committed_each_write(history_path: &Path) -> bool {
     has_append && has_upsert && has_delete && has_shared_version
 }
 
+/// Whether a replacement has committed, and a staged build has answered a query.
+fn has_committed_replacement(history_path: &Path) -> bool {
+    let (mut replacement_ids, mut has_commit, mut has_staged_query) = (Vec::new(), false, false);
+    let history = std::fs::read(history_path).unwrap();
+    for line in history.split(|&byte| byte == b'\n') {
+        let Ok(Event::Exchange(exchange)) = serde_json::from_slice(line) else {
+            continue;
+        };
+        match (exchange.request, exchange.reply) {
+            (Request::StartReplacement { .. }, Reply::Build(it)) => {
+                replacement_ids.push(it.build_id)
+            }
+            (_, Reply::Build(build)) if build.committed_version.is_some() => {
+                has_commit |= replacement_ids.contains(&build.build_id);
+            }
+            (Request::Query(query), Reply::Rows(_)) => {
+                has_staged_query |= query.staged_build.is_some()
+            }
+            _ => {}
+        }
+    }
+    has_commit && has_staged_query
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_through_random_faults() {
-    check_random_faults(false).await;
+    check_random_faults(false, WriteMix::default()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_for_nulls_and_every_format() {
-    check_random_faults(true).await;
+    check_random_faults(true, WriteMix::default()).await;
 }
 
-async fn check_random_faults(is_extended: bool) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_for_staged_builds_and_replacements() {
+    check_random_faults(false, WriteMix::Nightly).await;
+}
+
+async fn check_random_faults(is_extended: bool, write_mix: WriteMix) {
+    let is_nightly = write_mix == WriteMix::Nightly;
     let seed: u64 = std::env::var("STAGEDEX_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
     let directory = tempfile::tempdir().unwrap().keep();
     println!("seed {seed}, history and logs in {}", directory.display());
@@ -354,6 +385,10 @@ async fn check_random_faults(is_extended: bool) {
         ..ClusterOptions::new(env!("CARGO_BIN_EXE_stagedex"), &directory)
     }
     .with_flags(Role::Coordinator, timer_flags)
+    .with_flags(
+        Role::Coordinator,
+        [format!("--import-prefixes={IMPORT_PREFIX}")],
+    )
     .with_flags(Role::QueryNode, ["--threads=2"])
     .with_flags(Role::Worker, ["--threads=1"]);
     // The loss of a query node is then that of a zone.
@@ -366,7 +401,12 @@ async fn check_random_faults(is_extended: bool) {
         nodes: list_node_urls(&cluster),
         api_key: None,
         table: "items".to_owned(),
-        auto_index: true,
+        auto_index: !is_nightly,
+        write_mix,
+        import_bucket: is_nightly.then(|| BucketOptions {
+            store_url: IMPORT_PREFIX.to_owned(),
+            ..get_bucket_options(&cluster)
+        }),
         is_extended,
         seed: seed.try_into().unwrap(),
         initial_row_count: 5000,
@@ -393,7 +433,12 @@ async fn check_random_faults(is_extended: bool) {
             for round in 0..MAX_ROUND_COUNT {
                 let random = SmallRng::seed_from_u64(seed.wrapping_add(round));
                 injector.disrupt_nodes(random).await;
-                if has_committed_each_write(&directory.join("history.jsonl")) {
+                let is_covered = if is_nightly {
+                    has_committed_replacement
+                } else {
+                    has_committed_each_write
+                };
+                if is_covered(&directory.join("history.jsonl")) {
                     break;
                 }
             }
@@ -407,19 +452,24 @@ async fn check_random_faults(is_extended: bool) {
     let report = check_history(&history);
     println!("{:>8} faults\n{report}", history.faults.len());
     assert!(report.violations.is_empty());
-    for statistic in [
-        "commits of append",
-        "commits of upsert",
-        "commits of delete",
+    let write_statistics: &[&str] = match is_nightly {
+        true => &["commits of replace", "queries of a staged build checked"],
+        false => &[
+            "commits of append",
+            "commits of upsert",
+            "commits of delete",
+            "versions of several writes",
+            "writes retried after an unknown outcome",
+            "tables with a measured recall, unfiltered",
+        ],
+    };
+    for statistic in write_statistics.iter().chain(&[
         "commits of build",
-        "versions of several writes",
-        "writes retried after an unknown outcome",
         "queries to healthy nodes, served",
         "queries to impaired nodes, failed",
         "requests for a given version, not expired",
-        "tables with a measured recall, unfiltered",
         "idle time at the last listing, ms",
-    ] {
+    ]) {
         assert!(report.get_statistic(statistic) > 0, "no {statistic}");
     }
     for process in cluster.list_processes() {
