@@ -82,7 +82,7 @@ pub use protocol::{
     TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
 };
 pub use reachability::ReachabilityReporter;
-pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode};
+pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFormat};
 pub use row_match::{MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{

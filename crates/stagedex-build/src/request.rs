@@ -67,6 +67,14 @@ pub struct BuildRequest {
     pub staged_timeout_ms: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SourceFormat {
+    Parquet,
+    Delta,
+    Iceberg,
+}
+
 impl BuildRequest {
     /// Checks what does not depend on the table.
     pub(crate) fn validate(&self) -> Result<()> {
@@ -158,6 +166,12 @@ impl BuildRequest {
 pub struct ImportRequest {
     /// A prefix or one object, such as `s3://bucket/prefix/`, within `--import-prefixes`.
     pub source: String,
+    /// By default, the root of a Delta Lake table and an Iceberg `*.metadata.json` are recognized.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub format: Option<SourceFormat>,
+    /// A Delta Lake version or an Iceberg snapshot id. The default is the latest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_version: Option<i64>,
     /// Whether objects are read as Parquet whatever their names end in.
     #[serde(default)]
     pub ignore_extensions: bool,

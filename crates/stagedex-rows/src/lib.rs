@@ -21,9 +21,9 @@ pub use fragment::{
     FragmentMetadata, MAX_ORDINARY_WINDOW_BYTES, RowReader, create_memory_fragment,
 };
 pub use input::{
-    DecoderDemand, FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool, Omissions,
-    PartialRows, PartitionTypes, declare_schema, find_field_values, join_input_path,
-    limit_decoder_memory, parse_column_type,
+    Constant, DecoderDemand, FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool,
+    MappedField, MappedType, Omissions, PartialRows, PartitionTypes, TableView, declare_schema,
+    find_field_values, join_input_path, limit_decoder_memory, parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json};
 pub use stored_dates::{check_stored_dates, list_unchecked_date_columns};

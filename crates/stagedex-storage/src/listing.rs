@@ -131,11 +131,29 @@ impl Store {
         max_count: usize,
         select: &(dyn Fn(&ObjectMeta) -> Option<T> + Sync),
     ) -> Result<Vec<T>> {
+        self.select_objects_after(endpoint_index, directory, None, max_count, select)
+            .await
+    }
+
+    /// Like [`Self::select_objects`], for the paths that follow `offset`.
+    pub(crate) async fn select_objects_after<T>(
+        &self,
+        endpoint_index: usize,
+        directory: &str,
+        offset: Option<&str>,
+        max_count: usize,
+        select: &(dyn Fn(&ObjectMeta) -> Option<T> + Sync),
+    ) -> Result<Vec<T>> {
         let key = &self.parse_key(directory)?;
+        let offset = &offset.map(|offset| self.parse_key(offset)).transpose()?;
         let client = &self.shared.endpoints[endpoint_index].listing_client;
         let attempt = |timeout| async move {
             let mut objects = Vec::new();
-            let mut pages = client.list(Some(key)).try_ready_chunks(KEYS_PER_REQUEST);
+            let listing = match offset {
+                Some(offset) => client.list_with_offset(Some(key), offset),
+                None => client.list(Some(key)),
+            };
+            let mut pages = listing.try_ready_chunks(KEYS_PER_REQUEST);
             while objects.len() <= max_count {
                 let next_page = async { pages.try_next().await.map_err(|error| error.1) };
                 let Some(page) = self.await_response(timeout, next_page).await? else {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 use twox_hash::XxHash3_64;
 
-use crate::confirmation::select_majority;
+use crate::confirmation::{confirm_absence, select_majority};
 use crate::options::is_true;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT, SMALL_REQUEST_TIMEOUT};
 use crate::{SourceUrl, Store, StoreOptions};
@@ -158,6 +158,42 @@ impl SourceBucket {
             }
         }
         Ok(objects)
+    }
+
+    /// Returns the objects below the URL whose keys follow `offset`, in order.
+    pub async fn list_objects_after(
+        &self,
+        offset: &str,
+        max_count: usize,
+    ) -> Result<Vec<SourceObject>> {
+        let url = &self.url;
+        let mut objects = confirm_listing(|| async {
+            let select = |metadata: &ObjectMeta| Some(SourceObject::from(metadata));
+            let listing =
+                self.store
+                    .select_objects_after(0, &url.key, Some(offset), max_count, &select);
+            listing
+                .await
+                .map_err(|error| Error::internal(error).with_context(url))
+        })
+        .await?;
+        if objects.len() > max_count {
+            return Err(Error::invalid_input(format!(
+                "{url} has more than {max_count} objects"
+            )));
+        }
+        objects.sort();
+        Ok(objects)
+    }
+
+    /// Returns the object at the URL itself. Its absence takes two responses.
+    pub async fn get_object(&self) -> Result<Option<SourceObject>> {
+        let key = &self.url.key;
+        confirm_absence(|| async {
+            let object = self.find_object(key).await;
+            object.map_err(|failure| self.create_read_error(key, &failure))
+        })
+        .await
     }
 
     /// Whether an object has exactly this key. A listing shows the marker `key/` as `key` too.

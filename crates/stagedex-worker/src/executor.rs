@@ -195,7 +195,7 @@ impl Executor {
                 } else if lease.is_verification() {
                     run_verify_task(lease, &files, &manifests)
                 } else if lease.is_import() {
-                    run_import_task(lease, Arc::new(files), sources.as_deref())
+                    run_import_task(lease, Arc::new(files), sources)
                 } else {
                     run_attempt(index_type, lease, &files)
                 }

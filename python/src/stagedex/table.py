@@ -56,6 +56,8 @@ class Table:
         self,
         source: str,
         *,
+        format: Literal["parquet", "delta", "iceberg"] | None = None,
+        source_version: int | None = None,
         ignore_extensions: bool = False,
         mode: Literal["append", "upsert", "replace"] = "append",
         since_version: int | None = None,
@@ -66,7 +68,10 @@ class Table:
     ) -> BuildJob:
         """Start to import the Parquet objects at or below the URL `source` as one version.
 
-        The workers read them, so `source` must be within the coordinator's `--import-prefixes`.
+        `source` may also be the root of a Delta Lake table or an Iceberg `*.metadata.json`, whose
+        version or snapshot id `source_version` selects. `format` overrides the recognition.
+
+        Workers read the files, so `source` must be within the coordinator's `--import-prefixes`.
         `upsert` deletes the other rows of their keys, and takes `if_greater` like `upsert`.
         `replace` commits exactly their rows, with every index rebuilt. It ends in `conflict` if rows
         are written after `since_version`, which is the latest version by default.
@@ -75,6 +80,8 @@ class Table:
         fields: dict[str, object] = {"source": source, "ignore_extensions": ignore_extensions}
         if (mode, since_version, if_greater) != ("append", None, None):
             fields |= {"mode": mode, "since_version": since_version, "if_greater": if_greater}
+        options = {"format": format, "source_version": source_version}
+        fields |= {name: value for name, value in options.items() if value is not None}
         fields |= _describe_publication(publish, staged_timeout)
         status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
         return self.get_build(status["build_id"])

@@ -132,10 +132,15 @@ pub(super) fn check_markers(directory: &str, relative_path: &str) -> Result<()> 
     };
     let Marker { kind, writer, .. } = MARKERS[index];
     let name = relative_path.split('/').next().unwrap_or_default();
+    let alternative = match writer {
+        "Delta Lake" => ", or import the table's root from an object store",
+        "Iceberg" => ", or import the table's current *.metadata.json from an object store",
+        _ => "",
+    };
     Err(Error::invalid_input(match kind {
         MarkerKind::TableFormat => format!(
             "{directory}{name} marks a table of {writer}, whose files also hold deleted, replaced or \
-             uncommitted rows; export its current rows as Parquet first"
+             uncommitted rows; export its current rows as Parquet first{alternative}"
         ),
         MarkerKind::JobStaging => format!(
             "{directory}{name} marks an uncommitted job of {writer}, so the files may be a part of its \

@@ -22,6 +22,11 @@ pub struct InputPart {
 }
 
 impl InputPart {
+    /// The index in the input of the part's first row.
+    pub fn first_row(&self) -> u64 {
+        self.first_row
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
     }
@@ -37,6 +42,8 @@ pub(super) struct RawBatch {
     pub(super) rows: RecordBatch,
     /// The line of each row of JSON Lines; otherwise empty.
     pub(super) line_numbers: Vec<u64>,
+    /// The index of each row in a file that also has deleted ones; otherwise empty.
+    pub(super) row_indexes: Vec<u64>,
     pub(super) omissions: Omissions,
 }
 
@@ -46,6 +53,7 @@ impl From<RecordBatch> for RawBatch {
             omissions: omissions::extract_markers(&mut rows),
             rows,
             line_numbers: Vec::new(),
+            row_indexes: Vec::new(),
         }
     }
 }

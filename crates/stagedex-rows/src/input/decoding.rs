@@ -114,6 +114,24 @@ impl Input {
         self.normalize_part(part, schema, MissingColumns::Refuse)
     }
 
+    /// Returns the rows of `part`, or all rows, of this Parquet input, without any validation. The
+    /// caller stops at the first error.
+    pub fn read_raw_rows(
+        &self,
+        part: Option<&InputPart>,
+    ) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
+        let selection = Selection {
+            part,
+            ..Selection::default()
+        };
+        let mut batches =
+            self.guard_decoder(|| ParquetFile::open(self)?.read_batches(selection))?;
+        Ok(std::iter::from_fn(move || {
+            let batch = self.guard_decoder(|| batches.next().transpose());
+            Some(batch.transpose()?.map(|batch| batch.rows))
+        }))
+    }
+
     /// Like [`Self::read_part`], but the rows may omit any column except the key.
     pub fn read_partial_rows(
         &self,

@@ -12,6 +12,7 @@ use super::format::InputFormat;
 use super::partition_types::PartitionTypes;
 use super::remote_file::{InputReader, RemoteFile};
 use super::source::Source;
+use super::table_view::TableView;
 
 /// One file or request body. It can be decoded any number of times, and clones share its bytes.
 #[derive(Clone)]
@@ -21,7 +22,8 @@ pub struct Input {
     pub(super) has_partitions: bool,
     pub(super) partition_types: PartitionTypes,
     /// Columns that a new table gets from JSON Lines or CSV even if all rows omit them.
-    pub(super) column_names: Vec<String>,
+    pub(super) column_names: Box<[String]>,
+    pub(super) view: Option<Arc<TableView>>,
     pub(super) format: InputFormat,
     pub(super) source: Source,
     pub(super) fingerprint: u128,
@@ -35,7 +37,8 @@ impl Input {
             name: name.into(),
             has_partitions: true,
             partition_types: PartitionTypes::default(),
-            column_names: Vec::new(),
+            column_names: Box::default(),
+            view: None,
             format,
             source,
             fingerprint,
@@ -86,8 +89,17 @@ impl Input {
     #[must_use]
     pub fn with_column_names(self, column_names: Vec<String>) -> Self {
         Self {
-            column_names,
+            column_names: column_names.into(),
             ..self
+        }
+    }
+
+    /// Returns the rows that `view` sees in this input, which is Parquet. Its name supplies no values.
+    #[must_use]
+    pub fn with_view(&self, view: TableView) -> Self {
+        Self {
+            view: Some(Arc::new(view)),
+            ..self.without_partitions()
         }
     }
 

@@ -245,6 +245,7 @@ fn create_batch(checked: CheckedRows, arrow_schema: &SchemaRef) -> Result<RawBat
     Ok(RawBatch {
         omissions,
         rows: RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?,
+        row_indexes: Vec::new(),
         line_numbers: rows.iter().map(|row| row.line_number).collect(),
     })
 }

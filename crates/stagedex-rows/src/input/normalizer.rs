@@ -113,7 +113,12 @@ impl Normalizer {
         }
         let locate = |row: usize, column: Option<&str>| {
             let line_number = raw.line_numbers.get(start + row).copied();
-            format_location(self.next_row + row as u64, line_number, column)
+            let row_index = raw.row_indexes.get(start + row).copied();
+            format_location(
+                row_index.unwrap_or(self.next_row + row as u64),
+                line_number,
+                column,
+            )
         };
         let arrays = self.slice_columns(&raw.rows, start);
         let arrays = arrays.map_err(|error| error.with_context(locate(0, None)))?;

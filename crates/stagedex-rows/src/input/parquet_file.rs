@@ -2,13 +2,16 @@
 
 use std::fmt::Display;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow_array::RecordBatch;
 use arrow_schema::{DataType, FieldRef, Fields, Schema, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups,
 };
-use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::arrow::{
+    FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema,
+};
 use parquet::basic::Type as PhysicalType;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::ParquetError;
@@ -28,6 +31,7 @@ use super::parquet_schema::read_schema;
 use super::parquet_zones::restore_time_zones;
 use super::remote_file::{MAX_BLOCK_BYTES, compute_buffer_bytes};
 use super::source::Source;
+use super::table_view::{TableView, ViewPlan};
 use crate::column_type::{canonicalize_type, get_item_type};
 use crate::leaves::map_leaf_types;
 
@@ -53,6 +57,7 @@ pub(super) struct ParquetFile {
     /// The memory of `metadata`.
     footer_bytes: u64,
     fields: Fields,
+    view: Option<Arc<TableView>>,
 }
 
 impl ParquetFile {
@@ -64,6 +69,7 @@ impl ParquetFile {
         let metadata = ArrowReaderMetadata::load(&source, options).map_err(report_invalid)?;
         Ok(Self {
             fields: restore_time_zones(&metadata),
+            view: input.view.clone(),
             source,
             metadata,
             footer_bytes,
@@ -134,18 +140,27 @@ impl ParquetFile {
 
     /// Returns the fields of all batches, or `None` if the file has no rows.
     pub fn read_fields(&self) -> Result<Option<Fields>> {
-        if self.get_row_groups().iter().all(|it| it.num_rows() == 0) {
+        let row_counts = self.get_row_groups().iter().map(|it| it.num_rows() as u64);
+        let deleted_count = self
+            .view
+            .as_ref()
+            .map_or(0, |it| it.deleted_positions.len());
+        if row_counts.fold(0, u64::saturating_add) <= deleted_count {
             return Ok(None);
         }
         let leaves = Vec::from_iter(0..self.metadata.parquet_schema().num_columns());
         let fields = self.choose_decoded_fields(0..self.get_row_groups().len(), &leaves)?;
-        let batch = RawBatch::from(RecordBatch::new_empty(Schema::new(fields).into()));
+        let rows = RecordBatch::new_empty(Schema::new(fields).into());
+        let batch = match self.plan_view(None)? {
+            Some(plan) => plan.convert_batch(rows, 0)?,
+            None => rows.into(),
+        };
         Ok(Some(batch.rows.schema_ref().fields().clone()))
     }
 
     /// Returns the type in which each column is decoded, if only `leaves` of `row_groups` are read.
     fn choose_decoded_fields(&self, row_groups: Range<usize>, leaves: &[usize]) -> Result<Fields> {
-        if self.metadata.metadata().file_metadata().num_rows() > 0 {
+        if self.metadata.metadata().file_metadata().num_rows() > 0 && self.view.is_none() {
             check_range_index(self.metadata.schema())?;
         }
         let mut units = vec![None; self.metadata.parquet_schema().num_columns()];
@@ -158,7 +173,33 @@ impl ParquetFile {
             .collect())
     }
 
+    fn plan_view(&self, column_names: Option<&[String]>) -> Result<Option<ViewPlan>> {
+        let Some(view) = &self.view else {
+            return Ok(None);
+        };
+        // The writer's Arrow schema would replace the metadata that has the field ids.
+        let schema = parquet_to_arrow_schema(self.metadata.parquet_schema(), None);
+        ViewPlan::new(view, schema.map_err(report_invalid)?.fields(), column_names).map(Some)
+    }
+
     pub fn read_batches(self, selection: Selection<'_>) -> Result<RawBatches> {
+        let Some(plan) = self.plan_view(selection.column_names)? else {
+            return self.read_stored_batches(selection);
+        };
+        let names = plan.list_file_names(&self.fields);
+        let batches = self.read_stored_batches(Selection {
+            column_names: Some(&names),
+            ..selection
+        })?;
+        let mut position = selection.part.map_or(0, |part| part.first_row);
+        Ok(Box::new(batches.map(move |batch| {
+            let (rows, first_position) = (batch?.rows, position);
+            position += rows.num_rows() as u64;
+            plan.convert_batch(rows, first_position)
+        })))
+    }
+
+    fn read_stored_batches(self, selection: Selection<'_>) -> Result<RawBatches> {
         let all_row_groups = 0..self.get_row_groups().len();
         let row_groups = selection
             .part

@@ -16,7 +16,7 @@ use super::CONCURRENT_REQUEST_COUNT;
 use crate::context::AttemptFiles;
 
 /// The listing passes through the leader and its log.
-const MAX_OBJECT_COUNT: usize = 100_000;
+pub(super) const MAX_OBJECT_COUNT: usize = 100_000;
 /// A commit marker of this size lists more than `MAX_OBJECT_COUNT` files.
 const MAX_MARKER_BYTES: u64 = 32 << 20;
 
@@ -168,6 +168,9 @@ impl<'a> SourceListing<'a> {
     /// Fails if one of `objects` has changed. Otherwise a data set that was rewritten during the
     /// first listing could be imported partly old and partly new.
     pub fn recheck_objects(&self, objects: &[SourceObject]) -> Result<()> {
+        if objects.is_empty() {
+            return Ok(());
+        }
         // The higher limit leaves room for objects that were added since, which are ignored.
         let current =
             self.files

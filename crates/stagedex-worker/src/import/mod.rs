@@ -1,4 +1,4 @@
-//! Imports Parquet objects in four rounds of tasks.
+//! Imports Parquet objects, or a snapshot of a Delta Lake or Iceberg table, in four rounds of tasks.
 //!
 //! ```text
 //! list -> inspect -> import -> recheck
@@ -10,16 +10,21 @@
 mod listing;
 mod object_reader;
 mod planner;
+mod policy;
+mod sources;
 mod tasks;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, Schema};
+use stagedex_lakehouse::TableLayout;
 use stagedex_rows::InputPart;
 use stagedex_storage::{SourceObject, SourceUrl};
 use stagedex_table::NewFragment;
 
+use self::policy::SourcePolicy;
+use self::sources::{SourceFile, SourceOptions};
 use crate::fragment_writer::{FRAGMENT_COPY_COUNT, MIN_FRAGMENT_BYTES};
 use crate::memory::MIB;
 
@@ -40,6 +45,9 @@ const MIN_TASK_BYTES: u64 = DECODER_MEMORY_BYTES + FRAGMENT_COPY_COUNT * MIN_FRA
 #[derive(Serialize, Deserialize)]
 struct RoundParameters {
     source: SourceUrl,
+    policy: SourcePolicy,
+    /// Present for a snapshot, once it is listed.
+    layout: Option<TableLayout>,
     /// The schema of the new fragments. Before the `import` round it may have no columns.
     schema: Schema,
 }
@@ -47,13 +55,13 @@ struct RoundParameters {
 /// The `parameters` of a task. Each variant names the `metadata` of its output.
 #[derive(Serialize, Deserialize)]
 enum ImportTask {
-    /// Outputs `Vec<SourceObject>`.
-    List { ignore_extensions: bool },
+    /// Outputs [`sources::SourceFiles`].
+    List(SourceOptions),
     /// Outputs [`Inspection`].
-    Inspect(Vec<SourceObject>),
+    Inspect(Vec<SourceFile>),
     /// Outputs [`WrittenRows`].
     Import {
-        parts: Vec<(SourceObject, InputPart)>,
+        parts: Vec<(SourceFile, InputPart)>,
         /// The part of the task's memory that enlarges its buffer beyond `MIN_BUFFER_BYTES`.
         extra_buffer_bytes: u64,
     },

@@ -2,11 +2,13 @@
 
 use serde::de::DeserializeOwned;
 use stagedex_build::{ImportPlanner, ImportRequest, RoundOutputs};
-use stagedex_core::{Error, ErrorKind, Result, Schema, Stage, TaskGraph, TaskSpec, codec};
+use stagedex_core::{Result, Schema, Stage, TaskGraph, TaskSpec, codec};
 use stagedex_rows::{InputPart, PartitionTypes};
-use stagedex_storage::{SourceObject, SourceUrl};
-use stagedex_table::{NewRows, TABLE_PREFIX};
+use stagedex_storage::SourceUrl;
+use stagedex_table::NewRows;
 
+use super::policy::SourcePolicy;
+use super::sources::{SourceFile, SourceFiles, SourceOptions};
 use super::{
     DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_BUFFER_BYTES,
     RoundParameters, WrittenRows,
@@ -32,35 +34,22 @@ const MIN_PLANNED_BYTES: u64 = 2 * DECODER_MEMORY_BYTES;
 
 /// Plans imports from the locations that the operator allows.
 pub struct ParquetImportPlanner {
-    allowed_prefixes: Vec<SourceUrl>,
-    own_tables: SourceUrl,
+    policy: SourcePolicy,
 }
 
 impl ParquetImportPlanner {
     /// `store_url` locates the cluster's own tables, which are never a source.
     pub fn new(allowed_prefixes: Vec<SourceUrl>, store_url: &str) -> Result<Self> {
         Ok(Self {
-            allowed_prefixes,
-            own_tables: format!("{store_url}/{TABLE_PREFIX}").parse()?,
+            policy: SourcePolicy::new(allowed_prefixes, store_url)?,
         })
     }
 }
 
 impl ImportPlanner for ParquetImportPlanner {
     fn authorize_request(&self, request: &ImportRequest) -> Result<()> {
-        let source: SourceUrl = request.source.parse()?;
-        let mut prefixes = self.allowed_prefixes.iter();
-        let cause = if !prefixes.any(|prefix| prefix.contains(&source)) {
-            "is not within the coordinator's --import-prefixes"
-        } else if self.own_tables.contains(&source) || source.contains(&self.own_tables) {
-            "overlaps the cluster's own tables"
-        } else {
-            return Ok(());
-        };
-        Err(Error::new(
-            ErrorKind::Forbidden,
-            format!("source {source} {cause}"),
-        ))
+        self.policy.authorize_url(&request.source.parse()?)?;
+        SourceOptions::from_request(request).map(drop)
     }
 
     fn plan_round(
@@ -70,25 +59,30 @@ impl ImportPlanner for ParquetImportPlanner {
         rounds: &[RoundOutputs],
         task_memory_bytes: u64,
     ) -> Result<Option<TaskGraph>> {
-        let objects = decode_outputs::<Vec<SourceObject>>(rounds, LIST_ROUND)?.concat();
+        let source = decode_source(rounds)?;
         let inspections: Vec<Inspection> = decode_outputs(rounds, INSPECT_ROUND)?;
         let parameters = RoundParameters {
             source: request.source.parse()?,
-            schema: choose_schema(schema, &objects, &inspections)?,
+            policy: self.policy.clone(),
+            layout: source.layout.clone(),
+            schema: choose_schema(schema, &source, &inspections)?,
         };
         let tasks = match rounds.len() {
-            LIST_ROUND => vec![ImportTask::List {
-                ignore_extensions: request.ignore_extensions,
-            }],
-            INSPECT_ROUND => objects
+            LIST_ROUND => vec![ImportTask::List(SourceOptions::from_request(request)?)],
+            // A snapshot may have no files, but a round needs a task.
+            INSPECT_ROUND if source.files.is_empty() => vec![ImportTask::Inspect(Vec::new())],
+            INSPECT_ROUND => source
+                .files
                 .chunks(INSPECTED_OBJECTS_PER_TASK)
-                .map(|objects| ImportTask::Inspect(objects.to_vec()))
+                .map(|files| ImportTask::Inspect(files.to_vec()))
                 .collect(),
-            IMPORT_ROUND => group_parts(&objects, inspections)
+            IMPORT_ROUND => group_parts(&source.files, inspections)
                 .into_iter()
                 .map(|parts| create_import_task(parts, task_memory_bytes))
                 .collect(),
-            RECHECK_ROUND => vec![ImportTask::Recheck(objects)],
+            RECHECK_ROUND => vec![ImportTask::Recheck(
+                source.iterate_objects().cloned().collect(),
+            )],
             _ => return Ok(None),
         };
         let create_task = |task: &ImportTask| TaskSpec {
@@ -125,14 +119,20 @@ impl ImportPlanner for ParquetImportPlanner {
     }
 
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {
-        let objects = decode_outputs::<Vec<SourceObject>>(rounds, LIST_ROUND)?.concat();
+        let source = decode_source(rounds)?;
         let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
         Ok(NewRows {
-            schema: choose_schema(schema, &objects, &decode_outputs(rounds, INSPECT_ROUND)?)?,
+            schema: choose_schema(schema, &source, &decode_outputs(rounds, INSPECT_ROUND)?)?,
             fragments: written.into_iter().flat_map(|it| it.fragments).collect(),
             segments: Vec::new(),
         })
     }
+}
+
+fn decode_source(rounds: &[RoundOutputs]) -> Result<SourceFiles> {
+    Ok(decode_outputs(rounds, LIST_ROUND)?
+        .pop()
+        .unwrap_or_default())
 }
 
 /// Returns nothing for a round that has not run.
@@ -147,7 +147,7 @@ fn decode_outputs<T: DeserializeOwned>(rounds: &[RoundOutputs], round: usize) ->
 /// object with rows, in which later objects give untyped columns and partitions their types.
 fn choose_schema(
     table_schema: &Schema,
-    objects: &[SourceObject],
+    source: &SourceFiles,
     inspections: &[Inspection],
 ) -> Result<Schema> {
     if !table_schema.columns.is_empty() {
@@ -182,12 +182,12 @@ fn choose_schema(
         // Only an untyped column was compared with all objects.
         column.can_widen = column.is_untyped();
     }
-    let keys = objects.iter().map(|object| &object.key);
+    let keys = source.iterate_objects().map(|object| &object.key);
     PartitionTypes::from_input_names(keys).apply_to_schema(&mut schema);
     Ok(schema)
 }
 
-fn create_import_task(parts: Vec<(SourceObject, InputPart)>, task_memory_bytes: u64) -> ImportTask {
+fn create_import_task(parts: Vec<(SourceFile, InputPart)>, task_memory_bytes: u64) -> ImportTask {
     let buffer_bytes = parts.iter().map(|(_, part)| part.buffer_bytes()).max();
     // A thread has room for two tasks of `task_memory_bytes`, unless its worker is small.
     let spare_bytes = match task_memory_bytes {
@@ -214,9 +214,9 @@ fn compute_memory_bytes(task: &ImportTask, task_memory_bytes: u64) -> u64 {
 
 /// Returns the parts of each task, in order. There is one task even if there is no part.
 fn group_parts(
-    objects: &[SourceObject],
+    objects: &[SourceFile],
     inspections: Vec<Inspection>,
-) -> Vec<Vec<(SourceObject, InputPart)>> {
+) -> Vec<Vec<(SourceFile, InputPart)>> {
     let (mut tasks, mut group, mut group_bytes) = (Vec::new(), Vec::new(), 0u64);
     let parts_by_object = inspections
         .into_iter()

@@ -8,15 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use stagedex_build::Lease;
 use stagedex_core::{Column, Error, Result, Schema, TaskOutput, codec};
+use stagedex_lakehouse::{TableLayout, TableStore, create_view};
 use stagedex_rows::{
     Input, InputPart, PartialRows, check_stored_dates, list_unchecked_date_columns,
 };
-use stagedex_storage::{SourceBucket, SourceBuckets, SourceObject};
+use stagedex_storage::{SourceBucket, SourceBuckets};
 use stagedex_table::{Manifest, ReadTarget, TableReader};
 use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes, fix_text_columns};
 
 use super::listing::SourceListing;
-use super::object_reader::ObjectReader;
+use super::object_reader::SourceReader;
+use super::sources::SourceFile;
 use super::{
     DECODER_MEMORY_BYTES, FRAGMENT_COPY_COUNT, ImportTask, Inspection, MIN_BUFFER_BYTES,
     MIN_FRAGMENT_BYTES, MIN_TASK_BYTES, RoundParameters, WrittenRows,
@@ -30,23 +32,30 @@ const VERSION_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) fn run_import_task(
     lease: &Lease,
     files: Arc<AttemptFiles>,
-    sources: Option<&SourceBuckets>,
+    sources: Option<Arc<SourceBuckets>>,
 ) -> Result<TaskOutput> {
     let sources = sources.ok_or_else(|| Error::internal("this worker runs no imports"))?;
-    let RoundParameters { source, schema } = codec::decode(&lease.assignment.graph_parameters)?;
+    let RoundParameters {
+        source,
+        policy,
+        layout,
+        schema,
+    } = codec::decode(&lease.assignment.graph_parameters)?;
+    let reader = SourceReader::new(sources, policy, files.clone());
     let attempt = ImportAttempt {
-        // The cause lies in this worker's configuration, so another worker may succeed.
-        bucket: sources.open_bucket(&source).map_err(Error::internal)?,
+        bucket: reader.open_bucket(&source)?,
+        reader,
         lease,
         files,
+        layout,
         schema,
     };
     attempt.files.resume_computing()?;
     let listing = SourceListing::new(&attempt.bucket, &attempt.files);
     let mut output = TaskOutput::default();
     output.metadata = match codec::decode(&lease.assignment.task.parameters)? {
-        ImportTask::List { ignore_extensions } => {
-            codec::encode(&listing.list_objects(ignore_extensions)?)
+        ImportTask::List(options) => {
+            codec::encode(&options.list_files(&attempt.bucket, &attempt.reader, &attempt.files)?)
         }
         ImportTask::Inspect(objects) => codec::encode(&attempt.inspect_objects(&objects)?),
         ImportTask::Import {
@@ -65,12 +74,14 @@ pub(crate) fn run_import_task(
 struct ImportAttempt<'a> {
     lease: &'a Lease,
     files: Arc<AttemptFiles>,
+    reader: SourceReader,
     bucket: SourceBucket,
+    layout: Option<TableLayout>,
     schema: Schema,
 }
 
 impl ImportAttempt<'_> {
-    fn inspect_objects(&self, objects: &[SourceObject]) -> Result<Inspection> {
+    fn inspect_objects(&self, objects: &[SourceFile]) -> Result<Inspection> {
         let mut inspection = Inspection::default();
         if self.schema.columns.iter().any(Column::is_untyped) {
             let mut schema = self.schema.clone();
@@ -78,7 +89,7 @@ impl ImportAttempt<'_> {
             inspection.schema = Some(Ok(schema));
         }
         for object in objects {
-            self.decode_object(object, MIN_BUFFER_BYTES, |input| {
+            self.decode_file(object, None, MIN_BUFFER_BYTES, |input| {
                 self.inspect_input(input, &mut inspection)
             })?;
         }
@@ -134,7 +145,7 @@ impl ImportAttempt<'_> {
     /// Returns the fragments that hold the rows of `parts`, in order.
     fn write_fragments(
         &self,
-        parts: &[(SourceObject, InputPart)],
+        parts: &[(SourceFile, InputPart)],
         extra_buffer_bytes: u64,
     ) -> Result<WrittenRows> {
         // No object has rows.
@@ -154,7 +165,7 @@ impl ImportAttempt<'_> {
         let mut writer = FragmentWriter::new(self.lease, &self.files, columns, fragment_bytes);
         let mut supplied_columns = BTreeSet::new();
         for (object, part) in parts {
-            self.decode_object(object, buffer_bytes, |input| {
+            self.decode_file(object, Some(part), buffer_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
                 for batch in input.read_part_with_omissions(part, &self.schema)? {
                     let PartialRows { rows, omissions } = batch?;
@@ -172,12 +183,34 @@ impl ImportAttempt<'_> {
         })
     }
 
-    fn decode_object<T>(
+    /// Calls `decode` with the rows of `file`. With `part`, it may read only that part.
+    fn decode_file<T>(
         &self,
-        object: &SourceObject,
+        file: &SourceFile,
+        part: Option<&InputPart>,
         buffer_bytes: u64,
         decode: impl FnOnce(&Input) -> Result<T>,
     ) -> Result<T> {
-        ObjectReader::decode_object(&self.bucket, object, &self.files, buffer_bytes, decode)
+        let reader = &self.reader;
+        reader.run_decoder(|| match file {
+            SourceFile::Object(object) => {
+                decode(&reader.open_object(&self.bucket, object, buffer_bytes))
+            }
+            SourceFile::Table(file) => {
+                let input = reader.open_table_file(&file.url, file.size_bytes, buffer_bytes)?;
+                // An inspection reads rows only to choose types.
+                if part.is_none() && !self.may_change_schema() {
+                    return decode(&input);
+                }
+                let layout = self.layout.as_ref().expect("a snapshot has a layout");
+                let store: Arc<dyn TableStore> = Arc::new(reader.clone());
+                decode(&input.with_view(create_view(&store, layout, file, &input, part)?))
+            }
+        })
+    }
+
+    fn may_change_schema(&self) -> bool {
+        let columns = &self.schema.columns;
+        columns.is_empty() || columns.iter().any(|column| column.can_widen)
     }
 }

@@ -11,7 +11,8 @@ mod tables;
 
 pub use stagedex_build::{
     AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, ImportMode,
-    ImportRequest, IndexDefinition, PublishMode, StageStatus, WorkerStatus, WorkerTask,
+    ImportRequest, IndexDefinition, PublishMode, SourceFormat, StageStatus, WorkerStatus,
+    WorkerTask,
 };
 pub use stagedex_rows::InputFormat as RowFormat;
 pub use stagedex_search::{

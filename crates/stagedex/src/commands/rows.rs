@@ -11,19 +11,23 @@ use super::build::{PublicationArgs, check_outcome, format_build, wait_with_progr
 use super::input_files::{find_input_files, find_whole_files};
 use super::output::{create_progress_bar, format_row_count};
 use super::query::parse_variant;
-use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, WriteResult};
+use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, SourceFormat, WriteResult};
 use crate::client::{Client, ClientError, Rows};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct AppendArgs {
     table: String,
-    /// Files and directories, or one location of Parquet objects, such as s3://BUCKET/PREFIX/, for
-    /// the workers to import. Names that start with `.` or `_` are skipped in a directory or prefix
+    /// Files and directories, or one location for the workers to import: Parquet objects such as
+    /// s3://BUCKET/PREFIX/, a Delta Lake table, or an Iceberg *.metadata.json.
+    /// Names that start with `.` or `_` are skipped in a directory or prefix
     #[arg(required = true, value_name = "DIR_OR_FILE")]
     paths: Vec<PathBuf>,
-    /// parquet, arrows, jsonl or csv [default: by extension]
-    #[arg(long, value_parser = parse_format)]
-    format: Option<RowFormat>,
+    /// parquet, arrows, jsonl or csv; for an import parquet, delta or iceberg [default: by extension]
+    #[arg(long)]
+    format: Option<String>,
+    /// The Delta Lake version or the Iceberg snapshot id to import [default: the latest]
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    source_version: Option<i64>,
     /// The number of files to upload at once
     #[arg(long, value_name = "N", default_value = "8")]
     parallelism: NonZero<usize>,
@@ -84,7 +88,15 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
             && staged_timeout_ms.or(args.since_version).is_none(),
         "--mode, --since-version, --if-greater, --publish and --staged-timeout-ms require an import, whose input is a URL"
     );
-    let files = find_input_files(&args.paths, args.format)?;
+    ensure!(
+        args.source_version.is_none(),
+        "--source-version requires an import, whose input is a URL"
+    );
+    let format = args.format.as_deref().map(parse_format).transpose();
+    let files = find_input_files(
+        &args.paths,
+        format.context("invalid --format for local files")?,
+    )?;
     let client = args.client.create_client()?;
     let bar = create_progress_bar("files", files.len() as u64);
     let total_row_count = AtomicU64::new(0);
@@ -104,18 +116,25 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
         args.paths.len() == 1,
         "{source} must be the only input, because an import has one source"
     );
-    ensure!(
-        matches!(args.format, None | Some(RowFormat::Parquet)),
-        "--format must be parquet for {source}"
-    );
+    let format = match args.format.as_deref() {
+        None => None,
+        Some("delta") => Some(SourceFormat::Delta),
+        Some("iceberg") => Some(SourceFormat::Iceberg),
+        Some(name) if matches!(parse_format(name), Ok(RowFormat::Parquet)) => {
+            Some(SourceFormat::Parquet)
+        }
+        Some(_) => bail!("--format must be parquet, delta or iceberg for {source}"),
+    };
     let request = ImportRequest {
         source: source.into(),
-        ignore_extensions: args.format.is_some(),
         mode: args.mode,
         since_version: args.since_version,
         if_greater: args.if_greater.clone(),
         publish: args.publication.publish,
         staged_timeout_ms: args.publication.staged_timeout_ms,
+        format,
+        source_version: args.source_version,
+        ignore_extensions: format == Some(SourceFormat::Parquet),
     };
     let client = args.client.create_client()?;
     let build_id = client.create_import(&args.table, &request).await?.build_id;
