@@ -110,6 +110,12 @@ def test_invalid_file_is_refused_with_its_cause(table, write_csv, capfd, content
     assert table.count_rows() == 1
 
 
+def test_first_file_needs_the_key_in_its_header(write_csv, capfd):
+    with pytest.raises(subprocess.CalledProcessError):
+        write_csv("ID,title\n1,a\n")
+    assert 'the header has no key column "id"' in capfd.readouterr().err
+
+
 def test_update_keeps_absent_columns_and_clears_empty_fields(table, write_csv):
     write_csv(HEADER + "1,a,1\n2,b,2\n")
     write_csv(HEADER)

@@ -56,11 +56,12 @@ def test_quoted_integers_fill_an_integer_column(table, append_json):
 
 @pytest.mark.parametrize("is_json", [True, False])
 def test_large_quoted_integer_is_never_rounded_by_widening(table, append_json, is_json):
-    append_json({"id": 0, "count": 0})
-    row = {"id": 1, "count": str(2**53 + 1)}
+    append_json({"id": 0, "count": 0, "counts": [0]})
+    row = {"id": 1, "count": str(2**53 + 1), "counts": ["1", None, str(-(2**53) - 1)]}
     append_json(row) if is_json else table.add([row])
-    with pytest.raises(stagedex.InvalidInputError):
-        table.add([{"id": 2, "count": 0.5}])
+    for fraction in [{"count": 0.5}, {"counts": [0.5]}]:
+        with pytest.raises(stagedex.InvalidInputError):
+            table.add([{"id": 2} | fraction])
     assert read_column(table, "count") == [0, 2**53 + 1]
 
 

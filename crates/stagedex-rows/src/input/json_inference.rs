@@ -12,6 +12,7 @@ use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
 use super::csv::JsonLineReader;
 use super::descriptor::Input;
 use super::embeddings::{ListSample, create_vector_type};
+use super::format::InputFormat;
 use super::json_lines::{BATCH_VALUE_COUNT, parse_rows};
 use super::json_times::TimeParts;
 use super::line_chunks::{LineChunk, map_chunks};
@@ -234,6 +235,11 @@ pub(super) fn infer_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
         let chunks = reader.read_group()?;
         if chunks.is_empty() {
             break;
+        }
+        if input.format == InputFormat::Csv && reader.find_header_index(key).is_none() {
+            return Err(Error::invalid_input(format!(
+                "the header has no key column {key:?}; its case and spaces must match"
+            )));
         }
         // Few chunks change a type. Those are parsed again, in order.
         let are_covered = map_chunks(&chunks, |chunk| columns.covers_chunk(chunk, key));

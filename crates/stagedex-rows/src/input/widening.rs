@@ -49,9 +49,9 @@ impl ColumnSurvey for NumberSurvey {
         })
     }
 
-    /// A fraction, an exponent, an object, a string or 16 digits.
+    /// A fraction, an exponent, an object, an escape, or 16 digits, which may be quoted.
     fn get_value_pattern(&self) -> &'static str {
-        r#"[-0-9\s,nul\[\]]*(?:[.eE{"]|[0-9]{16})"#
+        r#"(?:[-0-9\s,nul\[\]]|"-?[0-9]*")*(?:[.eE{]|"?-?[0-9]{16}|"\\)"#
     }
 
     fn add_json_value(&mut self, value: &Value) {
