@@ -83,17 +83,17 @@ impl FragmentMatch {
 }
 
 impl MatchedRows {
-    /// `rows` are live in `manifest`, and of fragments that have no matches yet.
-    pub fn add_rows(&mut self, rows: RowOffsets, manifest: &Manifest) {
+    /// `rows` are of fragments that have no matches yet. They have no base, so each is checked against
+    /// the fragment's deletions before it is counted: a row that counted twice would drop a live one.
+    pub fn add_rows(&mut self, rows: RowOffsets) {
         for (id, offsets) in rows {
-            let found = FragmentMatch {
-                offsets,
-                base: manifest
-                    .find_fragment(id)
-                    .and_then(|it| it.deletions.clone()),
-                union: None,
-            };
-            self.0.insert(id, found);
+            self.0.insert(
+                id,
+                FragmentMatch {
+                    offsets,
+                    ..FragmentMatch::default()
+                },
+            );
         }
     }
 

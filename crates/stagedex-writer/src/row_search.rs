@@ -204,6 +204,12 @@ impl RowSearch<'_> {
 
     pub fn retain_live_matches(&self, matches: &mut Vec<KeyMatch>) -> Result<()> {
         let mut rows = collect_stored_rows(matches);
+        self.remove_deleted_rows(&mut rows)?;
+        matches.retain(|found| contains_row(&rows, found.stored));
+        Ok(())
+    }
+
+    fn remove_deleted_rows(&self, rows: &mut RowOffsets) -> Result<()> {
         rows.retain(|&id, _| self.manifest.find_fragment(id).is_some());
         let (offsets, deletions): (Vec<_>, Vec<_>) = rows
             .iter_mut()
@@ -220,7 +226,7 @@ impl RowSearch<'_> {
         {
             *offsets -= &*deleted;
         }
-        matches.retain(|found| contains_row(&rows, found.stored));
+        rows.retain(|_, offsets| !offsets.is_empty());
         Ok(())
     }
 
@@ -285,11 +291,10 @@ impl RowSearch<'_> {
             )?
             .into_fragments())
         };
-        Ok(
-            scan_in_parallel(self.fragments, thread_count, estimate, scan)?
-                .into_iter()
-                .flatten()
-                .collect(),
-        )
+        let chunks = scan_in_parallel(self.fragments, thread_count, estimate, scan)?;
+        let mut rows = RowOffsets::from_iter(chunks.into_iter().flatten());
+        // A scalar index also lists deleted rows.
+        self.remove_deleted_rows(&mut rows)?;
+        Ok(rows)
     }
 }

@@ -227,7 +227,7 @@ impl WriteTransaction<'_> {
                 rows
             }
         };
-        effect.matches.add_rows(rows, manifest);
+        effect.matches.add_rows(rows);
         Ok(())
     }
 

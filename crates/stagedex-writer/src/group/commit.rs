@@ -167,7 +167,7 @@ impl<'a> GroupCommit<'a> {
             return Ok(Change::Append(upload.await?));
         }
         let mut matches = MatchedRows::default();
-        matches.add_rows(effect.deleted_rows, manifest);
+        matches.add_rows(effect.deleted_rows);
         let key_lookups = async {
             match earlier_update {
                 Some(update) => Ok(update.derived_files),
