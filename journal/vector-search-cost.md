@@ -30,7 +30,30 @@ Recall@10; megabytes a query.
 
 "Before" has the first version of the rule for slow convergence. The slowest filter at 8M x 768 took 5.1 times as long as a plain query, and now takes 1.3 times. Three cells became worse. The index has 164 bytes a row.
 
-In 64 shards a query took 74 to 117 ms, and read 1,056 refine codes. Before, it read 491 MB and 2,409 codes, at a recall of 0.982. **A shard of 250 million rows has not been measured with this code.** A leaf of a small shard covers more space than one of a large shard, so the shard count is the main cost.
+In 64 shards a query took 74 to 117 ms, and read 1,056 refine codes. Before, it read 491 MB and 2,409 codes, at a recall of 0.982. A leaf of a small shard covers more space than one of a large shard, so the shard count is the main cost.
+
+## A shard of 250 million rows
+
+An idle AMD EPYC built one real shard with 131,072 partitions in about 10 minutes, and searched it as one of 8, with the rule [for families](#families-make-the-rule-stop-by-chance). The times are an extrapolation to 2 billion rows, from three runs of 300 queries.
+
+```sh
+measure shard build --row-count 250000000 --query-count 300 --partition-count 131072 --scratch-directory /dev/shm/scratch
+measure shard search --size-factor 8 --scanned-fractions 0.0002,0.0004
+```
+
+| Minimum scan | Query | Recall | ms | MB | Refine reads |
+| --- | --- | --: | --- | --: | --: |
+| 0.02% | Plain | 0.969 | 17.2; 17.7; 20.5 | 53 | 226 |
+| 0.04% | Plain | 0.982 | 24.6; 25.1; 28.0 | 81 | 231 |
+| | A filter of 13% | 0.982 | 34.7; 36.0; 39.7 | 126 | 204 |
+| | 3.3% | 0.973 | 37.6; 40.7; 39.9 | 112 | 172 |
+| | 1% | 0.983 | 35.2; 36.1; 37.2 | 122 | 169 |
+| | 0.27% | 0.981 | 28.1; 29.8; 29.7 | 86 | 158 |
+| | 0.067% | 0.974 | 54.7; 58.4; 57.9 | 172 | 151 |
+| | 0.013% | 0.994 | 78.3; 79.2; 84.0 | 129 | 147 |
+| | A limit of 100 | 0.983 | 35.8; 38.6; 36.6 | 89 | 784 |
+
+The targets of 12 ms, 40 MB and 200 reads are missed, as are those of filters: the worst costs 3.2 times a plain query. The shard's own calibration was 0.035%, and that of 8 million rows 0.36%. That trend gives about 0.01% for 2 billion rows, which was not run; recall falls with it. A search reads 3 GB/s, a third of the roofline, and no function but the scan takes over 7% of it.
 
 ## Each change alone
 
