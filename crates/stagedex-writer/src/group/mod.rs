@@ -6,6 +6,7 @@
 mod commit;
 mod decoding;
 mod evaluation;
+mod linger;
 mod member;
 mod owner;
 mod stored_rows;

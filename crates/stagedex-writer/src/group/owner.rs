@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::commit::{GroupCommit, GroupEnd, send_group_command};
 use super::decoding::{Action, MAX_GROUP_BYTES, decode_write};
+use super::linger::wait_for_clients;
 use super::member::{Group, Member};
 use crate::Writer;
 use crate::block_cache::BlockCache;
@@ -152,7 +153,9 @@ impl OwnerState {
 
     async fn drain_queue(self: Arc<Self>, table: String) {
         let (mut open, mut deferred) = (None, Vec::new());
+        let environment = self.writer.store.environment();
         while let Some(mut group) = self.take_group(&table, deferred) {
+            let (start_time, write_count) = (environment.now(), group.members.len());
             // A panic must not leave the table with a queue and no task.
             let run = AssertUnwindSafe(self.run_group(&table, &mut group, open.take()));
             let result = run.catch_unwind().await;
@@ -172,12 +175,22 @@ impl OwnerState {
                 }
             };
             group.remove_members(|_, _| Some(reply.clone()));
+            let queued_count = self.count_queued_writes(&table);
             group.send_replies();
             deferred = group.deferred;
+            if open.is_some() && deferred.is_empty() {
+                let arrivals = || self.count_queued_writes(&table) - queued_count;
+                let duration = environment.now() - start_time;
+                wait_for_clients(environment, write_count, duration, arrivals).await;
+            }
         }
         if let Some(open) = open {
             drop(AbortOnDrop::new(&self.writer, &table, open.transaction.id));
         }
+    }
+
+    fn count_queued_writes(&self, table: &str) -> usize {
+        self.queues.lock().get(table).map_or(0, VecDeque::len)
     }
 
     /// Returns the oldest writes, after those that are `deferred`. Without any, it removes the queue.
@@ -232,12 +245,8 @@ impl OwnerState {
         };
         let guard = AbortOnDrop::new(&self.writer, table, open.transaction.id);
         let transaction = WriteTransaction::new(&self.writer, table, open);
-        let has_next_group = || {
-            self.queues
-                .lock()
-                .get(table)
-                .is_some_and(|it| !it.is_empty())
-        };
+        let is_shared = group.members.len() > 1;
+        let has_next_group = || is_shared || self.count_queued_writes(table) > 0;
         let commit =
             GroupCommit::new(&transaction).commit_group(group, &self.leader, has_next_group);
         let result = match transaction.keep_alive_during(commit).await {
