@@ -4,7 +4,7 @@
 
 ## Decisions
 
-Only the chosen options were built.
+Only the chosen options were built, unless a table below has figures for another.
 
 - **The leader owns the small writes** (up to 2 MiB and 4,096 rows). A write needs it anyway, nodes already find it, and it has the latest manifest. A query node would need an election, and would spend the CPU of queries. The cost is that one process decodes and indexes the small writes of all tables.
 - **A group reports no error of a single write.** It declines one that is large, changes the schema or would fail. The receiving node commits that one alone, under the same idempotency key, so each error has one source.
@@ -40,16 +40,37 @@ Keys are promised for an hour. At 1,500 writes a second, by arithmetic:
 
 64 bits of the key would match falsely once in 60 years at that rate. A limit on the number of keys makes it a bound.
 
-## Measurements
+## Lingering
 
-`stagedex-bench writes --dimension 768 --duration 10s`: 200,000 rows, three indexes, Zipf keys and 30 ms for each store request. All processes and the clients had 4 cores of a shared machine, beside a compilation. Each figure is from one run, and the earlier release was not run.
+With 1,000 clients that each wait for their response, groups alternated between 699 and 301 writes, and every write waited for two groups. Now a group waits, for at most half of the previous one's duration, while writes arrive faster than that one committed them. Groups then hold all 1,000.
 
-| Load | Rate | p50 | p99 | A group's evaluation, upload, loading and commit |
-| --- | --- | --- | --- | --- |
-| 1,000 clients, one-row upserts, updates and deletes | 994 writes/s | 928 ms | 1,403 ms | About 170, 87, 50 and 111 ms |
-| 100 clients, upserts of 100 rows | 9,597 rows/s | 1,004 ms | 1,288 ms | About 20, 175, 410 and 98 ms |
+Alternating runs of development builds, on 100,000 rows. The machine was shared, with a load average of 55 to 93 on 32 cores.
 
-A group needs 6 round trips, or 180 ms: one for stored values, two for its files, two for the manifest and one for the swap. A client waits for two groups, so 1,000 clients can reach 2,800 writes a second. Evaluation is furthest from that limit; it could read stored rows while a write is queued. For large groups the query nodes' loading dominates.
+| | Without | With |
+| --- | --- | --- |
+| One-row writes a second | 1,377; 1,357; 1,284 | 1,476; 1,235; 1,572 |
+| Their p50, ms | 630; 664; 672 | 551; 674; 536 |
+| Their p99, ms | 1,570; 1,505; 1,744 | 1,625; 1,811; 1,608 |
+| Versions in 12 s | 38; 37; 37 | 28; 25; 27 |
+| Rows a second in upserts of 100 | 9,353; 8,428 | 11,391; 8,541 |
+
+I expected nearly twice the rate, and got 7% on average, which is within the noise. Receiving 1,000 requests takes about 200 ms on 4 cores, and that no longer overlaps the previous group. It is kept for the 29% fewer versions.
+
+## Where the time goes
+
+`docs/writes.md` has the figures and their commands. The earlier release was not run with this benchmark.
+
+| A group of | Evaluation | Upload | Loading by query nodes | Commit | Limit from round trips |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 one-row writes | 145 to 205 ms | 80 to 100 ms | 55 to 105 ms | 100 to 135 ms | 180 ms, or 5,500 writes/s |
+| 96 upserts of 100 rows | 20 to 30 ms | 245 to 465 ms | 420 to 1,420 ms | 100 ms | 150 ms |
+
+The round trips are one for stored values, two for the group's files, two for the manifest and one for the swap.
+
+- **The p99 is 1.9 s, against a goal of 1 s.** A merge that commits first makes a group stale, which adds about 450 ms, and the first groups have cold caches. Not built: reserving the table before the evaluation, and reading stored rows while a write is queued.
+- **Large upserts wait for the query nodes.** In `perf`, at least 40% of their CPU time is text code on the loading threads, which includes counting the terms of deleted rows for exact BM25 statistics. Not built: uploading the next group during that wait.
+- **Under GCS's limit** a swap backs off exponentially after each 429, instead of waiting for the second to end.
+- **A large update can still starve** if store requests take over a second: its rebase outlasts the 8 s for which others wait.
 
 ## What failed
 
