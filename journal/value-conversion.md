@@ -27,6 +27,17 @@ Vectors have their own function, which all formats share, because they round.
 
 `arrow_csv` only splits and unquotes fields. Its parser accepts a quotation mark that is never closed, and then takes the following rows for one field, so `csv_records.rs` checks each record first. That also gives errors their lines.
 
+## Cost
+
+The CPU seconds of a cluster for a first append of 400,000 rows with five columns, one of them timestamps. The builds use the dev profile, and alternate on a shared machine, nine runs each.
+
+| Input | Before | After |
+| --- | --- | --- |
+| JSON Lines | 2.15 to 2.82 | 2.06 to 2.40 |
+| CSV | | 3.93 to 4.66 |
+
+The first version took about a fifth more for JSON. Its pattern for quoted integers also matched the quotation mark of the next name, so the survey of numbers parsed every line.
+
 ## Not unified
 
 - The Python client still chooses an Arrow type for objects, and asks the schema which dicts are maps (P43). Filters still parse their literals in `stagedex-scalar`, and `?` values are sent as text.

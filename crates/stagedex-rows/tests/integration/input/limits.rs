@@ -203,10 +203,10 @@ fn a_corrupt_or_truncated_file_is_an_input_error() {
                 content[offset] ^= mask;
                 damage::read_sample(&content).ok();
             }
-            // JSON Lines may end after any line.
+            // JSON Lines and CSV may end after any line.
             let content = &original[..offset];
             if let Ok(row_count) = damage::read_sample(content) {
-                let has_lines = damage::detect_format(&original) == InputFormat::JsonLines;
+                let has_lines = damage::detect_format(&original).is_text();
                 assert!(
                     has_lines || content.is_empty(),
                     "{row_count} rows in {offset} bytes"

@@ -14,6 +14,8 @@ const JSON_LINES: &str = r#"{"id": 1, "text": "a", "vector": [1.0, 2], "size": {
 {"id": 3, "flag": true}
 "#;
 
+const CSV: &str = "id,text,vector\r\n1,\"a,\"\"\n\",\"[1.0, 2]\"\n2,é,\n3,.5,[]\n";
+
 /// Returns three rows in each format.
 pub fn create_samples() -> Vec<Vec<u8>> {
     let vectors = [
@@ -46,6 +48,7 @@ pub fn create_samples() -> Vec<Vec<u8>> {
         encode_parquet(&batch, Some(delta_encoded.build())),
         encode_stream(&batch),
         JSON_LINES.into(),
+        CSV.into(),
     ]
 }
 
@@ -53,6 +56,7 @@ pub fn detect_format(content: &[u8]) -> InputFormat {
     match content.first() {
         Some(b'P') => InputFormat::Parquet,
         Some(0xFF) => InputFormat::ArrowStream,
+        Some(b'i') => InputFormat::Csv,
         _ => InputFormat::JsonLines,
     }
 }
