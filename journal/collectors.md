@@ -48,3 +48,5 @@ all+sort id desc       cpu     1.31 http     1.40 python     1.59 matches 0
 ```
 
 On 2 million rows of real words, a profile then showed over half of a sort's time in the test of each text match: finding its fragment, an absent filter, and deletion. Deciding a fragment at once, and appending to the bitmaps of `text_match` instead of inserting, changed the CPU time of facets from 14.2 to 8.4 ms, of a sort from 12.1 to 7.4, and of `NOT text_match` from 24.9 to 10.4. Each is one run on a shared machine. A match still costs a random read to map its document to its row, which values in document order would avoid.
+
+`vector_key` first excluded its row by the filter `key <> value`. With random string keys, the shard that had the key then listed all of its other rows: 20 ms at 1 million rows in 4 shards, against 1.4 for a plain vector. Excluding the address that the lookup found takes 2.0 ms against 1.3, in a development build.

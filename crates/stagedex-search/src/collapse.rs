@@ -8,11 +8,10 @@ use stagedex_core::{Error, Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_scalar::{Value, ValueType};
 use stagedex_table::Manifest;
-use stagedex_text::Alternatives;
 
 use crate::api::{MAX_CANDIDATE_COUNT, QueryRequest};
 use crate::pages::WINDOW_GROWTH_FACTOR;
-use crate::plan::Plan;
+use crate::plan::{LookupResults, Plan};
 
 pub(crate) struct CollapseWindows {
     pub column: String,
@@ -62,12 +61,12 @@ impl CollapseWindows {
         &self,
         manifest: &Manifest,
         request: &QueryRequest,
-        alternatives: Option<&Alternatives>,
+        lookups: &LookupResults,
     ) -> Result<Plan> {
         let candidate_count = self.fixed_candidate_count.unwrap_or(self.window_length);
         let request =
             request.create_window(candidate_count, self.window_length, self.list.is_empty());
-        let mut plan = Plan::new(manifest, &request, alternatives)?;
+        let mut plan = Plan::new(manifest, &request, lookups)?;
         if self.fixed_candidate_count.is_none() && !self.listed_values.is_empty() {
             let filter = plan.source.filter.get_or_insert_default();
             filter.exclude_values(&self.column, self.listed_values.iter().cloned());

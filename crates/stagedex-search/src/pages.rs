@@ -9,10 +9,9 @@ use foldhash::HashSet;
 use stagedex_core::{Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_table::Manifest;
-use stagedex_text::Alternatives;
 
 use crate::api::{MAX_CANDIDATE_COUNT, QueryRequest};
-use crate::plan::{FetchPlan, MIN_FUSED_ROW_COUNT, Plan};
+use crate::plan::{FetchPlan, LookupResults, MIN_FUSED_ROW_COUNT, Plan};
 
 /// The ratio of the lengths of consecutive windows.
 pub(crate) const WINDOW_GROWTH_FACTOR: usize = 4;
@@ -59,14 +58,14 @@ impl PageWindows {
         &self,
         manifest: &Manifest,
         request: &QueryRequest,
-        alternatives: Option<&Alternatives>,
+        lookups: &LookupResults,
     ) -> Result<Plan> {
         let candidate_count = self.window_length.max(self.min_candidate_count);
         let is_first = self.listed_addresses.is_empty();
         Plan::new(
             manifest,
             &request.create_window(candidate_count, self.get_list_length(), is_first),
-            alternatives,
+            lookups,
         )
     }
 

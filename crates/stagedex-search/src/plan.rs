@@ -1,7 +1,7 @@
 //! Checks a query against one version and chooses its indexes.
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Column, ColumnType, Error, IndexKind, Metric, Result, Schema};
+use stagedex_core::{Column, ColumnType, Error, IndexKind, Metric, Result, RowAddress, Schema};
 use stagedex_scalar::Filter;
 use stagedex_table::Manifest;
 use stagedex_text::{Alternatives, MatchMode, TermExpansion};
@@ -13,7 +13,6 @@ use crate::collector::Collectors;
 use crate::output::ValueField;
 use crate::projection::Projection;
 use crate::text_plan::{TextInputs, TextPlan, TextSource, plan_text_matches};
-use crate::vector_key::convert_key;
 
 /// The default `candidate_count` of a hybrid query, and of one that counts, boosts, sorts or collapses its
 /// matches, is at least this.
@@ -34,8 +33,10 @@ pub(crate) struct SourcePlan {
     pub vector: Option<VectorPlan>,
     pub text: Option<TextPlan>,
     pub filter: Option<Filter>,
-    /// The search for each of [`Filter::text_matches`].
+    /// The search for each `text_match` of the filter.
     pub text_matches: Vec<TextPlan>,
+    /// The row of [`Filter::exclude_listed_rows`].
+    pub excluded_row: Option<RowAddress>,
     /// The number of rows that each ranking needs.
     pub candidate_count: usize,
     pub boosts: Vec<Boost>,
@@ -62,13 +63,21 @@ pub(crate) struct VectorPlan {
     pub route: Option<Route>,
 }
 
+/// What a plan takes from the lookups that precede the search.
+#[derive(Default)]
+pub(crate) struct LookupResults {
+    /// The row that `vector_key` names.
+    pub key_row: Option<RowAddress>,
+    /// The result of [`Plan::find_expansion`] of an earlier plan.
+    pub alternatives: Option<Alternatives>,
+}
+
 impl Plan {
-    /// A `request` with `vector_key` must have that row's `vector`. `alternatives` are the result of
-    /// [`Self::find_expansion`] of an earlier plan.
+    /// A `request` with `vector_key` must have that row's `vector`.
     pub fn new(
         manifest: &Manifest,
         request: &QueryRequest,
-        alternatives: Option<&Alternatives>,
+        lookups: &LookupResults,
     ) -> Result<Self> {
         let schema = &manifest.schema;
         let words = request.text.as_deref().map(|text| (MatchMode::Words, text));
@@ -106,7 +115,7 @@ impl Plan {
         let inputs = TextInputs {
             candidate_count,
             max_factor: vector.is_none().then(|| compute_max_factor(&boosts)),
-            alternatives,
+            alternatives: lookups.alternatives.as_ref(),
         };
         let text = text.map(|text| TextPlan::new(manifest, request, text, inputs));
         let filter = request
@@ -115,21 +124,19 @@ impl Plan {
             .map(|text| Filter::parse(text, schema));
         let (vector, text, mut filter) =
             (vector.transpose()?, text.transpose()?, filter.transpose()?);
-        if let Some(key) = &request.vector_key {
-            let keys = std::iter::once(convert_key(schema, key)?);
-            filter
-                .get_or_insert_default()
-                .exclude_values(&schema.key, keys);
-        }
         let text_matches = filter
             .as_ref()
             .map(|filter| plan_text_matches(manifest, filter));
+        if lookups.key_row.is_some() {
+            filter.get_or_insert_default().exclude_listed_rows();
+        }
         let mut plan = Self {
             source: SourcePlan {
                 vector,
                 text,
                 text_matches: text_matches.transpose()?.unwrap_or_default(),
                 filter,
+                excluded_row: lookups.key_row,
                 boosts,
                 candidate_count,
                 max_distance: request.max_distance,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use stagedex_core::{Error, Result};
 use stagedex_table::Manifest;
-use stagedex_text::{Alternatives, MAX_ALTERNATIVE_COUNT};
+use stagedex_text::MAX_ALTERNATIVE_COUNT;
 
 use crate::api::QueryRequest;
-use crate::plan::{Plan, choose_vector_column};
+use crate::plan::{LookupResults, Plan, choose_vector_column};
 use crate::task::{Operation, ShardOutput};
 use crate::vector_key::VectorLookup;
 
@@ -20,7 +20,7 @@ const LIST_GROWTH_FACTOR: usize = 8;
 pub(crate) struct Preparation {
     /// The lookup that the query waits for.
     operation: Option<Operation>,
-    pub alternatives: Option<Alternatives>,
+    pub results: LookupResults,
 }
 
 pub(crate) enum Prepared {
@@ -56,14 +56,15 @@ impl Preparation {
                 return Ok(self.start_lookup(Operation::ReadVectors(lookup.into())));
             }
             (Some(Operation::ReadVectors(lookup)), Some(key)) => {
-                request.vector = Some(lookup.choose_vector(key, vectors)?);
+                let (address, vector) = lookup.choose_vector(key, vectors)?;
+                (self.results.key_row, request.vector) = (Some(address), Some(vector));
                 request.vector_column = Some(lookup.column.clone());
             }
             (Some(Operation::CountAlternatives(plan, limit)), _) => {
-                self.alternatives = plan
+                self.results.alternatives = plan
                     .find_expansion()
                     .and_then(|it| it.choose_alternatives(&counts));
-                if self.alternatives.is_none() {
+                if self.results.alternatives.is_none() {
                     return Ok(self.start_lookup(Operation::CountAlternatives(
                         plan,
                         limit.saturating_mul(LIST_GROWTH_FACTOR),
@@ -72,7 +73,7 @@ impl Preparation {
             }
             _ => {}
         }
-        let plan = Plan::new(manifest, request, self.alternatives.as_ref())?;
+        let plan = Plan::new(manifest, request, &self.results)?;
         Ok(match plan.find_expansion() {
             Some(_) => self.start_lookup(Operation::CountAlternatives(
                 Arc::new(plan),

@@ -296,10 +296,10 @@ impl Query {
 
     fn start_window(&mut self, windows: Windows) -> Result<Step> {
         let (manifest, request) = (self.snapshot.manifest(), &self.request);
-        let alternatives = self.preparation.alternatives.as_ref();
+        let lookups = &self.preparation.results;
         let plan = match &windows {
-            Windows::Pages(windows) => windows.create_plan(manifest, request, alternatives)?,
-            Windows::Collapse(windows) => windows.create_plan(manifest, request, alternatives)?,
+            Windows::Pages(windows) => windows.create_plan(manifest, request, lookups)?,
+            Windows::Collapse(windows) => windows.create_plan(manifest, request, lookups)?,
         };
         self.stage = Stage::Search(Some(windows));
         self.start_search(plan)

@@ -14,7 +14,7 @@ use crate::plan::Plan;
 use crate::profile::StepProfile;
 use crate::projection::{ProjectedRows, Projection};
 use crate::ranking::{Candidates, RepeatedRequest};
-use crate::vector_key::VectorLookup;
+use crate::vector_key::{StoredVector, VectorLookup};
 
 /// One step of a query, the same for all shards. It is valid only for the version that planned it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,8 +90,7 @@ impl ShardResult {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardOutput {
-    /// A null vector is `None`.
-    Vectors(Vec<Option<Vec<f32>>>),
+    Vectors(Vec<StoredVector>),
     /// For each term.
     Alternatives(Vec<AlternativeCounts>),
     Candidates(Candidates),

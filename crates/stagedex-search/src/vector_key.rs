@@ -2,8 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use stagedex_core::{Error, Result, Schema};
+use stagedex_core::{Error, Result, RowAddress, Schema};
 use stagedex_scalar::{Filter, Literal, Value, ValueType};
+
+/// A row and its vector, which is `None` for a null.
+pub(crate) type StoredVector = (RowAddress, Option<Vec<f32>>);
 
 /// Finds the vectors of the live rows with one key.
 #[derive(Serialize, Deserialize)]
@@ -18,12 +21,12 @@ impl VectorLookup {
         Ok(Self { filter, column })
     }
 
-    /// `vectors` are the results of all shards, with `None` for a null.
+    /// `vectors` are the results of all shards.
     pub fn choose_vector(
         &self,
         key: &Json,
-        mut vectors: Vec<Option<Vec<f32>>>,
-    ) -> Result<Vec<f32>> {
+        mut vectors: Vec<StoredVector>,
+    ) -> Result<(RowAddress, Vec<f32>)> {
         let describe =
             |problem: &str| format!("vector_key is {:.200}, but {problem}", key.to_string());
         match vectors.pop() {
@@ -31,7 +34,7 @@ impl VectorLookup {
             Some(_) if !vectors.is_empty() => {
                 Err(Error::invalid_input(describe("several rows have that key")))
             }
-            Some(vector) => vector.ok_or_else(|| {
+            Some((address, vector)) => Some(address).zip(vector).ok_or_else(|| {
                 Error::invalid_input(describe(&format!(
                     "column {:?} of that row is null",
                     self.column
@@ -48,7 +51,7 @@ pub(crate) fn create_absent_key_error(key: &Json) -> Error {
     ))
 }
 
-pub(crate) fn convert_key(schema: &Schema, key: &Json) -> Result<Value<'static>> {
+fn convert_key(schema: &Schema, key: &Json) -> Result<Value<'static>> {
     let literal = match key {
         Json::Number(number) if !number.is_f64() => Literal::Number(number.to_string()),
         Json::String(text) => Literal::Text(text.clone()),

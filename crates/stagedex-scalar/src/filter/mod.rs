@@ -117,6 +117,18 @@ impl Filter {
         self.root = simplify::combine(true, vec![self.root.clone(), Predicate::Any(tests.into())]);
     }
 
+    /// Makes the filter false for the rows of one more entry of [`crate::FilterSources::text_match_rows`],
+    /// as a negated call would. Unlike a test of their keys, it needs no values.
+    pub fn exclude_listed_rows(&mut self) {
+        let predicate = Predicate::TextMatch(self.text_matches.len());
+        self.text_matches.push(TextMatch {
+            column: String::new(),
+            text: String::new(),
+            is_negated: true,
+        });
+        self.root = simplify::combine(true, vec![self.root.clone(), predicate]);
+    }
+
     /// Returns the index of `name` in [`Self::columns`].
     fn add_column(&mut self, name: &str) -> usize {
         let index = self.columns.iter().position(|known| known == name);

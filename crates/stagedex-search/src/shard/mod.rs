@@ -126,14 +126,7 @@ fn find_candidates(
     repeated_request: Option<&RepeatedRequest>,
 ) -> Result<Candidates> {
     let all_rows = Filter::default();
-    let find_rows = |&index: &u32| {
-        text_match::find_text_match_rows(
-            context,
-            index,
-            plan.source.filter.as_ref(),
-            &plan.source.text_matches,
-        )
-    };
+    let find_rows = |&index: &u32| text_match::find_listed_rows(context, index, &plan.source);
     let text_match_rows: Vec<_> = context
         .shard_indexes
         .iter()

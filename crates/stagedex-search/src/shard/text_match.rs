@@ -9,14 +9,36 @@ use stagedex_scalar::{Filter, RowSet};
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
 use super::text;
+use crate::plan::SourcePlan;
 use crate::snapshot::ShardView;
 use crate::text_plan::TextPlan;
 
 /// The number of fragments whose footers are held at once.
 const FOOTER_GROUP_LENGTH: usize = 128;
 
-/// Returns [`stagedex_scalar::FilterSources::text_match_rows`] for one shard. `plans` has the search of
-/// each call of `filter`.
+/// Returns [`stagedex_scalar::FilterSources::text_match_rows`] of the source's filter for one shard.
+pub(super) fn find_listed_rows(
+    context: &TaskContext<'_>,
+    shard_index: u32,
+    source: &SourcePlan,
+) -> Result<Vec<RowSet>> {
+    let mut row_sets = find_text_match_rows(
+        context,
+        shard_index,
+        source.filter.as_ref(),
+        &source.text_matches,
+    )?;
+    if let Some(address) = source.excluded_row {
+        let mut rows = RowSet::default();
+        if context.snapshot.find_shard_index(address.fragment_id()) == Some(shard_index) {
+            rows.insert_addresses(&[address]);
+        }
+        row_sets.push(rows);
+    }
+    Ok(row_sets)
+}
+
+/// Returns the rows of each call of `filter` in one shard. `plans` has their searches.
 pub(super) fn find_text_match_rows(
     context: &TaskContext<'_>,
     shard_index: u32,

@@ -9,16 +9,15 @@ use stagedex_index::SearchContext;
 
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
-use crate::vector_key::VectorLookup;
+use crate::vector_key::{StoredVector, VectorLookup};
 
 /// Two rows prove that the key is repeated.
 const MAX_ROW_COUNT: usize = 2;
 
-/// A null vector is `None`.
 pub(super) fn read_vectors<'a>(
     context: &'a TaskContext<'a>,
     lookup: &'a VectorLookup,
-) -> Result<Vec<Option<Vec<f32>>>> {
+) -> Result<Vec<StoredVector>> {
     let (step, filter, mut vectors) = (context.start_step(), &lookup.filter, Vec::new());
     for &shard_index in context.shard_indexes {
         let shard = ShardSelection::new(context, shard_index, Some(filter), filter, &[])?;
@@ -33,11 +32,8 @@ pub(super) fn read_vectors<'a>(
             let elements =
                 arrow_cast::cast(&array.as_fixed_size_list().value(0), &DataType::Float32)
                     .map_err(Error::internal)?;
-            vectors.push(
-                array
-                    .is_valid(0)
-                    .then(|| elements.as_primitive::<Float32Type>().values().to_vec()),
-            );
+            let elements = elements.as_primitive::<Float32Type>().values();
+            vectors.push((address, array.is_valid(0).then(|| elements.to_vec())));
         }
     }
     context.cache.check_cancellation()?;
