@@ -83,9 +83,10 @@ def test_replace_never_undoes_a_later_write(table, write_source):
         with pytest.raises(BuildError, match=f"version {version} wrote rows") as failure:
             attempt().wait()
         assert failure.value.status["state"] == "conflict"
-    # Neither a compaction nor a delete of no rows is a write.
+    # A compaction, a delete of no rows and a skipped upsert are not writes.
     table.rebuild_indexes(purge=True).wait()
     table.delete("id < 0")
+    assert table.upsert(create_rows([1], 6), if_greater="revision")["row_count"] == 0
     table.import_parquet(source, mode="replace", since_version=version).wait()
     assert table.count_rows() == 10
 

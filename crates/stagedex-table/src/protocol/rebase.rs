@@ -116,7 +116,9 @@ impl<'a> Rebase<'a> {
     }
 
     fn finish_write(mut self, has_deletions: bool) -> Manifest {
-        if has_deletions || self.next.next_fragment_id > self.latest.next_fragment_id {
+        // A new fragment is already removed if `if_greater` has skipped all of its rows.
+        let mut new_ids = self.latest.next_fragment_id..self.next.next_fragment_id;
+        if has_deletions || new_ids.any(|id| self.next.find_fragment(id).is_some()) {
             self.next.write_version = self.next.version.number;
         }
         self.next
@@ -144,7 +146,9 @@ impl<'a> Rebase<'a> {
     /// The caller has checked that no rows changed after `update.evaluated_version`.
     pub fn apply_update(mut self, update: &RowUpdate) -> Result<Manifest> {
         self.change_rows(update)?;
-        Ok(self.finish_write(!update.deletions.is_empty()))
+        let mut ids = update.deletions.iter().map(|(id, _)| *id);
+        let has_deletions = ids.any(|id| id < self.latest.next_fragment_id);
+        Ok(self.finish_write(has_deletions))
     }
 
     fn change_rows(&mut self, update: &RowUpdate) -> Result<()> {
