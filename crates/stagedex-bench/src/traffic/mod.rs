@@ -178,9 +178,14 @@ pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
     let recall = traffic
         .measure_recall(&clients, name, recall_query_count)
         .await;
+    // An error here must not discard the measurements.
+    let profiles = traffic
+        .collect_profiles(&clients, name, args.profile_queries)
+        .await;
     let report = json!({
         "phases": phases,
-        "profiles": traffic.collect_profiles(&clients, name, args.profile_queries).await?,
+        "profiles": profiles.as_ref().unwrap_or(&BTreeMap::new()),
+        "profile_error": profiles.as_ref().err().map(|error| format!("{error:#}")),
         "failover_count": target.get_failover_count(),
         "recall_query_count": recall_query_count,
         "recall": recall.as_ref().ok(),

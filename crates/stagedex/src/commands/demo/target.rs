@@ -19,6 +19,9 @@ use crate::client::Client;
 
 /// Stays below the number of ephemeral ports. A request beyond it waits, and the wait is measured.
 const MAX_CONNECTION_COUNT: usize = 12_000;
+/// For all nodes together. A backlog that moves between nodes would otherwise leave each of them
+/// thousands of idle connections, and the process without file descriptors.
+const MAX_IDLE_CONNECTION_COUNT: usize = 4000;
 const READ_BUFFER_BYTES: usize = 2048;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,6 +47,7 @@ struct Endpoint {
     probe_request: String,
     health: watch::Sender<Health>,
     idle_connections: Mutex<Vec<TcpStream>>,
+    max_idle_count: usize,
 }
 
 impl Endpoint {
@@ -58,7 +62,10 @@ impl Endpoint {
         };
         connection.write_all(request).await?;
         let response = read_response(&mut connection).await?;
-        self.idle_connections.lock().push(connection);
+        let mut connections = self.idle_connections.lock();
+        if connections.len() < self.max_idle_count {
+            connections.push(connection);
+        }
         Ok(response)
     }
 
@@ -134,6 +141,7 @@ impl Target {
                 address: address.into(),
                 head,
                 idle_connections: Mutex::default(),
+                max_idle_count: MAX_IDLE_CONNECTION_COUNT.div_ceil(client.get_urls().len()),
             })
         };
         let endpoints = client.get_urls().iter().map(create_endpoint);
