@@ -6,3 +6,89 @@ Written before any cluster started.
 
 1. **One shard, on 17 machines.** A query node of 32 GiB cannot keep a shard's refine codes in its page cache. How many queries a second does it serve when they come from its virtual disk? How much disk does a machine really have, and how fast are a one-core store and a one-core loader? One machine with a store on tmpfs cannot tell, and these figures set the size of the next cluster.
 2. **250 million rows, on about 135 machines.** Does a rebuild on 50 one-core workers commit within 10 minutes under 5,000 queries a second, with no failed query and a p99 of 100 ms, also when the leader and two query nodes fail? The table has 0.9 TB, and the tier needs over 100 cores.
+
+The records are `one-shard.jsonl` and `eighth.jsonl` in `benchmarks/fleet/results`. Every figure is from one run, on shared AMD EPYC hosts. The two clusters took 8 and 184 core-hours, of a limit of 200.
+
+## One shard
+
+31.25 million rows as a whole table, on one query node of 8 cores, at `9be284fd` without LTO.
+
+| Question | Answer |
+| --- | --- |
+| CPU a query | Vector 5.9 ms, filtered 8.5, words 1.6, hybrid 22; at most 1,300 a second of the standard mix |
+| Disk | **Not the limit, against our guess:** 7,000 reads a second, at 0.3 to 0.6 ms. A machine has 25.5 GB free. |
+| A one-core loader; a store | 13,000 to 22,000 rows a second; half of a core for one worker |
+| A rebuild at 400 queries a second | Commit after 185 s, no failed query, but a p99 of 2 to 3 s for 9 s after it. Both caches were full, so we chose 9 shards and not 8. |
+
+Its runs with "wrong answers" are a fault of the script: the delete had been refused for the size of its filter, and the check expected those rows to be gone.
+
+## 250 million rows: the result
+
+The rebuilds ran `194a1953`, the first build `51673406`, and the upload and the stores `b940d602`, all with thin LTO. [The manual](../docs/scaling.md#250-million-rows-of-768-dimensions) has the tables.
+
+| Target | Measured | Result |
+| --- | --- | --- |
+| 5,000 queries a second on the smallest tier with two replicas | 18 nodes hold 3,000, and saturate at 3,650. The scenario ran on 36. | **Missed** |
+| Commit within 10 minutes | 438 s; 224 s with the leader killed and no tier | Met |
+| No failed query | 11,393 of 2,495,975 got 429 | **Missed** |
+| No wrong answer | None in 270,000 queries before the rebuild and 25,250 after it. Unknown during it. | Not shown |
+| p99 of 100 ms | 5 of 101 intervals; 109 ms without any build | **Missed** |
+| Recall@10 of 0.95 | 0.979 before, 0.983 after | Met |
+| `verify` clean, no orphan | The last version was clean. No orphan after either rebuild. | Met for the last rebuild |
+| The run with one query node slowed and one killed | The first run had used its budget. It passes on one machine, with 500,000 rows. | Not run |
+
+## Bottlenecks
+
+In order of harm. None has been removed, since no budget was left to test a change.
+
+1. **Substitutes take loaded replicas away.** A node that is ejected for 10 s stops counting as an owner. No node was free, so the tier moved at least four serving nodes to other shards, and gave two full ones a second shard. Each move dropped a replica, and loaded about 45 GB at up to 300 MB/s. The remaining owners of the shards that had lost one were saturated, while the median node had 2 idle cores. The commit waited 211 s, all refusals came in this period or after it, and three nodes were still loading two minutes after the commit. A substitute should use only free room.
+2. **Healthy nodes report the impairment `loading`.** From 12 to 52 s after the last task, 33 of 36 did, for 4 to 17 s each. They received about 10 MB/s, which is their query traffic. They were probably computing filter codes, which reads no bytes and so looks like a stall; we have no profile of that period. This started the moves. Three nodes whose hosts took 1 to 3.6 of their cores were rightly `slow`, and can start them too.
+3. **Appended segments.** The median rose from 19 ms to 39 to 110 ms with the appends and the loading. Just before the merges it was 260 to 880 ms, when the busiest nodes had 0.6 idle cores. A node then used 5.4 cores instead of 3.4. In a profile of that period, `score_tiles`, `open_lists` and `find_lists` took 15 to 18%; the single shard spent under 6% on them, though it also differs in being a whole table. A small append took a median of 9 s, generation included.
+4. **A query costs 27 ms.** A vector query reads 31 MB, or 3.4 MB a shard, against 7.7 MB for one such shard as a whole table. It runs at 1.2 GB/s, an eighth of the roofline. A filtered one reads 49 MB for only 30,000 scanned rows. The tier also hedged 1.9 million of its 32 million requests.
+5. **The build is not the limit.** Its tasks took 220 to 227 s with or without queries. A third of a worker's core goes to the kernel, mostly for the network, and a tenth to its host. The leader's loss cost no visible time, although its successor needed 10 s.
+
+The load generator used 1.8 of 4 cores for 5,000 checked queries a second. A store used at most 0.6 of its core, a worker 1.8 GB of memory, and a coordinator 2.5 GB.
+
+**The dry run** called 18 nodes `insufficient`, and asked for 16 shards on 32. That is at least 2,670 bytes a row. The nodes held 1,590, with nothing missing, and the new indexes add 350. Its durations were 348 s for 261, 164 s for 438, and 435 s for 224.
+
+## Why text queries cost more than one shard predicts
+
+The prediction is the search alone, in a loop on one machine: 0.65 ms for a shard of 28 million rows.
+
+| Two or three words, ms a shard | Predicted | Search | The rest | Measured; factor |
+| --- | --: | --: | --: | --: |
+| The earlier fleet, 12 shards | 0.52 | about 0.97 | about 0.45 | 1.42; 2.7 |
+| One shard of 31 million rows | 0.71 | 1.30 | 0.29 | 1.59; 2.2 |
+| Now, 9 shards, 1% deleted | 0.65 | 0.96 | 0.15 | 1.11; 1.7 |
+
+So half of the old gap was the fixed cost of asking a shard, which has since fallen. The first row is inferred from that cost. The other half is the search itself, which takes 1.5 to 1.8 times as long on these machines; we did not separate cold caches from other tenants. "Search" is the elapsed time of 40 profiled queries on an idle tier, so the rest is a lower bound.
+
+## Mistakes
+
+- **The client's report was lost.** Backlogs left it more idle connections than its 20,000 file descriptors. The profile queries after the load then failed, and that discarded everything. Idle connections are now bounded, and the error is only reported. Connections may also have failed during the load, which the nodes' counts would not show. The bound has not run on a fleet.
+- The node that coordinated `verify` had an older build of the unreleased format, whose tasks the workers could not decode. It read the files itself for five minutes, which cost the check of the first rebuild.
+- Loaders have equal shares, but the slowest ran at 60% of the median's speed. Idle coordinators repeated the nine slowest shares, which is safe and stores nothing twice.
+- We chose 9 shards against the dry run's advice, to save CPU. With 16, each move would have been half as long. Whether that tier passes is unknown.
+
+## A plan for 2 billion rows
+
+**Do not start it before the first three bottlenecks are fixed** and this run has passed, which takes about 110 core-hours without the second rebuild. All figures below are extrapolations.
+
+| Role | Machines | Cores | Reason |
+| --- | --: | --: | --- |
+| Stores | 350 | 350 | 3,800 bytes a row through one rebuild; the fullest has 8% more than the mean |
+| Workers | 400 | 400 | |
+| Coordinators; client | 9; 1 | 40 | Eight write the 30 million appended rows |
+| Query nodes | 144 | 1,152 | 72 shards of 28 million rows, twice |
+
+| Phase | Seconds | Cores | Core-hours |
+| --- | --: | --: | --: |
+| Start and upload | 600 | 790 | 132 |
+| First build and deletes | 400 | 790 | 88 |
+| Adding and loading the tier; short measurements | 330 | 1,942 | 188 |
+| The scenario | 350 to 520 | 1,942 | 189 to 281 |
+| `verify` and orphans | 180 | 790 | 40 |
+| Delays between steps | 180 | 1,942 | 97 |
+| Total | | | 734 to 826 |
+
+**That tier cannot serve 5,000 queries a second.** A node holds 1,500 shard searches a second without a build, and 1,250 were too many during one. Two replicas at 5,000 a second need 2,500, and four replicas exceed the limit of 2,048 cores. So either run all rows at 1,500 queries a second, or run about 750 million rows at 5,000 a second on five replicas of 27 shards.

@@ -50,7 +50,7 @@ In the first run the hosts were busy, and pacing probably took other nodes' slow
 
 ## 250M x 768 on 128 workers and 80 stores
 
-One run of `b1ec8b9`; [the manual](../docs/scaling.md#250-million-rows-of-768-dimensions) has its figures. **It did not pass,** and was stopped before `verify` ended. The estimates were 160 s for 235 and 184 s for 322.
+One run of `b1ec8b9`; its first build committed after 234.6 s, and its rebuild under 1,000 queries a second after 321.5 s, with 13,199 of about 60,000 queries refused in the next minute. [A later run](fleet-eighth.md) replaced it in the manual. **It did not pass,** and was stopped before `verify` ended. The estimates were 160 s for 235 and 184 s for 322.
 
 | Load on 12 shards, without a build | Refused | CPU a query, ms |
 | --- | --- | --: |
