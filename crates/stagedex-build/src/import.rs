@@ -79,6 +79,10 @@ impl Import {
         Ok(link_to_fragments(view.logged, vec![plan]).pop())
     }
 
+    pub fn has_row_order(&self, view: &BuildView<'_>) -> Result<bool> {
+        get_import_planner(view.options)?.has_row_order(&list_outputs(view.logged))
+    }
+
     /// Returns the columns of the base version that no object of the source has.
     pub fn list_missing_columns(&self, view: &BuildView<'_>) -> Result<Vec<String>> {
         let planner = get_import_planner(view.options)?;

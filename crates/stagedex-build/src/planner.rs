@@ -55,6 +55,11 @@ pub trait ImportPlanner: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Whether the source of `rounds` has a last row for each key. A snapshot of a table has no order.
+    fn has_row_order(&self, _rounds: &[RoundOutputs]) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Returns the rows that `rounds` have written, without segments.
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows>;
 }

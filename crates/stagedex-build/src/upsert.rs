@@ -64,6 +64,14 @@ impl UpsertingImport {
     fn plan_matches(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
         let (logged, latest) = (view.logged, &view.latest);
         let is_first_round = list_match_jobs(logged).next().is_none();
+        let discarded = collect_matched_rows(logged)?.discarded;
+        let has_repeats =
+            self.0.request.if_greater.is_none() && discarded.0.values().any(|it| !it.is_empty());
+        if has_repeats && !self.0.has_row_order(view)? {
+            return Err(Error::invalid_input(
+                "the snapshot repeats a key, and its rows have no order; set if_greater to the column that selects the row to keep",
+            ));
+        }
         // Ids ascend with commits, and each round has matched all that preceded it.
         let matched_ids = list_match_jobs(logged).filter_map(|job| job.fragment_ids.max());
         let ids = matched_ids.max().map_or(0, |id| id + 1)..FragmentId::MAX;
@@ -89,7 +97,7 @@ impl UpsertingImport {
             value_bytes + MATCHED_ROW_BYTES * u64::from(fragment.row_count)
         };
         let missing_columns = self.list_missing_columns(view, schema)?;
-        let (discarded, mut plans) = (collect_matched_rows(logged)?.discarded, Vec::new());
+        let mut plans = Vec::new();
         let mut fragment_count = 0;
         for group in split_by_bytes(&source, GROUP_BYTES, count_bytes) {
             let group_bytes = GROUP_BYTES.min(group.iter().map(count_bytes).sum());

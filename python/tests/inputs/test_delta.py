@@ -342,3 +342,16 @@ def test_command_line_selects_the_format_and_the_version(cluster, source, table,
         "append", table.name, f"{source.url}/", "--format=delta", "--source-version=0"
     )
     assert table.count_rows() == 1
+
+
+@pytest.mark.parametrize("stored_keys", [[], [1]])
+def test_upsert_of_a_repeated_key_needs_if_greater(source, table, stored_keys):
+    for key in stored_keys:
+        table.add([{"id": key, "price": -1}])
+    for price in range(3):
+        source.write_rows({"id": [1], "price": [price]})
+    with pytest.raises(stagedex.StagedexError, match="repeats a key"):
+        source.import_rows(mode="upsert")
+    assert table.count_rows() == len(stored_keys)
+    source.import_rows(mode="upsert", if_greater="price")
+    assert read_table(table) == [{"id": 1, "price": 2}]

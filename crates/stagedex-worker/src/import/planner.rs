@@ -118,6 +118,10 @@ impl ImportPlanner for ParquetImportPlanner {
         Ok(names.filter(is_missing).collect())
     }
 
+    fn has_row_order(&self, rounds: &[RoundOutputs]) -> Result<bool> {
+        Ok(decode_source(rounds)?.layout.is_none())
+    }
+
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {
         let source = decode_source(rounds)?;
         let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
