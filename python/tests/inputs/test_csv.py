@@ -137,3 +137,23 @@ def test_files_of_a_directory_apply_in_order(cluster, table, write_csv, tmp_path
     with pytest.raises(subprocess.CalledProcessError):
         cluster.run_command(command, table.name, directory)
     assert "2 of 3 files were committed" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("field", ["12e3", "12345678901234567.89", "9007199254740993.0", "1e-400"])
+def test_field_that_a_number_would_change_is_text(table, write_csv, field):
+    write_csv(f"id,code\n1,12000\n2,{field}\n")
+    assert [row["code"] for row in read_rows(table)] == ["12000", field]
+
+
+def test_floats_of_exporters_are_numbers(table, write_csv):
+    fields = [f"{0.1:.18e}", f"{1 / 3:.17g}", repr(2.0**-44), "1e-05", "1.5E300", "0.0e0", "2.50"]
+    write_csv("id,rate\n" + "".join(f"{key},{field}\n" for key, field in enumerate(fields)))
+    assert [row["rate"] for row in read_rows(table)] == list(map(float, fields))
+
+
+def test_hexadecimal_code_is_no_integer(table, write_csv):
+    write_csv("id,code\n12000,123456\n")
+    for record in ["12e3,1", "2,1234e5"]:
+        with pytest.raises(subprocess.CalledProcessError):
+            write_csv(f"id,code\n{record}\n", "upsert")
+    assert read_rows(table) == [{"id": 12000, "code": 123456}]

@@ -21,6 +21,7 @@ use super::schema_inference::{check_column_count, check_name_lengths, check_uniq
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum FieldKind {
     Text,
+    Integer,
     Number,
     Boolean,
     Nested,
@@ -32,6 +33,7 @@ impl FieldKind {
         let column = schema.find_column(name);
         match column.and_then(|(_, column)| get_arrow_type(&column.column_type)) {
             Ok(DataType::Boolean) => Self::Boolean,
+            Ok(data_type) if data_type.is_integer() => Self::Integer,
             Ok(data_type) if data_type.is_numeric() => Self::Number,
             Ok(data_type) if data_type.is_nested() => Self::Nested,
             _ => Self::Text,
@@ -39,13 +41,13 @@ impl FieldKind {
     }
 
     /// Returns the kind that `field` implies. One that a number would not preserve is text: `007`,
-    /// `+4930123456`, and an integer beyond 64 bits.
+    /// `+4930123456`, `12e3`, and one with more digits than 64 bits hold.
     fn infer_from_field(field: &str) -> Self {
         if field.eq_ignore_ascii_case("true") || field.eq_ignore_ascii_case("false") {
             Self::Boolean
         } else if field.starts_with('[') && is_json(field) {
             Self::Nested
-        } else if is_number(field) && (field.contains(['.', 'e', 'E']) || is_int64(field)) {
+        } else if is_number(field) && (is_int64(field) || is_float64(field)) {
             Self::Number
         } else {
             Self::Text
@@ -57,6 +59,9 @@ impl FieldKind {
         let trimmed = field.trim_ascii();
         let is_any = |words: [&str; 3]| words.iter().any(|it| it.eq_ignore_ascii_case(trimmed));
         match self {
+            Self::Integer if is_number(trimmed) && !may_be_code(trimmed) => {
+                write_number(trimmed, output)
+            }
             Self::Number if is_number(trimmed) => write_number(trimmed, output),
             Self::Boolean if is_any(["true", "t", "1"]) => output.extend(b"true"),
             Self::Boolean if is_any(["false", "f", "0"]) => output.extend(b"false"),
@@ -74,6 +79,36 @@ fn is_json(text: &str) -> bool {
 
 fn is_int64(text: &str) -> bool {
     text.parse::<i64>().is_ok()
+}
+
+/// Whether the number `text` is also hexadecimal, like `12e3`. Programs write `1.2e4` or `1e+04`.
+fn may_be_code(text: &str) -> bool {
+    text.contains(['e', 'E']) && text.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
+fn list_significant_digits(number: &str) -> String {
+    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+    mantissa
+        .replace(['-', '.'], "")
+        .trim_matches('0')
+        .to_owned()
+}
+
+/// Whether the number `text` is written as a float, and `f64` preserves all of its digits.
+fn is_float64(text: &str) -> bool {
+    if !text.contains(['.', 'e', 'E']) || may_be_code(text) {
+        return false;
+    }
+    if text.len() <= f64::DIGITS as usize && !text.contains(['e', 'E']) {
+        return true;
+    }
+    let (digits, value) = (
+        list_significant_digits(text),
+        text.parse().unwrap_or(f64::NAN),
+    );
+    let precision = digits.len().clamp(1, u8::MAX.into()) - 1;
+    list_significant_digits(&format!("{value:e}")) == digits
+        || list_significant_digits(&format!("{value:.precision$e}")) == digits
 }
 
 /// Whether `text` is a JSON number, or one like `.5` or `5.`, which databases write.
