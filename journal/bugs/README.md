@@ -81,6 +81,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L81 | A nested pandas `Period` is stored as its ordinal | Fixed | [1](l81-nested-period.md) |
 | L82 | A Python write with an idempotency key shifts nested fixed-size lists | Fixed | [1](l82-keyed-write-of-nested-fixed-size-lists.md) |
 | L83 | A delete by an indexed column counts deleted rows again, and drops live ones | Fixed | [1](../history-check-writes.md) |
+| L84 | An upsert of a snapshot keeps a random row of a repeated key | Fixed | [1](../input-check.md) |
+| L85 | CSV turns hexadecimal codes and long decimals into other numbers | Fixed | [1](../input-check.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -263,6 +265,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P51 | Empty lists over a sliced array are refused | Fixed | [1](p51-empty-slice-of-list-values.md) |
 | P52 | Nested views are sent once for each slice | Fixed | [1](p52-nested-views-are-sent-repeatedly.md) |
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |
+| P54 | A directory of CSV files with a late text column is refused | Open | [1](../input-check.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
