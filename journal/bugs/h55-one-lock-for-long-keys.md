@@ -19,3 +19,5 @@ A timeout on the lock was rejected: on a slow store it would start all waiting l
 Another independent test by a model found that the delay needs no large file: with 8 files of 10 MB of keys in the stalled table and light queries, an append of 10 MB to another table takes 11 to 12 s. With 4 files, or without queries, it is not delayed. Probably the loads that wait in `acquire_permit` occupy all of the loader's slots. Acquiring the permit before the slot would change the interface between the loader and its backend, and was not tried. `test_stalled_load_of_many_files_of_long_keys_blocks_no_other_table` is expected to fail.
 
 **The rest is fixed** by [the memory pool](../memory-pool.md), which replaced the estimates and budgets above. The tests that were expected to fail pass.
+
+**Its tests depended on an idle machine.** The append takes 0.5 s, and took 5.4 to 6.3 s beside 40 busy loops, because its threads have a low priority. The tests' processes now get their own scheduling groups; their limits and workload are unchanged.
