@@ -22,6 +22,8 @@ An idle AMD EPYC of 32 cores ran the [main job](../docs/build-performance.md#the
 
 At 8M x 768 and 2,000 queries a second, 0.3.0 committed in 15.6, 11.0 and 11.7 s with a p99 of 124, 63 and 124 ms. With niceness 10 this code took 16.3, 12.8 and 13.3 s, with 26, 25 and 24 ms.
 
+A second comparison, at `6f9caa88`, gave the manual's first two rows. Beside it 0.3.0 committed in 13.7, 11.4 and 10.4 s with a p99 of 27, 28 and 47 ms, and at 768 dimensions in 12.9, 11.7 and 10.8 s with 93, 126 and 109 ms.
+
 The priority cuts the p99 to a quarter. It costs no commit time in two rounds, and 7 s in the disturbed one. It saves no CPU time, and 0.3.0 would gain from it too.
 
 ## The roofline that remains
