@@ -1,4 +1,4 @@
-//! Scripted faults and races on real processes. `docs/guarantees.md` maps them to the promises.
+//! Scripted faults and races on real processes. `tests/README.md` maps them to the promises.
 //!
 //! A test forces its order of events by holding requests in a proxy, and asserts that each fault
 //! took effect. No assertion depends on how long a step takes.
