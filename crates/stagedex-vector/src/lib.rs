@@ -2,8 +2,8 @@
 //!
 //! Each row has a short scan code in the lists of its nearest centroids, and one longer record in
 //! table order. [`VectorIndex`] plans and runs the build of a segment, [`search_segments`] searches
-//! some, and [`ExactSearch`] scans a table's own vectors. `docs/vector-index.md` explains the search,
-//! and `docs/format/vector.md` the files.
+//! some, and [`ExactSearch`] scans a table's own vectors. `docs/format/vector-search.md` explains the
+//! search, and `docs/format/vector.md` the files.
 
 mod build;
 mod calibration;
