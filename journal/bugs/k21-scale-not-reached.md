@@ -1,4 +1,4 @@
-# K21: the brief's scale has not been reached
+# K21: the target scale has not been reached
 
 Found by [the runs on a fleet](../fleet-loading.md). It is open.
 
