@@ -1,4 +1,4 @@
-"""The command line: `python3 -m benchmarks.fleet FLAGS COMMAND`. See docs/benchmarks.md."""
+"""The command line: `python3 -m benchmarks.fleet FLAGS COMMAND`. See its README.md."""
 
 import sys
 

@@ -1,4 +1,4 @@
-"""Runs the scenario of docs/benchmarks.md at a tiny size, with a loopback address for each machine."""
+"""Runs the scenario of benchmarks/fleet/README.md at a tiny size, on loopback addresses."""
 
 import json
 import os
