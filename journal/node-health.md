@@ -37,6 +37,14 @@ their time by the threads that its cheap jobs used.
 A starting node now takes the tables' names from the heads' paths, so one denied head hides no other
 table, and its timeout of 25 s runs only while the store answers (H56).
 
+A fleet of 36 nodes with 9 shards found two faults. After a rebuild's last task, 34 healthy nodes were
+ejected as `loading`. They were busy and read almost nothing, probably while they computed filter codes. The
+first fix counted any running derived load as progress, but such a load may also wait for the store, and a process test then found a
+node with a hung store healthy. The CPU time that loads have used now counts instead, also for the wait before a commit. Then the balancing, which
+did not count ejected owners, moved serving nodes to their shards. Each dropped a loaded replica to load
+45 GB, and the commit waited 212 s. A table with an ejected owner is now not balanced. Both fixes have
+simulations, and have not run on a fleet.
+
 ## Measurements
 
 ```sh
@@ -64,11 +72,9 @@ together, and not each alone.
 ## What remains
 
 - The p99 beside a slow node misses 3 times the usual one in some runs. The substitutes' loading may add to it.
-- A hung disk and a denied store have simulations and process tests, but no benchmark event.
 - An expensive job that waits for the store counts as busy time.
 - A node that shares no shard, or no kind of job, with another is never `slow`.
 - Jobs of one kind can still differ in the error of their estimate, as for common and rare words.
 - If all nodes lack the store, `/readyz` fails 30 to 90 s after they stop serving stale versions.
 - A commit still waits for a substitute that was assigned before the other owners were ready.
 - Lending the rebuild's reserve, and failing reads of the store within 2 s during an outage.
-- One memory pool, one change feed for all tables, and the history checker under these events.

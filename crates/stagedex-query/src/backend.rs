@@ -158,6 +158,10 @@ impl Backend for SearchBackend {
         self.cache.get_statistics().store_read_bytes
     }
 
+    fn measure_load_cpu_time(&self) -> Duration {
+        *self.pools.load_cpu_time.lock()
+    }
+
     fn measure_disk_delays(&self) -> DiskDelays {
         let [read, write] = self.cache.measure_disk_delays();
         DiskDelays { read, write }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use stagedex_core::{Cancellation, Error, ErrorKind, Result, memory};
 use stagedex_tier::{COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, Permit};
@@ -18,6 +19,9 @@ const BACKGROUND_NICENESS: i32 = 10;
 const SPARE_THREAD_COUNT: usize = 32;
 /// A new thread must fault its heap in again, which delays its first jobs.
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_hours(1);
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A load that uses less of a core than this is waiting.
+const MAX_POLLING_CPU_SHARE: f64 = 0.01;
 
 /// A Tokio runtime that may be dropped on an async thread.
 pub(crate) struct ThreadPool {
@@ -68,6 +72,8 @@ impl Drop for ThreadPool {
 
 pub(crate) struct ThreadPools {
     pub load_cores: Arc<LoadCores>,
+    /// See [`meter_cpu_time`].
+    pub load_cpu_time: Arc<Mutex<Duration>>,
     foreground: ThreadPool,
     background: ThreadPool,
     loads: ThreadPool,
@@ -77,6 +83,7 @@ impl ThreadPools {
     pub fn new(foreground_thread_count: usize) -> Result<Self> {
         Ok(Self {
             load_cores: Arc::new(LoadCores::new()),
+            load_cpu_time: Arc::default(),
             foreground: ThreadPool::new(
                 Builder::new_current_thread()
                     .thread_name("query")
@@ -120,13 +127,32 @@ impl ThreadPools {
         &self,
         work: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
-        let load_cores = self.load_cores.clone();
+        let (load_cores, cpu_time) = (self.load_cores.clone(), self.load_cpu_time.clone());
         spawn_job(&self.loads, Duration::MAX, move |cancellation| {
             load_cores.restrict_thread();
             READ_CANCELLATION.set(Some(cancellation.clone()));
-            work(cancellation)
+            work(&meter_cpu_time(cancellation.clone(), cpu_time))
         })
     }
+}
+
+/// Makes the checks of `cancellation` add the calling thread's CPU time to `total`, without the
+/// intervals in which the thread only polled for a read or a lock.
+fn meter_cpu_time(cancellation: Cancellation, total: Arc<Mutex<Duration>>) -> Cancellation {
+    let thread_id = std::thread::current().id();
+    let last_sample = Mutex::new((Instant::now(), get_thread_cpu_time()));
+    Cancellation::new(move || {
+        let (time, cpu_time) = &mut *last_sample.lock();
+        let elapsed = time.elapsed();
+        if elapsed >= CPU_SAMPLE_INTERVAL && std::thread::current().id() == thread_id {
+            let used_time = get_thread_cpu_time().saturating_sub(*cpu_time);
+            (*time, *cpu_time) = (*time + elapsed, *cpu_time + used_time);
+            if used_time >= elapsed.mul_f64(MAX_POLLING_CPU_SHARE) {
+                *total.lock() += used_time;
+            }
+        }
+        cancellation.check()
+    })
 }
 
 fn spawn_job<T: Send + 'static>(
@@ -226,6 +252,22 @@ mod tests {
                 assert_eq!(executor.run_job(|_| Ok(())).await, Ok(()));
             }
         }
+    }
+
+    #[tokio::test]
+    async fn running_load_reports_its_cpu_time_only_while_it_computes() {
+        let pools = ThreadPools::new(1).unwrap();
+        let total = pools.load_cpu_time.clone();
+        let load = pools.run_load(move |cancellation| {
+            std::thread::sleep(4 * CPU_SAMPLE_INTERVAL);
+            cancellation.check()?;
+            assert_eq!(*total.lock(), Duration::ZERO);
+            while total.lock().is_zero() {
+                cancellation.check()?;
+            }
+            Ok(())
+        });
+        assert_eq!(tokio::time::timeout(TIMEOUT, load).await, Ok(Ok(())));
     }
 
     /// A slot starts one more task before the merge of its last result is queued.

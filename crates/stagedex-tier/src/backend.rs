@@ -120,6 +120,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the bytes that were read from the store so far, as evidence of progress.
     fn count_read_bytes(&self) -> u64;
 
+    /// Returns the CPU time that loads have computed so far, the evidence of those that read nothing.
+    fn measure_load_cpu_time(&self) -> Duration;
+
     fn measure_disk_delays(&self) -> DiskDelays;
 
     /// Runs `task` as `permit`'s class allows, and holds `permit` until the work has ended.

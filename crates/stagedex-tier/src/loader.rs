@@ -32,6 +32,8 @@ const MAX_SMALL_RESOURCE_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_LARGE_LOAD_COUNT: usize = 16;
 /// A demand that lacks less than this, such as an append's, does not queue behind a rebuild.
 const MAX_SMALL_DEMAND_BYTES: u64 = 64 << 20;
+/// Converts the CPU time of loads into progress. Filter codes take a busy node a minute, without reads.
+const BYTES_PER_CPU_SECOND: f64 = 100e6;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DemandProgress {
@@ -377,7 +379,9 @@ impl<B: Backend> Loader<B> {
 
     /// Returns a number that increases while loading progresses.
     pub fn count_loaded_bytes(&self) -> u64 {
-        self.state.lock().completed_bytes + self.backend.count_read_bytes()
+        let computed_bytes =
+            self.backend.measure_load_cpu_time().as_secs_f64() * BYTES_PER_CPU_SECOND;
+        self.state.lock().completed_bytes + self.backend.count_read_bytes() + computed_bytes as u64
     }
 
     /// Whether a load has been pending for `interval`, in which the node has loaded almost nothing.

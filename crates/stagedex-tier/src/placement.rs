@@ -158,6 +158,9 @@ impl<'a> Placement<'a> {
             (1..=max_replica_count).for_each(|count| self.add_replicas(count));
             for layout in &layouts {
                 self.spread_layout(layout);
+                if self.has_impaired_owner(layout) {
+                    continue;
+                }
                 while self
                     .improve_balance(layout)
                     .or_else(|| self.improve_zones(layout))
@@ -167,6 +170,15 @@ impl<'a> Placement<'a> {
                 }
             }
         }
+    }
+
+    /// Such a layout gets substitutes only in free room. A move would unload a serving replica just
+    /// when the others carry more, and would be undone once the owner recovers.
+    fn has_impaired_owner(&self, layout: &Range<usize>) -> bool {
+        let mut owners = self.shards[layout.clone()]
+            .iter()
+            .flat_map(|it| &it.assigned.owners);
+        owners.any(|owner| self.members[owner].needs_substitute)
     }
 
     /// Adds an owner to each shard that has one fewer than `count`, if a node has room.
@@ -187,6 +199,9 @@ impl<'a> Placement<'a> {
     /// that then has room.
     fn free_node(&mut self, index: usize) -> Option<NodeKey> {
         let layout = self.layouts[self.shards[index].layout_index].clone();
+        if self.has_impaired_owner(&layout) {
+            return None;
+        }
         let (owners, sources): (Vec<_>, Vec<_>) = self
             .iterate_eligible()
             .partition(|it| self.shards[index].assigned.owners.contains(it));

@@ -302,3 +302,19 @@ fn rebuild_in_place_is_staged_on_disk_or_else_leaves_each_node_a_shard() {
         }
     }
 }
+
+#[test]
+fn substitutes_displace_no_replica_of_a_full_tier() {
+    let mut tables = [create_table(9, 800, true)];
+    place_shards(&mut tables, &create_members(36));
+    let expected = tables.clone();
+    let mut random = StdRng::seed_from_u64(0);
+    for probability in [0.1, 0.5, 0.9, 0.3, 0.0] {
+        let mut members = create_members(36);
+        for member in members.values_mut() {
+            member.needs_substitute = random.random_bool(probability);
+        }
+        place_shards(&mut tables, &members);
+        assert_eq!(tables, expected);
+    }
+}

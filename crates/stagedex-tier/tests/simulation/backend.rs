@@ -18,6 +18,8 @@ use twox_hash::XxHash3_64;
 use crate::cluster::{SECOND, THREAD_COUNT};
 
 pub const LOAD_BYTES_PER_SECOND: f64 = 100e6;
+/// A derived resource computes for this long without reading, on a twentieth of a core.
+pub const DERIVED_LOAD_TIME: Duration = Duration::from_secs(40);
 const CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Default)]
@@ -36,6 +38,7 @@ pub struct FakeBackend {
     /// Loads share the node's bandwidth.
     pub link: Arc<tokio::sync::Mutex<()>>,
     pub read_bytes: Arc<AtomicU64>,
+    load_cpu_time: Arc<Mutex<Duration>>,
     pub cold_task_count: Arc<AtomicU64>,
     /// The calls of `run_task`, counted once for each of their shards.
     pub shard_task_count: Arc<AtomicU64>,
@@ -52,6 +55,7 @@ impl FakeBackend {
             loaded: Arc::default(),
             link: Arc::default(),
             read_bytes: Arc::default(),
+            load_cpu_time: Arc::default(),
             cold_task_count,
             shard_task_count: Arc::default(),
             task_delay: Arc::default(),
@@ -126,7 +130,7 @@ impl Backend for FakeBackend {
             memory_bytes: file.content_length,
             range_bytes: 0,
             spill_bytes: None,
-            is_derived: false,
+            is_derived: file.path.ends_with("derived"),
             is_vector_column: false,
             source: file.clone(),
         };
@@ -144,6 +148,12 @@ impl Backend for FakeBackend {
             backend.store.get_object_info(&file.path).await?;
             if file.path.ends_with("damaged") {
                 return Err(Error::damaged_file(&file.path, "its checksum is wrong"));
+            }
+            if file.path.ends_with("derived") {
+                for _ in 0..DERIVED_LOAD_TIME.as_secs() {
+                    backend.store.environment().sleep(SECOND).await;
+                    *backend.load_cpu_time.lock() += SECOND / 20;
+                }
             }
             for offset in (0..file.content_length).step_by(CHUNK_BYTES as usize) {
                 let _link = backend.link.lock().await;
@@ -172,6 +182,10 @@ impl Backend for FakeBackend {
 
     fn count_read_bytes(&self) -> u64 {
         self.read_bytes.load(Relaxed)
+    }
+
+    fn measure_load_cpu_time(&self) -> Duration {
+        *self.load_cpu_time.lock()
     }
 
     fn measure_disk_delays(&self) -> DiskDelays {

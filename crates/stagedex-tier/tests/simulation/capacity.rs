@@ -13,7 +13,7 @@ use crate::traffic::run_traffic;
 use crate::writer::{TABLE, Writer, run_scenario};
 
 /// A node has room for one such shard, but not for its rebuild too.
-const LARGE_SHARD_BYTES: u64 = NODE_MEMORY_BYTES / 10 * 6;
+pub const LARGE_SHARD_BYTES: u64 = NODE_MEMORY_BYTES / 10 * 6;
 const MAX_LATENCY: Duration = Duration::from_millis(30);
 
 #[test]

@@ -5,6 +5,8 @@ use std::time::Duration;
 use stagedex_table::Settings;
 use stagedex_tier::{Health, Impairment};
 
+use crate::backend::DERIVED_LOAD_TIME;
+use crate::capacity::LARGE_SHARD_BYTES;
 use crate::cluster::{Cluster, MILLISECOND, QueryNode, SECOND};
 use crate::load::{run_load, run_load_scenario, run_load_with_cost, set_slowdown};
 use crate::traffic::run_traffic;
@@ -179,4 +181,47 @@ fn some_node_stays_ready_if_all_become_degraded_at_once() {
             }
         });
     }
+}
+
+#[test]
+fn node_that_computes_without_reading_stays_healthy_and_is_waited_for() {
+    run_load_scenario(async |cluster, writer| {
+        let build = writer.create_build(TABLE, 3, SHARD_BYTES / 3, "derived");
+        let (transaction, change) = build.await;
+        let commit = async {
+            let result = writer.publish_change(TABLE, transaction, change).await;
+            result.unwrap();
+        };
+        let check_health = async {
+            for _ in 0..DERIVED_LOAD_TIME.as_secs() {
+                cluster.simulation.sleep(SECOND).await;
+                for node in writer.publisher.0.describe_nodes().await.unwrap() {
+                    assert_eq!(node.impairments, []);
+                }
+            }
+        };
+        let (duration, ()) = futures::join!(cluster.measure_duration(commit), check_health);
+        assert!(duration >= DERIVED_LOAD_TIME, "{duration:?}");
+    });
+}
+
+#[test]
+fn ejected_owners_of_a_full_tier_make_no_other_node_load() {
+    run_load_scenario(async |cluster, writer| {
+        cluster.start_nodes(3..8).await;
+        writer.rebuild_index(TABLE, 2, LARGE_SHARD_BYTES).await;
+        cluster.simulation.sleep(60 * SECOND).await;
+        let list_shards = async || {
+            let nodes = writer.publisher.0.describe_nodes().await.unwrap();
+            Vec::from_iter(nodes.into_iter().map(|node| node.shards))
+        };
+        let (expected, nodes) = (list_shards().await, cluster.list_nodes());
+        let owners = (0..8).filter(|&index| expected[index] == expected[0]);
+        for index in owners.take(2) {
+            set_fault(&nodes[index], Impairment::DiskRead, true);
+        }
+        cluster.simulation.sleep(60 * SECOND).await;
+        assert_eq!(list_readiness(cluster).iter().filter(|it| !**it).count(), 2);
+        assert_eq!(list_shards().await, expected);
+    });
 }
