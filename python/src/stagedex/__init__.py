@@ -1,7 +1,7 @@
-"""The Python client of Stagedex. Start with `connect`."""
+"""The Python client of Stagedex. Start with `connect`, or `connect_async` for asyncio."""
 
-from .build import BuildJob
-from .connection import Connection, connect
+from .build import AsyncBuildJob, BuildJob
+from .connection import AsyncConnection, Connection, connect, connect_async
 from .errors import (
     AuthenticationError,
     BuildError,
@@ -13,12 +13,16 @@ from .errors import (
     UnavailableError,
 )
 from .indexes import ScalarIndex, TextIndex, VectorIndex
-from .query import Query, QueryResult
+from .query import AsyncQuery, Query, QueryResult
 from .responses import BuildStatus, TableDescription, WriteResult
-from .table import Table
+from .table import AsyncTable, Table
 from .times import NanosecondTime
 
 __all__ = [
+    "AsyncBuildJob",
+    "AsyncConnection",
+    "AsyncQuery",
+    "AsyncTable",
     "AuthenticationError",
     "BuildError",
     "BuildJob",
@@ -40,4 +44,5 @@ __all__ = [
     "VectorIndex",
     "WriteResult",
     "connect",
+    "connect_async",
 ]

@@ -1,59 +1,63 @@
-"""Reusable HTTP connections to one URL. urllib3 would double the CPU time of a small query."""
+"""Reusable HTTP connections to one URL."""
 
 import contextlib
-import math
 import os
+import re
 import ssl
 from collections.abc import Mapping
-from http.client import HTTPConnection, HTTPException, HTTPSConnection, IncompleteRead
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
+
+from ._http import Body, HttpConnection
+from ._runtime import Runtime
+from .errors import InvalidInputError
 
 _CONNECT_TIMEOUT = 5.0
 
 
 class ConnectionPool:
-    def __init__(self, url: str, tls_ca: str | None) -> None:
+    def __init__(self, runtime: Runtime, url: str, tls_ca: str | None) -> None:
         self.url = url
         self.has_connected = False
-        parts = urlsplit(url)
-        self._address, self._path_prefix = parts.netloc, parts.path.rstrip("/")
-        is_secure = parts.scheme == "https"
+        self._runtime = runtime
+        try:
+            parts = urlsplit(url)
+            is_secure = parts.scheme == "https"
+            port = (443 if is_secure else 80) if parts.port is None else parts.port
+            if not parts.hostname or re.search(r"[\0- @]", parts.netloc):
+                raise ValueError("expected a host, without spaces or a user name")
+            self._address = parts.hostname, port
+            host = parts.netloc.encode("idna").decode()
+        except ValueError as error:
+            raise InvalidInputError(f"urls has {url!r}: {error}") from error
+        self._headers = {"Host": host, "Accept-Encoding": "identity"}
+        self._path_prefix = quote(parts.path.rstrip("/"), safe="/%:@!$&'()*+,;=")
         self._tls_context = ssl.create_default_context(cafile=tls_ca) if is_secure else None
-        self._idle_connections: list[HTTPConnection] = []
+        self._idle_connections: list[HttpConnection] = []
         self._process_id = os.getpid()
 
     def close(self) -> None:
         while connection := self._take_idle_connection():
             connection.close()
 
-    def send_request(
-        self,
-        method: str,
-        path: str,
-        body: bytes | memoryview | None,
-        headers: Mapping[str, str],
-        timeout: float,
-    ) -> tuple[int, bytes]:
+    async def send_request(
+        self, method: str, path: str, body: Body, headers: Mapping[str, str], timeout: float
+    ) -> tuple[int, memoryview]:
         """Return the response's status and body. The request must be safe to send twice."""
 
-        def exchange_messages(connection: HTTPConnection) -> tuple[int, bytes]:
+        async def exchange_messages(connection: HttpConnection) -> tuple[int, memoryview]:
             try:
-                connection.sock.settimeout(None if timeout == math.inf else timeout)
-                # A node may refuse a request, and close the connection, before it reads the body.
-                with contextlib.suppress(ConnectionError):
-                    connection.request(method, self._path_prefix + path, body, headers)
-                response = connection.getresponse()
-                has_length = response.chunked or response.length is not None
-                content = response.read()
-                # `http.client` takes the end of the connection for the end of the headers.
-                if not (has_length or content):
-                    raise IncompleteRead(content)
+                response = await connection.send_request(
+                    method, self._path_prefix + path, {**self._headers, **headers}, body, timeout
+                )
             except BaseException:
+                # After a cancellation too, the next request would get this one's response.
                 connection.close()
                 raise
-            if not response.will_close:
+            if connection.is_reusable:
                 self._idle_connections.append(connection)
-            return response.status, content
+            else:
+                connection.close()
+            return response
 
         if self._process_id != os.getpid():
             # A forked process would otherwise read its parent's responses from shared sockets.
@@ -61,22 +65,19 @@ class ConnectionPool:
             self._process_id = os.getpid()
         if connection := self._take_idle_connection():
             # The node may have closed the connection while it was idle.
-            with contextlib.suppress(ConnectionError, HTTPException, ssl.SSLError):
-                return exchange_messages(connection)
-        return exchange_messages(self._open_connection())
+            with contextlib.suppress(ConnectionError, ssl.SSLError):
+                return await exchange_messages(connection)
+        return await exchange_messages(await self._open_connection())
 
-    def _take_idle_connection(self) -> HTTPConnection | None:
+    def _take_idle_connection(self) -> HttpConnection | None:
         try:
             return self._idle_connections.pop()
         except IndexError:
             return None
 
-    def _open_connection(self) -> HTTPConnection:
-        connection = (
-            HTTPSConnection(self._address, timeout=_CONNECT_TIMEOUT, context=self._tls_context)
-            if self._tls_context
-            else HTTPConnection(self._address, timeout=_CONNECT_TIMEOUT)
+    async def _open_connection(self) -> HttpConnection:
+        socket = await self._runtime.open_socket(
+            *self._address, self._tls_context, _CONNECT_TIMEOUT
         )
-        connection.connect()
         self.has_connected = True
-        return connection
+        return HttpConnection(socket)

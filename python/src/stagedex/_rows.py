@@ -51,11 +51,15 @@ _ColumnGetter = Callable[[], list[ColumnDescription]]
 def read_batches(
     rows: Rows, get_columns: Callable[[], list[ColumnDescription]], *, is_repeatable: bool = False
 ) -> Iterator[pa.RecordBatch]:
-    """Yield at least one batch. `get_columns` returns the table's schema, which dicts use.
+    """Return at least one batch. `get_columns` returns the table's schema, which dicts use.
 
+    Only this call uses `get_columns`; the iterator does not.
     With `is_repeatable`, the bytes depend on `rows` alone, as the caller's idempotency key needs.
     """
-    reader = _convert_to_arrow(rows, get_columns, is_repeatable)
+    return _iterate_batches(_convert_to_arrow(rows, get_columns, is_repeatable), is_repeatable)
+
+
+def _iterate_batches(reader: Any, is_repeatable: bool) -> Iterator[pa.RecordBatch]:
     # The C stream interface passes only the buffers of a batch, and would hide its own schema.
     # It also truncates the buffer of an empty slice, but keeps its offset.
     if isinstance(reader, pa.RecordBatch):

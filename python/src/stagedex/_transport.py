@@ -6,12 +6,13 @@ import random
 import time
 import uuid
 from collections.abc import Mapping, Sequence
-from http.client import HTTPException
 from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import errors
+from ._http import Body
 from ._pool import ConnectionPool
+from ._runtime import Runtime
 
 ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 # The timeout in seconds of requests whose duration grows with the table.
@@ -46,6 +47,10 @@ def encode_json(fields: Mapping[str, object]) -> bytes:
     return json.dumps(present_fields, allow_nan=False, separators=(",", ":")).encode()
 
 
+def decode_json(content: memoryview) -> Any:
+    return json.loads(bytes(content))
+
+
 def create_write_headers(idempotency_key: str | None) -> dict[str, str]:
     """Return the headers that make all attempts of a write take effect once."""
     key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
@@ -58,9 +63,9 @@ def _check_header_value(name: str, value: str) -> None:
         raise errors.InvalidInputError(f"{name} must consist of printable ASCII characters")
 
 
-def _decode_error(url: str, status: int, content: bytes) -> errors.StagedexError:
+def _decode_error(url: str, status: int, content: memoryview) -> errors.StagedexError:
     try:
-        detail = json.loads(content)["error"]
+        detail = decode_json(content)["error"]
         message, is_retryable = detail["message"], detail["retryable"]
         version, staleness_ms = detail.get("version"), detail.get("staleness_ms", 0)
         is_from_node, request_id = True, detail.get("request_id")
@@ -84,6 +89,7 @@ class Transport:
 
     def __init__(
         self,
+        runtime: Runtime,
         urls: Sequence[str],
         api_key: str | None,
         request_timeout: float,
@@ -96,23 +102,27 @@ class Transport:
         if not urls or not all(url.startswith(schemes) for url in urls):
             message = f"urls must be 1 or more URLs that start with {' or '.join(schemes)}: {urls}"
             raise errors.InvalidInputError(message)
+        self.runtime = runtime
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
-        self._pools = [ConnectionPool(url, tls_ca) for url in urls]
+        self._pools = [ConnectionPool(runtime, url, tls_ca) for url in urls]
         self._headers = {"Content-Type": "application/json"}
         if api_key is not None:
             _check_header_value("api_key", api_key)
             self._headers["Authorization"] = f"Bearer {api_key}"
         self._preferred_index = 0
 
-    def close(self) -> None:
-        for pool in self._pools:
-            pool.close()
+    async def close(self) -> None:
+        try:
+            await self.runtime.join_cleanups()
+        finally:
+            for pool in self._pools:
+                pool.close()
 
-    def get_json(self, path: str, *, end_time: float = math.inf) -> Any:
-        return json.loads(self.send_request("GET", path, end_time=end_time))
+    async def get_json(self, path: str, *, end_time: float = math.inf) -> Any:
+        return decode_json(await self.send_request("GET", path, end_time=end_time))
 
-    def post_json(
+    async def post_json(
         self,
         path: str,
         fields: Mapping[str, object],
@@ -122,21 +132,23 @@ class Transport:
         max_timeout: float = 0,
     ) -> Any:
         body, headers = encode_json(fields), create_write_headers(idempotency_key)
-        response = self.send_request("POST", path, body, headers, timeout, max_timeout=max_timeout)
-        return json.loads(response)
+        response = await self.send_request(
+            "POST", path, body, headers, timeout, max_timeout=max_timeout
+        )
+        return decode_json(response)
 
-    def send_request(
+    async def send_request(
         self,
         method: str,
         path: str,
-        body: bytes | memoryview | None = None,
+        body: Body = None,
         headers: Mapping[str, str] | None = None,
         timeout: float | None = None,
         deadline: float | None = None,
         *,
         max_timeout: float = 0,
         end_time: float = math.inf,
-    ) -> bytes:
+    ) -> memoryview:
         """Return the body of the first successful response.
 
         `timeout` limits each attempt. Every URL gets one attempt; after that, none starts later
@@ -145,17 +157,39 @@ class Transport:
         failure. The monotonic time `end_time` limits both `timeout` and `deadline`.
         """
         headers = {**self._headers, **(headers or {})}
+        async with self.runtime.limit_requests():
+            return await self._send_attempts(
+                method,
+                path,
+                body,
+                headers,
+                timeout or self.request_timeout,
+                deadline,
+                max_timeout,
+                end_time,
+            )
+
+    async def _send_attempts(
+        self,
+        method: str,
+        path: str,
+        body: Body,
+        headers: Mapping[str, str],
+        timeout: float,
+        deadline: float | None,
+        max_timeout: float,
+        end_time: float,
+    ) -> memoryview:
         index, url_count = self._preferred_index, len(self._pools)
         attempt_count, delay = 0, _MIN_RETRY_DELAY
-        timeout = timeout or self.request_timeout
         # The number of the last attempt that a node answered.
         answered_attempt = -math.inf
         while True:
             pool, start_time, is_extended = self._pools[index], time.monotonic(), False
             timeout = min(timeout, max(end_time - start_time, _MIN_ATTEMPT_TIMEOUT))
             try:
-                status, content = pool.send_request(method, path, body, headers, timeout)
-            except (OSError, HTTPException) as cause:
+                status, content = await pool.send_request(method, path, body, headers, timeout)
+            except OSError as cause:
                 error: errors.StagedexError = errors.UnavailableError(
                     f"the request to {pool.url} failed: {cause!r}"
                 )
@@ -181,5 +215,5 @@ class Transport:
                 error._is_from_node = attempt_count - answered_attempt < url_count
                 raise error
             if attempt_count % url_count == 0:
-                time.sleep(delay * random.uniform(0.5, 1.0))
+                await self.runtime.sleep(delay * random.uniform(0.5, 1.0))
                 delay = min(2 * delay, _MAX_RETRY_DELAY)

@@ -1,8 +1,10 @@
-"""The handle of a build."""
+"""The handles of a build."""
 
 import math
 import time
 
+from ._blocking import BlockingWrapper, wrap_method
+from ._runtime import run_blocking
 from ._transport import Transport, format_path
 from ._versions import VersionTracker
 from .errors import BuildError, UnavailableError
@@ -11,7 +13,7 @@ from .responses import BuildStatus
 _POLL_INTERVAL = 0.5
 
 
-class BuildJob:
+class AsyncBuildJob:
     """A build on the cluster. It keeps running if this process exits."""
 
     def __init__(
@@ -23,14 +25,16 @@ class BuildJob:
         self.build_id = build_id
 
     def __repr__(self) -> str:
-        return f"BuildJob(table_name={self.table_name!r}, build_id={self.build_id!r})"
+        return f"AsyncBuildJob(table_name={self.table_name!r}, build_id={self.build_id!r})"
 
-    def status(self) -> BuildStatus:
+    async def status(self) -> BuildStatus:
         """Return the build's current state and the progress of its stages."""
-        return self._record_commit(self._transport.get_json(self._format_path()))
+        return self._record_commit(await self._transport.get_json(self._format_path()))
 
-    def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> BuildStatus:
-        """Block until the build commits or, with `publish="manual"`, is staged.
+    async def wait(
+        self, timeout: float | None = None, *, progress: bool | None = None
+    ) -> BuildStatus:
+        """Wait until the build commits or, with `publish="manual"`, is staged.
 
         `progress` shows a bar on standard error; by default, if that is a terminal. Raises
         `BuildError` if the build ends without a commit, and `TimeoutError` after `timeout`
@@ -47,7 +51,9 @@ class BuildJob:
                 wait_seconds = min(_POLL_INTERVAL, max(0, deadline - time.monotonic()))
                 path = self._format_path(wait_ms=round(wait_seconds * 1000))
                 try:
-                    status = self._record_commit(self._transport.get_json(path, end_time=deadline))
+                    status = self._record_commit(
+                        await self._transport.get_json(path, end_time=deadline)
+                    )
                 except UnavailableError as error:
                     if time.monotonic() >= deadline:
                         message = f"build {self.build_id} has no known outcome after {timeout} s"
@@ -66,22 +72,22 @@ class BuildJob:
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"build {self.build_id} is running after {timeout} s")
 
-    def publish(self, timeout: float | None = None) -> BuildStatus:
+    async def publish(self, timeout: float | None = None) -> BuildStatus:
         """Commit the staged build, and `wait` for that. It is safe to repeat.
 
         Raises `ConflictError` if the build is neither staged nor already published.
         """
-        self._transport.post_json(self._format_path("publish"), {})
-        return self.wait(timeout, progress=False)
+        await self._transport.post_json(self._format_path("publish"), {})
+        return await self.wait(timeout, progress=False)
 
-    def cancel(self) -> BuildStatus:
+    async def cancel(self) -> BuildStatus:
         """Abort the build. The returned state is `committed` if the commit came first."""
-        return self._record_commit(self._transport.post_json(self._format_path("abort"), {}))
+        return self._record_commit(await self._transport.post_json(self._format_path("abort"), {}))
 
-    def retry(self) -> "BuildJob":
+    async def retry(self) -> "AsyncBuildJob":
         """Repeat a build that ended without a commit, as a new build on the latest version."""
-        status = self._transport.post_json(self._format_path("retry"), {})
-        return BuildJob(self._transport, self._tracker, self.table_name, status["build_id"])
+        status = await self._transport.post_json(self._format_path("retry"), {})
+        return AsyncBuildJob(self._transport, self._tracker, self.table_name, status["build_id"])
 
     def _format_path(self, *segments: str, wait_ms: int | None = None) -> str:
         return format_path(
@@ -91,3 +97,24 @@ class BuildJob:
     def _record_commit(self, status: BuildStatus) -> BuildStatus:
         self._tracker.record_version(status["committed_version"] or 0)
         return status
+
+
+class BuildJob(BlockingWrapper[AsyncBuildJob]):
+    __doc__ = AsyncBuildJob.__doc__
+
+    def __init__(self, handle: AsyncBuildJob) -> None:
+        super().__init__(handle)
+        self.table_name = handle.table_name
+        self.build_id = handle.build_id
+
+    def __repr__(self) -> str:
+        return repr(self._handle).removeprefix("Async")
+
+    status = wrap_method(AsyncBuildJob.status)
+    wait = wrap_method(AsyncBuildJob.wait)
+    publish = wrap_method(AsyncBuildJob.publish)
+    cancel = wrap_method(AsyncBuildJob.cancel)
+
+    def retry(self) -> "BuildJob":
+        """Repeat a build that ended without a commit, as a new build on the latest version."""
+        return BuildJob(run_blocking(self._handle.retry()))

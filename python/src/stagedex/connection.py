@@ -5,21 +5,25 @@ import os
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
 
+from ._blocking import BlockingWrapper, wrap_method
+from ._runtime import BlockingRuntime, Runtime
 from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
 from ._versions import VersionTracker
 from .errors import ConflictError, InvalidInputError
 from .responses import ColumnDescription, RepairResult
-from .table import Table
+from .table import AsyncTable, Table
 
 _DEFAULT_URL = "http://127.0.0.1:7700"
+_DEFAULT_REQUEST_TIMEOUT = 75.0
+_DEFAULT_RETRY_TIMEOUT = 60.0
 
 
 def connect(
     urls: str | Sequence[str] | None = None,
     *,
     api_key: str | None = None,
-    request_timeout: float | None = 75.0,
-    retry_timeout: float = 60.0,
+    request_timeout: float | None = _DEFAULT_REQUEST_TIMEOUT,
+    retry_timeout: float = _DEFAULT_RETRY_TIMEOUT,
     tls_ca: str | None = None,
 ) -> "Connection":
     """Return a connection to a cluster. It sends no request yet.
@@ -34,6 +38,42 @@ def connect(
         tls_ca: A PEM file of the certificate authorities to trust instead of the system's. The
             default is `STAGEDEX_TLS_CA`. With it, `http://` URLs are refused.
     """
+    return Connection(
+        _create_connection(BlockingRuntime(), urls, api_key, request_timeout, retry_timeout, tls_ca)
+    )
+
+
+def connect_async(
+    urls: str | Sequence[str] | None = None,
+    *,
+    api_key: str | None = None,
+    request_timeout: float | None = _DEFAULT_REQUEST_TIMEOUT,
+    retry_timeout: float = _DEFAULT_RETRY_TIMEOUT,
+    tls_ca: str | None = None,
+    max_concurrency: int = 100,
+) -> "AsyncConnection":
+    """Like `connect`, for asyncio. It sends no request yet, so it is not a coroutine.
+
+    Args:
+        max_concurrency: The most requests in progress. Later ones wait, in order.
+    """
+    # Importing asyncio would delay the start of every synchronous program.
+    from ._asyncio_runtime import AsyncioRuntime
+
+    if not isinstance(max_concurrency, int) or max_concurrency < 1:
+        raise InvalidInputError(f"max_concurrency is {max_concurrency!r}; expected 1 or more")
+    runtime = AsyncioRuntime(max_concurrency)
+    return _create_connection(runtime, urls, api_key, request_timeout, retry_timeout, tls_ca)
+
+
+def _create_connection(
+    runtime: Runtime,
+    urls: str | Sequence[str] | None,
+    api_key: str | None,
+    request_timeout: float | None,
+    retry_timeout: float,
+    tls_ca: str | None,
+) -> "AsyncConnection":
     if urls is None:
         urls = os.environ.get("STAGEDEX_URL", _DEFAULT_URL)
     if isinstance(urls, str):
@@ -41,27 +81,29 @@ def connect(
     api_key = api_key or os.environ.get("STAGEDEX_API_KEY") or None
     tls_ca = tls_ca or os.environ.get("STAGEDEX_TLS_CA") or None
     request_timeout = math.inf if request_timeout is None else request_timeout
-    return Connection(Transport(list(urls), api_key, request_timeout, retry_timeout, tls_ca))
+    return AsyncConnection(
+        Transport(runtime, list(urls), api_key, request_timeout, retry_timeout, tls_ca)
+    )
 
 
-class Connection:
+class AsyncConnection:
     """A cluster. Queries through one connection see all of its earlier writes and reads."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._trackers: dict[str, VersionTracker] = {}
 
-    def __enter__(self) -> Self:
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self.close()
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
 
-    def close(self) -> None:
+    async def close(self) -> None:
         """Close the idle sockets."""
-        self._transport.close()
+        await self._transport.close()
 
-    def create_table(
+    async def create_table(
         self,
         name: str,
         *,
@@ -70,7 +112,7 @@ class Connection:
         auto_index: bool = True,
         replica_count: int | None = None,
         exist_ok: bool = False,
-    ) -> Table:
+    ) -> AsyncTable:
         """Create an empty table.
 
         Args:
@@ -88,28 +130,28 @@ class Connection:
             fields["schema"] = list(schema)
         elif schema is not None:
             raise InvalidInputError(f"schema has type {type(schema).__name__}, not dict or list")
-        table = Table(self._transport, self._get_tracker(name), name)
+        table = AsyncTable(self._transport, self._get_tracker(name), name)
         try:
-            self._transport.post_json(format_path("tables"), fields)
+            await self._transport.post_json(format_path("tables"), fields)
         except ConflictError:
-            if not exist_ok or table.describe()["key"] != key:
+            if not exist_ok or (await table.describe())["key"] != key:
                 raise
         else:
             self._get_tracker(name).reset_version()
         return table
 
-    def open_table(self, name: str) -> Table:
-        table = Table(self._transport, self._get_tracker(name), name)
-        table.describe()
+    async def open_table(self, name: str) -> AsyncTable:
+        table = AsyncTable(self._transport, self._get_tracker(name), name)
+        await table.describe()
         return table
 
-    def drop_table(self, name: str) -> None:
+    async def drop_table(self, name: str) -> None:
         """Delete a table and abort its builds."""
         path = format_path("tables", name)
-        self._transport.send_request("DELETE", path, headers=create_write_headers(None))
+        await self._transport.send_request("DELETE", path, headers=create_write_headers(None))
         self._get_tracker(name).reset_version()
 
-    def repair_table(
+    async def repair_table(
         self, name: str, *, dry_run: bool = False, manifest: str | None = None
     ) -> RepairResult:
         """Replace a table's damaged or missing head, or its damaged archive.
@@ -119,15 +161,32 @@ class Connection:
             manifest: The one of a dry run's `candidates` whose content the table gets.
         """
         fields = {"dry_run": dry_run, "manifest": manifest}
-        result: RepairResult = self._transport.post_json(
+        result: RepairResult = await self._transport.post_json(
             format_path("tables", name, "repair"), fields, timeout=SCAN_TIMEOUT
         )
         return result
 
-    def list_tables(self) -> list[str]:
-        response = self._transport.get_json(format_path("tables"))
+    async def list_tables(self) -> list[str]:
+        response = await self._transport.get_json(format_path("tables"))
         tables = response["tables"] + response.get("damaged_tables", [])
         return sorted(table["name"] for table in tables)
 
     def _get_tracker(self, name: str) -> VersionTracker:
         return self._trackers.setdefault(name, VersionTracker())
+
+
+class Connection(BlockingWrapper[AsyncConnection]):
+    __doc__ = AsyncConnection.__doc__
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    close = wrap_method(AsyncConnection.close)
+    create_table = wrap_method(AsyncConnection.create_table, Table)
+    open_table = wrap_method(AsyncConnection.open_table, Table)
+    drop_table = wrap_method(AsyncConnection.drop_table)
+    repair_table = wrap_method(AsyncConnection.repair_table)
+    list_tables = wrap_method(AsyncConnection.list_tables)

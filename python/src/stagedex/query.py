@@ -4,15 +4,16 @@ import datetime
 import json
 import math
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import TYPE_CHECKING, Any, Literal, Protocol
+from typing import TYPE_CHECKING, Any, Literal, Protocol, Self
 
 import pyarrow as pa
 
 from ._filters import bind_values, is_ambiguous
 from ._results import convert_to_list, convert_to_pandas, convert_to_polars
+from ._runtime import T, run_blocking
 from ._transport import ARROW_MEDIA_TYPE, Transport, encode_json, format_path
 from ._versions import VersionTracker
 from .errors import InvalidInputError
@@ -26,6 +27,8 @@ if TYPE_CHECKING:
 _DEFAULT_TIMEOUT_MS = 30_000
 # The time in seconds that a node gets, beyond the query's timeout, to deliver its response.
 _RESPONSE_TIMEOUT = 2.0
+# Up to this size, converting a result on the event loop costs less than a switch of threads.
+_MAX_INLINE_CONVERSION_BYTES = 16 << 10
 
 
 class _Array(Protocol):
@@ -76,8 +79,8 @@ class QueryResult:
     highlights: list[dict[str, list[Any]]] | None = None
 
 
-class Query:
-    """An immutable query. Each builder method returns a new one; `execute` and `to_*` run it."""
+class QueryBuilder:
+    """The methods that `Query` and `AsyncQuery` share. Each returns a new query."""
 
     def __init__(
         self,
@@ -91,12 +94,14 @@ class Query:
         self._table_name = table_name
         self._fields = fields
 
-    def _replace_fields(self, **fields: object) -> "Query":
-        return Query(self._transport, self._tracker, self._table_name, {**self._fields, **fields})
+    def _replace_fields(self, **fields: object) -> Self:
+        return type(self)(
+            self._transport, self._tracker, self._table_name, {**self._fields, **fields}
+        )
 
     def vector(
         self, vector: Vector, *, index: str | None = None, column: str | None = None
-    ) -> "Query":
+    ) -> Self:
         """Rank by `_distance` to `vector`. With `text` or `phrase`, the search is hybrid."""
         is_typed_view = isinstance(vector, memoryview) and vector.format not in ("B", "c")
         if not is_typed_view and (
@@ -116,18 +121,18 @@ class Query:
 
     def vector_key(
         self, key: int | str, *, index: str | None = None, column: str | None = None
-    ) -> "Query":
+    ) -> Self:
         """Like `vector`, with the stored vector of the row that has `key`, which is no match."""
         value = _convert_literal("key", key)
         return self._replace_fields(
             vector=None, vector_key=value, vector_index=index, vector_column=column
         )
 
-    def max_distance(self, distance: float) -> "Query":
+    def max_distance(self, distance: float) -> Self:
         """Remove the nearest rows whose `_distance` exceeds `distance`."""
         return self._replace_fields(max_distance=_convert_number("distance", distance))
 
-    def vector_weight(self, weight: float) -> "Query":
+    def vector_weight(self, weight: float) -> Self:
         """Weight the vector's ranking in a hybrid query. That of the text has the weight 1."""
         return self._replace_fields(vector_weight=_convert_number("weight", weight))
 
@@ -143,7 +148,7 @@ class Query:
         prefix: bool | None = None,
         max_edits: int | None = None,
         synonyms: Mapping[str, str | Sequence[str]] | None = None,
-    ) -> "Query":
+    ) -> Self:
         """Rank the rows that contain any word of `text` by `_score`. It has no query syntax.
 
         `operator="and"` requires every word, each in any column. `weights` multiplies the scores of
@@ -172,12 +177,12 @@ class Query:
         columns: str | Sequence[str] | None = None,
         weights: Mapping[str, float] | None = None,
         combine: Literal["sum", "max"] | None = None,
-    ) -> "Query":
+    ) -> Self:
         """Like `text`, for consecutive words."""
         query = self.text(phrase, index=index, columns=columns, weights=weights, combine=combine)
         return query._replace_fields(phrase=phrase, text=self._fields.get("text"))
 
-    def where(self, predicate: str, *values: object) -> "Query":
+    def where(self, predicate: str, *values: object) -> Self:
         """Keep the rows that match a SQL predicate, in which each `?` stands for one of `values`.
 
         It applies before ranking. Repeated calls are combined with AND.
@@ -187,32 +192,32 @@ class Query:
             predicate = f"({self._fields['filter']}\n) AND ({predicate}\n)"
         return self._replace_fields(filter=predicate)
 
-    def select(self, columns: str | Sequence[str], *more_columns: str) -> "Query":
+    def select(self, columns: str | Sequence[str], *more_columns: str) -> Self:
         """Return these columns in addition to the key."""
         return self._replace_fields(columns=[*list_names(columns), *more_columns])
 
-    def limit(self, row_count: int) -> "Query":
+    def limit(self, row_count: int) -> Self:
         """Return at most `row_count` rows: 10 by default, and at most 100,000."""
         return self._replace_fields(limit=row_count)
 
-    def offset(self, row_count: int) -> "Query":
+    def offset(self, row_count: int) -> Self:
         """Skip the first `row_count` rows."""
         return self._replace_fields(offset=row_count)
 
-    def candidate_count(self, row_count: int) -> "Query":
+    def candidate_count(self, row_count: int) -> Self:
         """Search for `row_count` nearest rows, or fuse that many of each ranking of a hybrid query.
 
         Pages that share it and `version` neither repeat nor skip a row.
         """
         return self._replace_fields(candidate_count=row_count)
 
-    def count(self) -> "Query":
+    def count(self) -> Self:
         """Set `QueryResult.match_count`: the exact number of matches. `limit` may then be 0."""
         return self._replace_fields(count=True)
 
     def facet(
         self, column: str, *, limit: int | None = None, bounds: Iterable[object] | None = None
-    ) -> "Query":
+    ) -> Self:
         """Add a list to `QueryResult.facets`, with exact counts of all matches.
 
         It has the `limit` most frequent values of `column` (10 by default), or the ranges between
@@ -222,12 +227,12 @@ class Query:
         facet = {"column": column, "limit": limit, "bounds": values}
         return self._replace_fields(facets=[*self._fields.get("facets", ()), facet])
 
-    def order_by(self, column: str, *, descending: bool = False) -> "Query":
+    def order_by(self, column: str, *, descending: bool = False) -> Self:
         """Sort all matches by `column`, with nulls last. Up to two more calls break ties."""
         entry = {"column": column, "descending": descending}
         return self._replace_fields(order_by=[*self._fields.get("order_by", ()), entry])
 
-    def collapse(self, column: str) -> "Query":
+    def collapse(self, column: str) -> Self:
         """Keep only the first row of each value of `column`, and every row where it is null."""
         return self._replace_fields(collapse=column)
 
@@ -239,7 +244,7 @@ class Query:
         origin: object = None,
         half_life: float | datetime.timedelta | None = None,
         weight: float = 1,
-    ) -> "Query":
+    ) -> Self:
         """Add `weight * f` to the factor of each row's `_score`, which starts at 1.
 
         With `midpoint`, f is `x / (x + midpoint)` for the row's value x of `column`. With `origin`
@@ -254,54 +259,54 @@ class Query:
             **{name: _convert_number(name, it) for name, it in numbers.items() if it is not None},
         )
 
-    def boost_where(self, predicate: str, *values: object, weight: float = 1) -> "Query":
+    def boost_where(self, predicate: str, *values: object, weight: float = 1) -> Self:
         """Like `boost`, with an f of 1 for the rows that match `predicate`, as in `where`."""
         return self._add_boost(
             filter=bind_values(predicate, values), weight=_convert_number("weight", weight)
         )
 
-    def _add_boost(self, **boost: object) -> "Query":
+    def _add_boost(self, **boost: object) -> Self:
         return self._replace_fields(boosts=[*self._fields.get("boosts", ()), boost])
 
-    def highlight(self, columns: str | Sequence[str], *more_columns: str) -> "Query":
+    def highlight(self, columns: str | Sequence[str], *more_columns: str) -> Self:
         """Set `QueryResult.highlights`: for each row and column, the `[start, end]` of each match.
 
         They are indexes into the string, as in `text[start:end]`.
         """
         return self._replace_fields(highlight=[*list_names(columns), *more_columns])
 
-    def profile(self) -> "Query":
+    def profile(self) -> Self:
         """Set `QueryResult.profile`: the plan, and each step's time, rows and bytes."""
         return self._replace_fields(profile=True)
 
-    def metric(self, metric: Metric) -> "Query":
+    def metric(self, metric: Metric) -> Self:
         return self._replace_fields(metric=metric)
 
-    def nprobes(self, partition_count: int) -> "Query":
+    def nprobes(self, partition_count: int) -> Self:
         return self._replace_fields(nprobes=partition_count)
 
-    def exhaustive(self) -> "Query":
+    def exhaustive(self) -> Self:
         """Compare with the table's own vectors, which is exact."""
         return self._replace_fields(exhaustive=True)
 
-    def version(self, version: int) -> "Query":
+    def version(self, version: int) -> Self:
         """Read exactly `version`."""
         return self._replace_fields(version=version)
 
-    def staged_build(self, build_id: str) -> "Query":
+    def staged_build(self, build_id: str) -> Self:
         """Answer as if the staged build `build_id` were committed now."""
         return self._replace_fields(staged_build=build_id)
 
-    def consistency(self, consistency: Literal["bounded", "strong"]) -> "Query":
+    def consistency(self, consistency: Literal["bounded", "strong"]) -> Self:
         """With `strong`, also see every commit that other connections had acknowledged."""
         return self._replace_fields(consistency=consistency)
 
-    def timeout(self, seconds: float) -> "Query":
+    def timeout(self, seconds: float) -> Self:
         return self._replace_fields(timeout_ms=round(seconds * 1000))
 
-    def execute(self) -> QueryResult:
+    async def _execute(self) -> QueryResult:
         if self._fields.get("version") is not None:
-            result = self._send_request()
+            result = await self._send_request()
             self._tracker.record_version(result.version)
             return result
         min_version, start_time = self._tracker.version, time.monotonic()
@@ -312,7 +317,7 @@ class Query:
             return version < min_version or not self._tracker.is_after_reset(latest_time)
 
         try:
-            result = self._send_request()
+            result = await self._send_request()
             needs_repeat = is_outdated(result.version, result.staleness_ms)
         except InvalidInputError as error:
             # An outdated version may lack a column or an index.
@@ -323,33 +328,19 @@ class Query:
                 raise
         if needs_repeat:
             # Sending `min_version` instead would block if the table had been created again.
-            result = self.consistency("strong")._send_request()
+            result = await self.consistency("strong")._send_request()
             if result.version < min_version:
                 self._tracker.reset_version()
         self._tracker.record_version(result.version)
         return result
 
-    def to_arrow(self) -> pa.Table:
-        return self.execute().rows
-
-    def to_list(self) -> list[dict[str, Any]]:
-        return convert_to_list(self.to_arrow())
-
-    def to_pandas(self) -> "pandas.DataFrame":
-        """Return the rows. An integer column with a null has a nullable dtype, such as `Int64`."""
-        return convert_to_pandas(self.to_arrow())
-
-    def to_polars(self) -> "polars.DataFrame":
-        """Return the rows. Times with an offset that polars lacks, such as +05:30, are in UTC."""
-        return convert_to_polars(self.to_arrow())
-
-    def _send_request(self) -> QueryResult:
+    async def _send_request(self) -> QueryResult:
         try:
             body = encode_json(self._fields)
         except ValueError as error:
             raise InvalidInputError("vector has a NaN or infinite element") from error
         timeout = self._fields.get("timeout_ms", _DEFAULT_TIMEOUT_MS) / 1000
-        response = self._transport.send_request(
+        response = await self._transport.send_request(
             "POST",
             format_path("tables", self._table_name, "query"),
             body,
@@ -370,6 +361,52 @@ class Query:
             summary.get("facets"),
             summary.get("highlights"),
         )
+
+
+class Query(QueryBuilder):
+    """An immutable query. Each builder method returns a new one; `execute` and `to_*` run it."""
+
+    def execute(self) -> QueryResult:
+        return run_blocking(self._execute())
+
+    def to_arrow(self) -> pa.Table:
+        return self.execute().rows
+
+    def to_list(self) -> list[dict[str, Any]]:
+        return convert_to_list(self.to_arrow())
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return the rows. An integer column with a null has a nullable dtype, such as `Int64`."""
+        return convert_to_pandas(self.to_arrow())
+
+    def to_polars(self) -> "polars.DataFrame":
+        """Return the rows. Times with an offset that polars lacks, such as +05:30, are in UTC."""
+        return convert_to_polars(self.to_arrow())
+
+
+class AsyncQuery(QueryBuilder):
+    """A `Query` whose `execute` and `to_*` are coroutines."""
+
+    async def execute(self) -> QueryResult:
+        return await self._execute()
+
+    async def to_arrow(self) -> pa.Table:
+        return (await self._execute()).rows
+
+    async def to_list(self) -> list[dict[str, Any]]:
+        rows = await self.to_arrow()
+        if rows.get_total_buffer_size() <= _MAX_INLINE_CONVERSION_BYTES:
+            return convert_to_list(rows)
+        return await self._convert_rows(convert_to_list, rows)
+
+    async def to_pandas(self) -> "pandas.DataFrame":
+        return await self._convert_rows(convert_to_pandas, await self.to_arrow())
+
+    async def to_polars(self) -> "polars.DataFrame":
+        return await self._convert_rows(convert_to_polars, await self.to_arrow())
+
+    async def _convert_rows(self, convert: Callable[[pa.Table], T], rows: pa.Table) -> T:
+        return await self._transport.runtime.run_conversion(lambda _: convert(rows))
 
 
 def _convert_weights(weights: Mapping[str, float]) -> dict[str, float]:

@@ -1,21 +1,22 @@
-"""The handle of a table."""
+"""The handles of a table."""
 
 import functools
-import json
 from collections.abc import Iterator, Mapping
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import pyarrow as pa
 
+from ._blocking import BlockingWrapper, wrap_method
 from ._filters import bind_values
 from ._pandas_index import select_index
 from ._rows import Rows, read_batches
-from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
+from ._runtime import OperationRunner
+from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, decode_json, format_path
 from ._upload import append_batches, post_rows
 from ._versions import VersionTracker
-from .build import BuildJob
+from .build import AsyncBuildJob, BuildJob
 from .indexes import Index
-from .query import Query, Vector
+from .query import AsyncQuery, Query, QueryBuilder, Vector
 from .responses import (
     FileDescription,
     TableDescription,
@@ -24,9 +25,11 @@ from .responses import (
     WriteResult,
 )
 
+_QueryType = TypeVar("_QueryType", bound=QueryBuilder)
 
-class Table:
-    """A table on the cluster. Threads may share it.
+
+class AsyncTable:
+    """A table on the cluster. Threads or tasks may share it.
 
     Each write takes effect once, however often it is retried. Pass `idempotency_key` to extend
     that to a repeated call, such as one from a restarted process.
@@ -41,18 +44,20 @@ class Table:
         self.name = name
 
     def __repr__(self) -> str:
-        return f"Table(name={self.name!r})"
+        return f"AsyncTable(name={self.name!r})"
 
-    def add(
+    async def add(
         self, rows: Rows, *, index: bool | None = None, idempotency_key: str | None = None
     ) -> WriteResult:
         """Append `rows` as one version. Keys are not checked for uniqueness."""
-        batches = self._read_batches(rows, index, idempotency_key)
+        batches = await self._transport.runtime.run_conversion(
+            functools.partial(self._read_batches, rows, index, idempotency_key)
+        )
         return self._record_write(
-            append_batches(self._transport, self.name, batches, idempotency_key)
+            await append_batches(self._transport, self.name, batches, idempotency_key)
         )
 
-    def import_parquet(
+    async def import_parquet(
         self,
         source: str,
         *,
@@ -65,7 +70,7 @@ class Table:
         publish: Literal["auto", "manual"] = "auto",
         staged_timeout: float | None = None,
         idempotency_key: str | None = None,
-    ) -> BuildJob:
+    ) -> AsyncBuildJob:
         """Start to import the Parquet objects at or below the URL `source` as one version.
 
         `source` may also be the root of a Delta Lake table or an Iceberg `*.metadata.json`, whose
@@ -83,10 +88,12 @@ class Table:
         options = {"format": format, "source_version": source_version}
         fields |= {name: value for name, value in options.items() if value is not None}
         fields |= _describe_publication(publish, staged_timeout)
-        status = self._transport.post_json(self._format_path("imports"), fields, idempotency_key)
+        status = await self._transport.post_json(
+            self._format_path("imports"), fields, idempotency_key
+        )
         return self.get_build(status["build_id"])
 
-    def upsert(
+    async def upsert(
         self,
         rows: Rows,
         *,
@@ -99,9 +106,9 @@ class Table:
         It is refused if a row omits a column whose stored value is not null; `None` clears a value.
         With `if_greater`, a row is skipped unless its value in that column exceeds the stored one.
         """
-        return self._post_rows("upsert", rows, if_greater, index, idempotency_key)
+        return await self._post_rows("upsert", rows, if_greater, index, idempotency_key)
 
-    def update(
+    async def update(
         self,
         rows: Rows,
         *,
@@ -114,28 +121,30 @@ class Table:
         `None` clears a value. A key that does not exist is skipped, and with `if_greater` also a
         row whose value in that column does not exceed the stored one.
         """
-        return self._post_rows("update", rows, if_greater, index, idempotency_key)
+        return await self._post_rows("update", rows, if_greater, index, idempotency_key)
 
-    def add_column(self, name: str, column_type: str, *, idempotency_key: str | None = None) -> int:
+    async def add_column(
+        self, name: str, column_type: str, *, idempotency_key: str | None = None
+    ) -> int:
         """Add a column that is null in the existing rows, and return the new version.
 
         `column_type` is spelled as in `create_table`, such as `Int64` or `vector[768]`.
         """
         path, fields = self._format_path("columns"), {"name": name, "type": column_type}
-        version: int = self._transport.post_json(path, fields, idempotency_key)["version"]
+        version: int = (await self._transport.post_json(path, fields, idempotency_key))["version"]
         self._tracker.record_version(version)
         return version
 
-    def delete(
+    async def delete(
         self, predicate: str, *values: object, idempotency_key: str | None = None
     ) -> WriteResult:
         """Delete the rows that match a SQL predicate; each `?` stands for one of `values`."""
         path, fields = self._format_path("delete"), {"filter": bind_values(predicate, values)}
         return self._record_write(
-            self._transport.post_json(path, fields, idempotency_key, SCAN_TIMEOUT)
+            await self._transport.post_json(path, fields, idempotency_key, SCAN_TIMEOUT)
         )
 
-    def restore(
+    async def restore(
         self, version: int, *, indexes_only: bool = False, idempotency_key: str | None = None
     ) -> int:
         """Commit a new version that equals `version`, and return its number.
@@ -144,14 +153,14 @@ class Table:
         """
         path = self._format_path("restore")
         fields = {"version": version, "indexes_only": indexes_only}
-        response = self._transport.post_json(
+        response = await self._transport.post_json(
             path, fields, idempotency_key, max_timeout=SCAN_TIMEOUT
         )
         new_version: int = response["version"]
         self._tracker.record_version(new_version)
         return new_version
 
-    def create_index(
+    async def create_index(
         self,
         *indexes: Index,
         task_row_count: int | None = None,
@@ -160,7 +169,7 @@ class Table:
         publish: Literal["auto", "manual"] = "auto",
         staged_timeout: float | None = None,
         idempotency_key: str | None = None,
-    ) -> BuildJob:
+    ) -> AsyncBuildJob:
         """Start a build that creates or replaces all `indexes` in one commit.
 
         With `publish="manual"` it stays staged until `BuildJob.publish`, for at most
@@ -173,10 +182,12 @@ class Table:
             "replica_count": replica_count,
             **_describe_publication(publish, staged_timeout),
         }
-        status = self._transport.post_json(self._format_path("builds"), fields, idempotency_key)
+        status = await self._transport.post_json(
+            self._format_path("builds"), fields, idempotency_key
+        )
         return self.get_build(status["build_id"])
 
-    def rebuild_indexes(
+    async def rebuild_indexes(
         self,
         *,
         task_row_count: int | None = None,
@@ -186,7 +197,7 @@ class Table:
         publish: Literal["auto", "manual"] = "auto",
         staged_timeout: float | None = None,
         idempotency_key: str | None = None,
-    ) -> BuildJob:
+    ) -> AsyncBuildJob:
         """Start a build that rebuilds every index as it is defined, in one commit.
 
         It also compacts the table. `purge` makes it rewrite every data file that has a deleted row.
@@ -199,10 +210,12 @@ class Table:
             "purge": purge,
             **_describe_publication(publish, staged_timeout),
         }
-        status = self._transport.post_json(self._format_path("builds"), fields, idempotency_key)
+        status = await self._transport.post_json(
+            self._format_path("builds"), fields, idempotency_key
+        )
         return self.get_build(status["build_id"])
 
-    def plan_build(
+    async def plan_build(
         self,
         *indexes: Index,
         task_row_count: int | None = None,
@@ -222,9 +235,9 @@ class Table:
             "dry_run": True,
             "fleet": dict(fleet or {}),
         }
-        return dict(self._transport.post_json(self._format_path("builds"), fields))
+        return dict(await self._transport.post_json(self._format_path("builds"), fields))
 
-    def drop_index(
+    async def drop_index(
         self, name: str, *, next_default: str | None = None, idempotency_key: str | None = None
     ) -> int:
         """Commit a version without the index `name`, and return its number.
@@ -234,61 +247,66 @@ class Table:
         """
         path = self._format_path("indexes", name, next_default=next_default)
         headers = create_write_headers(idempotency_key)
-        response = self._transport.send_request("DELETE", path, headers=headers)
-        new_version: int = json.loads(response)["version"]
+        response = await self._transport.send_request("DELETE", path, headers=headers)
+        new_version: int = decode_json(response)["version"]
         self._tracker.record_version(new_version)
         return new_version
 
-    def get_build(self, build_id: str) -> BuildJob:
-        return BuildJob(self._transport, self._tracker, self.name, build_id)
+    def get_build(self, build_id: str) -> AsyncBuildJob:
+        return AsyncBuildJob(self._transport, self._tracker, self.name, build_id)
 
-    def search(self, query: str | Vector | None = None) -> Query:
+    def search(self, query: str | Vector | None = None) -> AsyncQuery:
         """Search by the words of a string or by a vector. Without `query`, return rows by key."""
-        builder = Query(self._transport, self._tracker, self.name, {})
-        if query is None:
-            return builder
-        return builder.text(query) if isinstance(query, str) else builder.vector(query)
+        return self._create_query(AsyncQuery, query)
 
-    def describe(self, version: int | None = None) -> TableDescription:
+    async def describe(self, version: int | None = None) -> TableDescription:
         """Return the row count, schema and indexes of `version`, by default the latest."""
-        description: TableDescription = self._transport.get_json(self._format_path(version=version))
+        description: TableDescription = await self._transport.get_json(
+            self._format_path(version=version)
+        )
         self._tracker.record_version(description["version"])
         return description
 
-    def count_rows(self, filter: str | None = None, *values: object) -> int:
+    async def count_rows(self, filter: str | None = None, *values: object) -> int:
         """Count the rows of the latest version, or those that match the SQL predicate `filter`.
 
         Each `?` in it stands for one of `values`.
         """
         if filter is None:
-            return self.describe()["row_count"]
+            return (await self.describe())["row_count"]
         query = self.search().where(filter, *values).count().limit(0).consistency("strong")
-        return query.execute().match_count or 0
+        return (await query.execute()).match_count or 0
 
-    def list_versions(self) -> list[VersionDescription]:
+    async def list_versions(self) -> list[VersionDescription]:
         """Return the retained versions, oldest first."""
-        versions = list(self._transport.get_json(self._format_path("versions"))["versions"])
+        versions = list((await self._transport.get_json(self._format_path("versions")))["versions"])
         self._tracker.record_version(max((each["version"] for each in versions), default=0))
         return versions
 
-    def list_files(self, version: int | None = None) -> list[FileDescription]:
+    async def list_files(self, version: int | None = None) -> list[FileDescription]:
         """Return every object that `version` needs. Each `path` is a key in the bucket."""
-        response = self._transport.get_json(self._format_path("files", version=version))
+        response = await self._transport.get_json(self._format_path("files", version=version))
         self._tracker.record_version(response["version"])
         return list(response["files"])
 
-    def verify(self, version: int | None = None) -> VerifyResult:
+    async def verify(self, version: int | None = None) -> VerifyResult:
         """Read every file of `version`, and check its checksums and its indexes' coverage."""
-        result: VerifyResult = self._transport.post_json(
+        result: VerifyResult = await self._transport.post_json(
             self._format_path("verify"), {"version": version}, timeout=SCAN_TIMEOUT
         )
         self._tracker.record_version(result["version"])
         return result
 
+    def _create_query(self, query_type: type[_QueryType], query: str | Vector | None) -> _QueryType:
+        builder = query_type(self._transport, self._tracker, self.name, {})
+        if query is None:
+            return builder
+        return builder.text(query) if isinstance(query, str) else builder.vector(query)
+
     def _format_path(self, *segments: str, **parameters: object) -> str:
         return format_path("tables", self.name, *segments, **parameters)
 
-    def _post_rows(
+    async def _post_rows(
         self,
         route: str,
         rows: Rows,
@@ -298,23 +316,64 @@ class Table:
     ) -> WriteResult:
         path = self._format_path(route, file_name="rows", if_greater=if_greater)
         headers = create_write_headers(idempotency_key)
-        batches = list(self._read_batches(rows, index, idempotency_key))
+        batches = await self._transport.runtime.run_conversion(
+            lambda runner: list(self._read_batches(rows, index, idempotency_key, runner))
+        )
         if index:
             # The service replaces a stored index only with columns that no metadata marks as one.
             batches = [batch.replace_schema_metadata() for batch in batches]
-        return self._record_write(post_rows(self._transport, path, batches, headers))
+        return self._record_write(await post_rows(self._transport, path, batches, headers))
 
     def _read_batches(
-        self, rows: Rows, index: bool | None, idempotency_key: str | None
+        self,
+        rows: Rows,
+        index: bool | None,
+        idempotency_key: str | None,
+        run_operation: OperationRunner,
     ) -> Iterator[pa.RecordBatch]:
         is_repeatable = idempotency_key is not None
-        get_columns = functools.cache(lambda: self.describe()["schema"])
+        get_columns = functools.cache(lambda: run_operation(self.describe())["schema"])
         rows = select_index(rows, index, get_columns)
         return read_batches(rows, get_columns, is_repeatable=is_repeatable)
 
     def _record_write(self, result: WriteResult) -> WriteResult:
         self._tracker.record_version(result["version"])
         return result
+
+
+class Table(BlockingWrapper[AsyncTable]):
+    __doc__ = AsyncTable.__doc__
+
+    def __init__(self, handle: AsyncTable) -> None:
+        super().__init__(handle)
+        self.name = handle.name
+
+    def __repr__(self) -> str:
+        return repr(self._handle).removeprefix("Async")
+
+    add = wrap_method(AsyncTable.add)
+    import_parquet = wrap_method(AsyncTable.import_parquet, BuildJob)
+    upsert = wrap_method(AsyncTable.upsert)
+    update = wrap_method(AsyncTable.update)
+    add_column = wrap_method(AsyncTable.add_column)
+    delete = wrap_method(AsyncTable.delete)
+    restore = wrap_method(AsyncTable.restore)
+    create_index = wrap_method(AsyncTable.create_index, BuildJob)
+    rebuild_indexes = wrap_method(AsyncTable.rebuild_indexes, BuildJob)
+    plan_build = wrap_method(AsyncTable.plan_build)
+    drop_index = wrap_method(AsyncTable.drop_index)
+    describe = wrap_method(AsyncTable.describe)
+    count_rows = wrap_method(AsyncTable.count_rows)
+    list_versions = wrap_method(AsyncTable.list_versions)
+    list_files = wrap_method(AsyncTable.list_files)
+    verify = wrap_method(AsyncTable.verify)
+
+    def get_build(self, build_id: str) -> BuildJob:
+        return BuildJob(self._handle.get_build(build_id))
+
+    def search(self, query: str | Vector | None = None) -> Query:
+        """Search by the words of a string or by a vector. Without `query`, return rows by key."""
+        return self._handle._create_query(Query, query)
 
 
 def _describe_publication(publish: str, staged_timeout: float | None) -> dict[str, object]:

@@ -1,4 +1,4 @@
-"""Failover, idempotent retries and read-your-writes."""
+"""Failover, idempotent retries and read-your-writes, in both clients."""
 
 import itertools
 import multiprocessing
@@ -27,17 +27,12 @@ from harness import (
     wait_until,
 )
 from harness.proxies import start_proxy, start_slow_proxy
-from stagedex import _rows, _upload
+
+pytestmark = pytest.mark.usefixtures("client_kind")
 
 
 def list_ids(table):
     return [row["id"] for row in table.search().limit(100_000).to_list()]
-
-
-@pytest.fixture
-def small_parts(monkeypatch):
-    monkeypatch.setattr(_rows, "_BATCH_BYTES", 800)
-    monkeypatch.setattr(_upload, "PART_BYTES", 800)
 
 
 @pytest.fixture
@@ -154,7 +149,7 @@ def test_restore_may_take_longer_than_the_request_timeout(cluster, table):
     table.add([{"id": 1}])
     with start_proxy(delay_restore) as url:
         slow_table = cluster.connect([url], retry_timeout=0).open_table(table.name)
-        slow_table._transport.request_timeout = 0.2
+        slow_table._handle._transport.request_timeout = 0.2
         assert slow_table.restore(1) == 3
 
 
@@ -224,7 +219,7 @@ def test_killed_nodes_lose_and_duplicate_no_row(tmp_path):
         assert list_ids(table) == list(range(200))
 
 
-def test_gateway_errors_are_retried_until_the_timeout(cluster):
+def test_gateway_errors_are_retried_until_the_timeout(cluster, client_kind):
     statuses = itertools.chain([502, 429, None], itertools.repeat(504))
 
     def fail_request(path, forward):
@@ -233,7 +228,8 @@ def test_gateway_errors_are_retried_until_the_timeout(cluster):
         return forward(cluster.list_urls()[0])
 
     with start_proxy(fail_request) as url:
-        assert cluster.connect([url]).create_table("behind-gateway").name == "behind-gateway"
+        name = f"behind-gateway-{client_kind}"
+        assert cluster.connect([url]).create_table(name).name == name
         with pytest.raises(stagedex.UnavailableError, match="504"):
             cluster.connect([url], retry_timeout=0.1).list_tables()
 

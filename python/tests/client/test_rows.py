@@ -216,11 +216,11 @@ def test_invalid_part_is_reported_if_it_overtakes_a_valid_one(table, monkeypatch
     table.add(ROWS)
     post_rows, is_aborted = _upload.post_rows, threading.Event()
 
-    def post_first_part_last(transport, path, batches, headers):
+    async def post_first_part_last(transport, path, batches, headers):
         if "/parts/0" in path:
             assert is_aborted.wait(30)
         try:
-            return post_rows(transport, path, batches, headers)
+            return await post_rows(transport, path, batches, headers)
         finally:
             is_aborted.set()
 

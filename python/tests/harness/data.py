@@ -11,12 +11,12 @@ import pyarrow.parquet
 ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 
 
-def create_vectors(row_count, dimension, seed=0):
+def create_vectors(row_count: int, dimension: int, seed: int = 0) -> pa.Array:
     values = np.random.default_rng(seed).standard_normal(row_count * dimension, np.float32)
     return pa.FixedSizeListArray.from_arrays(values, dimension)
 
 
-def create_products(first_key, row_count, dimension=8):
+def create_products(first_key: int, row_count: int, dimension: int = 8) -> pa.Table:
     keys = range(first_key, first_key + row_count)
     titles = [f"word{key % 100} item{key}" for key in keys]
     vectors = create_vectors(row_count, dimension, first_key)
