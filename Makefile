@@ -1,6 +1,6 @@
 .PHONY: test test-rust test-python test-install test-operations test-known-issues test-large \
 	test-soak test-minio fuzz bench-interfaces lint lint-rust lint-python lint-guards lint-project \
-	test-doc executable python-client update-openapi
+	test-doc test-typescript executable python-client update-openapi
 
 VENV := target/python-venv
 PYTEST := $(VENV)/bin/pytest -rfEX --durations 10
@@ -34,7 +34,8 @@ test-soak:
 
 test-python: executable python-client
 	$(PARALLEL_PYTEST) $(PYTHON_JOBS) python/tests --ignore python/tests/operations \
-		--ignore python/tests/install --ignore python/tests/known_issues
+		--ignore python/tests/install --ignore python/tests/known_issues \
+		--ignore python/tests/typescript
 
 # Runs the documents' commands, which build in release mode and listen on port 7700.
 test-install: python-client
@@ -44,6 +45,15 @@ test-install: python-client
 # promtool and docker-compose on PATH.
 test-operations: executable python-client
 	$(PYTEST) python/tests/operations
+
+# Generates a TypeScript client from docs/openapi.json, and type-checks and runs its example. It
+# needs Node.js 20 or later, and npm.
+test-typescript: executable python-client examples/typescript/node_modules/.package-lock.json
+	npm --prefix examples/typescript run build
+	$(PYTEST) python/tests/typescript
+
+examples/typescript/node_modules/.package-lock.json: examples/typescript/package-lock.json
+	npm --prefix examples/typescript ci --ignore-scripts
 
 # The tests of open bugs, which are expected to fail. They need Linux, and chromium on PATH.
 test-known-issues: executable python-client

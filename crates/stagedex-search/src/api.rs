@@ -435,7 +435,7 @@ pub struct QueryResponse {
     /// The number of live rows that no committed index covered.
     pub flat_scan_row_count: u64,
     /// A JSON array of objects: the key, `_distance` or `_score`, and the requested columns.
-    #[schema(value_type = Vec<Object>)]
+    #[schema(value_type = Vec<BTreeMap<String, Value>>)]
     pub rows: Box<RawValue>,
     /// Present if the request has `count`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -446,7 +446,7 @@ pub struct QueryResponse {
     /// Present if the request has `highlight`. For each of `rows`, an object with the `[start, end)` ranges
     /// of code points of each column. A list column has such ranges for each element.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<Object>>)]
+    #[schema(value_type = Option<Vec<BTreeMap<String, Vec<Value>>>>)]
     pub highlights: Option<Vec<Box<RawValue>>>,
     /// Present if the request has `profile`.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -77,11 +77,11 @@ pub struct ProcessUsage {
     pub cpu_seconds: f64,
     pub peak_memory_bytes: u64,
     /// The store requests that the process sent or, for a file store, served.
-    #[schema(value_type = Object)]
+    #[schema(value_type = BTreeMap<String, Value>)]
     pub store: StoreCounters,
     /// For a worker, the part of `store` that the tasks of each stage sent.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(value_type = Object)]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, Value>>)]
     pub stages: BTreeMap<String, StoreCounters>,
 }
 

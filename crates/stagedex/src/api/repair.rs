@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct RepairRequest {
     /// Whether to report what a repair would do, and change nothing.
+    #[serde(default)]
     pub dry_run: bool,
     /// The candidate whose content the table gets. Required if a dry run gives `needs_manifest`.
     pub manifest: Option<String>,

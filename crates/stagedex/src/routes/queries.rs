@@ -38,9 +38,10 @@ pub(super) fn create_routes() -> NodeRouter {
 
 /// Searches one version of a table. With `Accept: application/vnd.apache.arrow.stream`, the rows
 /// are an Arrow IPC stream whose schema metadata `stagedex` has the other fields as JSON.
+// The Arrow stream is not a declared content type: generated clients would return the union of both
+// types, which has none of the fields of `QueryResponse`.
 #[utoipa::path(post, path = "/v1/tables/{table}/query", tag = "queries",
-    request_body = QueryRequest, responses((status = 200,
-        content((QueryResponse = "application/json"), ("application/vnd.apache.arrow.stream")))))]
+    request_body = QueryRequest, responses((status = 200, body = QueryResponse)))]
 async fn query_table(
     node: NodeState,
     Path(table): Path<String>,
