@@ -86,10 +86,10 @@ def test_repeat_ignores_the_bytes_in_the_slots_of_nulls(table):
 def test_first_part_decides_the_schema(table, monkeypatch):
     post_rows, is_overtaken = _upload.post_rows, threading.Event()
 
-    def delay_first_part(transport, path, batches, headers):
+    async def delay_first_part(transport, path, batches, headers):
         if "/parts/0" in path:
             is_overtaken.wait(1)
-        result = post_rows(transport, path, batches, headers)
+        result = await post_rows(transport, path, batches, headers)
         is_overtaken.set()
         return result
 
