@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from ..fleet.api import FleetError, get_table_url, send_request, wait_until
-from ..fleet.checks import send_store_request
 from ..fleet.load import (
     SMALL_APPEND_COUNT,
     append_during_build,
@@ -17,6 +16,7 @@ from ..fleet.load import (
     list_new_ids,
 )
 from ..fleet.roles import get_role_url
+from ..fleet.store import send_store_request
 from ..fleet.summary import format_appends
 from .capacity import restart_with_disks
 from .cluster import IMPORT_PREFIX

@@ -14,4 +14,5 @@ def main() -> None:
         sys.exit(f"error: {error}")
 
 
-main()
+if __name__ == "__main__":
+    main()

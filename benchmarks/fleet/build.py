@@ -19,7 +19,7 @@ INDEXES: dict[str, dict[str, Any]] = {
     "scalar": {"column": "category"},
 }
 STAGE_SAMPLE_INTERVAL_MS = 100
-SAMPLE_INTERVAL_MS = 1000
+SAMPLE_INTERVAL_MS = 5000
 MAX_WAIT_MS = 20_000
 ALL_STAGES = "all"
 

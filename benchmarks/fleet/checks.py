@@ -1,12 +1,9 @@
 """Checks a table after its builds: the content of a version, and the absence of orphans."""
 
 import argparse
-import os
-import subprocess
 import time
-import urllib.parse
-from concurrent.futures import ThreadPoolExecutor
-from xml.etree import ElementTree
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 
 from .api import (
     AddParser,
@@ -16,7 +13,8 @@ from .api import (
     report_result,
     send_request,
 )
-from .roles import get_role_url, list_query_urls
+from .roles import list_query_urls
+from .store import get_bucket_url, list_store_keys, split_store_url
 
 VERIFY_TIMEOUT_SECONDS = 3600
 CONCURRENT_REQUEST_COUNT = 8
@@ -46,32 +44,12 @@ def verify_version(arguments: argparse.Namespace) -> None:
         raise FleetError(f"version {response['version']} is damaged")
 
 
-def send_store_request(url: str, *curl_flags: str) -> str:
-    credentials = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
-    flags = ["--aws-sigv4", "aws:amz:us-east-1:s3", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-    result = subprocess.run(
-        ["curl", "--silent", "--show-error", "--fail", "--config", "-", *flags, *curl_flags, url],
-        input=f'user = "{credentials}"',
-        capture_output=True,
-        text=True,
-        check=False,
-    )
-    if result.returncode != 0:
-        raise FleetError(f"{url}: {result.stderr}")
-    return result.stdout
-
-
-def list_store_keys(bucket_url: str, prefix: str) -> list[str]:
-    """Lists keys with curl, so that the check shares no code with cleanup."""
-    keys: list[str] = []
-    while True:
-        # curl signs the parameters as they are given, so they are in alphabetical order.
-        parameters = {"list-type": 2, "prefix": prefix, "start-after": keys[-1] if keys else prefix}
-        url = f"{bucket_url}?{urllib.parse.urlencode(parameters)}"
-        page = ElementTree.fromstring(send_store_request(url))
-        keys += [key.text or "" for key in page.iterfind("{*}Contents/{*}Key")]
-        if page.findtext("{*}IsTruncated") != "true":
-            return keys
+def list_referenced_files(table_url: str, prefix: str, versions: list[int]) -> set[str]:
+    paths: set[str] = set()
+    for version in versions:
+        files = send_request(f"{table_url}/files?version={version}")["files"]
+        paths.update(file["path"] for file in files)
+    return {path for path in paths if path.startswith(prefix)}
 
 
 def find_orphans(arguments: argparse.Namespace) -> None:
@@ -79,22 +57,21 @@ def find_orphans(arguments: argparse.Namespace) -> None:
     if not arguments.store_hosts:
         raise FleetError("find-orphans needs --store-hosts")
     table_url = get_table_url(arguments)
-    bucket, _, prefix = arguments.store.removeprefix("s3://").partition("/")
-    table_prefix = f"{prefix}/tables/{arguments.table}/".lstrip("/")
+    table_prefix = f"{split_store_url(arguments)[1]}/tables/{arguments.table}/".lstrip("/")
 
     def list_objects(host: str) -> list[str]:
-        bucket_url = f"{get_role_url('store', host)}/{bucket}"
+        bucket_url = get_bucket_url(arguments, host)
         prefixes = (f"{table_prefix}files/", f"{table_prefix}logs/")
         return [key for prefix in prefixes for key in list_store_keys(bucket_url, prefix)]
 
-    def list_files(version: dict[str, int]) -> set[str]:
-        files = send_request(f"{table_url}/files?version={version['version']}")["files"]
-        return {file["path"] for file in files if file["path"].startswith(f"{table_prefix}files/")}
-
-    versions = send_request(f"{table_url}/versions")["versions"]
-    with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as pool:
-        stored = set[str]().union(*pool.map(list_objects, arguments.store_hosts))
-        referenced = set[str]().union(*pool.map(list_files, versions))
+    versions = [it["version"] for it in send_request(f"{table_url}/versions")["versions"]]
+    with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as threads:
+        stored = set[str]().union(*threads.map(list_objects, arguments.store_hosts))
+    # Each version of a large table has tens of megabytes of JSON.
+    with ProcessPoolExecutor(CONCURRENT_REQUEST_COUNT) as processes:
+        shares = [versions[i::CONCURRENT_REQUEST_COUNT] for i in range(CONCURRENT_REQUEST_COUNT)]
+        list_files = partial(list_referenced_files, table_url, f"{table_prefix}files/")
+        referenced = set[str]().union(*processes.map(list_files, shares))
     orphans, missing = sorted(stored - referenced), sorted(referenced - stored)
     counts = {
         "version_count": len(versions),

@@ -39,7 +39,7 @@ def parse_arguments(command: list[str]) -> argparse.Namespace:
     add("--seed", type=int, default=1)
     # A fragment is on one store, so a fleet needs many fragments to load its stores evenly.
     add("--part-row-count", type=int, default=25_000, help="the rows of one request")
-    add("--upload-concurrency", type=int, default=4, help="of each machine")
+    add("--upload-concurrency", type=int, default=4, help="of each upload process")
     add("--writer-urls", help="the nodes that receive rows, with commas; by default --url")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     for module in (roles, load, measure, faults, checks, machine):

@@ -4,6 +4,7 @@ import argparse
 import json
 import math
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,11 +19,19 @@ from .api import (
     wait_for_running_build,
     wait_until,
 )
+from .stealing import claim_chunks
 
 NEIGHBOR_COUNT = 20
 # Their filter stays under the limit of 512 KiB.
 DELETE_ID_COUNT = 40_000
 SMALL_APPEND_COUNT = 30
+CHUNK_PART_COUNT = 4
+# The second keeps the machine busy while the last part of the first is stored.
+CONCURRENT_CHUNK_COUNT = 2
+UPLOAD_ATTEMPT_COUNT = 3
+
+# For each query, the sort keys and ids of its nearest rows.
+Neighbors = list[list[tuple[float, int]]]
 
 
 def add_commands(add_parser: AddParser) -> None:
@@ -38,6 +47,7 @@ def add_commands(add_parser: AddParser) -> None:
         parser.add_argument("--machine-index", type=int, default=0, help="from 0, without gaps")
         parser.add_argument("--machine-count", type=int, default=1)
     upload.add_argument("--recall-queries", type=int, default=200)
+    upload.add_argument("--steal", action="store_true", help="then help slower machines")
     add_append_arguments(append)
 
 
@@ -80,6 +90,7 @@ class Transaction:
 
     def __init__(self, arguments: argparse.Namespace, ids: range, base_version: int = 0) -> None:
         self.arguments, self.ids = arguments, ids
+        self.part_count = math.ceil(len(ids) / arguments.part_row_count)
         self.url = f"{get_table_url(arguments)}/transactions"
         key = f"rows-{base_version}-{ids.start}-{ids.stop}"
         self.id = send_request(self.url, b"", {"Idempotency-Key": key})["transaction_id"]
@@ -89,8 +100,7 @@ class Transaction:
         return send_rows(self.arguments, self.ids, f"--transaction={self.id}", *share, *flags)
 
     def commit_parts(self) -> dict[str, Any]:
-        body = {"part_count": math.ceil(len(self.ids) / self.arguments.part_row_count)}
-        return dict(send_request(f"{self.url}/{self.id}/commit", body))
+        return dict(send_request(f"{self.url}/{self.id}/commit", {"part_count": self.part_count}))
 
     def try_commit(self) -> bool:
         """Returns false while other machines still upload parts."""
@@ -107,6 +117,14 @@ def create_table(arguments: argparse.Namespace, name: str) -> None:
     send_request(f"{arguments.url}/v1/tables", {"name": name}, headers)
 
 
+def select_nearest(shares: list[Neighbors]) -> Neighbors:
+    """Merges the neighbors that were found among disjoint sets of rows."""
+    return [
+        sorted(row for rows in lists for row in rows)[:NEIGHBOR_COUNT]
+        for lists in zip(*shares, strict=True)
+    ]
+
+
 def upload_rows(arguments: argparse.Namespace) -> None:
     """A temporary table carries each machine's nearest rows to `merge_neighbors`."""
     if not arguments.rows:
@@ -114,7 +132,28 @@ def upload_rows(arguments: argparse.Namespace) -> None:
     create_table(arguments, arguments.table)
     index, flag = arguments.machine_index, f"--recall-queries={arguments.recall_queries}"
     transaction = Transaction(arguments, range(arguments.rows))
-    neighbors = transaction.upload_share(index, arguments.machine_count, flag)["neighbors"]
+    chunk_count = math.ceil(transaction.part_count / CHUNK_PART_COUNT)
+    chunks, lock = claim_chunks(arguments, transaction.id, chunk_count), threading.Lock()
+
+    def upload_chunks(_: int) -> Neighbors:
+        neighbors: Neighbors = [[] for _ in range(arguments.recall_queries)]
+        while True:
+            with lock:
+                chunk = next(chunks, None)
+            if chunk is None:
+                return neighbors
+            # Parts are safe to repeat.
+            for attempt in range(1, UPLOAD_ATTEMPT_COUNT + 1):
+                try:
+                    result = transaction.upload_share(chunk, chunk_count, flag)
+                    break
+                except FleetError:
+                    if attempt == UPLOAD_ATTEMPT_COUNT:
+                        raise
+            neighbors = select_nearest([neighbors, result["neighbors"]])
+
+    with ThreadPoolExecutor() as pool:
+        neighbors = select_nearest(list(pool.map(upload_chunks, range(CONCURRENT_CHUNK_COUNT))))
     create_table(arguments, f"{arguments.table}_neighbors")
     send_request(
         f"{get_table_url(arguments)}_neighbors/append",
@@ -125,10 +164,7 @@ def upload_rows(arguments: argparse.Namespace) -> None:
 
 def write_ground_truth(arguments: argparse.Namespace, row_count: int, shares: list[Any]) -> None:
     """Merges the `neighbors` that each machine found among its share of the rows."""
-    neighbors = [
-        [row_id for _, row_id in sorted(row for rows in lists for row in rows)[:NEIGHBOR_COUNT]]
-        for lists in zip(*shares, strict=True)
-    ]
+    neighbors = [[row_id for _, row_id in rows] for rows in select_nearest(shares)]
     ground_truth = {"row_count": row_count, "neighbors": neighbors}
     get_ground_truth_path(arguments).write_text(json.dumps(ground_truth))
 

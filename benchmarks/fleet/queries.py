@@ -48,6 +48,7 @@ def run_query_load(
         f"--deleted-percent={arguments.deleted_percent}",
         f"--deleted-end-id={arguments.rows}",
         f"--profile-queries={arguments.profile_queries}",
+        f"--interval-log={arguments.output_directory / f'intervals-{arguments.name}.jsonl'}",
         *list_generator_flags(arguments),
     ]
     command += [f"--url={','.join(urls)}", f"--mix={arguments.mix}", f"--rate={arguments.rate}"]
@@ -78,6 +79,8 @@ def run_query_load(
             output, _ = process.communicate()
         finally:
             process.kill()
+    if process.returncode != 0:
+        raise FleetError(f"stagedex-bench traffic exited with status {process.returncode}")
     report |= json.loads(output)
     loads = report.pop("phases")
     for load in loads.values():

@@ -59,7 +59,8 @@ def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path: Pat
         for role, role_hosts in hosts.items():
             stack.callback(run_commands, *((host, f"stop {role}") for host in role_hosts))
             run_commands(*((host, f"start {role} --host={host}") for host in role_hosts))
-        upload = "upload --machine-count=2 --machine-index"
+        upload = "upload --steal --machine-count=3 --machine-index"
+        # The third machine never starts, so the others must steal its share.
         run_commands(("loader", f"{upload}=0"), ("loader", f"{upload}=1"))
         for command in ("commit", "merge-neighbors", "build", "--deleted-percent=10 delete"):
             run_commands(("client", command))
@@ -85,5 +86,10 @@ def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path: Pat
     assert rebuild["attempt_outcomes"]["lost"] >= 1
     queries = rebuild["queries"]["measurements"][-1]
     assert queries["failed_count"] == 0 and len(queries["seconds"]) >= rebuild["seconds"] + 3
+    lines = (tmp_path / "intervals-rebuild.jsonl").read_text().splitlines()
+    *intervals, report = map(json.loads, lines)
+    kinds = [kind for interval in intervals for kind in interval["kinds"].values()]
+    logged_count = sum(sum(kind["latency_counts"].values()) for kind in kinds)
+    assert logged_count == sum(phase["query_count"] for phase in report["phases"].values())
     assert results["summarize-machines"]["roles"]["store"]["store_cores"]["max"] > 0
     assert results["find-orphans"]["object_count"] >= 11

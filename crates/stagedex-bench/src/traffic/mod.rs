@@ -5,11 +5,13 @@
 
 mod check;
 mod deleted_rows;
+mod interval_log;
 mod mix;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,6 +26,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use self::check::{AnswerChecker, GroundTruth};
 use self::deleted_rows::DeletedRows;
+use self::interval_log::IntervalLog;
 use self::mix::{Kind, Mix, MixName};
 use crate::table_args::TableArgs;
 
@@ -57,11 +60,15 @@ pub(crate) struct TrafficArgs {
     /// After the last phase, report the profiles of this many new queries of each kind
     #[arg(long, value_name = "N", default_value_t = 0)]
     profile_queries: usize,
+    /// Append the latencies and errors of every 5 s, and then the phases' reports, to this file
+    #[arg(long, value_name = "FILE")]
+    interval_log: Option<PathBuf>,
 }
 
 struct Traffic {
     mix: Mix,
     checker: AnswerChecker,
+    interval_log: Option<Arc<IntervalLog>>,
 }
 
 impl QuerySource for Traffic {
@@ -72,6 +79,12 @@ impl QuerySource for Traffic {
             kind: query.kind.into(),
             body: body.into(),
             check_response: Box::new(move |body| self.checker.check_response(&query, body)),
+        }
+    }
+
+    fn observe_outcome(&self, kind: &'static str, latency: Duration, error: Option<&str>) {
+        if let Some(log) = &self.interval_log {
+            log.add_outcome(kind, latency, error);
         }
     }
 }
@@ -150,6 +163,11 @@ pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
             ground_truth,
             args.deleted_rows,
         ),
+        interval_log: args
+            .interval_log
+            .as_deref()
+            .map(IntervalLog::start)
+            .transpose()?,
     });
     print_line("ready")?;
 
@@ -174,6 +192,10 @@ pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
     let mut phases = BTreeMap::new();
     for (name, report) in ended_phases {
         phases.insert(name, report.await??);
+    }
+    if let Some(log) = &traffic.interval_log {
+        log.write_interval();
+        log.write_line(&json!({"phases": phases}));
     }
     let recall = traffic
         .measure_recall(&clients, name, recall_query_count)

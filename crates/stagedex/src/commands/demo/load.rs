@@ -31,6 +31,9 @@ pub struct CheckedQuery<'a> {
 
 pub trait QuerySource: Send + Sync + 'static {
     fn choose_query(&self, random: &mut SmallRng) -> CheckedQuery<'_>;
+
+    /// Is called when a query has ended, with its error if it failed or was wrong.
+    fn observe_outcome(&self, _kind: &'static str, _latency: Duration, _error: Option<&str>) {}
 }
 
 /// What the senders of one load share. The load has ended when all of them have dropped it.
@@ -70,6 +73,8 @@ impl LoadState {
                 body: format!("{error:#}"),
             }),
         };
+        let error = outcome.as_ref().err().map(|failure| failure.body.as_str());
+        self.source.observe_outcome(kind, latency, error);
         self.recorder
             .lock()
             .add_outcome(kind, address, scheduled_time, latency, outcome);
