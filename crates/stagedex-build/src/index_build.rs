@@ -275,7 +275,7 @@ pub(crate) fn estimate_demand<'a>(
 ) -> TableDemand {
     let fragments = manifest.fragments.iter();
     let mut demand = TableDemand {
-        column_bytes: fragments
+        fragment_bytes: fragments
             .map(|it| it.estimate_loaded_bytes(&manifest.schema))
             .sum(),
         replica_count: manifest.replica_count,
@@ -286,9 +286,10 @@ pub(crate) fn estimate_demand<'a>(
     let current = manifest.indexes.iter().map(|index| &index.spec);
     let specs = current.chain(new_specs).map(|spec| (&spec.name, spec));
     for spec in BTreeMap::from_iter(specs).into_values() {
-        let (resident_bytes, range_bytes) = options.planner.estimate_query_bytes(spec, manifest);
-        demand.resident_bytes += resident_bytes;
-        demand.index_range_bytes += range_bytes;
+        let bytes = options.planner.estimate_query_bytes(spec, manifest);
+        demand.resident_bytes += bytes.resident_bytes;
+        demand.index_range_bytes += bytes.range_bytes;
+        demand.fragment_bytes += bytes.derived_bytes;
     }
     demand
 }

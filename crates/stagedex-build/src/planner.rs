@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, IndexSpec, PlanRequest, Result, Schema, TaskGraph, TaskOutput};
+use stagedex_core::{
+    Fragment, IndexSpec, PlanRequest, QueryBytes, Result, Schema, TaskGraph, TaskOutput,
+};
 use stagedex_table::{Manifest, NewRows};
 
 use crate::ImportRequest;
@@ -24,9 +26,8 @@ pub trait SegmentPlanner: Send + Sync + 'static {
     /// Whether one graph builds all shards of the index. Otherwise each request has one shard.
     fn shares_model(&self, spec: &IndexSpec) -> bool;
 
-    /// Estimates the bytes of an index of all rows of `manifest` that query nodes keep in memory,
-    /// and those that they read by ranges.
-    fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> (u64, u64);
+    /// Estimates what query nodes hold of an index of all rows of `manifest`.
+    fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> QueryBytes;
 }
 
 /// The accepted outputs of one round of an import, in task order.

@@ -183,6 +183,16 @@ impl Hash for Segment {
     }
 }
 
+/// What query nodes hold of an index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QueryBytes {
+    pub resident_bytes: u64,
+    /// The segments' files that are read by ranges.
+    pub range_bytes: u64,
+    /// The files that belong to fragments, which a rebuild does not replace.
+    pub derived_bytes: u64,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -25,8 +25,8 @@ pub use file::{
 };
 pub use fragment::{DeletionFile, DerivedFile, Fragment, FragmentId, FragmentSlice, RowSpace};
 pub use index::{
-    FragmentIdMap, IndexKind, IndexSpec, Metric, QuantizerKind, Segment, TOKENIZER_VERSION,
-    TargetRecall,
+    FragmentIdMap, IndexKind, IndexSpec, Metric, QuantizerKind, QueryBytes, Segment,
+    TOKENIZER_VERSION, TargetRecall,
 };
 pub use prefetch::{prefetch_offset, prefetch_value};
 pub use row::{Key, RowAddress, RowChecksum};

@@ -4,19 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stagedex_core::{
-    ColumnType, Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, Result, RowAddress,
-    Schema, Segment, TaskAssignment, TaskGraph, TaskOutput,
+    ColumnType, Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, QueryBytes, Result,
+    RowAddress, Schema, Segment, TaskAssignment, TaskGraph, TaskOutput,
 };
 
 use crate::{FileAccess, RowSource, SearchContext, SharedObject};
-
-/// What query nodes hold of an index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct QueryBytes {
-    pub resident_bytes: u64,
-    /// The files that are read by ranges, derived files included.
-    pub range_bytes: u64,
-}
 
 pub trait IndexType: Send + Sync {
     /// Validates the request's index definition against its schema and plans one segment, without
@@ -45,7 +37,7 @@ pub trait IndexType: Send + Sync {
         });
         QueryBytes {
             resident_bytes: sizes.sum(),
-            range_bytes: 0,
+            ..QueryBytes::default()
         }
     }
 

@@ -19,7 +19,7 @@ mod search_context;
 pub mod time_text;
 
 pub use coverage::{Coverage, FragmentSet};
-pub use index_type::{IndexType, QueryBytes, TaskContext};
+pub use index_type::{IndexType, TaskContext};
 pub use integer_packing::IntegerPacking;
 pub use key_column::{KeyColumn, KeyColumnBuilder, StoredKeyColumn, read_key, read_stored_keys};
 pub use key_lookup::{

@@ -18,8 +18,8 @@ use stagedex_build::{
 };
 use stagedex_core::{
     ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, FragmentSlice, IndexKind,
-    IndexSpec, Metric, PlanRequest, Result, RowAddress, Schema, Segment, Stage, TaskGraph,
-    TaskOutput, TaskSpec, codec,
+    IndexSpec, Metric, PlanRequest, QueryBytes, Result, RowAddress, Schema, Segment, Stage,
+    TaskGraph, TaskOutput, TaskSpec, codec,
 };
 use stagedex_simulation::{Node, SimulationHandle};
 use stagedex_storage::Store;
@@ -168,8 +168,11 @@ impl SegmentPlanner for FakePlanner {
     }
 
     /// Each row takes one resident byte.
-    fn estimate_query_bytes(&self, _: &IndexSpec, manifest: &Manifest) -> (u64, u64) {
-        (manifest.count_live_rows(), 0)
+    fn estimate_query_bytes(&self, _: &IndexSpec, manifest: &Manifest) -> QueryBytes {
+        QueryBytes {
+            resident_bytes: manifest.count_live_rows(),
+            ..QueryBytes::default()
+        }
     }
 }
 

@@ -18,8 +18,8 @@ pub struct TableDemand {
     pub resident_bytes: u64,
     /// The index files that may be on local disk.
     pub index_range_bytes: u64,
-    /// These may be on local disk too, and a rebuild does not replace them.
-    pub column_bytes: u64,
+    /// Columns and derived files. These may be on local disk too, and a rebuild keeps them.
+    pub fragment_bytes: u64,
     pub replica_count: u32,
     pub current_shard_count: u32,
     /// If false, `current_shard_count` only follows the size of the data.
@@ -75,7 +75,7 @@ impl Publisher for NoPublisher {
     }
 
     fn choose_shard_count(&self, demand: &TableDemand) -> u32 {
-        let range_bytes = demand.index_range_bytes + demand.column_bytes;
+        let range_bytes = demand.index_range_bytes + demand.fragment_bytes;
         let resident_count = demand.resident_bytes.div_ceil(DEFAULT_SHARD_RESIDENT_BYTES);
         let range_count = range_bytes.div_ceil(DEFAULT_SHARD_RANGE_BYTES);
         resident_count.max(range_count).max(1) as u32

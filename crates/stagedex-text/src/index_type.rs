@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use stagedex_core::{
-    Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, Result, RowAddress, Schema,
-    Segment, TaskAssignment, TaskGraph, TaskOutput,
+    Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, QueryBytes, Result, RowAddress,
+    Schema, Segment, TaskAssignment, TaskGraph, TaskOutput,
 };
-use stagedex_index::{FileAccess, IndexType, QueryBytes, SearchContext, SharedObject, TaskContext};
+use stagedex_index::{FileAccess, IndexType, SearchContext, SharedObject, TaskContext};
 
 use crate::build;
 use crate::format::loading::{load_frequency_table, load_part};
@@ -54,6 +54,7 @@ impl IndexType for TextIndex {
             resident_bytes: (text_bytes + pair_bytes) / 4
                 + sum_fragments(&|fragment| u64::from(fragment.row_count) * RESIDENT_ROW_BYTES),
             range_bytes: (text_bytes + pair_bytes) / 7,
+            derived_bytes: 0,
         }
     }
 

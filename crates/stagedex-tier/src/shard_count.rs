@@ -108,7 +108,7 @@ fn compute_table_fill(demand: &TableDemand, fit: TierFit, capacity: Capacity) ->
     let size = ShardSize {
         memory_bytes: version_count * demand.resident_bytes,
         staged_bytes: u64::from(fit == TierFit::RebuildOnDisk) * demand.resident_bytes,
-        range_bytes: version_count * demand.index_range_bytes + demand.column_bytes,
+        range_bytes: version_count * demand.index_range_bytes + demand.fragment_bytes,
     };
     compute_fill(size, capacity)
 }
@@ -211,6 +211,20 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn rebuild_needs_room_for_the_index_files_twice_and_the_fragments_once() {
+        let count_needed_nodes = |index_range_gib, fragment_gib| {
+            let demand = TableDemand {
+                index_range_bytes: index_range_gib * GIB,
+                fragment_bytes: fragment_gib * GIB,
+                ..create_demand(0, 1)
+            };
+            create_tier(2, 20).plan_shards(&demand, 1).needed_node_count
+        };
+        assert_eq!(count_needed_nodes(360, 0), 40);
+        assert_eq!(count_needed_nodes(0, 360), 20);
     }
 
     #[test]

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use stagedex_core::{
-    FileRef, FileSource, Fragment, IndexSpec, PlanRequest, Result, RowAddress, Schema, Segment,
-    TaskAssignment, TaskGraph, TaskOutput,
+    FileRef, FileSource, Fragment, IndexSpec, PlanRequest, QueryBytes, Result, RowAddress, Schema,
+    Segment, TaskAssignment, TaskGraph, TaskOutput,
 };
 use stagedex_index::{
-    FileAccess, IndexType, QueryBytes, SearchContext, SharedObject, TaskContext, get_file_key,
+    FileAccess, IndexType, SearchContext, SharedObject, TaskContext, get_file_key,
 };
 
 use crate::directory::Directory;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stagedex_build::SegmentPlanner;
 use stagedex_core::{
-    Fragment, IndexKind, IndexSpec, PlanRequest, Result, Schema, TaskGraph, TaskSpec,
+    Fragment, IndexKind, IndexSpec, PlanRequest, QueryBytes, Result, Schema, TaskGraph, TaskSpec,
 };
 use stagedex_index::IndexType;
 use stagedex_rows::MAX_ORDINARY_WINDOW_BYTES;
@@ -71,11 +71,9 @@ impl SegmentPlanner for IndexPlanner {
         get_index_type(&spec.kind).shares_model()
     }
 
-    fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> (u64, u64) {
+    fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> QueryBytes {
         let index_type = get_index_type(&spec.kind);
-        let bytes =
-            index_type.estimate_query_bytes(spec, &manifest.schema, &manifest.fragments.to_vec());
-        (bytes.resident_bytes, bytes.range_bytes)
+        index_type.estimate_query_bytes(spec, &manifest.schema, &manifest.fragments.to_vec())
     }
 }
 

@@ -5,8 +5,7 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, IndexSpec, Result, Schema, TaskGraph};
-use stagedex_index::QueryBytes;
+use stagedex_core::{Fragment, IndexSpec, QueryBytes, Result, Schema, TaskGraph};
 
 use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_PROJECTED_ROW_COUNT, Plan, find_dimension, get_key_bytes};
@@ -107,6 +106,9 @@ pub fn estimate_query_bytes(
         resident_bytes: estimate_partition_bytes(row_count, shape)
             + row_count * get_record_bytes(shape) as u64
             + key_bytes,
-        range_bytes: u64::from(shape.is_projected) * row_count * get_refine_bytes(dimension) as u64,
+        range_bytes: 0,
+        derived_bytes: u64::from(shape.is_projected)
+            * row_count
+            * get_refine_bytes(dimension) as u64,
     }
 }

@@ -7,7 +7,7 @@ use stagedex_build::{
     AttemptOutcome, BuildRequest, BuildState, BuildStatus, IndexDefinition, LogEntry,
     SegmentPlanner,
 };
-use stagedex_core::{ErrorKind, IndexSpec, PlanRequest, Result, TaskGraph};
+use stagedex_core::{ErrorKind, IndexSpec, PlanRequest, QueryBytes, Result, TaskGraph};
 use stagedex_simulated_cluster::{FakePlanner, create_build_request};
 use stagedex_simulation::Fault;
 use stagedex_table::Manifest;
@@ -386,7 +386,7 @@ impl SegmentPlanner for PanickingCatchUpPlanner {
         FakePlanner.shares_model(spec)
     }
 
-    fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> (u64, u64) {
+    fn estimate_query_bytes(&self, spec: &IndexSpec, manifest: &Manifest) -> QueryBytes {
         FakePlanner.estimate_query_bytes(spec, manifest)
     }
 }
