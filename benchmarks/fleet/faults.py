@@ -110,8 +110,11 @@ def inject_fault(arguments: argparse.Namespace) -> None:
         os.kill(pid, signal.SIGKILL)
     elif arguments.action != "freeze":
         is_slowed = arguments.action == "slow"
+        # SIGTERM ends the fault early, and does not leave the process stopped.
+        end_event = threading.Event()
+        signal.signal(signal.SIGTERM, lambda *_: end_event.set())
         with throttle_process(pid, arguments.speed) if is_slowed else nullcontext():
-            time.sleep(arguments.duration)
+            end_event.wait(arguments.duration)
         os.kill(pid, signal.SIGCONT)
         details["unix_times"].append(round(time.time(), 2))
     event = {"build_id": build_id, "action": arguments.action, "role": arguments.role}
