@@ -92,3 +92,11 @@ So half of the old gap was the fixed cost of asking a shard, which has since fal
 | Total | | | 734 to 826 |
 
 **That tier cannot serve 5,000 queries a second.** A node holds 1,500 shard searches a second without a build, and 1,250 were too many during one. Two replicas at 5,000 a second need 2,500, and four replicas exceed the limit of 2,048 cores. So either run all rows at 1,500 queries a second, or run about 750 million rows at 5,000 a second on five replicas of 27 shards.
+
+## Questions for the second attempt
+
+Written before its cluster started.
+
+1. **With the fixes of the first three bottlenecks, do both rebuilds pass?** The table and the 50 workers are as before, since the faults appeared only with full caches and shards of 28 million rows. The tier is the smallest whose queries take at most 40% of its cores. The limit is about 150 core-hours.
+2. **How many queries a second do two replicas serve?** The other nodes stop after the rebuilds, so this needs no further loading.
+3. **Only if both rebuilds pass: does the same hold for 2 billion rows?** That takes about 900 machines and at most 800 core-hours, once.
