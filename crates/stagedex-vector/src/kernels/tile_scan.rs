@@ -13,6 +13,10 @@ use crate::simd::{LANE_COUNT, Lanes, Simd, define_kernel};
 /// How far the loads are ahead of the scan.
 const PREFETCH_BYTES: usize = 6000;
 const CACHE_LINE_BYTES: usize = 64;
+const EVEN_BITS: u32 = 0x5555_5555;
+/// A 16-bit sum takes four products for each word. Those of two planes are at most 3 * 63, and those of
+/// one plane at most 63, which allows the 128 words of the longest vector.
+const MAX_PAIRED_WORD_COUNT: usize = 32;
 
 #[derive(Clone, Copy)]
 pub struct Tile<'a> {
@@ -80,6 +84,71 @@ fn read_words<S: Simd>(tile: &Tile<'_>, index: usize) -> S::Integers {
     pod_read_unaligned(&tile.content[start..start + TILE_PADDING_BYTES])
 }
 
+/// Returns the bits of `words` that are set in `mask`.
+#[inline(always)]
+fn mask_words<S: Simd>(simd: S, words: S::Integers, mask: u32) -> S::Integers {
+    simd.and_integers(words, simd.splat_integer(mask as i32))
+}
+
+/// Returns the inner products of `query` with the levels of one or two planes, which start at
+/// `first_words`. Their words are rearranged into two words, each byte of which has four levels.
+#[inline(always)]
+fn multiply_planes<S: Simd, const PLANE_COUNT: usize>(
+    simd: S,
+    tile: &Tile<'_>,
+    first_words: [usize; PLANE_COUNT],
+    query: &[[i32; 8]],
+) -> S::Floats {
+    let level_bits = LOW_BITS * ((1 << PLANE_COUNT) - 1);
+    let mut sums = [simd.splat_integer(0); 4];
+    for (index, values) in query.iter().enumerate() {
+        let low = read_words::<S>(tile, first_words[0] + index);
+        let (mut halves, mut half_offset) = ([low, simd.shift_right(low, 4)], 4);
+        if let Some(first_word) = first_words.get(1) {
+            let high = read_words::<S>(tile, first_word + index);
+            halves[0] = simd.add_integers(
+                mask_words(simd, low, EVEN_BITS),
+                mask_words(simd, simd.shift_left(high, 1), !EVEN_BITS),
+            );
+            halves[1] = simd.add_integers(
+                mask_words(simd, simd.shift_right(low, 1), EVEN_BITS),
+                mask_words(simd, high, !EVEN_BITS),
+            );
+            half_offset = 1;
+        }
+        for (half, words) in halves.into_iter().enumerate() {
+            for (field, sum) in sums.iter_mut().enumerate() {
+                let shift = PLANE_COUNT * field;
+                let values = simd.splat_integer(values[shift + half * half_offset]);
+                *sum = if S::HAS_BYTE_DOT {
+                    // A 32-bit sum has room for unshifted levels, which saves a third of the instructions.
+                    simd.dot_bytes(*sum, mask_words(simd, words, level_bits << shift), values)
+                } else {
+                    let words = simd.shift_right(words, shift as i32);
+                    simd.dot_byte_pairs(*sum, mask_words(simd, words, level_bits), values)
+                };
+            }
+        }
+    }
+    let mut totals = simd.splat_integer(0);
+    for sum in sums {
+        totals = if S::HAS_BYTE_DOT {
+            simd.add_integers(simd.shift_left(totals, PLANE_COUNT as i32), sum)
+        } else {
+            simd.add_integers(totals, simd.sum_halves(sum))
+        };
+    }
+    let scale = if S::HAS_BYTE_DOT {
+        1 << (3 * PLANE_COUNT)
+    } else {
+        1
+    };
+    simd.multiply(
+        simd.convert_to_floats(totals),
+        simd.splat(1.0 / scale as f32),
+    )
+}
+
 /// Returns the inner products of `query` with the levels of `band`, whose planes start at `first_word`.
 #[inline(always)]
 fn multiply_band<S: Simd>(
@@ -89,44 +158,27 @@ fn multiply_band<S: Simd>(
     first_word: usize,
     query: &[i32],
 ) -> S::Floats {
-    let (zeros, low_bits) = (simd.splat_integer(0), simd.splat_integer(LOW_BITS as i32));
     let word_count = band.count_plane_words();
-    let query = &query[band.start / 4..].as_chunks::<8>().0[..word_count];
-    let mut totals = zeros;
-    for plane in 0..band.bit_count {
-        // Each of these 16-bit sums takes at most 4096 / 8 values of at most 63.
-        let mut sums = [zeros; 4];
-        for (index, query) in query.iter().enumerate() {
-            let words = read_words::<S>(tile, first_word + plane * word_count + index);
-            for shift in 0..8 {
-                let bits = simd.and_integers(simd.shift_right(words, shift as i32), low_bits);
-                let (sum, query) = (&mut sums[shift % 4], simd.splat_integer(query[shift]));
-                *sum = if S::HAS_BYTE_DOT {
-                    simd.dot_bytes(*sum, bits, query)
-                } else {
-                    simd.dot_byte_pairs(*sum, bits, query)
-                };
-            }
-        }
-        let mut plane_sums = zeros;
-        for sum in sums {
-            plane_sums = simd.add_integers(
-                plane_sums,
-                if S::HAS_BYTE_DOT {
-                    sum
-                } else {
-                    simd.sum_halves(sum)
-                },
-            );
-        }
-        totals = simd.add_integers(totals, simd.shift_left(plane_sums, plane as i32));
+    let query = &query[band.start / 4..].as_chunks().0[..word_count];
+    let (mut products, mut plane) = (simd.splat(0.0), band.bit_count);
+    if plane % 2 == 1 {
+        plane -= 1;
+        products = multiply_planes(simd, tile, [first_word + plane * word_count], query);
     }
-    simd.convert_to_floats(totals)
+    while plane > 0 {
+        (products, plane) = (simd.multiply(products, simd.splat(4.0)), plane - 2);
+        for (index, query) in query.chunks(MAX_PAIRED_WORD_COUNT).enumerate() {
+            let first = first_word + plane * word_count + index * MAX_PAIRED_WORD_COUNT;
+            let terms = multiply_planes(simd, tile, [first, first + word_count], query);
+            products = simd.add(products, terms);
+        }
+    }
+    products
 }
 
 #[inline(always)]
 fn decode_field<S: Simd>(simd: S, words: S::Integers, field: Field) -> S::Floats {
-    let bits = simd.and_integers(words, simd.splat_integer(field.mask as i32));
+    let bits = mask_words(simd, words, field.mask);
     simd.multiply(simd.convert_to_floats(bits), simd.splat(field.unit))
 }
 
@@ -137,10 +189,7 @@ fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [
     let (format, terms) = (queries.format, &queries.terms[tile.query as usize]);
     let query = &queries.codes[tile.query as usize * queries.code_length..];
     let factors = read_words::<S>(tile, format.factor_index);
-    let radii = cast(simd.shift_right(
-        simd.and_integers(factors, simd.splat_integer(format.radius_mask as i32)),
-        1,
-    ));
+    let radii = cast(simd.shift_right(mask_words(simd, factors, format.radius_mask), 1));
     let radial_weight = simd.splat(terms.radial_weight);
     let mut sums = simd.multiply_add(
         radii,
