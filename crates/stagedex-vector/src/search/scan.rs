@@ -3,14 +3,16 @@
 use std::num::NonZero;
 use std::ops::Range;
 
+use bytemuck::cast_slice;
 use stagedex_core::Result;
 
 use super::leaf_queue::{LeafQueue, OpenList};
 use super::open_segment::read_contents;
 use super::pool::Candidate;
+use super::request::SearchStatistics;
 use super::rescore::Rescorer;
 use crate::kernels::{ScannedRow, Tile};
-use crate::list::{EXTRA_COPY_BIT, LEAF_ROW_COUNT, List};
+use crate::list::{EXTRA_COPY_BIT, LEAF_ROW_COUNT, List, ListFormat};
 use crate::simd::LANE_COUNT;
 
 /// The number of leaves that are scanned with one bound. A batch has at most three times as many
@@ -20,6 +22,7 @@ const BATCH_LENGTHS: std::ops::RangeInclusive<usize> = 4..=512;
 const LIST_BATCH_ROW_COUNT: u64 = 1 << 16;
 /// How far the loads of a prefilter are ahead of its test.
 const PREFETCHED_POSITION_COUNT: usize = 1024;
+const TILES_PER_MASK: usize = u64::BITS as usize / LANE_COUNT;
 /// Below this selectivity, testing a candidate saves more than it costs.
 const MAX_FILTER_FIRST_SELECTIVITY: f64 = 0.5;
 
@@ -97,6 +100,46 @@ fn get_positions((list, rows): &ListRange<'_, '_>) -> Range<usize> {
     first + rows.start as usize..first + rows.end as usize
 }
 
+/// Returns those of `list_ranges` in which a prefilter may select rows. Each has the start of its masks
+/// in `masks`, unless its file has no prefilter.
+fn apply_prefilters<'a, 'b, 'c>(
+    list_ranges: &'c [ListRange<'a, 'b>],
+    format: &ListFormat,
+    masks: &mut Vec<u64>,
+    statistics: &mut SearchStatistics,
+) -> Result<Vec<(&'c ListRange<'a, 'b>, Option<u32>)>> {
+    let mut selected = Vec::with_capacity(list_ranges.len());
+    let (mut upcoming, mut prefetched_count) = (list_ranges.iter(), 0);
+    for range @ (list, rows) in list_ranges {
+        let Some(prefilter) = &list.file.prefilter else {
+            selected.push((range, None));
+            continue;
+        };
+        while prefetched_count < rows.len() + PREFETCHED_POSITION_COUNT
+            && let Some(next) = upcoming.next()
+        {
+            if let Some(prefilter) = &next.0.file.prefilter {
+                prefetched_count += next.1.len();
+                prefilter.prefetch_positions(get_positions(next));
+            }
+        }
+        prefetched_count -= rows.len();
+        let start = masks.len();
+        list.file
+            .file
+            .check_range(&format.locate_rows(list.list, rows.clone()))?;
+        masks.resize(start + rows.len().div_ceil(u64::BITS as usize), u64::MAX);
+        prefilter.select_positions(get_positions(range), &mut masks[start..]);
+        statistics.scanned_bytes += rows.len() as u64;
+        if masks[start..].iter().all(|&mask| mask == 0) {
+            masks.truncate(start);
+        } else {
+            selected.push((range, Some(start as u32)));
+        }
+    }
+    Ok(selected)
+}
+
 fn scan_ranges<'a>(
     list_ranges: &[ListRange<'a, '_>],
     rescorer: &mut Rescorer<'a, '_, '_>,
@@ -106,76 +149,54 @@ fn scan_ranges<'a>(
         &mut rescorer.anchors,
         &mut rescorer.ranking.statistics,
     );
-    let (mut selected, mut ranges) = (
-        Vec::with_capacity(list_ranges.len()),
-        Vec::with_capacity(list_ranges.len()),
-    );
-    let (mut masks, mut upcoming, mut prefetched_count) =
-        (Vec::with_capacity(list_ranges.len()), list_ranges.iter(), 0);
-    for range @ (list, rows) in list_ranges {
-        let (start, bytes) = (
-            masks.len(),
+    let mut masks = Vec::new();
+    let selected = apply_prefilters(list_ranges, &anchors.format, &mut masks, statistics)?;
+    let ranges = Vec::from_iter(selected.iter().map(|((list, rows), _)| {
+        (
+            list.file,
             anchors.format.locate_rows(list.list, rows.clone()),
-        );
-        list.file.file.check_range(&bytes)?;
-        masks.resize(start + rows.len().div_ceil(u64::BITS as usize), u64::MAX);
-        while prefetched_count < rows.len() + PREFETCHED_POSITION_COUNT
-            && let Some(next) = upcoming.next()
-        {
-            prefetched_count += next.1.len();
-            next.0
-                .file
-                .prefilter
-                .iter()
-                .for_each(|it| it.prefetch_positions(get_positions(next)));
-        }
-        prefetched_count -= rows.len();
-        if let Some(prefilter) = &list.file.prefilter {
-            prefilter.select_positions(get_positions(range), &mut masks[start..]);
-            statistics.scanned_bytes += rows.len() as u64;
-            if masks[start..].iter().all(|&mask| mask == 0) {
-                masks.truncate(start);
-                continue;
-            }
-        }
-        selected.push((*list, rows.len(), start));
-        ranges.push((list.file, bytes));
-    }
+        )
+    }));
 
     anchors.limit_memory();
-    let indexes = anchors.find_indexes(selected.iter().map(|it| it.0.list.centroid));
+    let indexes = anchors.find_indexes(selected.iter().map(|((list, _), _)| list.list.centroid));
     let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
     let contents = read_contents(&ranges, rescorer.ranking.context.files(), &mut buffers)?;
     let record_bytes = anchors.format.rows.record_bytes;
     // The segment of each leaf. A tile's tag is an index into this.
     let mut leaves = Vec::with_capacity(selected.len());
-    for (((list, row_count, start), anchor), content) in
-        selected.into_iter().zip(indexes).zip(contents)
-    {
-        for (&mask, first_row) in masks[start..]
-            .iter()
-            .zip((0..row_count).step_by(u64::BITS as usize))
-        {
-            let (mut mask, mut first) = (mask, first_row);
-            while mask != 0 && first < row_count {
-                if first.is_multiple_of(LEAF_ROW_COUNT as usize) {
-                    leaves.push(list.segment);
-                }
-                let tile = Tile::new(content, first..row_count, record_bytes, anchor);
-                let tile = Tile {
-                    mask: tile.mask & mask as u16,
-                    tag: leaves.len() as u32 - 1,
-                    ..tile
-                };
-                if tile.mask != 0 {
-                    statistics.scanned_row_count += u64::from(tile.mask.count_ones());
-                    statistics.scanned_bytes += u64::from(tile.record_count) * record_bytes as u64;
-                    tiles.push(tile);
-                }
-                (mask, first) = (mask >> LANE_COUNT, first + LANE_COUNT);
+    let (tile_masks, mut row_count, mut record_count) = (cast_slice::<_, u16>(&masks), 0, 0);
+    for ((&((list, rows), start), anchor), content) in selected.iter().zip(indexes).zip(contents) {
+        for index in 0..rows.len().div_ceil(LANE_COUNT) {
+            let mask = start.map_or(u16::MAX, |start| {
+                tile_masks[start as usize * TILES_PER_MASK + index]
+            });
+            if (index * LANE_COUNT).is_multiple_of(LEAF_ROW_COUNT as usize) {
+                leaves.push(list.segment);
+            }
+            if mask == 0 {
+                continue;
+            }
+            let tile = Tile::new(
+                content,
+                index * LANE_COUNT..rows.len(),
+                record_bytes,
+                anchor,
+            );
+            let tile = Tile {
+                mask: tile.mask & mask,
+                tag: leaves.len() as u32 - 1,
+                ..tile
+            };
+            if tile.mask != 0 {
+                row_count += u64::from(tile.mask.count_ones());
+                record_count += u64::from(tile.record_count);
+                tiles.push(tile);
             }
         }
     }
+    statistics.scanned_row_count += row_count;
+    statistics.scanned_bytes += record_count * record_bytes as u64;
 
     let mut rows = Vec::with_capacity(tiles.len());
     rescorer
