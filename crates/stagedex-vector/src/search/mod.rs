@@ -101,7 +101,7 @@ pub fn compute_route(
         search_width::get_first_route_length(metadata),
     );
     let mut order = PartitionOrder::new(prepared, first_length, Vec::new());
-    order.get_nearest(search_width::estimate_probe_count(
+    order.get_nearest(search_width::choose_route_length(
         query,
         metadata,
         is_filtered,

@@ -13,6 +13,8 @@ use super::smallest_values::SmallestValues;
 
 /// A bias of this share of the margin doubles the rows that the scan loses.
 const MAX_BIAS_PER_MARGIN: f32 = 0.15;
+/// A bound that is too low by this many standard deviations still leaves most of a row's margin.
+const BOUND_TOLERANCE: f32 = 0.5;
 
 /// A row whose record is worth reading.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +67,7 @@ pub struct Pool {
     /// Estimates do not lower the bound below this.
     min_bound: f32,
     upper_estimates: SmallestValues,
+    tolerated_estimates: SmallestValues,
     pub neighbors: Vec<Neighbor>,
     /// For each segment, the rows that entered. A row has several copies.
     known_rows: Vec<RoaringBitmap>,
@@ -90,6 +93,7 @@ impl Pool {
             bound,
             min_bound,
             upper_estimates: SmallestValues::new(hit_count),
+            tolerated_estimates: SmallestValues::new(hit_count),
             neighbors: Vec::new(),
             known_rows: vec![RoaringBitmap::new(); segment_count],
             near_distances: SmallestValues::new(near_row_count),
@@ -140,6 +144,14 @@ impl Pool {
         self.bound = self
             .bound
             .min(self.upper_estimates.limit.max(self.min_bound));
+        self.tolerated_estimates
+            .push(distance.add_deviations(1.0 + BOUND_TOLERANCE));
+    }
+
+    /// Returns whether the bound was too low for hits of which the last has `hit_distance`. Among rows
+    /// that the records do not resolve, the lowest estimates are mostly error.
+    pub fn has_low_bound(&self, hit_distance: f32) -> bool {
+        hit_distance > self.bound.max(self.tolerated_estimates.limit)
     }
 
     /// Returns the first of `count` new numbers for [`Candidate::leaf`].

@@ -65,9 +65,7 @@ pub fn search_model(
     );
     let mut hit_distance = search.find_neighbors()?.min(max_bound);
     let is_biased = search.rescorer.pool.has_biased_scan();
-    // Among rows that the records do not resolve, the lowest estimates are mostly error, and give too low
-    // a bound.
-    if is_biased || hit_distance > search.rescorer.pool.bound {
+    if is_biased || search.rescorer.pool.has_low_bound(hit_distance) {
         segments
             .iter()
             .for_each(|segment| ranking.remove_segment(segment.index));

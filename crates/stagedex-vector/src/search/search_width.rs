@@ -25,6 +25,8 @@ const WHOLE_LIST_SELECTIVITY: f32 = 0.16;
 const LEAF_SHARE_EXPONENT: f32 = 0.3;
 /// Only the shards know a filter's selectivity, so its route is sized for this one. Rarer rows are listed.
 const ASSUMED_SELECTIVITY: f64 = 0.002;
+/// A route covers this many times the expected work, because each shard that outruns it computes it again.
+const ROUTE_MARGIN: f64 = 3.0;
 /// Bounds the time to compute a route, and the size of the requests that carry it.
 const MAX_ROUTE_LENGTH: usize = 4096;
 /// The time to compare a byte of codes or centroids with a query. Memory bandwidth limits it.
@@ -80,7 +82,7 @@ pub fn get_first_route_length(metadata: &SegmentMetadata) -> usize {
     (count_probes(metadata, 2.0 * get_usual_fraction(metadata)) + 32).min(MAX_ROUTE_LENGTH)
 }
 
-pub fn estimate_probe_count(
+pub fn choose_route_length(
     query: &VectorQuery,
     metadata: &SegmentMetadata,
     is_filtered: bool,
@@ -94,7 +96,10 @@ pub fn estimate_probe_count(
             1.0
         },
     );
-    let default_count = count_probes(metadata, widening * get_usual_fraction(metadata));
+    let default_count = count_probes(
+        metadata,
+        ROUTE_MARGIN * widening * get_usual_fraction(metadata),
+    );
     query
         .nprobes
         .map_or(default_count, |it| it as usize)

@@ -23,6 +23,9 @@ const STRICT_RECENT_SHARE_PER_LOSS: f32 = 0.6;
 /// A search converges slowly if it needs this many times the expected work. The lower value applies if
 /// the held-out rows needed less than the fixed minimum, which then overstates the expected work.
 const SLOW_CONVERGENCE_EXCESSES: [f32; 2] = [2.5, 12.0];
+/// A slow search that found this share of its nearest rows after the expected work has a diffuse query.
+/// Its finds are irregular, so the rule counts more rounds.
+const MIN_DIFFUSE_LATE_SHARE: f32 = 0.3;
 
 /// Returns the number of nearest rows that the rule follows.
 pub fn count_near_rows(limit: usize) -> usize {
@@ -79,14 +82,17 @@ impl StoppingRule {
         excess: f32,
         is_outlier: bool,
     ) -> bool {
+        pool.round += 1;
         let is_slow = excess > self.slow_excess;
         let max_share = if is_slow || is_outlier {
             self.strict_recent_share
         } else {
             self.recent_share
         };
-        let recent_round_count = if is_slow { 5 } else { 2 };
-        pool.round += 1;
+        let late_round_count = (2.0 * excess.log2()).round() as u32;
+        let is_diffuse =
+            is_slow && pool.measure_recent_share(late_round_count) >= MIN_DIFFUSE_LATE_SHARE;
+        let recent_round_count = if is_diffuse { 5 } else { 2 };
         let round_count = pool.round - first_round;
         round_count > recent_round_count
             && pool.bound.is_finite()
