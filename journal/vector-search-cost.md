@@ -87,6 +87,19 @@ Anchors now encode their rescore bands on first use, and row lookups interpolate
 | Slow convergence starts at half of the work | 0.964 | 0.969 | 0.944 | |
 
 Builds differ by about 0.005. With both, three seeds gave 0.956 to 0.971 on these two cases. The rule now follows twice the limit plus 40 rows, instead of six times the limit: for a limit of 100 that reads 9.3 MB instead of 13.0, at 0.977 instead of 0.987. The table under "Result" is from before these changes.
+## The slowest searches
+
+On the fleet, 3 of 5,000 queries a second scanned 60 to 400 times the usual rows. Means had hidden them. These figures are megabytes for one search, over 2,000 to 20,000 queries of `manifold`. The shard has 14 million rows and 65,536 partitions, and is searched as one of 9.
+
+| Cause | Change | Table | Before | After |
+| --- | --- | --- | --- | --- |
+| A search repeated all of its work if its last hit was beyond the bound, often by 0.1%. That was 5.6% of a shard's searches, and so 40% of the queries. | It tolerates half a standard deviation, and 1% repeat. | Shard: mean; p90 | 3.17; 4.8 | 3.04; 3.6 |
+| 9% of the searches outran the route. Each of those shards then compared 7 MB of centroids. | The route covers three times the expected work, for 0.2 to 0.5 ms more on one node. | Query: 9 shards; 72; 72 with a filter of 0.27% | 28; 118; 300 | 23; 89; 160 |
+| The rule for diffuse queries also held those in sparse regions, which had converged at 8 times the usual work, until 32 to 90 times. | It applies only if 30% of the near rows were found after the expected work. | 4M x 768: mean; p99; p99.9 | 5.6; 47; 107 | 4.9; 22; 38 |
+
+The third change left the gate's diffuse case at 0.973 and 0.982 for two seeds, against 0.975 and 0.983. Without the strict share for the other slow searches, p99 was 11, but that case fell to 0.961. An extrapolation of the loss from the decay of the finds gave it 0.92 to 0.94, because they come in bursts. The slowest 0.1% of a shard's searches still read 4% of its bytes, and up to 430 MB. A fixed limit would remove them, but would silently lower the recall of users whose queries are all diffuse.
+
+Scoring two bit planes with one product and without shifts saved 1 to 2% of the CPU time, although it halves the scan's vector instructions: the scan waits for memory. Masks only for lists with a prefilter saved 2 to 3%. Prefetching into the second cache level changed under 1.5%. The old and new programs shared one core for these three.
 
 ## What failed
 

@@ -305,11 +305,19 @@ fn rescore_bands_multiply_as_their_levels_do() {
 #[test]
 fn tiles_give_the_scores_of_their_definition() {
     check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
-        for (may_project, is_dot, record_count) in
-            [(false, false, 16), (true, true, 5), (true, false, 1)]
-        {
+        for (may_project, is_dot, record_count, is_leaf) in [
+            (false, false, 16, false),
+            (false, false, 9, true),
+            (true, true, 5, false),
+            (true, false, 1, false),
+        ] {
             let shape = CodeShape::new(dimension, may_project);
-            let format = &TileFormat::new(shape.get_scan_bands(), is_dot, true);
+            let bands = if is_leaf {
+                shape.get_leaf_bands()
+            } else {
+                shape.get_scan_bands()
+            };
+            let format = &TileFormat::new(bands, is_dot, true);
             let (codes, query) = draw_query_code(shape.get_code_dimension(), 1);
             let bands = [0.002, 0.003].map(|factor| BandTerms {
                 factor,
