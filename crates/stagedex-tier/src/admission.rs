@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
 use crate::metrics::{TierMetrics, create_labels};
-use crate::usage::{JobTimes, UsageMeter, compute_cost_range};
+use crate::usage::{JobTimes, LatencyMeter, UsageMeter, compute_cost_range};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
@@ -34,6 +34,14 @@ pub(crate) fn compute_flow_key(table: &Arc<str>, cost: Cost) -> FlowKey {
 
 /// How long a new job would wait for a thread: a cheap one, and an expensive one.
 pub(crate) type QueueDelays = [Duration; 2];
+
+/// What a node tells others of its load, in each response.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LoadReport {
+    pub queue_delays: QueueDelays,
+    /// Of cheap jobs; see [`LatencyMeter`].
+    pub mean_latency: Duration,
+}
 
 /// Returns the index in [`QueueDelays`] of a job with the estimate `cpu_time`.
 pub(crate) fn get_queue_index(cpu_time: Duration) -> usize {
@@ -140,6 +148,7 @@ struct State {
     running_count: usize,
     virtual_time: Duration,
     meter: UsageMeter,
+    latency: LatencyMeter,
 }
 
 struct Queue {
@@ -260,6 +269,9 @@ impl Queue {
         meter
             .job_times
             .record_job(&job.table, job.cost.kind, time, job.estimate_time());
+        state
+            .latency
+            .record_latency(now.saturating_sub(job.arrival_time), now);
         match state.running_counts.get_mut(&job.table) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(state.running_counts.remove(&job.table)),
@@ -377,6 +389,15 @@ impl Admission {
             let job_count = (state.running_count + waiting_count) / queue.thread_count;
             state.meter.predict_wait(job_count, now)
         })
+    }
+
+    pub(crate) fn report_load(&self) -> LoadReport {
+        let now = self.cheap.environment.now();
+        let mean_latency = self.cheap.state.lock().latency.measure_mean(now);
+        LoadReport {
+            queue_delays: self.predict_queue_delays(),
+            mean_latency,
+        }
     }
 
     /// Runs a job in the class that fits `cost`, and again in another if that was too optimistic.

@@ -327,6 +327,7 @@ fn collect_members<B: Backend>(node: &Node<B>) -> BTreeMap<NodeKey, Member> {
                 capacity: status.capacity,
                 is_available: peer.is_available(),
                 needs_substitute: status.diagnosis.needs_substitute,
+                is_only_slow: status.diagnosis.is_only_slow(),
                 zone: peer.address.zone.clone(),
             };
             members.insert(peer.key, member);

@@ -74,6 +74,10 @@ impl Diagnosis {
         self.impairments.contains(&impairment)
     }
 
+    pub fn is_only_slow(&self) -> bool {
+        self.impairments.iter().eq(&[Impairment::Slow])
+    }
+
     /// Whether a fault of the node, rather than of one object, stops its loads.
     pub fn is_loading_blocked(&self) -> bool {
         let causes = [

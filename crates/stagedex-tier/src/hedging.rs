@@ -13,6 +13,8 @@ const MAX_HEDGE_BURST: f64 = 100.0;
 /// Shorter delays are ordinary scheduling noise.
 pub(crate) const MIN_DELAY: Duration = Duration::from_millis(3);
 const MEDIAN_STEP: f64 = 1.01;
+/// With fewer nodes in a query, one or two slow ones would hide each other.
+const MIN_COMPARED_GROUP_COUNT: usize = 4;
 
 #[derive(Default)]
 struct State {
@@ -23,17 +25,19 @@ struct State {
 #[derive(Clone, Copy)]
 pub(crate) struct HedgedTask {
     pub is_local: bool,
+    /// See [`crate::Cost::kind`].
+    pub kind: u8,
     /// The estimate of all of its shards.
     pub cpu_time: Duration,
 }
 
-/// Local and remote tasks of each range of cost have their own median and budget.
+/// Local and remote tasks of each kind and range of cost have their own median and budget.
 #[derive(Default)]
-pub(crate) struct HedgePolicy(Mutex<BTreeMap<(bool, u32), State>>);
+pub(crate) struct HedgePolicy(Mutex<BTreeMap<(bool, u8, u32), State>>);
 
 impl HedgePolicy {
     fn lock_state(&self, task: HedgedTask) -> MappedMutexGuard<'_, State> {
-        let key = (task.is_local, compute_cost_range(task.cpu_time));
+        let key = (task.is_local, task.kind, compute_cost_range(task.cpu_time));
         MutexGuard::map(self.0.lock(), |states| states.entry(key).or_default())
     }
 
@@ -61,5 +65,44 @@ impl HedgePolicy {
             state.budget -= count as f64;
         }
         is_allowed
+    }
+}
+
+/// The latencies of one task on the nodes that have answered it. A task that is slow on most of them
+/// is costlier than its estimate, or its entry node is stalled. A hedge would then only add load.
+pub(crate) struct GroupLatencies {
+    group_count: usize,
+    /// Of one shard, in ascending order.
+    latencies: Mutex<Vec<Duration>>,
+}
+
+impl GroupLatencies {
+    /// The task is first sent to `group_count` nodes.
+    pub fn new(group_count: usize) -> Self {
+        Self {
+            group_count,
+            latencies: Mutex::default(),
+        }
+    }
+
+    pub fn record_latency(&self, latency: Duration, shard_count: usize) {
+        if self.group_count >= MIN_COMPARED_GROUP_COUNT {
+            let (latency, mut latencies) = (latency / shard_count as u32, self.latencies.lock());
+            let index = latencies.partition_point(|&it| it <= latency);
+            latencies.insert(index, latency);
+        }
+    }
+
+    /// Whether a group that has run for `elapsed` is twice as slow as the median one.
+    pub fn is_outlier(&self, elapsed: Duration, shard_count: usize) -> bool {
+        if self.group_count < MIN_COMPARED_GROUP_COUNT {
+            return true;
+        }
+        let median = self
+            .latencies
+            .lock()
+            .get((self.group_count - 1) / 2)
+            .copied();
+        median.is_some_and(|median| elapsed >= 2 * median * shard_count as u32)
     }
 }

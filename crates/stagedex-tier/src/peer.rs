@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment, codec, memory};
 
-use crate::admission::QueueDelays;
+use crate::admission::{LoadReport, QueueDelays};
 use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 use crate::usage::JobTimes;
@@ -52,6 +52,7 @@ struct State {
     min_round_trip_time: Option<Duration>,
     /// When the node will have run the jobs that it last reported.
     queue_end_times: QueueDelays,
+    mean_job_latency: Duration,
     job_times: JobTimes,
 }
 
@@ -160,6 +161,12 @@ impl Peer {
         self.state.lock().round_trip_time
     }
 
+    /// Returns how long a cheap task on the node has recently taken, with its round trip.
+    pub fn estimate_task_latency(&self) -> Duration {
+        let state = self.state.lock();
+        state.round_trip_time + state.mean_job_latency
+    }
+
     pub fn has_round_trip_time(&self) -> bool {
         self.state.lock().min_round_trip_time.is_some()
     }
@@ -170,9 +177,16 @@ impl Peer {
         end_times.map(|time| time.saturating_sub(now))
     }
 
-    pub fn record_queue_delays(&self, delays: QueueDelays) {
-        let now = self.environment.now();
-        self.state.lock().queue_end_times = delays.map(|delay| now + delay);
+    pub fn record_load(&self, load: LoadReport) {
+        let (mut state, now) = (self.state.lock(), self.environment.now());
+        state.queue_end_times = load.queue_delays.map(|delay| now + delay);
+        state.mean_job_latency = load.mean_latency;
+    }
+
+    /// Assumes a delay of at least `delay` in the queue `queue_index`, until the node's next report.
+    pub fn raise_queue_delay(&self, queue_index: usize, delay: Duration) {
+        let end_time = &mut self.state.lock().queue_end_times[queue_index];
+        *end_time = (self.environment.now() + delay).max(*end_time);
     }
 
     /// Returns the node's last sample of jobs.
@@ -262,12 +276,12 @@ impl Peer {
     pub async fn measure_network_delay(&self) -> Option<Duration> {
         let start_time = self.environment.now();
         let ping = self.send_request(&Request::Ping, false);
-        let queue_delays = self
+        let load = self
             .environment
             .timeout(SUSPICION_TIMEOUT, ping)
             .await?
             .ok()?;
-        self.record_queue_delays(queue_delays);
+        self.record_load(load);
         let (duration, mut state) = (self.environment.now() - start_time, self.state.lock());
         state.round_trip_time = (state.round_trip_time * 7 + duration) / 8;
         let least = state.min_round_trip_time.get_or_insert(duration);

@@ -253,6 +253,7 @@ impl Peers {
         let response = self.environment().timeout(POLL_TIMEOUT, poll).await;
         if let Some(Ok(response)) = &response {
             peer.set_job_times(response.job_times.clone());
+            peer.record_load(response.load);
         }
         match &response {
             Some(Ok(PollResponse {

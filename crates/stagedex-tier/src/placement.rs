@@ -31,6 +31,8 @@ pub(crate) struct Member {
     pub is_available: bool,
     /// Such a node keeps its shards, but does not count as their replica.
     pub needs_substitute: bool,
+    /// Whether it is degraded, but serves its shards.
+    pub is_only_slow: bool,
     pub zone: Option<Arc<str>>,
 }
 
@@ -400,8 +402,15 @@ impl<'a> Placement<'a> {
     fn find_node_with_room(&self, index: usize) -> Option<NodeKey> {
         let shard = &self.shards[index];
         let layout = &self.layouts[shard.layout_index];
+        let owners = shard.assigned.owners.iter().map(|key| &self.members[key]);
+        let serving_owners = owners.filter(|it| !it.needs_substitute || it.is_only_slow);
         let max_fill = if shard.role == LayoutRole::Successor {
             FULL
+        } else if self.count_owners(index) < shard.replica_count
+            && serving_owners.count() >= shard.replica_count
+        {
+            // A slow owner still serves, so its substitute is a further replica.
+            MAX_SPREAD_FILL
         } else {
             MAX_REPLICA_FILL
         };

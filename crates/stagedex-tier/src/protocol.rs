@@ -12,7 +12,7 @@ use stagedex_table::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::admission::{Cost, QueueDelays};
+use crate::admission::{Cost, LoadReport};
 use crate::health::Diagnosis;
 use crate::query_sample::SampleRequest;
 use crate::usage::JobTimes;
@@ -96,7 +96,7 @@ impl NodeStatus {
 /// `Option<Result<T>>`, which is `None` if the recipient is another process.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Returns the `queue_delays` of [`TaskResponse::Done`].
+    /// Returns a [`LoadReport`].
     Ping,
     /// Waits briefly for a status with another revision. Returns [`PollResponse`].
     PollStatus {
@@ -135,6 +135,7 @@ pub(crate) struct PollResponse {
     pub status: Option<Arc<NodeStatus>>,
     /// The last sample of jobs. It changes too often to be in the status.
     pub job_times: JobTimes,
+    pub load: LoadReport,
 }
 
 /// Announces a change, or renews its announcement, and waits briefly for progress.
@@ -220,7 +221,7 @@ pub(crate) enum TaskResponse<T> {
         result: T,
         /// How long the task waited for a thread.
         wait_time: Duration,
-        queue_delays: QueueDelays,
+        load: LoadReport,
     },
     /// Names a manifest that the node has.
     MissingManifest(Option<ObjectId>),

@@ -18,7 +18,6 @@ use stagedex_table::{
 };
 use tokio::sync::Notify;
 
-use crate::health::Impairment;
 use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
@@ -310,7 +309,7 @@ impl Announcement {
             Ok(Report {
                 key: peer.key,
                 health: peer.get_health(),
-                is_only_slow: diagnosis.impairments.iter().eq(&[Impairment::Slow]),
+                is_only_slow: diagnosis.is_only_slow(),
                 is_stalled: detector.detect_stall(progress.loaded_bytes, interval, now)
                     || diagnosis.is_loading_blocked()
                     || has_base_damage,
@@ -343,7 +342,7 @@ impl Announcement {
             tracing::warn!("committing without a list of the query nodes; queries may be slow");
             return Ok("no_listing");
         }
-        let (mut detectors, mut assignment_time, mut slow_owner_time) =
+        let (mut detectors, mut assignment_time, mut slow_owner_deadline) =
             (BTreeMap::new(), None, None);
         loop {
             let progressed = self.progressed.notified();
@@ -352,11 +351,13 @@ impl Announcement {
             let is_delayed = adds_row_segments
                 && now < start_time + compute_write_delay(&reports, lease_timeout);
             let mut reason = find_wait_reason(&reports);
-            if reason == Some(WaitReason::SlowOwner) {
-                slow_owner_time.get_or_insert(now);
+            if let Some(timeout) =
+                reason.and_then(|it| it.compute_timeout(now - start_time, lease_timeout))
+            {
+                slow_owner_deadline.get_or_insert(now + timeout);
             }
             // The substitutes that a slow owner gets meanwhile do not extend this wait.
-            reason.take_if(|_| slow_owner_time.is_some_and(|time| now >= time + lease_timeout / 2));
+            reason.take_if(|_| slow_owner_deadline.is_some_and(|time| now >= time));
             let Some(reason) = reason.or(is_delayed.then_some(WaitReason::Merge)) else {
                 return Ok(if reports.is_empty() {
                     "no_node"

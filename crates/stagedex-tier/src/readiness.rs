@@ -19,16 +19,27 @@ pub(crate) enum WaitReason {
     Loading,
     /// Each shard has a ready healthy owner, so this wait is short.
     SlowOwner,
+    /// The same, but one ready owner would get all tasks of a shard.
+    SlowSecondOwner,
     Merge,
 }
 
 impl WaitReason {
+    /// Returns how much longer a commit waits for slow owners, if the healthy ones took `load_time`.
+    pub fn compute_timeout(self, load_time: Duration, lease_timeout: Duration) -> Option<Duration> {
+        match self {
+            Self::SlowOwner => Some(lease_timeout / 2),
+            Self::SlowSecondOwner => Some((lease_timeout / 2).max(load_time)),
+            _ => None,
+        }
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::NoLiveNode => "no_live_node",
             Self::Assignment => "assignment",
             Self::Loading => "loading",
-            Self::SlowOwner => "slow_owner",
+            Self::SlowOwner | Self::SlowSecondOwner => "slow_owner",
             Self::Merge => "merge",
         }
     }
@@ -122,7 +133,10 @@ pub(crate) fn find_wait_reason(reports: &[Report]) -> Option<WaitReason> {
         if live_count == 0 && !owners.is_empty() {
             reason = Some(WaitReason::Assignment);
         } else if is_slow_owner_loading && ready_count < needed_count {
-            reason.get_or_insert(WaitReason::SlowOwner);
+            let reason = reason.get_or_insert(WaitReason::SlowOwner);
+            if ready_count == 1 && *reason == WaitReason::SlowOwner {
+                *reason = WaitReason::SlowSecondOwner;
+            }
         }
     }
     reason

@@ -121,12 +121,7 @@ impl<B: Backend> Node<B> {
     }
 
     /// Returns the time that a task would lose on `candidate`, compared with an idle local thread.
-    fn predict_delay(
-        &self,
-        candidate: &Candidate,
-        cpu_time: Option<Duration>,
-        is_preferred: bool,
-    ) -> Duration {
+    fn predict_delay(&self, candidate: &Candidate, cpu_time: Option<Duration>) -> Duration {
         let peer = &candidate.peer;
         let mut delay = Duration::ZERO;
         if let Some(cpu_time) = cpu_time {
@@ -139,13 +134,14 @@ impl<B: Backend> Node<B> {
             return delay;
         }
         // A message costs both nodes CPU time, so similar queues must not exchange their tasks.
-        delay += delay / 2 + MIN_DELAY;
-        if !is_preferred {
-            // Among idle nodes, each one's share of the tasks is inverse to its round-trip time.
-            let random = (self.environment().generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
-            delay += peer.get_round_trip_time().mul_f64(-(-random).ln_1p());
-        }
-        delay
+        delay + delay / 2 + MIN_DELAY
+    }
+
+    /// Draws from an exponential distribution. Each peer then has the least with a probability inverse
+    /// to its latency, which makes replicas of different speeds equally busy.
+    fn draw_latency(&self, peer: &Peer) -> Duration {
+        let random = (self.environment().generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
+        peer.estimate_task_latency().mul_f64(-(-random).ln_1p())
     }
 
     fn create_candidate(&self, peer: &Arc<Peer>) -> Option<Candidate> {
@@ -197,7 +193,8 @@ impl<B: Backend> Node<B> {
             let has_zone_replica = attempts
                 .clone()
                 .any(|(it, _)| it.is_in_own_zone && it.is_healthy);
-            let get_order = |(candidate, attempt): &(&Candidate, Attempt)| {
+            let get_order = |(candidate, attempt): &(&Candidate, Attempt),
+                             get_latency: &dyn Fn(&Peer) -> Duration| {
                 // A whole replica comes first even while it is suspected, which lasts only briefly.
                 let kind = (
                     attempt.is_partly_loaded(),
@@ -206,10 +203,20 @@ impl<B: Backend> Node<B> {
                 );
                 let leaves_zone = has_zone_replica && !candidate.is_in_own_zone;
                 let is_preferred = is_preferred(&attempt.peer);
-                let delay = self.predict_delay(candidate, request.cpu_time, is_preferred);
+                let mut delay = self.predict_delay(candidate, request.cpu_time);
+                if !is_preferred {
+                    delay += get_latency(&attempt.peer);
+                }
                 (kind, leaves_zone, delay, !is_preferred)
             };
-            attempts.min_by_key(get_order).map(|(_, attempt)| attempt)
+            // Chance decides only among other nodes, since it must not move a task off this one.
+            let is_own = |(it, _): &(&Candidate, _)| Arc::ptr_eq(&it.peer, &self.own_peer);
+            let others = attempts.clone().filter(|it| !is_own(it));
+            let best_other = others.min_by_key(|it| get_order(it, &|peer| self.draw_latency(peer)));
+            let finalists = attempts.filter(is_own).chain(best_other);
+            finalists
+                .min_by_key(|it| get_order(it, &Peer::get_round_trip_time))
+                .map(|(_, attempt)| attempt)
         };
         let was_forced = earlier_attempts.iter().any(Attempt::is_forced);
         let may_try_replica = !was_forced && earlier_attempts.len() < MAX_WARM_ATTEMPT_COUNT;

@@ -34,7 +34,7 @@ impl<B: Backend> Node<B> {
             _ => return codec::encode(&None::<()>),
         };
         match request {
-            Request::Ping => encode_response(Ok(self.admission.predict_queue_delays())),
+            Request::Ping => encode_response(Ok(self.admission.report_load())),
             Request::PollStatus {
                 sender,
                 known_revision,
@@ -108,6 +108,7 @@ impl<B: Backend> Node<B> {
         PollResponse {
             status: find_new(),
             job_times: self.own_peer.get_job_times(),
+            load: self.admission.report_load(),
         }
     }
 
@@ -253,7 +254,7 @@ impl<B: Backend> Node<B> {
         Ok(TaskResponse::Done {
             result,
             wait_time,
-            queue_delays: self.admission.predict_queue_delays(),
+            load: self.admission.report_load(),
         })
     }
 }

@@ -17,7 +17,7 @@ use crate::admission::{Cost, Permit, compute_flow_key, get_queue_index};
 use crate::backend::Backend;
 use crate::catalog::{PUSHED_REVISION, Table, View};
 use crate::failover::run_with_fallback;
-use crate::hedging::HedgedTask;
+use crate::hedging::{GroupLatencies, HedgedTask};
 use crate::node::Node;
 use crate::peer::Peer;
 use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
@@ -46,6 +46,7 @@ struct Call<B: Backend> {
     task: Arc<B::Task>,
     encoded_task: OnceLock<Bytes>,
     cost: Cost,
+    latencies: GroupLatencies,
 }
 
 impl<B: Backend> Call<B> {
@@ -111,13 +112,15 @@ impl<B: Backend> Session<B> {
         cost: Cost,
     ) -> Result<Vec<B::TaskResult>> {
         self.admit_query(cost).await?;
-        let call = Call {
+        let mut call = Call {
             task: Arc::new(task),
             encoded_task: OnceLock::new(),
             cost,
+            latencies: GroupLatencies::new(0),
         };
         let groups = self.route_shards(&call, &self.create_keys(shard_indexes), &[]);
         let groups = groups.ok_or_else(|| Error::internal("a shard has no first attempt"))?;
+        call.latencies = GroupLatencies::new(groups.len());
         self.run_groups(&call, groups, &[]).await
     }
 
@@ -205,6 +208,7 @@ impl<B: Backend> Session<B> {
     fn describe_task(&self, call: &Call<B>, attempt: &Attempt, shards: &[ShardKey]) -> HedgedTask {
         HedgedTask {
             is_local: self.is_local(attempt),
+            kind: call.cost.kind,
             cpu_time: call.cost.cpu_time * shards.len() as u32,
         }
     }
@@ -306,15 +310,19 @@ impl<B: Backend> Session<B> {
             node.environment().sleep(interval).await;
             elapsed += interval;
             interval = elapsed / 4;
+            if !call.latencies.is_outlier(elapsed, shards.len()) {
+                continue;
+            }
             // If the hedge wins, the peer reports nothing.
-            let mut delays = peer.predict_queue_delays();
-            delays[queue_index] = delays[queue_index].max(2 * delay);
-            peer.record_queue_delays(delays);
+            peer.raise_queue_delay(queue_index, 2 * delay);
             let groups = self.route_shards(call, shards, attempts)?;
             // A partly loaded replica would read the store, and a busy one would only lose capacity.
+            // Its mean latency shows that even if its last report of its queue is old.
+            let max_latency = (delay / 2).max(elapsed / 4);
             let can_help = groups.iter().all(|(attempt, _)| {
                 attempt.route == Route::Replica(ShardState::Loaded)
                     && node.predict_queue_delays(&attempt.peer)[queue_index] <= delay / 4
+                    && attempt.peer.estimate_task_latency() <= max_latency
             });
             if can_help && node.hedge_policy.try_start_hedges(task, groups.len()) {
                 break groups;
@@ -345,6 +353,7 @@ impl<B: Backend> Session<B> {
         let latency = self.node.environment().now() - start_time;
         let task = self.describe_task(call, attempt, shards);
         self.node.hedge_policy.record_latency(task, latency);
+        call.latencies.record_latency(latency, shards.len());
         Ok(result)
     }
 
@@ -375,9 +384,9 @@ impl<B: Backend> Session<B> {
                 TaskResponse::Done {
                     result,
                     wait_time,
-                    queue_delays,
+                    load,
                 } => {
-                    peer.record_queue_delays(queue_delays);
+                    peer.record_load(load);
                     self.answering_peers.lock().push(peer.clone());
                     return Ok((result, wait_time));
                 }

@@ -9,6 +9,8 @@ use twox_hash::XxHash3_64;
 
 /// Slower loading counts as none.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
+/// About the age of what other nodes know, so that their reactions do not oscillate.
+const LATENCY_TIME_CONSTANT: Duration = Duration::from_millis(500);
 
 /// Returns the logarithm to base 4 of the milliseconds in `cpu_time`.
 pub(crate) fn compute_cost_range(cpu_time: Duration) -> u32 {
@@ -149,6 +151,36 @@ impl UsageMeter {
             self.mean_job_time = usage.busy_time / usage.job_count.max(1) as u32;
             self.interval_start = (now, self.total);
         }
+    }
+}
+
+/// The recent mean time from a job's arrival to its end. It falls to zero without jobs, so that a node
+/// which queries avoid gets tasks again.
+#[derive(Default)]
+pub(crate) struct LatencyMeter {
+    /// Both decay with [`LATENCY_TIME_CONSTANT`].
+    total_seconds: f64,
+    job_count: f64,
+    update_time: Duration,
+}
+
+impl LatencyMeter {
+    pub fn record_latency(&mut self, latency: Duration, now: Duration) {
+        self.advance_time(now);
+        self.total_seconds += latency.as_secs_f64();
+        self.job_count += 1.0;
+    }
+
+    pub fn measure_mean(&mut self, now: Duration) -> Duration {
+        self.advance_time(now);
+        Duration::from_secs_f64(self.total_seconds / (self.job_count + 1.0))
+    }
+
+    fn advance_time(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.update_time, now));
+        let factor = (-elapsed.div_duration_f64(LATENCY_TIME_CONSTANT)).exp();
+        self.total_seconds *= factor;
+        self.job_count *= factor;
     }
 }
 

@@ -15,6 +15,7 @@ fn create_members(count: u64) -> BTreeMap<NodeKey, Member> {
         capacity: CAPACITY,
         is_available: true,
         needs_substitute: false,
+        is_only_slow: false,
         zone: None,
     };
     (0..count)
@@ -316,5 +317,18 @@ fn substitutes_displace_no_replica_of_a_full_tier() {
         }
         place_shards(&mut tables, &members);
         assert_eq!(tables, expected);
+    }
+}
+
+#[test]
+fn substitute_of_a_slow_owner_leaves_room_for_a_rebuild() {
+    for (is_only_slow, size, expected_count) in [(true, 200, 3), (true, 400, 2), (false, 400, 3)] {
+        let (mut tables, mut members) = ([create_table(4, size, true)], create_members(8));
+        place_shards(&mut tables, &members);
+        let owner = *tables[0].layouts[0][0].owners.first().unwrap();
+        let member = members.get_mut(&owner).unwrap();
+        (member.needs_substitute, member.is_only_slow) = (true, is_only_slow);
+        place_shards(&mut tables, &members);
+        assert_eq!(tables[0].layouts[0][0].owners.len(), expected_count);
     }
 }

@@ -151,7 +151,8 @@ impl Backend for FakeBackend {
             }
             if file.path.ends_with("derived") {
                 for _ in 0..DERIVED_LOAD_TIME.as_secs() {
-                    backend.store.environment().sleep(SECOND).await;
+                    let slowdown = backend.hardware.lock().slowdown.unwrap_or(1);
+                    backend.store.environment().sleep(SECOND * slowdown).await;
                     *backend.load_cpu_time.lock() += SECOND / 20;
                 }
             }

@@ -225,3 +225,30 @@ fn ejected_owners_of_a_full_tier_make_no_other_node_load() {
         assert_eq!(list_shards().await, expected);
     });
 }
+
+#[test]
+fn commit_waits_for_a_slow_second_owner_as_long_as_for_the_first() {
+    run_load_scenario(async |cluster, writer| {
+        // No node has room for the substitute of a slow one.
+        cluster.start_nodes(3..6).await;
+        let measure_commit = async |node_slowdown| {
+            for (index, node) in cluster.list_nodes().iter().enumerate() {
+                set_slowdown(node, if index == 0 { node_slowdown } else { 1 });
+            }
+            run_load(cluster, 30, 10 * SECOND).await;
+            let build = writer.create_build(TABLE, 3, SHARD_BYTES, "derived");
+            let (transaction, change) = build.await;
+            let commit = cluster.measure_duration(async {
+                let result = writer.publish_change(TABLE, transaction, change).await;
+                result.unwrap();
+            });
+            let load = run_load(cluster, 10, 5 * DERIVED_LOAD_TIME);
+            let (duration, report) = futures::join!(commit, load);
+            assert_eq!(report.errors, []);
+            duration
+        };
+        let usual_duration = measure_commit(1).await;
+        let ratio = measure_commit(5).await.div_duration_f64(usual_duration);
+        assert!((1.5..2.2).contains(&ratio), "{ratio}");
+    });
+}

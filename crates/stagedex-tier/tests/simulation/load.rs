@@ -72,8 +72,20 @@ pub async fn run_load_with_cost(
     duration: Duration,
     cpu_time: Duration,
 ) -> LoadReport {
+    let mean_interval = 100 * cpu_time / THREAD_COUNT as u32 / percent;
+    run_queries(cluster, mean_interval, duration, cpu_time, || cpu_time).await
+}
+
+/// Sends queries whose tasks have the same `estimate`, but take what `draw_cpu_time` returns.
+pub async fn run_queries(
+    cluster: &Cluster,
+    mean_interval: Duration,
+    duration: Duration,
+    estimate: Duration,
+    draw_cpu_time: impl Fn() -> Duration,
+) -> LoadReport {
     let (simulation, mut queries) = (&cluster.simulation, Vec::new());
-    let intervals: Range<_> = Duration::ZERO..2 * 100 * cpu_time / THREAD_COUNT as u32 / percent;
+    let intervals: Range<_> = Duration::ZERO..2 * mean_interval;
     let end_time = simulation.now() + duration;
     while simulation.now() < end_time {
         let mut nodes = cluster.list_nodes();
@@ -81,8 +93,9 @@ pub async fn run_load_with_cost(
         assert!(!nodes.is_empty(), "no node is ready");
         let node = nodes.swap_remove(simulation.draw_range(0..nodes.len()));
         let (clock, start_time) = (simulation.clone(), simulation.now());
+        let cpu_time = draw_cpu_time();
         queries.push(simulation.spawn(async move {
-            let result = node.run_query(TABLE, cpu_time, cpu_time).await?;
+            let result = node.run_query(TABLE, estimate, cpu_time).await?;
             Some(result.map(|()| clock.now() - start_time))
         }));
         simulation

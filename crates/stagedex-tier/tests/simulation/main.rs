@@ -5,6 +5,7 @@ mod backend;
 mod capacity;
 mod cluster;
 mod events;
+mod fan_out;
 mod health;
 mod hedging;
 mod load;
