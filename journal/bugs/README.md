@@ -256,7 +256,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P38 | `to_pandas` fails for a list of UUIDs | Fixed | [1](p38-list-of-uuids-in-pandas.md) |
 | P39 | A polars result with a `Date64` cannot be written back | Fixed | [1](p39-date64-from-polars.md) |
 | P40 | An import widens a column that has a text index | Fixed | [1](p40-import-into-text-indexed-dates.md) |
-| P41 | A result with a date beyond the year 9999 cannot be converted | Partly fixed | [1](p41-date-beyond-python.md) |
+| P41 | A result with a date beyond the year 9999 cannot be converted | Fixed | [1](p41-date-beyond-python.md) |
 | P42 | JSON Lines refuse some values of JSON results | Fixed | [1](p42-json-result-written-back.md) |
 | P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |

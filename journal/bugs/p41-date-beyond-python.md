@@ -16,4 +16,6 @@ Found by an independent test by a model.
 
 **Second fix.** `to_list` also returns distant timestamps as `numpy.datetime64`, and a write joins them with ordinary times: `test_distant_time_of_a_result_can_be_upserted`.
 
-**Still open.** A `datetime64` has no zone, so a column of only such values is refused by a column with one. It is no `?` value. `test_only_distant_times_can_be_upserted_into_a_zone` is expected to fail.
+**Third fix.** A `datetime64` has no zone, so a column of only such values was refused by a column with one, and it was no `?` value. The client now asks the schema whether the column has a zone, as it does for maps, so such a write shares P43. Filters take a year with a sign, which they shift by cycles of 400 years into the range of the parser. The new tests also showed that `to_pandas` raised an error for such a timestamp in a struct or a map. All are in `inputs/test_distant_times.py`.
+
+An ordinary `datetime64` is still no `?` value: nothing tells whether it is in UTC or in the column's zone.

@@ -11,6 +11,7 @@ from collections.abc import Set as AbstractSet
 from typing import Any, cast
 
 from ._modules import get_imported_module
+from ._values import is_distant_time
 from .errors import InvalidInputError
 
 # Strings, quoted names and comments are matched so that a question mark in them is skipped.
@@ -70,6 +71,11 @@ def _format_literal(value: object) -> str:
             # The shortest digits of a large float would name another integer.
             is_integer = number.is_integer() and abs(number) <= 2**64
             return f"{number:.1f}" if is_integer else repr(number)
+        case _ if is_distant_time(value):
+            return _format_distant_time(f"{value!s}Z" if "T" in str(value) else str(value))
+        # Only a pandas `Timestamp` has such a year.
+        case datetime.datetime() if value.year < datetime.MINYEAR or value.year > datetime.MAXYEAR:
+            return _format_distant_time(value.isoformat())
         # `NaT` is a `datetime` that differs from itself.
         case datetime.date() | datetime.time() if value == value:  # noqa: PLR0124
             return _format_literal(value.isoformat())
@@ -83,6 +89,11 @@ def _format_literal(value: object) -> str:
         f"{value!r:.200} of type {type(value).__name__} cannot be a value in a predicate; pass a "
         "string, a finite number, a boolean, a date, a time, None, or a list or a column of those"
     )
+
+
+def _format_distant_time(text: str) -> str:
+    """ISO 8601 gives such a year a sign. As a plain string, it would be less than every date."""
+    return "TIMESTAMP '" + re.sub(r"^-?\d+", lambda year: f"{int(year[0]):+05}", text) + "'"
 
 
 def _list_items(values: Any) -> Iterable[object]:

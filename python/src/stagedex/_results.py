@@ -71,6 +71,7 @@ def convert_to_pandas(table: pa.Table) -> "pandas.DataFrame":
         if pa.types.is_nested(column.type) and (
             _has_nanosecond_field(column.type)
             or any(map(_has_null_float_item, column.chunks))
+            or any(map(_has_distant_field, column.chunks))
             or _has_items_unknown_to_numpy(column.type)
         ):
             try:
@@ -170,6 +171,19 @@ def _has_nanosecond_field(data_type: pa.DataType) -> bool:
     ):
         return True
     return any(map(_has_nanosecond_field, child_types))
+
+
+def _has_distant_field(array: pa.Array) -> bool:
+    """Whether a struct or a map in `array` has a timestamp that `datetime` cannot hold."""
+    if not pa.types.is_struct(array.type):
+        return pa.types.is_nested(array.type) and _has_distant_field(array.values)
+    for field in array.flatten():
+        if pa.types.is_timestamp(field.type):
+            try:
+                pc.min_max(field).as_py()
+            except OverflowError:
+                return True
+    return any(map(_has_distant_field, array.flatten()))
 
 
 def _has_items_unknown_to_numpy(data_type: pa.DataType) -> bool:

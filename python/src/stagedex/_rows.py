@@ -10,7 +10,7 @@ from typing import Any, Protocol
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._map_paths import ValuePath, list_map_paths
+from ._column_types import StoredType, ValuePath, find_stored_types
 from ._modules import is_instance
 from ._pandas_index import list_sent_levels, reset_named_index
 from ._values import convert_values
@@ -257,9 +257,11 @@ def _convert_polars(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
     return _replace_columns(frame.to_arrow(), object_columns)
 
 
-def _is_map(get_columns: _ColumnGetter, column_name: object, path: ValuePath) -> bool:
+def _get_stored_type(
+    get_columns: _ColumnGetter, column_name: object, path: ValuePath
+) -> StoredType | None:
     types = (column["type"] for column in get_columns() if column["name"] == str(column_name))
-    return path in list_map_paths(next(types, ""))
+    return find_stored_types(next(types, "")).get(path)
 
 
 def _convert_object_columns(
@@ -269,8 +271,8 @@ def _convert_object_columns(
     for index, column in enumerate(columns):
         if _has_objects(column):
             values = column.to_list()
-            is_map = functools.partial(_is_map, get_columns, column.name)
-            array = convert_values(column.name, values, is_map, is_nan_null=is_nan_null)
+            get_type = functools.partial(_get_stored_type, get_columns, column.name)
+            array = convert_values(column.name, values, get_type, is_nan_null=is_nan_null)
             converted[index] = values, array
     return converted
 
@@ -305,8 +307,8 @@ def _convert_dicts(
     arrays = {}
     for name in dict.fromkeys(itertools.chain(itertools.chain.from_iterable(rows), column_types)):
         values = [row.get(name) for row in rows]
-        is_map = functools.partial(_is_map, get_columns, name)
-        array = convert_values(name, values, is_map, is_nan_null=False)
+        get_type = functools.partial(_get_stored_type, get_columns, name)
+        array = convert_values(name, values, get_type, is_nan_null=False)
         # The service stores vectors as float32, so wider elements would only lengthen the upload.
         if column_types.get(name) == "vector" and array.type == pa.list_(pa.float64()):
             array = array.cast(pa.list_(pa.float32()), safe=False)

@@ -18,7 +18,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._map_paths import ValuePath
+from ._column_types import StoredType, ValuePath
 from ._modules import get_imported_module
 from .errors import InvalidInputError
 from .times import NanosecondTime
@@ -37,19 +37,19 @@ _KINDS: list[tuple[Any, type]] = [
     (list | tuple | set | ValuesView | ArrayType | deque | UserList, list),
 ]
 _ENTRY_NAMES = ["key", "value"]
-# Whether the table has a map at a path below some values. A call may send a request.
-_MapPredicate = Callable[[ValuePath], bool]
+# The table's type at a path below some values. A call may send a request.
+_TypeGetter = Callable[[ValuePath], StoredType | None]
 
 
 def convert_values(
-    column_name: object, values: list[Any], is_map: _MapPredicate, *, is_nan_null: bool
+    column_name: object, values: list[Any], get_type: _TypeGetter, *, is_nan_null: bool
 ) -> pa.Array:
     """Return `values` as an array, or raise `InvalidInputError` if no type keeps all of them.
 
     `is_nan_null` does not apply among the numbers of a list or a field.
     """
     try:
-        return _convert_level(values, is_map, is_nan_null, is_nested=False)
+        return _convert_level(values, get_type, is_nan_null, is_nested=False)
     except (pa.ArrowException, ArithmeticError, RecursionError, TypeError, ValueError) as error:
         raise InvalidInputError(f"column {column_name!r}: {error}") from error
 
@@ -76,12 +76,12 @@ def _create_change_error(value: object, reason: str) -> ValueError:
     )
 
 
-def _bind_path(is_map: _MapPredicate, *prefix: str | None) -> _MapPredicate:
-    return lambda path: is_map((*prefix, *path))
+def _bind_path(get_type: _TypeGetter, *prefix: str | None) -> _TypeGetter:
+    return lambda path: get_type((*prefix, *path))
 
 
 def _convert_level(
-    values: list[Any], is_map: _MapPredicate, is_nan_null: bool, *, is_nested: bool = True
+    values: list[Any], get_type: _TypeGetter, is_nan_null: bool, *, is_nested: bool = True
 ) -> pa.Array:
     value_types = set(map(type, values))
     pandas = get_imported_module("pandas")
@@ -105,27 +105,33 @@ def _convert_level(
     value_types.discard(NoneType)
     if not value_types:
         return pa.nulls(len(values))
-    if all(map(_is_map_candidate, values)) and is_map(()):
-        return _convert_maps(values, is_map, is_nan_null)
+    if all(map(_is_map_candidate, values)) and get_type(()) is StoredType.MAP:
+        return _convert_maps(values, get_type, is_nan_null)
     numpy = get_imported_module("numpy")
     if numpy and numpy.datetime64 in value_types and len(value_types) > 1:
-        is_distant = [type(each) is numpy.datetime64 and _is_distant(each) for each in values]
+        is_distant = list(map(is_distant_time, values))
         if any(is_distant):
-            return _convert_distant_times(values, is_distant, is_map)
+            return _convert_distant_times(values, is_distant)
     first_value = next(value for value in values if value is not None)
     kind = _get_kind(type(first_value))
     if other_types := {each for each in value_types if _get_kind(each) is not kind}:
         other_value = next(value for value in values if type(value) in other_types)
         raise _create_change_error(other_value, f"beside {first_value!r:.80}")
     if kind is list:
-        return _convert_lists(values, value_types, is_map, is_nan_null)
+        return _convert_lists(values, value_types, get_type, is_nan_null)
     if kind is dict:
-        return _convert_structs(values, is_map, is_nan_null)
+        return _convert_structs(values, get_type, is_nan_null)
     if kind is numbers.Number:
         return _convert_numbers(values, value_types)
     if kind.__name__ in ("datetime64", "timedelta64"):
         _check_time_units({value.dtype for value in values if value is not None})
     array = _create_array(values)
+    if (
+        pa.types.is_timestamp(array.type)
+        and all(value is None or is_distant_time(value) for value in values)
+        and get_type(()) is StoredType.ZONED_TIMESTAMP
+    ):
+        return array.view(pa.timestamp(array.type.unit, "UTC"))
     if kind in (datetime.datetime, datetime.timedelta) and any(map(_get_nanoseconds, values)):
         is_duration = kind is datetime.timedelta
         array = pa.array(
@@ -138,14 +144,15 @@ def _convert_level(
     return array
 
 
-def _is_distant(time: Any) -> bool:
-    """Whether the `datetime64` is outside the years of `datetime`, as results return such a time."""
-    return isinstance(time.astype("datetime64[D]").item(), int)
+def is_distant_time(value: Any) -> bool:
+    """Whether `value` is a `datetime64` outside the years 1 to 9999. Results have those in UTC."""
+    # These units cannot be converted to days.
+    if type(value).__name__ != "datetime64" or value.dtype.name.endswith(("ps]", "fs]", "as]")):
+        return False
+    return isinstance(value.astype("datetime64[D]").item(), int)
 
 
-def _convert_distant_times(
-    values: list[Any], is_distant: list[bool], is_map: _MapPredicate
-) -> pa.Array:
+def _convert_distant_times(values: list[Any], is_distant: list[bool]) -> pa.Array:
     """Join the distant times, which are in UTC if the others have a zone, with the others."""
     distant, others = (
         _convert_level(
@@ -153,7 +160,7 @@ def _convert_distant_times(
                 value if flag == kind else None
                 for value, flag in zip(values, is_distant, strict=True)
             ],
-            is_map,
+            lambda path: None,
             is_nan_null=False,
         )
         for kind in (True, False)
@@ -202,12 +209,14 @@ def _is_map_candidate(value: Any) -> bool:
     return value is None or isinstance(value, Mapping)
 
 
-def _convert_maps(values: list[Any], is_map: _MapPredicate, is_nan_null: bool) -> pa.Array:
+def _convert_maps(values: list[Any], get_type: _TypeGetter, is_nan_null: bool) -> pa.Array:
     """Return a list of entries for each dict or list of pairs. The service checks their keys."""
     maps = [value.items() if isinstance(value, Mapping) else value or () for value in values]
     pairs = list(itertools.chain.from_iterable(maps))
     fields = [
-        _convert_level([pair[index] for pair in pairs], _bind_path(is_map, None, name), is_nan_null)
+        _convert_level(
+            [pair[index] for pair in pairs], _bind_path(get_type, None, name), is_nan_null
+        )
         for index, name in enumerate(_ENTRY_NAMES)
     ]
     entries = pa.StructArray.from_arrays(fields, _ENTRY_NAMES)
@@ -216,7 +225,7 @@ def _convert_maps(values: list[Any], is_map: _MapPredicate, is_nan_null: bool) -
 
 
 def _convert_lists(
-    values: list[Any], value_types: set[type], is_map: _MapPredicate, is_nan_null: bool
+    values: list[Any], value_types: set[type], get_type: _TypeGetter, is_nan_null: bool
 ) -> pa.Array:
     numpy = get_imported_module("numpy")
     if numpy and all(issubclass(each, numpy.ndarray) for each in value_types):
@@ -242,7 +251,7 @@ def _convert_lists(
         values = [_sort_set(value) if isinstance(value, set) else value for value in values]
     lists = [() if value is None else value for value in values]
     items = _convert_level(
-        list(itertools.chain.from_iterable(lists)), _bind_path(is_map, None), is_nan_null
+        list(itertools.chain.from_iterable(lists)), _bind_path(get_type, None), is_nan_null
     )
     offsets = pa.array([0, *itertools.accumulate(map(len, lists))], pa.int32())
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
@@ -257,7 +266,7 @@ def _sort_set(values: set[Any]) -> list[Any]:
     return items
 
 
-def _convert_structs(values: list[Any], is_map: _MapPredicate, is_nan_null: bool) -> pa.Array:
+def _convert_structs(values: list[Any], get_type: _TypeGetter, is_nan_null: bool) -> pa.Array:
     dicts: list[Any] = [{} if value is None else value for value in values]
     keys = dict.fromkeys(itertools.chain.from_iterable(dicts))
     for key in keys:
@@ -268,7 +277,9 @@ def _convert_structs(values: list[Any], is_map: _MapPredicate, is_nan_null: bool
     # The fields have the order that they have in a table that pyarrow converted.
     names = [field.name for field in pa.infer_type([keys])]
     fields = [
-        _convert_level([entry.get(name) for entry in dicts], _bind_path(is_map, name), is_nan_null)
+        _convert_level(
+            [entry.get(name) for entry in dicts], _bind_path(get_type, name), is_nan_null
+        )
         for name in names
     ]
     return pa.StructArray.from_arrays(fields, names, mask=_create_null_mask(values))

@@ -13,7 +13,7 @@ import polars as pl
 import pyarrow as pa
 import pytest
 import stagedex
-from stagedex._map_paths import list_map_paths
+from stagedex._column_types import StoredType, find_stored_types
 from stagedex._rows import group_batches, read_batches
 
 NOON = datetime.datetime(2026, 1, 2, 12, tzinfo=datetime.UTC)
@@ -203,7 +203,10 @@ def test_maps_of_several_batches_keep_their_rows(table):
 def test_map_paths_have_unescaped_names():
     map_type = 'Map("entries": non-null Struct("key": non-null Int8, "value": Int8), unsorted)'
     column_type = rf'Struct("at": Timestamp(s, "UTC"), "\"\\n\n\u{{301}})": List({map_type}))'
-    assert list_map_paths(column_type) == [('"\\n\n\u0301)', None)]
+    assert find_stored_types(column_type) == {
+        ("at",): StoredType.ZONED_TIMESTAMP,
+        ('"\\n\n\u0301)', None): StoredType.MAP,
+    }
 
 
 @pytest.mark.parametrize("offset", ["+05:99", "-0060"])

@@ -15,11 +15,3 @@ def test_repeated_map_write_returns_its_result_after_a_restore(table):
     expected = table.add(rows, idempotency_key="load")
     table.restore(1)
     assert table.add(rows, idempotency_key="load") == expected
-
-
-@mark_known_issue(
-    "P41: a distant time of a result has no zone", strict=True, raises=stagedex.InvalidInputError
-)
-def test_only_distant_times_can_be_upserted_into_a_zone(table):
-    table.add(pa.table({"id": [0], "value": pa.array([2**63 - 1], pa.timestamp("us", "UTC"))}))
-    table.upsert(table.search().select("value").to_list())

@@ -124,7 +124,7 @@ fn has_instant_type(expression: &Expr) -> bool {
 fn check_date_literal(expression: &Expr, text: &str) -> Result<()> {
     if let Expr::TypedString(typed) = expression
         && matches!(typed.data_type, ast::DataType::Date | ast::DataType::Date32)
-        && let Some(nanoseconds) = time_text::parse_instant(text.trim())
+        && let Ok(nanoseconds) = parse_instant(text.trim(), &DataType::Date32)
         && (nanoseconds % i128::from(NANOSECONDS_IN_DAY) != 0 || !get_zone(text.trim()).is_empty())
     {
         return Err(Error::invalid_input(format!(
@@ -195,11 +195,28 @@ pub(crate) fn parse_instant(text: &str, data_type: &DataType) -> Result<i128> {
         DataType::Timestamp(_, Some(zone)) => zone,
         _ => "+00:00",
     };
-    let text = resolve_local_time(text, zone);
+    let (text, day_count) = split_calendar_cycles(text).unwrap_or((text.to_owned(), 0));
+    let text = resolve_local_time(&text, zone);
     let zone = Tz::from_str(zone).map_err(Error::invalid_input)?;
     let instant = string_to_datetime(&zone, &text).map_err(Error::invalid_input)?;
-    let seconds = i128::from(instant.timestamp());
+    let seconds = i128::from(instant.timestamp()) + day_count * 86_400;
     Ok(seconds * 1_000_000_000 + i128::from(instant.timestamp_subsec_nanos()))
+}
+
+/// If the year of `text` has a sign, as in `+10000-01-31`, returns the same date in a year of four digits,
+/// and the days from that to `text`. The calendar and a zone's last rules repeat every 400 years.
+fn split_calendar_cycles(text: &str) -> Option<(String, i128)> {
+    const CYCLE_YEARS: i128 = 400;
+    const CYCLE_DAYS: i128 = 146_097;
+    let digit_count = text.strip_prefix(['+', '-'])?.find('-')?;
+    // The range of a timestamp in seconds has years of 12 digits.
+    (4..=12).contains(&digit_count).then_some(())?;
+    let (year, rest) = text.split_at(1 + digit_count);
+    let year: i128 = year.parse().ok()?;
+    let cycle_start = year - year.rem_euclid(CYCLE_YEARS);
+    let cycle_count = (cycle_start - cycle_start.clamp(CYCLE_YEARS, 9200)) / CYCLE_YEARS;
+    let text = format!("{:04}{rest}", year - cycle_count * CYCLE_YEARS);
+    Some((text, cycle_count * CYCLE_DAYS))
 }
 
 fn divide_exactly(nanoseconds: i128, unit_nanoseconds: i64) -> EqualRange {
