@@ -100,6 +100,12 @@ On the fleet, 3 of 5,000 queries a second scanned 60 to 400 times the usual rows
 The third change left the gate's diffuse case at 0.973 and 0.982 for two seeds, against 0.975 and 0.983. Without the strict share for the other slow searches, p99 was 11, but that case fell to 0.961. An extrapolation of the loss from the decay of the finds gave it 0.92 to 0.94, because they come in bursts. The slowest 0.1% of a shard's searches still read 4% of its bytes, and up to 430 MB. A fixed limit would remove them, but would silently lower the recall of users whose queries are all diffuse.
 
 Scoring two bit planes with one product and without shifts saved 1 to 2% of the CPU time, although it halves the scan's vector instructions: the scan waits for memory. Masks only for lists with a prefilter saved 2 to 3%. Prefetching into the second cache level changed under 1.5%. The old and new programs shared one core for these three.
+## Slow searches that counted as ordinary
+
+A model's independent check found two more losses for diffuse queries. Both came from an expected work that was too high, so that the strict rule started too late.
+
+- A rebuild that sampled such queries raised the minimum, and **lowered** their recall from 0.98 to 0.95. The expected work now ignores that widening.
+- Under a filter of 1%, 3 million rows of proportions gave 0.937 in that check, and 0.947 in the gate's new case. Now only the root of a filter's widening counts, which gives 0.968. The cost is up to 25% more bytes for filters of 0.27 to 3% on 4M x 768, and nothing measurable on 10M x 64 or on the shard. Ignoring the filter gave 0.989, for up to 65% more.
 
 ## What failed
 

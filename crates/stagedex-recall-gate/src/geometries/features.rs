@@ -34,7 +34,27 @@ pub fn list_cases() -> Vec<Case> {
     let large = Case::new("features_topic_weights_101_large", |it| {
         generate_topic_weights(it, 2_000_000)
     });
-    [cases, large.expand_metrics(&[stagedex_core::Metric::L2])].concat()
+    let proportions = Case::new("features_proportions_100_large", generate_proportions);
+    let large = [large, proportions].map(|case| case.expand_metrics(&[stagedex_core::Metric::L2]));
+    [cases, large.concat()].concat()
+}
+
+/// Rows of about a Dirichlet distribution with a concentration of 0.05. That of `diffuse` queries is 1.
+/// The filter keeps 1% of the rows.
+fn generate_proportions(sampler: &Sampler) -> Dataset {
+    let draw_proportions = |count, exponent| {
+        let mut rows = Matrix::zeros((count, 100));
+        for mut row in rows.rows_mut() {
+            row.mapv_inplace(|_| {
+                -(1.0 - sampler.draw_fraction()).ln() * sampler.draw_fraction().powi(exponent)
+            });
+            row /= row.sum();
+        }
+        rows
+    };
+    Dataset::draw(sampler, 3_000_000, &|count| draw_proportions(count, 20))
+        .with_queries("diffuse", draw_proportions(sampler.query_count, 0))
+        .with_custom_filter(|row| row % 100 == 1)
 }
 
 /// Matrix factorization: an item's norm and its bias, in column 64, grow with its popularity. Appended

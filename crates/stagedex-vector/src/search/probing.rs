@@ -204,7 +204,11 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             .sum::<u64>() as f32
             * leaf_share
             / shape.get_leaf_share();
-        let expected_fraction = min_fraction * estimate_widening(shape, limit, selectivity) as f32;
+        let [plain_widening, widening] =
+            [1.0, selectivity].map(|it| estimate_widening(shape, limit, it) as f32);
+        let expected_fraction = min_fraction * widening;
+        // A filter's widening is uncertain, and a slow search that counts as ordinary ends too early.
+        let usual_fraction = self.rule.usual_fraction * (plain_widening * widening).sqrt();
         // The rule first applies after two doublings.
         let mut fraction = if min_fraction >= 1.0 {
             1.0
@@ -240,7 +244,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             } else {
                 1.0
             };
-            if self.finish_round(0, fraction / expected_fraction)
+            if self.finish_round(0, fraction / usual_fraction)
                 && 1.01 * fraction >= widening * min_fraction
             {
                 return self.probe_outliers(fraction * leaf_count);

@@ -35,6 +35,8 @@ pub fn count_near_rows(limit: usize) -> usize {
 pub struct StoppingRule {
     /// The fraction of the leaves that the search scans at least.
     pub min_fraction: f32,
+    /// The same without the widening by sampled queries, which must not make their searches count as slow later.
+    pub usual_fraction: f32,
     recent_share: f32,
     strict_recent_share: f32,
     slow_excess: f32,
@@ -57,9 +59,17 @@ impl StoppingRule {
             count_copies(segments),
             row_fraction,
         );
+        let get_held_out_fraction = |segment: &OpenSegment<'_>| {
+            let sampled = segment.metadata.calibration.sampled_queries;
+            get_calibrated_fraction(segment) / sampled.map_or(1.0, |it| it.widening)
+        };
         let min_fraction = segments
             .iter()
             .map(get_calibrated_fraction)
+            .fold(fixed_fraction, f32::max);
+        let usual_fraction = segments
+            .iter()
+            .map(get_held_out_fraction)
             .fold(fixed_fraction, f32::max);
         let (allowed_loss, [low, high]) = (
             segments[0].metadata.calibration.get_allowed_loss(),
@@ -67,9 +77,10 @@ impl StoppingRule {
         );
         Self {
             min_fraction,
+            usual_fraction,
             recent_share: RECENT_SHARE_PER_LOSS * allowed_loss * row_fraction.powf(-SHARD_EXPONENT),
             strict_recent_share: STRICT_RECENT_SHARE_PER_LOSS * allowed_loss,
-            slow_excess: (low * (min_fraction / fixed_fraction).powi(2)).min(high),
+            slow_excess: (low * (usual_fraction / fixed_fraction).powi(2)).min(high),
         }
     }
 
@@ -90,6 +101,7 @@ impl StoppingRule {
             self.recent_share
         };
         let late_round_count = (2.0 * excess.log2()).round() as u32;
+
         let is_diffuse =
             is_slow && pool.measure_recent_share(late_round_count) >= MIN_DIFFUSE_LATE_SHARE;
         let recent_round_count = if is_diffuse { 5 } else { 2 };
