@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use roaring::MultiOps;
 use stagedex_core::{Fragment, split_by_bytes};
-use stagedex_table::Manifest;
+use stagedex_table::{Manifest, find_size_limit, is_lowest_tier};
 
-use crate::merge_policy::{
-    count_segment_rows, find_size_limit, is_lowest_tier, list_dominant_segments,
-};
+use crate::merge_policy::{count_segment_rows, list_dominant_segments};
 use crate::sharding::{ShardMap, count_live_bytes};
 
 /// In decoded bytes. Writers produce up to 120 MiB. Fragments only shrink afterwards, so with that

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, Result};
 use stagedex_storage::{CloudProvider, Store};
 use stagedex_table::{
-    RepairOptions, RepairReport, TableClient, TableDemand, TableRequest, TableResponse,
+    IndexedRows, RepairOptions, RepairReport, SegmentClient, SegmentRequest, TableClient,
+    TableDemand, TableRequest, TableResponse,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +22,7 @@ use crate::verification::{VerifyJob, run_verify_job};
 use crate::{
     BuildRequest, BuildStatus, BuildTimeline, ConnectionToWorker, CoordinatorOptions,
     ImportRequest, JobPlan, LeaderStatistics, TableCleanup, WorkerStatus, cleanup, lookup,
-    measurements, submission,
+    measurements, row_segments, submission,
 };
 
 /// A handle to a running coordinator.
@@ -263,6 +264,14 @@ impl TableClient for Coordinator {
     async fn send_request(&self, request: TableRequest) -> Result<TableResponse> {
         let term = self.get_term()?;
         run_in_term(&term, term.leader.handle_request(request)).await
+    }
+}
+
+#[async_trait]
+impl SegmentClient for Coordinator {
+    async fn index_rows(&self, request: SegmentRequest) -> Result<IndexedRows> {
+        let term = self.get_term()?;
+        run_in_term(&term, row_segments::index_rows(&term, request)).await
     }
 }
 

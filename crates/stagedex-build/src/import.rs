@@ -13,8 +13,7 @@ use stagedex_table::{Change, Head, Index, Manifest, NewRows, RowSegments};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::job::Job;
-use crate::planning::RoundPlanner;
-use crate::sharding::{ShardMap, fold_shards};
+use crate::row_segments::plan_row_segments;
 use crate::{CoordinatorOptions, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs};
 
 /// A rebuild that commits first makes an import index its rows again. After this many rounds, the
@@ -103,22 +102,7 @@ impl Import {
             return Ok(Vec::new());
         }
         let rows = self.collect_rows(view)?;
-        let planner = RoundPlanner {
-            options: view.options,
-            schema: &Arc::new(rows.schema.clone()),
-            fleet: view.fleet,
-            task_row_count: None,
-        };
-        let fragments = rows.create_fragments(&rows.schema, 0)?;
-        let shards = ShardMap::from_manifest(latest)
-            .without_fragments()
-            .group_fragments(&fragments);
-        let mut plans = Vec::new();
-        for index in indexes {
-            let shards = fold_shards(shards.clone(), index.count_shards());
-            plans.extend(planner.plan_extension(latest, index, &shards)?);
-        }
-        Ok(plans)
+        plan_row_segments(view.options, view.fleet, latest, &indexes, &rows)
     }
 }
 

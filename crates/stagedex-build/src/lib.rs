@@ -49,6 +49,7 @@ mod replacement;
 mod request;
 mod retry;
 mod row_match;
+mod row_segments;
 pub mod scheduler;
 mod sharding;
 mod staging;

@@ -1,15 +1,18 @@
-//! Runs independent tasks that write nothing, and so need no log, on the workers.
+//! Runs jobs on the workers without a log. Their caller repeats them after a change of leader.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stagedex_core::{Result, Schema, Stage, TaskGraph, TaskSpec};
+use stagedex_core::{Error, Result, Schema, Stage, TaskGraph, TaskSpec};
 
 use crate::scheduler::{BuildKey, NewBuild, Scheduler};
 use crate::term::Term;
 use crate::{AttemptCounters, BuildScope, JobPlan, LogEntry, LoggedBuild};
 
+const WORKER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Independent tasks that write nothing.
 pub(crate) struct UnloggedJob {
     pub scope: BuildScope,
     pub stage: Stage,
@@ -47,33 +50,62 @@ impl UnloggedJob {
             model_task: None,
         };
         let plan = JobPlan::new_without_index(Arc::new(Schema::new("")), Vec::new(), graph);
-        let dispatcher = &term.dispatcher;
-        let key = dispatcher.add_build(NewBuild {
-            logged: LoggedBuild::from_entries([LogEntry::Plan(vec![plan])]),
-            scope: Arc::new(self.scope),
-            counters: AttemptCounters::default(),
-            is_auto_index: false,
-            replaced_index_names: Vec::new(),
-            age: Duration::ZERO,
-        });
-        let _job = ScheduledJob(term, key);
-        let poll = |scheduler: &mut Scheduler| match scheduler.get_failure(key) {
-            Some(error) => Some(Err(error.clone())),
-            None => scheduler.take_log_entries(key).map(Ok),
-        };
-        loop {
-            if let Some(outputs) = dispatcher.inspect(|scheduler| find_outputs(scheduler, key)) {
-                return Ok(outputs);
-            }
-            let (entries, _) = dispatcher.wait_until(key, poll).await?;
-            dispatcher.update(|scheduler, now| scheduler.apply_log_entries(now, key, entries));
-        }
+        let logged = run_unlogged_jobs(term, self.scope, vec![plan], false).await?;
+        let attempts = logged.list_jobs().flat_map(|job| job.list_accepted());
+        Ok(attempts.map(|it| it.output.metadata.clone()).collect())
     }
 }
 
-fn find_outputs(scheduler: &Scheduler, key: BuildKey) -> Option<Vec<Bytes>> {
-    let logged = scheduler.get_logged_build(key)?;
-    let attempts = logged.list_jobs().flat_map(|job| job.list_accepted());
-    let outputs = attempts.map(|attempt| attempt.output.metadata.clone());
-    logged.is_complete().then(|| outputs.collect())
+/// Returns the jobs of `plans` once they are complete. See [`NewBuild::is_auto_index`].
+pub(crate) async fn run_unlogged_jobs(
+    term: &Term,
+    scope: BuildScope,
+    plans: Vec<JobPlan>,
+    is_auto_index: bool,
+) -> Result<LoggedBuild> {
+    let dispatcher = &term.dispatcher;
+    let key = dispatcher.add_build(NewBuild {
+        logged: LoggedBuild::from_entries([LogEntry::Plan(plans)]),
+        scope: Arc::new(scope),
+        counters: AttemptCounters::default(),
+        is_auto_index,
+        replaced_index_names: Vec::new(),
+        age: Duration::ZERO,
+    });
+    let _job = ScheduledJob(term, key);
+    let poll = |scheduler: &mut Scheduler| match scheduler.get_failure(key) {
+        Some(error) => Some(Err(error.clone())),
+        None => scheduler.take_log_entries(key).map(Ok),
+    };
+    let find_complete = |scheduler: &Scheduler| {
+        let logged = scheduler.get_logged_build(key)?;
+        logged.is_complete().then(|| logged.clone())
+    };
+    loop {
+        if let Some(logged) = dispatcher.inspect(find_complete) {
+            return Ok(logged);
+        }
+        let (entries, _) = dispatcher.wait_until(key, poll).await?;
+        dispatcher.update(|scheduler, now| scheduler.apply_log_entries(now, key, entries));
+    }
+}
+
+/// Runs `work`, which waits for jobs of `scope`. Fails with `NotFound` as soon as no worker responds
+/// and progresses.
+pub(crate) async fn run_until_stalled<T>(
+    term: &Term,
+    scope: &BuildScope,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let wait_for_stall = async {
+        let is_progressing = |it: &Scheduler| it.has_healthy_workers() && !it.is_stalled(scope);
+        while term.dispatcher.inspect(is_progressing) {
+            term.environment.sleep(WORKER_CHECK_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = wait_for_stall => Err(Error::not_found("no worker of the leader makes progress")),
+        result = work => result,
+    }
 }

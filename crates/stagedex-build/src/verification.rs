@@ -3,20 +3,15 @@
 //! They write nothing, so they need neither a transaction nor a log. The node that asked holds the
 //! version, and asks again after a change of leader.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, Stage, codec};
+use stagedex_core::{Result, Stage, codec};
 use stagedex_table::{TransactionId, VersionRecord};
 
 use crate::BuildScope;
 use crate::protocol::VERIFY_STAGE;
-use crate::scheduler::Scheduler;
 use crate::term::Term;
-use crate::unlogged_job::UnloggedJob;
-
-const WORKER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+use crate::unlogged_job::{UnloggedJob, run_until_stalled};
 
 /// Independent tasks that read one version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,15 +42,5 @@ pub(crate) async fn run_verify_job(term: &Term, job: VerifyJob) -> Result<Vec<By
         tasks: job.tasks,
     };
     let scope = job.scope.clone();
-    let wait_for_stall = async {
-        let is_progressing = |it: &Scheduler| it.has_healthy_workers() && !it.is_stalled(&scope);
-        while term.dispatcher.inspect(is_progressing) {
-            term.environment.sleep(WORKER_CHECK_INTERVAL).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        result = job.run_tasks(term) => result,
-        () = wait_for_stall => Err(Error::not_found("no worker of the leader makes progress")),
-    }
+    run_until_stalled(term, &scope, job.run_tasks(term)).await
 }

@@ -36,6 +36,7 @@ mod protocol;
 mod publisher;
 mod reader;
 mod rewrite;
+mod segment_client;
 mod settings;
 
 pub use client::TransactionClient;
@@ -58,4 +59,5 @@ pub use reader::{
     VersionLease,
 };
 pub use rewrite::{DeletionReader, Rewrite};
+pub use segment_client::{BuiltSegments, IndexedRows, SegmentClient, SegmentRequest};
 pub use settings::Settings;

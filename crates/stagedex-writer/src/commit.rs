@@ -118,6 +118,7 @@ impl WriteTransaction<'_> {
         loop {
             if let Change::Append(rows) = &mut request.change {
                 self.add_key_lookups(rows).await?;
+                manifest = self.index_on_workers(rows, manifest).await?;
                 self.complete_segments(rows, &DeletionFiles::new(), &manifest)
                     .await?;
             }

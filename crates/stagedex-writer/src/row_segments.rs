@@ -2,15 +2,18 @@
 //!
 //! The first fragments are each indexed from memory while they are uploaded. The others, and those
 //! that a rebuild has overtaken, are indexed before the commit: together, and from the store.
-//! See `journal/writer-segments.md`.
+//! For a large append, the workers replace all of them with one segment for each shard.
+//! See `journal/writer-segments.md` and `journal/appended-segments.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use roaring::RoaringBitmap;
-use stagedex_core::{DerivedFile, Fragment, FragmentId, IndexKind, MemoryFiles, Result, Schema};
-use stagedex_table::{Index, Manifest, NewFragment, NewRows, RowSegments};
+use stagedex_core::{Fragment, FragmentId, IndexKind, MemoryFiles, Result, Schema};
+use stagedex_table::{
+    BuiltSegments, Index, MERGE_FACTOR, Manifest, NewFragment, NewRows, RowSegments, SegmentRequest,
+};
 
 use crate::deletion_files::DeletionFiles;
 use crate::segment_upload::SegmentRows;
@@ -18,22 +21,41 @@ use crate::transaction::WriteTransaction;
 
 /// The most fragments of one write and shard that keep a segment of their own.
 const MAX_SHARD_SEGMENT_COUNT: usize = 16;
+/// See [`order_shards`]. A rebuild tolerates a larger imbalance.
+const SIZE_TOLERANCE_DIVISOR: u64 = 16;
+/// The fractional part of the golden ratio, in units of 2^-64.
+const GOLDEN_RATIO_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The indexes and the shards for which new rows are encoded.
 pub(crate) struct IndexTargets {
     manifest: Arc<Manifest>,
-    /// In ascending order of size.
+    /// In the order in which they get fragments.
     shard_indexes: Vec<u32>,
     builds_segments: bool,
 }
 
+/// Returns the indexes of `row_counts`, from the smallest shard to the largest. With a `seed`, similar
+/// sizes count as equal, and consecutive seeds start at distant shards.
+fn order_shards(row_counts: &[u64], seed: Option<u64>) -> Vec<u32> {
+    let shard_count = row_counts.len() as u64;
+    let mut shard_indexes = Vec::from_iter(0..shard_count as u32);
+    let (min_row_count, mut tolerance) = (row_counts.iter().copied().min().unwrap_or(0), 1);
+    if let Some(seed) = seed {
+        let fraction = seed.wrapping_mul(GOLDEN_RATIO_FRACTION) >> 32;
+        shard_indexes.rotate_left(((fraction * shard_count) >> 32) as usize);
+        tolerance += min_row_count / SIZE_TOLERANCE_DIVISOR;
+    }
+    shard_indexes.sort_by_key(|&index| (row_counts[index as usize] - min_row_count) / tolerance);
+    shard_indexes
+}
+
 impl IndexTargets {
-    fn new(manifest: Arc<Manifest>, builds_segments: bool) -> Self {
-        let mut shard_indexes: Vec<u32> = (0..manifest.count_shards()).collect();
-        if shard_indexes.len() > 1 {
+    fn new(manifest: Arc<Manifest>, builds_segments: bool, seed: Option<u64>) -> Self {
+        let mut shard_indexes = vec![0];
+        if manifest.count_shards() > 1 {
             let layout = manifest.compute_layout();
-            shard_indexes
-                .sort_by_key(|&index| layout.shards()[index as usize].totals.live_row_count);
+            let row_counts = layout.shards().iter().map(|it| it.totals.live_row_count);
+            shard_indexes = order_shards(&Vec::from_iter(row_counts), seed);
         }
         Self {
             manifest,
@@ -62,11 +84,62 @@ impl IndexTargets {
     }
 }
 
-type BuiltSegment = (RowSegments, Vec<(FragmentId, DerivedFile)>);
-
 impl WriteTransaction<'_> {
     pub fn create_index_targets(&self, manifest: Arc<Manifest>) -> IndexTargets {
-        IndexTargets::new(manifest, !self.rebase_timer.lock().is_starving)
+        // Appends in parts take long, so many have the same base, and would choose the same shards.
+        let seed = self.is_multipart_append().then(|| self.id().number);
+        IndexTargets::new(manifest, !self.rebase_timer.lock().is_starving, seed)
+    }
+
+    /// Has the workers replace the segments of `rows` if `auto_index` would merge them right after the
+    /// commit, or if this process would have to index several fragments from the store. Returns the
+    /// version that they are for. If the workers fail, that is `manifest`, and `rows` is unchanged.
+    pub async fn index_on_workers(
+        &self,
+        rows: &mut NewRows,
+        manifest: Arc<Manifest>,
+    ) -> Result<Arc<Manifest>> {
+        let needs_workers = |index: &Index| {
+            let mut entries = rows.segments.iter().filter(|entry| {
+                entry.index_name == index.spec.name
+                    && entry.is_current(&manifest, self.table, self.id())
+            });
+            let segments = entries.next().map_or(&[][..], |entry| &entry.segments);
+            let covered_count: u64 = segments.iter().map(|it| it.fragment_ids.len()).sum();
+            let mut counts = BTreeMap::<u32, usize>::new();
+            for segment in segments {
+                *counts.entry(segment.shard_index).or_default() += 1;
+            }
+            rows.fragments.len() >= covered_count as usize + MERGE_FACTOR
+                || counts.values().any(|&count| count >= MERGE_FACTOR)
+        };
+        let is_due = manifest.auto_index
+            && rows.fragments.len() >= MERGE_FACTOR
+            && manifest.indexes.iter().any(needs_workers);
+        let Some(client) = self.writer.segment_client.as_ref().filter(|_| is_due) else {
+            return Ok(manifest);
+        };
+        let request = SegmentRequest {
+            table: self.table.into(),
+            transaction: self.id(),
+            rows: NewRows {
+                segments: Vec::new(),
+                ..rows.clone()
+            },
+        };
+        match client.index_rows(request).await {
+            Ok(indexed) => {
+                let loader = &self.writer.loader;
+                let manifest = loader.load_manifest(self.table, &indexed.version).await?;
+                rows.segments.clear();
+                add_segments(rows, indexed.segments);
+                Ok(manifest)
+            }
+            Err(error) => {
+                tracing::info!(table = self.table, %error, "the workers did not index an append");
+                Ok(manifest)
+            }
+        }
     }
 
     /// Returns `fragment`, whose file is in `content`, with a segment for each index.
@@ -97,7 +170,7 @@ impl WriteTransaction<'_> {
                     },
                 )
             });
-            add_segments(&mut rows, try_join_all(builds).await?);
+            add_segments(&mut rows, try_join_all(builds).await?.into_iter().flatten());
         }
         Ok(rows)
     }
@@ -150,7 +223,7 @@ impl WriteTransaction<'_> {
                 },
             )
         });
-        add_segments(rows, try_join_all(builds).await?);
+        add_segments(rows, try_join_all(builds).await?.into_iter().flatten());
         Ok(())
     }
 
@@ -160,7 +233,7 @@ impl WriteTransaction<'_> {
         &self,
         index: &Index,
         rows: SegmentRows<'_>,
-    ) -> Result<Option<BuiltSegment>> {
+    ) -> Result<Option<BuiltSegments>> {
         let index_name = index.spec.name.clone();
         match self.build_segment(index, rows).await {
             Ok((segment, derived_files)) => Ok(Some((
@@ -240,8 +313,8 @@ fn group_by_shard(
     Ok(shards)
 }
 
-fn add_segments(rows: &mut NewRows, segments: Vec<Option<BuiltSegment>>) {
-    for (entry, mut derived_files) in segments.into_iter().flatten() {
+fn add_segments(rows: &mut NewRows, segments: impl IntoIterator<Item = BuiltSegments>) {
+    for (entry, mut derived_files) in segments {
         rows.add_segments(entry);
         // Several indexes of one column may derive the same files.
         derived_files.retain(|(position, file)| {
@@ -252,5 +325,28 @@ fn add_segments(rows: &mut NewRows, segments: Vec<Option<BuiltSegment>>) {
         for (position, file) in derived_files {
             rows.fragments[position as usize].derived_files.push(file);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_appends_in_parts_spread_over_the_shards() {
+        let mut row_counts = Vec::from_iter((0..72).map(|index| 28_000_000 + index * 500));
+        row_counts[5] *= 2;
+        let mut segment_counts = [0; 72];
+        for seed in 100..112 {
+            for &shard_index in &order_shards(&row_counts, Some(seed))[..20] {
+                segment_counts[shard_index as usize] += 1;
+            }
+        }
+        assert_eq!(segment_counts[5], 0);
+        assert!(
+            segment_counts.iter().all(|&count| count <= 5),
+            "{segment_counts:?}"
+        );
+        assert_eq!(order_shards(&[1002, 1000, 1001], None), [1, 2, 0]);
     }
 }

@@ -8,7 +8,7 @@ use stagedex_rows::{FragmentCache, Input, declare_schema};
 use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{
     Change, CommitRequest, Committed, Fingerprint, GroupedWrite, Manifest, ManifestLoader,
-    NoPublisher, OpenRequest, Operation, Outcome, Publisher, Rejection, TableClient,
+    NoPublisher, OpenRequest, Operation, Outcome, Publisher, Rejection, SegmentClient, TableClient,
     TransactionClient, TransactionStatus,
 };
 use tokio::runtime::Handle;
@@ -79,6 +79,7 @@ pub struct Writer {
     pub(crate) block_cache: Option<BlockCache>,
     pub(crate) key_cache: Option<KeyCache>,
     pub(crate) forwarder: Option<Forwarder>,
+    pub(crate) segment_client: Option<Arc<dyn SegmentClient>>,
     edit_queues: EditQueues,
     limits: Arc<WriteLimits>,
     spare_limits: Option<(Arc<WriteLimits>, HasSpareMemory)>,
@@ -97,6 +98,7 @@ impl Writer {
             block_cache: None,
             key_cache: None,
             forwarder: None,
+            segment_client: None,
             edit_queues: EditQueues::default(),
             store,
         }
@@ -113,6 +115,15 @@ impl Writer {
     pub fn with_group_client(self, client: Arc<dyn GroupClient>) -> Self {
         Self {
             forwarder: Some(Forwarder::new(client, self.store.environment().clone())),
+            ..self
+        }
+    }
+
+    /// Makes the workers that `client` reaches index the appends of many fragments.
+    #[must_use]
+    pub fn with_segment_client(self, client: Arc<dyn SegmentClient>) -> Self {
+        Self {
+            segment_client: Some(client),
             ..self
         }
     }

@@ -1,11 +1,11 @@
-//! The size classes in which `auto_index` merges segments.
+//! Which segments of a shard merge, by their sizes. See `journal/appended-segments.md`.
 
 use std::collections::BTreeMap;
 
 use crate::Manifest;
 
-/// This many segments of one tier merge into one, and each tier's segments have this many times
-/// more rows. A row is therefore indexed again about once for each tier.
+/// A merge starts once a shard has this many segments besides a largest one that it would keep. Each
+/// tier's segments have this many times more rows.
 pub const MERGE_FACTOR: usize = 4;
 
 /// The lowest tier holds the segments below `MERGE_FACTOR` times this row count.
@@ -20,25 +20,142 @@ pub fn compute_merge_tier(row_count: u64) -> u32 {
         .ilog(MERGE_FACTOR as u64)
 }
 
+pub fn is_lowest_tier(row_count: u64) -> bool {
+    compute_merge_tier(row_count) == 0
+}
+
+/// Returns the largest of `sizes` that a merge of them may include. An item of over `max_free_size`
+/// needs smaller ones of at least its size in total, or every few appended rows would leave a copy of it.
+pub fn find_size_limit(sizes: impl Iterator<Item = u64>, max_free_size: u64) -> u64 {
+    let mut sizes = Vec::from_iter(sizes);
+    sizes.sort_unstable();
+    let (mut limit, mut smaller_size) = (max_free_size, 0);
+    for size in sizes {
+        if size <= smaller_size {
+            limit = limit.max(size);
+        }
+        smaller_size += size;
+    }
+    limit
+}
+
+/// Returns the indexes in `row_counts` of the segments of one shard to merge with each other and with
+/// `new_row_count` uncovered rows.
+///
+/// Above the lowest tier, a merge at least doubles the size of a row's segment. That bounds both the
+/// repeated work and the remaining segments by the logarithm of the appended rows.
+pub fn select_merged_segments(new_row_count: u64, row_counts: &[u64]) -> Vec<usize> {
+    let new_size = (new_row_count > 0).then_some(new_row_count);
+    let sizes = || row_counts.iter().copied().chain(new_size);
+    let lowest_sizes = || sizes().filter(|&size| is_lowest_tier(size));
+    let max_free_size = lowest_sizes()
+        .max()
+        .filter(|_| lowest_sizes().count() >= MERGE_FACTOR);
+    let limit = find_size_limit(
+        sizes().filter(|&size| size <= MAX_MERGED_SEGMENT_ROW_COUNT),
+        max_free_size.unwrap_or(0),
+    );
+    let keeps_largest = row_counts.iter().any(|&size| size > limit);
+    if sizes().count() < MERGE_FACTOR + usize::from(keeps_largest)
+        || sizes().filter(|&size| size <= limit).count() < 2
+    {
+        return Vec::new();
+    }
+    Vec::from_iter((0..row_counts.len()).filter(|&index| row_counts[index] <= limit))
+}
+
 impl Manifest {
     /// Returns the most segments that one shard of an index has beyond those that merges may leave.
     pub fn count_unmerged_segments(&self) -> u32 {
-        let (layout, mut max_count) = (self.compute_layout(), 0);
+        let (layout, mut shards) = (self.compute_layout(), BTreeMap::<_, Vec<u64>>::new());
         for (position, index) in self.indexes.iter().enumerate() {
-            let mut tier_counts = BTreeMap::<(u32, u32), usize>::new();
-            let mut unmerged_counts = BTreeMap::<u32, u32>::new();
             let segments = index.segments.iter().map(|entry| &entry.segment);
             for (segment, row_count) in segments.zip(layout.count_segment_rows(position)) {
-                let key = (segment.shard_index, compute_merge_tier(row_count));
-                let tier_count = tier_counts.entry(key).or_default();
-                *tier_count += usize::from(row_count <= MAX_MERGED_SEGMENT_ROW_COUNT);
-                if *tier_count >= MERGE_FACTOR {
-                    let count = unmerged_counts.entry(segment.shard_index).or_default();
-                    *count += 1;
-                    max_count = max_count.max(*count);
-                }
+                let key = (position, segment.shard_index);
+                shards.entry(key).or_default().push(row_count);
             }
         }
-        max_count
+        let counts = shards
+            .values()
+            .map(|it| select_merged_segments(0, it).len());
+        counts.max().unwrap_or(0).saturating_sub(MERGE_FACTOR - 1) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE_ROW_COUNT: u64 = 28_000_000;
+
+    /// Merges after each append to one shard. Returns the most segments that remained besides the
+    /// first, and how often the mean row was indexed again.
+    fn simulate_appends(append_sizes: &[u64], has_own_segments: bool) -> (usize, f64) {
+        let (mut row_counts, mut max_count, mut indexed_row_count) = (vec![BASE_ROW_COUNT], 0, 0);
+        for mut row_count in append_sizes.iter().copied() {
+            if has_own_segments {
+                row_counts.push(std::mem::take(&mut row_count));
+            }
+            for index in select_merged_segments(row_count, &row_counts)
+                .into_iter()
+                .rev()
+            {
+                row_count += row_counts.remove(index);
+            }
+            indexed_row_count += row_count;
+            row_counts.extend((row_count > 0).then_some(row_count));
+            max_count = max_count.max(row_counts.len() - 1);
+            assert!(
+                select_merged_segments(0, &row_counts).is_empty(),
+                "{row_counts:?}"
+            );
+        }
+        assert_eq!(row_counts[0], BASE_ROW_COUNT);
+        let appended_row_count: u64 = append_sizes.iter().sum();
+        (
+            max_count,
+            indexed_row_count as f64 / appended_row_count as f64,
+        )
+    }
+
+    #[test]
+    fn merging_bounds_segments_and_repeated_work() {
+        for has_own_segments in [false, true] {
+            let (segment_count, repeat_count) = simulate_appends(&[1000; 10_000], has_own_segments);
+            println!("{segment_count} {repeat_count}");
+            assert!(segment_count <= 14 && repeat_count <= 10.0);
+        }
+    }
+
+    #[test]
+    fn appends_during_one_rebuild_leave_three_segments() {
+        let mut append_sizes = [25_000, 25_000, 11_875].repeat(4);
+        append_sizes.insert(8, 208_000);
+        let (segment_count, repeat_count) = simulate_appends(&append_sizes, true);
+        println!("{segment_count} {repeat_count}");
+        assert!(segment_count <= 3 && repeat_count <= 3.0);
+    }
+
+    #[test]
+    fn large_item_is_merged_only_with_as_many_other_bytes() {
+        const LARGE: u64 = 40;
+        let find_limit = |sizes: &[u64]| find_size_limit(sizes.iter().copied(), 10);
+        assert_eq!(find_limit(&[LARGE, 1, 1, 1]), 10);
+        assert_eq!(find_limit(&[LARGE, LARGE / 2, LARGE / 2]), LARGE);
+        assert_eq!(find_limit(&[4 * LARGE, LARGE, LARGE]), LARGE);
+    }
+
+    #[test]
+    fn small_segments_do_not_rewrite_a_large_one() {
+        assert!(select_merged_segments(0, &[1_000_000, 1, 1, 1]).is_empty());
+        assert_eq!(
+            select_merged_segments(0, &[1_000_000, 1, 1, 1, 1]),
+            [1, 2, 3, 4]
+        );
+    }
+
+    #[test]
+    fn single_segment_is_not_merged_with_itself() {
+        assert!(select_merged_segments(0, &[0, 20_000, 50_000, 100_000, 200_000]).is_empty());
     }
 }

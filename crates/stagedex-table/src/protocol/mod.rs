@@ -37,7 +37,10 @@ pub use grouped_writes::{GroupedWrite, WriteRecords};
 pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
-pub use merge_tiers::{MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier};
+pub use merge_tiers::{
+    MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier, find_size_limit,
+    is_lowest_tier, select_merged_segments,
+};
 pub use replacement::Replacement;
 pub use shard::{LayoutCache, Shard, ShardLayout};
 pub use staging::{HeldBuild, StagedChange, Staging, StagingUpdate};

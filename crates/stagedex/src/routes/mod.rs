@@ -74,6 +74,7 @@ impl ApiNode {
         let writer = Writer::new(store.clone(), leader.clone(), writer_options)
             .with_loader(tables.loader().clone())
             .with_group_client(leader.clone())
+            .with_segment_client(leader.clone())
             .with_publisher(Arc::new(TierPublisher(queries.peers().clone())));
         let transactions = TransactionClient::new(leader.clone(), store.environment().clone());
         tables.set_leader(transactions.clone());

@@ -17,7 +17,10 @@ use stagedex_build::{
 };
 use stagedex_core::{Error, Result, codec};
 use stagedex_storage::Store;
-use stagedex_table::{RepairOptions, TableClient, TableRequest, TableResponse};
+use stagedex_table::{
+    IndexedRows, RepairOptions, SegmentClient, SegmentRequest, TableClient, TableRequest,
+    TableResponse,
+};
 use stagedex_tier::Peers;
 
 use super::NodeClient;
@@ -96,6 +99,7 @@ pub(crate) enum LeaderRequest {
         table: String,
         build_id: String,
     },
+    IndexRows(SegmentRequest),
 }
 
 /// Nests a request with omitted fields, which the positional encoding of messages cannot express.
@@ -186,6 +190,7 @@ async fn run_request(leader: &Coordinator, peers: &Peers, request: LeaderRequest
         LeaderRequest::ListBuilds { table } => encode(&leader.list_builds(&table).await?),
         LeaderRequest::ListWorkers => encode(&leader.list_workers()?),
         LeaderRequest::RunVerifyJob(job) => encode(&leader.run_verify_job(job).await?),
+        LeaderRequest::IndexRows(request) => encode(&leader.index_rows(request).await?),
         LeaderRequest::RepairTable { table, options } => {
             encode(&leader.repair_table(&table, &options).await?)
         }
@@ -345,6 +350,14 @@ impl LeaderClient {
 impl TableClient for LeaderClient {
     async fn send_request(&self, request: TableRequest) -> Result<TableResponse> {
         let message = codec::encode(&LeaderRequest::Table(request));
+        self.send_message(LEADER_PATH, message).await
+    }
+}
+
+#[async_trait]
+impl SegmentClient for LeaderClient {
+    async fn index_rows(&self, request: SegmentRequest) -> Result<IndexedRows> {
+        let message = codec::encode(&LeaderRequest::IndexRows(request));
         self.send_message(LEADER_PATH, message).await
     }
 }

@@ -14,6 +14,7 @@ mod auto_index;
 mod cleanup;
 mod damage;
 mod imports;
+mod large_appends;
 mod leader_failover;
 mod name_reuse;
 mod reported_failures;
