@@ -677,6 +677,10 @@ one of its seven selections.
 At 3,990,000 rows, `item_factors`, `descriptors`, `point_cloud` and `unscaled_columns` pass. Their lowest recall is
 0.961, for `item_factors` under cosine. Its `new_users` fall from 0.985 to 0.977 and 0.964 over the three sizes.
 
+**After the later stopping rules** of [the search's cost](vector-search-cost.md), the diffuse queries have 0.973 at
+2 million rows and 0.980 at 4 million. The rescaled ones have at least 0.959 at 990,000 rows, and 0.985 for seeds 15
+and 16. Seed 24 still has 0.900 under one selection.
+
 ### Cost
 
 At about a million rows, these queries cost over 10 times as much as their table's unfiltered ordinary ones:
