@@ -6,6 +6,7 @@
 mod common;
 
 use std::hint::black_box;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Parser;
@@ -34,6 +35,11 @@ struct Arguments {
     /// The number of parts that are built at once.
     #[arg(long, default_value_t = 1)]
     build_threads: usize,
+    #[arg(long)]
+    tokenizer: Option<String>,
+    /// Time only the build, of rows whose titles are the lines of this file, repeated.
+    #[arg(long)]
+    title_file: Option<PathBuf>,
     /// Also time the queries on one tantivy segment.
     #[arg(long)]
     tantivy: bool,
@@ -114,16 +120,25 @@ fn time_queries(engine: &str, workload: &str, search: impl Fn(MatchMode, &str) -
 
 fn main() {
     let arguments = Arguments::parse();
+    let title_file = arguments.title_file.as_ref();
+    let titles = title_file.map(|path| std::fs::read_to_string(path).unwrap());
+    let titles = titles.as_ref().map(|text| Vec::from_iter(text.lines()));
+    let create_row = |row_index: usize| match &titles {
+        Some(titles) => [Some(titles[row_index % titles.len()].into()), None],
+        None => generate_row(row_index),
+    };
+    let spec = create_spec(&COLUMNS, arguments.tokenizer.as_deref(), true);
     let (mut parts, mut build_time) = (Segments::default(), 0.0);
     let build_part = |start: usize| {
         let indexes = (start..arguments.rows).take(arguments.part_row_count);
         let indexes = Vec::from_iter(indexes);
         let batches = indexes.chunks(62_500).map(|indexes| {
-            let rows = Vec::from_iter(indexes.iter().copied().map(generate_row));
+            let rows = Vec::from_iter(indexes.iter().copied().map(create_row));
             create_batch(indexes[0] as i64.., &rows)
         });
         let table = MemoryTable::new("id", batches.collect());
         let mut build = Build::new(&table);
+        build.spec = spec.clone();
         (build.task_row_count, build.task_memory_bytes) = (arguments.task_row_count, 3 << 30);
         (build.files, build.path_prefix) = (parts.files.clone(), start.to_string());
         measure_cpu_time(|| build.build_segment().unwrap())
@@ -143,20 +158,22 @@ fn main() {
     let parts = parts.load_files().unwrap();
     let files = parts.segments.iter().flat_map(|segment| &segment.files);
     println!(
-        "build: {:.2} us a row, {} stored and {} resident bytes a row, {} parts",
+        "build: {:.3} us a row, {} stored and {} resident bytes a row, {} parts",
         build_time / arguments.rows as f64,
         files.map(|file| file.size_bytes).sum::<u64>() / arguments.rows as u64,
         parts.resident_bytes / arguments.rows as u64,
         parts.segments.len()
     );
+    if titles.is_some() {
+        return;
+    }
     let rows = (0..arguments.rows).map(generate_row);
     let oracle = arguments.tantivy.then(|| Oracle::new(rows));
-    let kind = create_spec(&COLUMNS, None, true).kind;
     for _ in 0..arguments.repeats {
         time_queries("stagedex", &arguments.workload, |mode, text| {
             search_all(
                 &parts,
-                &TextQuery::new(&kind, mode, text, None).unwrap(),
+                &TextQuery::new(&spec.kind, mode, text, None).unwrap(),
                 10,
             )
             .len()
