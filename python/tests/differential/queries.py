@@ -13,7 +13,7 @@ from .filters import generate_predicate
 from .formats import ARROW_MEDIA_TYPE
 from .model import TEXT_COLUMNS, TableModel
 from .sampling import choose_count, choose_item, choose_subset, convert_to_mask
-from .texts import generate_query_text, tokenize_query
+from .texts import Role, generate_query_text, list_query_phrases
 from .vectors import METRICS, compute_distances
 
 MAX_LIMIT = 100_000
@@ -139,11 +139,9 @@ class QueryCheck:
             columns = fields["text_columns"] = choose_subset(random, columns, min_count=1)
         tokenizer = index["tokenizer"] if index else "default"
         text = generate_query_text(random, self.model.rows[choose_item(random, columns)]) or "w0"
-        tokens = tokenize_query(text, tokenizer)
-        if (not index or index["positions"]) and random.random() < 0.4:
-            fields["phrase"], phrases = text, [tokens]
-        else:
-            fields["text"], phrases = text, [[token] for token in dict.fromkeys(tokens)]
+        is_phrase = (not index or index["positions"]) and random.random() < 0.4
+        role: Role = "phrase" if is_phrase else "text"
+        fields[role], phrases = text, list_query_phrases(text, tokenizer, role)
         scores = np.zeros(len(self.is_live))
         for name in columns:
             for phrase in phrases:

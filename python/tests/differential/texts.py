@@ -1,9 +1,8 @@
 """Text columns, and their BM25 scores by NumPy."""
 
-import itertools
 import re
 import unicodedata
-from collections.abc import Iterator
+from typing import Literal
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +13,7 @@ from .sampling import choose_count, choose_indices, choose_item, choose_null_mas
 
 TOKENIZERS = ["default", "default", "default", "whitespace", "ngram3"]
 SPECIAL_WORDS = [
-    *["Red", "RED", "red,", "it's", "a-b", "x_y", "3.14", "...", "😀", "caf\u00e9", "cafe\u0301"],
+    *["Red", "RED", "red,", "it's", "xk-4471", "x_y", "3.14", "...", "😀", "caf\u00e9", "cafe\u0301"],
     *["Straße", "Привет", "हिन्दी", "한국어", "日本語", "abc日かなdef", "a\u00a0b", "w1\tw0\n"],
     *["STRASSE", "\uff35\uff33\uff22", "usb", "⚠\ufe0fWarning", "warning", "warn\u00ading", "red™"],
     *[
@@ -30,18 +29,25 @@ SPECIAL_WORDS = [
     ],
     *["한국", "한국어를", "국", "usb를", "كَتَبَ", "كتب", "x" * 300 + "red", "\u0301red"],
     *["seven77", "eight888", "fifteen_letters", "sixteen0letters0", "sixteen0letters01"],
+    *["xk4471", "k-44", "14", "😀😀red", "ガイ", "ツアーガイドブック"],
     *["y" * 255, "y" * 256, "é" * 128],
 ]
 WORDS = ["w0", "w1", "w2", *SPECIAL_WORDS, *(f"w{index}" for index in range(3, 50_000))]
 WORD_ARRAY = pa.array(WORDS)
 MAX_TOKEN_BYTES = 255
+MAX_KATAKANA_LENGTH = 8
 # The characters of SPECIAL_WORDS that are default-ignorable, or optional Arabic vowels.
 REMOVED_CHARACTERS = re.compile("[\u00ad\ufe0f\u064b-\u0652]")
+HYPHEN = re.compile(r"(?<=\w)-(?=\w)")
 K1, B = 1.2, 0.75
 # The lengths that tantivy's one-byte encoding represents.
 ENCODED_LENGTHS = np.array(
     [*range(32), *(24 + (mantissa << shift) for shift in range(28) for mantissa in range(8, 16))]
 )
+
+Role = Literal["document", "text", "phrase"]
+# The tokens at each position.
+Positions = list[list[str]]
 
 
 def generate_text_column(random: Generator, row_count: int) -> pa.Array:
@@ -72,98 +78,111 @@ def normalize_text(text: str) -> str:
     return unicodedata.normalize("NFKC", folded).replace("i\u0307", "i")
 
 
-def is_hangul(text: str) -> bool:
-    return unicodedata.name(text[0], "").startswith("HANGUL")
+def classify_character(text: str, index: int) -> str:
+    """Return a letter for the kind of token that the character belongs to, or a space."""
+    name, category = unicodedata.name(text[index], ""), unicodedata.category(text[index])[0]
+    kinds = {"CJK": "s", "HIRAGANA": "s", "KATAKANA": "k", "HANGUL": "h"}
+    if kind := kinds.get(re.split("[ -]", name)[0]):
+        return kind
+    if text[index] in "😀⚠":
+        return "s"
+    if category in "LN" or re.fullmatch(r"\d\.\d", text[max(index - 1, 0) : index + 2]):
+        return "w"
+    return "m" if category == "M" else " "
 
 
-def classify_characters(text: str) -> Iterator[tuple[int | None, str]]:
-    """Pair each character with a value that is equal within a token, or None for a separator."""
-    group_id = None
-    for index, character in enumerate(text):
-        category = unicodedata.category(character)[0]
-        if unicodedata.name(character, "").startswith(("CJK", "HIRAGANA", "KATAKANA", "HANGUL")):
-            group_id = index
-        elif category != "M":
-            group_id = -1 if category in "LN" else None
-        yield group_id, character
+def list_substrings(word: str, lengths: range) -> Positions:
+    return [
+        [word[start : start + length] for length in lengths if start + length <= len(word)]
+        for start in range(len(word))
+    ]
 
 
-def tokenize_text(text: str, tokenizer: str) -> list[str | None]:
-    """Return the shortest token at each position of a document. A removed token is None."""
+def tokenize_word(word: str, kind: str, tokenizer: str, role: Role) -> Positions:
+    if kind == "w" and tokenizer == "ngram3":
+        ngrams = [word[start : start + 3] for start in range(max(1, len(word) - 2))]
+        return [*(tokens for ngram in ngrams for tokens in ([ngram], [])), []]
+    if kind == "w":
+        return [[word] if len(word.encode()) <= MAX_TOKEN_BYTES else []]
+    katakana_length = 1 if role == "phrase" else MAX_KATAKANA_LENGTH
+    length = min(len(word), {"s": 1, "h": 2, "k": katakana_length}[kind])
+    return list_substrings(word, range(1 if role == "document" else length, length + 1))
+
+
+def tokenize_text(text: str, tokenizer: str, role: Role) -> Positions:
     if tokenizer == "whitespace":
-        tokens = unicodedata.normalize("NFC", text).split()
+        words = [(word, "w") for word in unicodedata.normalize("NFC", text).split()]
     else:
-        characters = classify_characters(normalize_text(text))
-        tokens = [
-            "".join(character for _, character in group)
-            for group_id, group in itertools.groupby(characters, lambda pair: pair[0])
-            if group_id is not None
-        ]
-    if tokenizer == "ngram3":
-        return [ngram for token in tokens for ngram in list_ngrams(token)]
-    return [token if len(token.encode()) <= MAX_TOKEN_BYTES else None for token in tokens]
+        text = normalize_text(text)
+        kinds = "".join(classify_character(text, index) for index in range(len(text)))
+        runs = re.finditer("w[wm]*|k+|h+|s", kinds)
+        words = [(text[run.start() : run.end()], run[0][0]) for run in runs]
+    return [tokens for word, kind in words for tokens in tokenize_word(word, kind, tokenizer, role)]
 
 
-def list_ngrams(token: str) -> list[str | None]:
-    """Return the trigrams of `token`, with the gaps of a word of a script with spaces."""
-    ngrams = [token[start : start + 3] for start in range(max(1, len(token) - 2))]
-    if next(classify_characters(token))[0] != -1:
-        return [*ngrams]
-    return [*(item for ngram in ngrams for item in (ngram, None)), None]
+def list_joined_spellings(text: str, tokenizer: str) -> list[str]:
+    """Return `text` without its hyphens, if it has any and `tokenizer` also uses that spelling."""
+    return [HYPHEN.sub("", text)] if tokenizer == "ngram3" and HYPHEN.search(text) else []
 
 
-def tokenize_query(text: str, tokenizer: str) -> list[str | None]:
-    """Like `tokenize_text`, but a Korean word of several syllables gives their bigrams."""
-    if tokenizer == "whitespace":
-        return tokenize_text(text, tokenizer)
-    tokens: list[str | None] = []
-    for index, piece in enumerate(re.split("([가-힣]{2,})", text)):
-        bigrams = [left + right for left, right in itertools.pairwise(piece)]
-        tokens += [*bigrams, None] if index % 2 else tokenize_text(piece, tokenizer)
-    return tokens
+def list_query_phrases(text: str, tokenizer: str, role: Role) -> list[list[str | None]]:
+    """Return the phrases whose scores a query sums. None is a position without a token."""
+    spellings = [text, *(list_joined_spellings(text, tokenizer) if role == "phrase" else [])]
+    phrases = [
+        [tokens[0] if tokens else None for tokens in tokenize_text(spelling, tokenizer, role)]
+        for spelling in spellings
+    ]
+    return phrases if role == "phrase" else [[token] for token in dict.fromkeys(phrases[0])]
 
 
 class TokenizedColumn:
-    """All tokens of a column in order, with the row of each."""
+    """All tokens of a column in order, with the row and the position of each."""
 
     def __init__(self, column: pa.Array, tokenizer: str) -> None:
         word_lists = pc.ascii_split_whitespace(column.fill_null(""))
         words = word_lists.flatten().dictionary_encode()
-        self.token_ids: dict[str | None, int] = {None: 0}
-        token_lists, query_token_lists = (
-            self.encode_tokens(
-                [tokenize(word, tokenizer) for word in words.dictionary.to_pylist()]
-            ).take(words.indices)
-            for tokenize in (tokenize_text, tokenize_query)
-        )
         word_rows = pc.list_parent_indices(word_lists).to_numpy()
-        self.tokens = token_lists.flatten().to_numpy()
-        # A position has a second token where a Korean bigram starts.
-        query_tokens = query_token_lists.flatten().to_numpy()
-        self.bigrams = np.where(query_tokens == self.tokens, 0, query_tokens)
-        self.rows = word_rows[pc.list_parent_indices(token_lists).to_numpy()]
-        token_rows = np.concatenate([self.rows[self.tokens != 0], self.rows[self.bigrams != 0]])
-        self.lengths = np.bincount(token_rows, minlength=len(column))
-
-    def encode_tokens(self, token_lists: list[list[str | None]]) -> pa.Array:
-        id_lists = [
-            [self.token_ids.setdefault(token, len(self.token_ids)) for token in tokens]
-            for tokens in token_lists
+        self.token_ids: dict[str, int] = {}
+        dictionary = words.dictionary.to_pylist()
+        # The joined spellings follow all other tokens, each after an unused position.
+        word_positions = [tokenize_text(word, tokenizer, "document") for word in dictionary] + [
+            [
+                tokens
+                for spelling in list_joined_spellings(word, tokenizer)
+                for tokens in ([], *tokenize_text(spelling, tokenizer, "document"))
+            ]
+            for word in dictionary
         ]
-        return pa.array(id_lists, pa.list_(pa.int32()))
+        indices = words.indices.to_numpy()
+        position_lists = self.encode_tokens(word_positions).take(
+            np.concatenate([indices, indices + len(dictionary)])
+        )
+        token_lists = position_lists.flatten()
+        self.tokens = token_lists.flatten().to_numpy()
+        self.positions = pc.list_parent_indices(token_lists).to_numpy()
+        position_rows = np.tile(word_rows, 2)[pc.list_parent_indices(position_lists).to_numpy()]
+        self.rows = position_rows[self.positions]
+        self.lengths = np.bincount(self.rows, minlength=len(column))
+
+    def encode_tokens(self, words: list[Positions]) -> pa.Array:
+        ids = self.token_ids
+        id_lists = [
+            [[ids.setdefault(token, len(ids)) for token in tokens] for tokens in positions]
+            for positions in words
+        ]
+        return pa.array(id_lists, pa.list_(pa.list_(pa.int32())))
 
     def count_occurrences(self, phrase: list[str | None]) -> np.ndarray:
         """Return the frequency of `phrase` in each row. None matches any token."""
-        (first_offset, first_id), *other_tokens = [
-            (offset, self.token_ids.get(token, -1)) for offset, token in enumerate(phrase) if token
-        ]
-        starts = np.flatnonzero((self.tokens == first_id) | (self.bigrams == first_id))
-        for offset, token_id in other_tokens:
-            starts = starts[starts + offset - first_offset < len(self.tokens)]
-            ends = starts + offset - first_offset
-            has_token = (self.tokens[ends] == token_id) | (self.bigrams[ends] == token_id)
-            starts = starts[has_token & (self.rows[ends] == self.rows[starts])]
-        return np.bincount(self.rows[starts], minlength=len(self.lengths))
+        starts = None
+        for offset, token in enumerate(phrase):
+            if token:
+                is_token = self.tokens == self.token_ids.get(token, -1)
+                # The row and the position at which the phrase would start.
+                keys = (self.rows[is_token] << 32) + self.positions[is_token] + len(phrase) - offset
+                starts = keys if starts is None else np.intersect1d(starts, keys, True)
+        assert starts is not None
+        return np.bincount(starts >> 32, minlength=len(self.lengths))
 
     def compute_scores(self, phrase: list[str | None], is_live: np.ndarray) -> np.ndarray:
         """Return each row's score for `phrase`, by the statistics of the live rows with tokens."""

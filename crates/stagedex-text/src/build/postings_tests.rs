@@ -62,6 +62,11 @@ const PIECES: &[&str] = &[
     "™",
     "ภาษา",
     "\u{A0}",
+    ".",
+    "-",
+    "GB",
+    " mm",
+    "５",
 ];
 
 fn generate_text(random: &mut StdRng) -> Option<String> {
@@ -196,7 +201,7 @@ fn postings_equal_those_of_tantivy() {
         "chinese",
     ];
     let tokenizers =
-        [1, 2].map(|version| names.map(|name| Tokenizer::new(Some(name), version).unwrap()));
+        [1, 2, 4].map(|version| names.map(|name| Tokenizer::new(Some(name), version).unwrap()));
     for (seed, row_count) in (0..).zip([1, 2, 127, 128, 129, 700, 2000]) {
         let random = &mut StdRng::seed_from_u64(seed);
         let texts: Vec<_> = (0..row_count).map(|_| generate_text(random)).collect();

@@ -4,7 +4,7 @@ use super::vocabulary::{ELEMENT_END_TOKEN, GAP_TOKEN, SAME_POSITION, TermList, T
 use crate::instruction_set::run_kernel;
 use crate::memory::request_huge_pages;
 use crate::tokenizer::ascii::{Span, SpanBuffers, visit_spans};
-use crate::tokenizer::{ELEMENT_GAP, TextRole, Tokenizer};
+use crate::tokenizer::{ELEMENT_GAP, ShortTerm, TextRole, Tokenizer};
 
 /// Few texts have more tokens than one for this many bytes.
 const MIN_EXPECTED_TOKEN_BYTES: usize = 5;
@@ -106,6 +106,7 @@ impl TokenStreamBuilder {
                 || {
                     visit_spans(
                         text,
+                        tokenizer.get_span_rules(),
                         &mut scratch,
                         #[inline(always)]
                         |span| match span {
@@ -113,6 +114,7 @@ impl TokenStreamBuilder {
                                 self.vocabulary
                                     .push_short_terms(terms, 0, &mut self.stream.tokens)
                             }
+                            Span::Quantity(_, terms) => self.push_quantity(terms),
                             Span::Text(text) => self.push_tokens(text, tokenizer),
                         },
                     )
@@ -122,6 +124,14 @@ impl TokenStreamBuilder {
         } else {
             self.push_tokens(text, tokenizer);
         }
+    }
+
+    #[inline(never)]
+    fn push_quantity(&mut self, terms: &[ShortTerm]) {
+        let tokens = &mut self.stream.tokens;
+        let joined_index = tokens.len() + 1;
+        self.vocabulary.push_short_terms(terms, 0, tokens);
+        tokens[joined_index] |= SAME_POSITION;
     }
 
     #[inline(never)]

@@ -1,25 +1,29 @@
 //! Tokenizers. An index records the version of its tokenizer, whose tokens never change.
 
 pub mod ascii;
+mod compounds;
 mod names;
 mod normalization;
 mod offsets;
+mod quantity;
 mod runs;
 mod short_term;
 mod splitter;
 mod token;
 mod unspaced;
 mod word_filters;
+mod word_rules;
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use stagedex_core::{Error, Result, TOKENIZER_VERSION};
 use tantivy::tokenizer::Language;
 
-use self::ascii::{Span, visit_spans};
+use self::ascii::{Span, SpanRules, visit_spans};
+use self::compounds::{join_word, remove_hyphens, visit_compound_spellings};
 use self::names::{BaseTokenizer, parse_name};
-use self::normalization::{PART_SEPARATORS, complete_digraphs, remove_accents, strip_symbols};
+use self::normalization::{PART_SEPARATORS, complete_digraphs, iterate_spellings, strip_symbols};
+use self::quantity::Quantity;
 use self::runs::RunClass;
 pub use self::short_term::ShortTerm;
 use self::splitter::RunSplitter;
@@ -28,10 +32,7 @@ pub use self::token::{
     ELEMENT_GAP, MAX_TERM_BYTES, NGRAM_DISTANCE, SKIP_TERMS, TextRole, TextToken, find_skip_term,
 };
 use self::unspaced::{Clusters, split_window};
-use self::word_filters::{LanguageFilters, fold_to_ascii};
-
-/// Ends the term of a stop word, which therefore equals no stem.
-const STOP_WORD_SUFFIX: char = ' ';
+use self::word_rules::WordRules;
 
 #[derive(Clone)]
 pub struct Tokenizer {
@@ -62,9 +63,16 @@ impl Tokenizer {
         })
     }
 
-    /// Whether [`Span::Tokens`] holds final tokens, so that only [`Span::Text`] needs this tokenizer.
+    /// Whether the terms in a [`Span`] are final, so that only [`Span::Text`] needs this tokenizer.
     pub fn keeps_ascii_words(&self) -> bool {
         matches!(self.base, BaseTokenizer::Default | BaseTokenizer::Chinese)
+    }
+
+    pub fn get_span_rules(&self) -> SpanRules {
+        SpanRules {
+            joins_numbers: self.version >= 4,
+            joins_hyphens: self.emits_compounds(),
+        }
     }
 
     /// Passes the tokens of `text` to `visit`. Returns the number of positions, which includes
@@ -80,21 +88,35 @@ impl Tokenizer {
             position: 0,
             visit,
         };
-        let splitter = self.get_splitter();
+        let (splitter, compounds) = (self.get_splitter(), &mut String::new());
         if splitter.splits_at_whitespace || self.keeps_ascii_words() || splitter.is_turkic {
             // A build has already taken the ASCII words out, or they have other rules.
-            self.split_unicode_text(text, sink);
+            self.split_unicode_text(text, compounds, sink);
         } else {
-            visit_spans(text, &mut Default::default(), |span| match span {
-                Span::Tokens(terms) => {
-                    for term in terms {
-                        let (bytes, length) = term.to_bytes();
-                        let word = str::from_utf8(&bytes[..length]).expect("the word is ASCII");
-                        self.emit_run(RunClass::Word, word, sink);
+            visit_spans(
+                text,
+                self.get_span_rules(),
+                &mut Default::default(),
+                |span| match span {
+                    Span::Tokens(terms) => {
+                        for term in terms {
+                            let (bytes, length) = term.to_bytes();
+                            let word = str::from_utf8(&bytes[..length]).expect("the word is ASCII");
+                            self.emit_run(RunClass::Word, word, sink);
+                        }
                     }
-                }
-                Span::Text(text) => self.split_unicode_text(text, sink),
-            });
+                    Span::Quantity(text, _) | Span::Text(text) => {
+                        self.split_unicode_text(text, compounds, sink);
+                    }
+                },
+            );
+        }
+        for words in compounds.lines() {
+            // No phrase matches across this unused position.
+            sink.position += 1;
+            words
+                .split_terminator(' ')
+                .for_each(|word| self.emit_run(RunClass::Word, word, sink));
         }
         sink.position
     }
@@ -109,24 +131,32 @@ impl Tokenizer {
         if !self.keeps_ascii_words() {
             return visit_text(self, text, visit);
         }
-        visit_spans(text, &mut Default::default(), |span| match span {
-            Span::Tokens(terms) => {
-                for term in terms {
-                    let (bytes, length) = term.to_bytes();
-                    visit(&bytes[..length]);
+        visit_spans(
+            text,
+            self.get_span_rules(),
+            &mut Default::default(),
+            |span| match span {
+                Span::Tokens(terms) | Span::Quantity(_, terms) => {
+                    for term in terms {
+                        let (bytes, length) = term.to_bytes();
+                        visit(&bytes[..length]);
+                    }
                 }
-            }
-            Span::Text(text) => visit_text(self, text, visit),
-        });
+                Span::Text(text) => visit_text(self, text, visit),
+            },
+        );
     }
 
     /// Returns the other phrases whose tokens a document has if it contains `phrase`.
     pub fn list_other_spellings(&self, phrase: &str) -> Vec<String> {
-        if self.rules.has_version_3_rules && !matches!(self.base, BaseTokenizer::Whitespace) {
-            complete_digraphs(phrase)
-        } else {
-            Vec::new()
+        if !self.rules.has_version_3_rules || matches!(self.base, BaseTokenizer::Whitespace) {
+            return Vec::new();
         }
+        let mut spellings = complete_digraphs(phrase, self.version);
+        if self.emits_compounds() {
+            spellings.extend(remove_hyphens(&self.get_splitter().normalize_text(phrase)));
+        }
+        spellings
     }
 
     pub fn emits_ngrams(&self) -> bool {
@@ -138,19 +168,33 @@ impl Tokenizer {
         self.emits_ngrams() && self.rules.has_version_3_rules
     }
 
+    /// Whether a document has the spellings of [`visit_compound_spellings`].
+    fn emits_compounds(&self) -> bool {
+        self.emits_ngrams() && self.version >= 4
+    }
+
     fn get_splitter(&self) -> RunSplitter {
         RunSplitter {
             version: self.version,
             splits_at_whitespace: matches!(self.base, BaseTokenizer::Whitespace),
             is_turkic: matches!(&self.base, BaseTokenizer::Language(filters) if filters.language == Language::Turkish),
+            emits_ngrams: self.emits_ngrams(),
         }
     }
 
-    fn split_unicode_text(&mut self, text: &str, sink: &mut TokenSink<'_>) {
+    /// Appends a line of words to `compounds` for each further spelling of a compound.
+    fn split_unicode_text(&mut self, text: &str, compounds: &mut String, sink: &mut TokenSink<'_>) {
         let splitter = self.get_splitter();
-        splitter.visit_runs(&splitter.normalize_text(text), |class, run| {
+        let normalized = splitter.normalize_text(text);
+        splitter.visit_runs(&normalized, |class, run| {
             self.emit_normalized_run(class, run, sink)
         });
+        if self.emits_compounds() && sink.role == TextRole::Document {
+            visit_compound_spellings(&normalized, |words| {
+                compounds.extend(words.iter().flat_map(|word| join_word(word).chain([' '])));
+                compounds.push('\n');
+            });
+        }
     }
 
     fn emit_normalized_run(&mut self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
@@ -159,9 +203,36 @@ impl Tokenizer {
             sink.position += 1;
         } else if self.rules.is_version_1 {
             self.emit_run(class, &run.to_lowercase(), sink);
+        } else if let RunClass::Quantity(quantity) = class {
+            self.emit_quantity(run, quantity, sink);
+        } else if class == RunClass::Emoji {
+            sink.emit_term(run, 0);
+            sink.position += 1;
         } else {
             self.emit_run_with_parts(class, run, sink);
         }
+    }
+
+    /// A quantity takes two positions in either spelling. A document has `16` and `16gb` at the first
+    /// and `gb` at the second. A query has only the words that it spells, so `16GB` does not find a row
+    /// with `8 GB` and `16 inch`.
+    fn emit_quantity(&mut self, run: &str, quantity: Quantity, sink: &mut TokenSink<'_>) {
+        let [number, unit] = quantity.split_run(run);
+        if sink.role == TextRole::Document {
+            let mut words = Vec::new();
+            for number in iterate_spellings(number) {
+                words.extend(iterate_spellings(unit).map(|unit| number.clone() + unit));
+                words.push(number);
+            }
+            self.emit_spellings(words.iter().map(|word| &**word), sink);
+        } else if quantity.is_one_word() {
+            self.emit_run_with_parts(RunClass::Word, run, sink);
+            sink.position += 1;
+            return;
+        } else {
+            self.emit_run_with_parts(RunClass::Word, number, sink);
+        }
+        self.emit_run_with_parts(RunClass::Word, unit, sink);
     }
 
     /// A document has a word such as `footnote¹` also without its symbols, at the same position. A
@@ -179,6 +250,15 @@ impl Tokenizer {
             let tokens = part.map(|part| self.rules.list_skip_tokens(run, part, length));
             return self.emit_word_with_tokens(&joined, tokens.unwrap_or_default(), sink);
         }
+        self.emit_spellings(part.into_iter().chain([&*joined]), sink);
+    }
+
+    /// Emits the distinct terms of `words` at one position.
+    fn emit_spellings<'a>(
+        &mut self,
+        words: impl Iterator<Item = &'a str>,
+        sink: &mut TokenSink<'_>,
+    ) {
         let mut terms = BTreeSet::new();
         let mut buffer = TokenSink {
             role: sink.role,
@@ -187,9 +267,7 @@ impl Tokenizer {
                 terms.insert(token.term.to_owned());
             },
         };
-        for word in part.into_iter().chain([&*joined]) {
-            self.emit_run(class, word, &mut buffer);
-        }
+        words.for_each(|word| self.emit_run(RunClass::Word, word, &mut buffer));
         for term in terms {
             sink.emit_term(&term, 0);
         }
@@ -274,6 +352,7 @@ impl Tokenizer {
             }
             (RunClass::Han, BaseTokenizer::Chinese) if is_version_1 => clusters.list_jieba_words(),
             (RunClass::Han, BaseTokenizer::Chinese) => clusters.list_chinese_words(sink.role),
+            (RunClass::Katakana, _) => clusters.list_katakana_words(role),
             (RunClass::Hangul, _) => clusters.list_bigrams(sink.role),
             (RunClass::Dictionary(_), _) => clusters.list_dictionary_words(sink.role),
             _ => clusters.list_unigrams(),
@@ -301,123 +380,6 @@ impl Tokenizer {
     }
 }
 
-/// Turns one word into terms.
-#[derive(Clone, Copy)]
-struct WordRules {
-    folds_accents: bool,
-    is_version_1: bool,
-    has_version_3_rules: bool,
-}
-
-impl WordRules {
-    fn fold_word(self, word: &str) -> Cow<'_, str> {
-        if !self.folds_accents || word.is_ascii() {
-            word.into()
-        } else if self.is_version_1 {
-            fold_to_ascii(word)
-        } else {
-            fold_to_ascii(&remove_accents(word)).into_owned().into()
-        }
-    }
-
-    /// Version 1 folds only the results of stemming and of splitting into n-grams.
-    fn fold_input_word(self, word: &str) -> Cow<'_, str> {
-        if self.is_version_1 {
-            word.into()
-        } else {
-            self.fold_word(word)
-        }
-    }
-
-    fn get_ngram_distance(self) -> u32 {
-        if self.has_version_3_rules {
-            NGRAM_DISTANCE
-        } else {
-            1
-        }
-    }
-
-    /// The n-grams have equidistant positions, so that a phrase matches a substring. The gap after
-    /// each word keeps it from matching across two words. A short word stays whole.
-    ///
-    /// From version 3 the distance is 2 inside a word and 3 between words. Neither is a multiple of
-    /// the other, so the n-grams of one word cannot match those of two.
-    fn emit_ngrams(self, word: &str, length: usize, sink: &mut TokenSink<'_>) {
-        let word = self.fold_input_word(word);
-        let starts = word.char_indices().map(|(offset, _)| offset);
-        let ends = starts.clone().skip(length).chain([word.len()]);
-        for (start, end) in starts.zip(ends) {
-            sink.emit_term(&self.fold_word(&word[start..end]), 0);
-            sink.position += self.get_ngram_distance();
-        }
-    }
-
-    /// Returns the ascending offsets and the terms by which a phrase matches `part`, the slice of
-    /// `run` without its outer symbols, as a whole word among the n-grams of `run`.
-    fn list_skip_tokens(self, run: &str, part: &str, length: usize) -> Vec<(usize, String)> {
-        let count_characters = |text: &str| {
-            let joined = text.replace(PART_SEPARATORS, "");
-            self.fold_word(&joined).chars().count()
-        };
-        let part_offset = part.as_ptr().addr() - run.as_ptr().addr();
-        let [part_start, part_end, word_end] = [part_offset, part_offset + part.len(), run.len()]
-            .map(|offset| count_characters(&run[..offset]));
-        let distance = NGRAM_DISTANCE as usize;
-        let last_offset = word_end.saturating_sub(length) * distance;
-        let mut tokens = Vec::new();
-        let (start, end) = if part_end >= part_start + length {
-            (part_start * distance, (part_end - length) * distance)
-        } else {
-            // A short `part` is a term. Between two n-grams, it shares no skip with either.
-            let offset = last_offset.min(1);
-            if (part_start, part_end) != (0, word_end) {
-                tokens.push((offset, self.fold_word(&self.fold_word(part)).into_owned()));
-            }
-            (offset, offset)
-        };
-        for (term, offsets) in SKIP_TERMS.into_iter().zip([[0, start], [end, last_offset]]) {
-            if offsets[0] < offsets[1] {
-                tokens.extend(offsets.map(|offset| (offset, term.to_owned())));
-            }
-        }
-        tokens.sort_unstable();
-        tokens
-    }
-
-    /// Folding first makes a word equal to its unaccented spelling, but hides accented suffixes
-    /// from the stemmer. So the result of stemming first is a second term, if it differs.
-    fn emit_stems(self, word: &str, filters: &mut LanguageFilters, sink: &mut TokenSink<'_>) {
-        let folded = self.fold_input_word(word);
-        if self.has_version_3_rules && self.folds_accents && filters.is_stop_word(&folded) {
-            // The query `té` must find `te`, so a document keeps the stop word, but not its stem.
-            let is_stop_word = filters.is_stop_word(word);
-            if sink.role == TextRole::Document || !is_stop_word {
-                sink.emit_term(&format!("{folded}{STOP_WORD_SUFFIX}"), 0);
-            }
-            if !is_stop_word {
-                sink.emit_alternative(&self.fold_word(&filters.stem_word(word)));
-            }
-            return;
-        }
-        // A document keeps a stop word whose unaccented spelling a phrase would look up.
-        if filters.is_stop_word(word)
-            && (sink.role != TextRole::Document || folded == word || filters.is_stop_word(&folded))
-        {
-            return;
-        }
-        let stem = filters.stem_word(&folded);
-        let term = self.fold_word(&stem);
-        sink.emit_term(&term, 0);
-        if folded != word {
-            let stem = filters.stem_word(word);
-            let alternative = self.fold_word(&stem);
-            if alternative != term {
-                sink.emit_alternative(&alternative);
-            }
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use icu_properties::props::Script;
@@ -434,6 +396,7 @@ mod tests {
                 RunClass::Dictionary(Script::Thai),
                 "ข้าวผัด มหาวิทยาลัย ที่ ก \u{E49}",
             ),
+            (RunClass::Katakana, "タワー デジタルカメラ \u{309A}"),
             (RunClass::Syllables, "タワー へ \u{309A}"),
         ];
         let random = &mut StdRng::seed_from_u64(1);

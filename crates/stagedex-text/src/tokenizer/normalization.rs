@@ -1,15 +1,19 @@
 //! Maps the spellings of one text to one sequence of characters.
 
+use std::borrow::Cow;
+
 use icu_casemap::CaseMapperBorrowed;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::props::{
-    DefaultIgnorableCodePoint, ExtendedPictographic, GeneralCategory, GeneralCategoryGroup, Script,
+    DefaultIgnorableCodePoint, Emoji, ExtendedPictographic, GeneralCategory, GeneralCategoryGroup,
+    Script,
 };
 use icu_properties::{CodePointMapData, CodePointSetData};
 
 use super::runs::visit_runs_version_3;
 
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
+pub const ZERO_WIDTH_JOINER: char = '\u{200D}';
 const HALFWIDTH_VOICING_SIGNS: [char; 2] = ['\u{FF9E}', '\u{FF9F}'];
 
 /// The start and the end of attached symbols in normalized text, across which nothing is composed.
@@ -32,12 +36,12 @@ const LAO_DIGRAPH_ENDS: [char; 2] = ['\u{E99}', '\u{EA1}'];
 
 /// Returns `phrase` with each combination of the letters that complete a Lao digraph at its ends.
 /// Normalization joins those with their neighbors in a document.
-pub fn complete_digraphs(phrase: &str) -> Vec<String> {
+pub fn complete_digraphs(phrase: &str, version: u32) -> Vec<String> {
     // A symbol such as `™` is a word once it is normalized, and some letters are no word.
     let normalize_character =
-        |character: char| normalize_text(character.encode_utf8(&mut [0; 4]), false, false);
+        |character: char| normalize_text(character.encode_utf8(&mut [0; 4]), false, 2);
     let is_separator = |character: char| {
-        let mut has_run = false;
+        let mut has_run = version >= 4 && is_emoji(character);
         visit_runs_version_3(&normalize_character(character), |_, _| has_run = true);
         !has_run
     };
@@ -66,17 +70,22 @@ pub fn complete_digraphs(phrase: &str) -> Vec<String> {
 }
 
 /// Applies NFKC and case folding, and removes the characters that do not distinguish words.
-/// `is_turkic` pairs `I` with `ı` instead of `i`. `separates_parts` inserts [`PART_SEPARATORS`] around
-/// each sequence of attached symbols and each Korean letter outside a syllable.
-pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> String {
+/// `is_turkic` pairs `I` with `ı` instead of `i`. From `version` 3, it inserts [`PART_SEPARATORS`] around
+/// each sequence of attached symbols and each Korean letter outside a syllable. From 4, it keeps the
+/// sequences of emoji, without their skin tones.
+pub fn normalize_text(text: &str, is_turkic: bool, version: u32) -> String {
     if text.is_ascii() && !is_turkic {
         return text.to_ascii_lowercase();
     }
     let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
     let mut visible = String::with_capacity(text.len());
     let mut follows_symbol = false;
+    let keeps_emoji = version >= 4;
     for character in text.chars() {
-        if separates_parts && !is_mark(character) && !ignorable.contains(character) {
+        if keeps_emoji && is_skin_tone(character) {
+            continue;
+        }
+        if version >= 3 && !is_mark(character) && !ignorable.contains(character) {
             let is_letter = is_compatibility_jamo(character);
             let is_symbol = is_letter || is_attached_symbol(character);
             if is_letter || is_symbol != follows_symbol {
@@ -88,9 +97,13 @@ pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> Str
             visible.push(character);
         } else if character == ZERO_WIDTH_SPACE {
             visible.push(' ');
-        } else if is_separate_symbol(character) {
+        } else if is_separate_symbol(character) && !(keeps_emoji && is_emoji(character)) {
             visible.extend([' ', character, ' ']);
-        } else if !ignorable.contains(character) {
+        } else if !ignorable.contains(character)
+            || keeps_emoji
+                && continues_emoji(character)
+                && visible.ends_with(|last| is_emoji(last) || is_emoji_tag(last))
+        {
             visible.push(character);
         }
     }
@@ -114,6 +127,22 @@ pub fn normalize_text(text: &str, is_turkic: bool, separates_parts: bool) -> Str
     normalized
 }
 
+/// Returns `run` without [`PART_SEPARATORS`].
+pub fn remove_separators(run: &str) -> Cow<'_, str> {
+    if run.is_ascii() {
+        run.into()
+    } else {
+        run.replace(PART_SEPARATORS, "").into()
+    }
+}
+
+/// Returns the word `run` with its attached symbols, and then without those at its ends.
+pub fn iterate_spellings(run: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let joined = remove_separators(run);
+    let part = (joined.len() < run.len()).then(|| strip_symbols(run));
+    [joined].into_iter().chain(part.flatten().map(Cow::from))
+}
+
 /// Returns `run` without the symbols at its ends, or `None` if that is empty or contains a symbol.
 /// `run` has at least one of [`PART_SEPARATORS`].
 pub fn strip_symbols(run: &str) -> Option<&str> {
@@ -125,6 +154,40 @@ pub fn strip_symbols(run: &str) -> Option<&str> {
     });
     let mut parts = parts.filter(|part| !part.is_empty());
     parts.next().filter(|_| parts.next().is_none())
+}
+
+/// Whether `character` starts an emoji. Signs that are mostly written as text do not, nor do those
+/// that NFKC turns into letters.
+pub fn is_emoji(character: char) -> bool {
+    character > '®' && CodePointSetData::new::<Emoji>().contains(character) && is_nfkc(character)
+}
+
+/// Whether `character` is an invisible part of a sequence of emoji.
+pub fn continues_emoji(character: char) -> bool {
+    character == ZERO_WIDTH_JOINER || is_emoji_tag(character)
+}
+
+/// Whether `character` spells the region of a flag such as that of Scotland.
+fn is_emoji_tag(character: char) -> bool {
+    matches!(character, '\u{E0020}'..='\u{E007F}')
+}
+
+fn is_skin_tone(character: char) -> bool {
+    matches!(character, '\u{1F3FB}'..='\u{1F3FF}')
+}
+
+fn is_nfkc(character: char) -> bool {
+    ComposingNormalizerBorrowed::new_nfkc().is_normalized(character.encode_utf8(&mut [0; 4]))
+}
+
+/// Whether `character` is a letter that is still a letter once it is normalized. The presentation
+/// forms include some that are not.
+pub fn is_plain_letter(character: char) -> bool {
+    let category = CodePointMapData::<GeneralCategory>::new().get(character);
+    character < '\u{FB00}'
+        && category != GeneralCategory::ModifierLetter
+        && GeneralCategoryGroup::Letter.contains(category)
+        && !CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
 }
 
 /// Whether NFKC may turn `character` into letters or digits that are no part of the adjacent word,
@@ -143,9 +206,7 @@ fn is_attached_symbol(character: char) -> bool {
         category => {
             let categories =
                 GeneralCategoryGroup::Symbol.union(GeneralCategoryGroup::ModifierLetter);
-            categories.contains(category)
-                && !ComposingNormalizerBorrowed::new_nfkc()
-                    .is_normalized(character.encode_utf8(&mut [0; 4]))
+            categories.contains(category) && !is_nfkc(character)
         }
     }
 }
@@ -165,9 +226,11 @@ fn is_optional_sign(character: char) -> bool {
     }
 }
 
-/// Whether normalization may reorder `character`, or the marks after it, with the marks before it.
+/// Whether normalization may reorder `character`, or the marks after it, with the marks before it,
+/// or remove it from an emoji.
 pub fn continues_marks(character: char) -> bool {
     is_mark(character)
+        || is_skin_tone(character)
         || HALFWIDTH_VOICING_SIGNS.contains(&character)
         || character != ZERO_WIDTH_SPACE
             && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use super::compounds::{join_word, visit_compound_spellings};
 use super::names::BaseTokenizer;
 use super::normalization::{PART_SEPARATORS, continues_marks};
+use super::quantity::{find_offset, is_compound_gap};
 use super::runs::RunClass;
 use super::token::TokenSink;
 use super::unspaced::Clusters;
@@ -26,16 +28,22 @@ impl Tokenizer {
                 splitter.normalize_text(it).into_owned()
             })
         });
-        // The byte offset and the index of the first character of the current run.
+        let emits_compounds = self.emits_compounds();
+        // The byte offset and the index of the first character of the current slice.
         let (mut offset, mut first_index) = (0, 0);
-        splitter.visit_runs(&normalized, |class, run| {
-            let run_offset = run.as_ptr().addr() - normalized.as_ptr().addr();
-            first_index += iterate_characters(&normalized[offset..run_offset]).count();
-            offset = run_offset;
-            let (layout, first_position) = (self.describe_run(class, run), position);
+        // Emits `run`, which is `slice` of `normalized` or its joined words, after `gap` positions.
+        let mut emit_slice = |class: RunClass, slice: &str, run: &str, gap: u32| {
+            let previous_offset = std::mem::replace(&mut offset, find_offset(&normalized, slice));
+            let count_characters = |range| iterate_characters(&normalized[range]).count();
+            if previous_offset <= offset {
+                first_index += count_characters(previous_offset..offset);
+            } else {
+                first_index -= count_characters(offset..previous_offset);
+            }
+            let (layout, first_position) = (self.describe_run(class, slice), position + gap);
             let sink = &mut TokenSink {
                 role: TextRole::Document,
-                position,
+                position: first_position,
                 visit: &mut |token| {
                     let indexes =
                         layout.locate_token(token.term, (token.position - first_position) as usize);
@@ -56,7 +64,16 @@ impl Tokenizer {
             };
             self.emit_normalized_run(class, run, sink);
             position = sink.position;
-        });
+        };
+        splitter.visit_runs(&normalized, |class, run| emit_slice(class, run, run, 0));
+        if emits_compounds {
+            visit_compound_spellings(&normalized, |words| {
+                for (index, slice) in words.iter().enumerate() {
+                    let word = String::from_iter(join_word(slice));
+                    emit_slice(RunClass::Word, slice, &word, u32::from(index == 0));
+                }
+            });
+        }
     }
 
     fn describe_run(&self, class: RunClass, run: &str) -> RunLayout {
@@ -65,7 +82,14 @@ impl Tokenizer {
             stride: 1,
             ..RunLayout::default()
         };
-        if class != RunClass::Word {
+        if let RunClass::Quantity(quantity) = class {
+            let lengths = quantity
+                .split_run(run)
+                .map(|it| iterate_characters(it).count());
+            layout.quantity_lengths = Some(lengths);
+        } else if class == RunClass::Emoji {
+            // Its token is the whole run.
+        } else if class != RunClass::Word {
             let joined = String::from_iter(iterate_characters(run));
             let clusters = Clusters::new(&joined, self.joins_marks(class));
             let lengths = (0..clusters.cluster_count())
@@ -75,7 +99,8 @@ impl Tokenizer {
                 .collect();
             layout.stride = self.get_cluster_stride();
         } else if matches!(self.base, BaseTokenizer::Ngram { .. }) {
-            for (index, character) in iterate_characters(run).enumerate() {
+            let characters = iterate_characters(run).enumerate();
+            for (index, character) in characters.filter(|it| !is_compound_gap(it.1)) {
                 let length = self
                     .rules
                     .fold_input_word(character.encode_utf8(&mut [0; 4]))
@@ -100,11 +125,22 @@ struct RunLayout {
     stride: usize,
     /// Whether a character of a term is an element of `starts`, instead of a character of the run.
     is_folded: bool,
+    /// The numbers of characters of a quantity's number and of its unit.
+    quantity_lengths: Option<[usize; 2]>,
 }
 
 impl RunLayout {
     /// Returns the indexes of its characters. `position` is relative to the run.
     fn locate_token(&self, term: &str, position: usize) -> Range<usize> {
+        match self.quantity_lengths {
+            Some([_, unit_length]) if position > 0 => {
+                return self.length - unit_length..self.length;
+            }
+            Some([number_length, _]) if !term.contains(char::is_alphabetic) => {
+                return 0..number_length;
+            }
+            _ => {}
+        }
         let (index, term_length) = (position / self.stride, term.chars().count().max(1));
         let Some(&start) = self.starts.get(index) else {
             return 0..self.length;
@@ -175,7 +211,8 @@ mod tests {
     #[test]
     fn located_tokens_are_the_indexed_ones_and_ascend_within_the_text() {
         let pieces = "a|I|the|Running| | |-|<|7|é|e|\u{301}|\u{338}|ß|æ|ﬁ|Σ|İ|™|½|¹|₂|\u{AD}|\u{200B}|b\u{2062}|北京|大学|ｶ|ﾞ|ー|\
-                      학|\u{1112}|\u{1161}|\u{11A8}|ㅎ|\u{302E}|ข้าว|\u{E4D}|\u{E32}|ຫ|ນ|كَ|ـ|😀|ﷺ";
+                      학|\u{1112}|\u{1161}|\u{11A8}|ㅎ|\u{302E}|ข้าว|\u{E4D}|\u{E32}|ຫ|ນ|كَ|ـ|😀|ﷺ|\
+                      16|7|.|,| | |-|GB|m|m2|¹|\u{AD}|👩|㎏|５|гб|\u{A0}|\u{2011}|\u{200D}|🏽|🇩|\u{E0067}|\u{FE0F}";
         let (pieces, random) = (
             Vec::from_iter(pieces.split('|')),
             &mut StdRng::seed_from_u64(1),
@@ -191,22 +228,32 @@ mod tests {
         ] {
             for version in 1..=stagedex_core::TOKENIZER_VERSION {
                 let mut tokenizer = Tokenizer::new(Some(name), version).unwrap();
-                for length in (0..12).cycle().take(3000) {
+                for (index, length) in (0..12).chain([60]).cycle().take(6000).enumerate() {
+                    // The last pieces form numbers, units and emoji, and they often must be adjacent.
+                    let pieces = &pieces[index % 2 * (pieces.len() - 22)..];
                     let mut text =
                         String::from_iter((0..length).map(|_| *pieces.choose(random).unwrap()));
                     let (mut expected, mut actual, mut last_range) = (Vec::new(), Vec::new(), 0..0);
                     text.push_str(" xy");
                     let length = text.chars().count() as u32;
-                    tokenizer.visit_document_terms(&text, &mut |term| expected.push(term.to_vec()));
+                    let mut terms = Vec::new();
+                    tokenizer.visit_document_terms(&text, &mut |term| terms.push(term.to_vec()));
+                    tokenizer.visit_tokens(&text, TextRole::Document, &mut |token| {
+                        expected.push((token.term.to_owned(), token.position));
+                    });
                     tokenizer.visit_located_tokens(&text, &mut |token, range| {
                         assert!(
                             !range.is_empty() && range.end <= length,
                             "{name} {version} {text:?}"
                         );
-                        actual.push(token.term.as_bytes().to_vec());
-                        last_range = range;
+                        actual.push((token.term.to_owned(), token.position));
+                        if token.term == "xy" {
+                            last_range = range;
+                        }
                     });
                     assert_eq!(actual, expected, "{name} {version} {text:?}");
+                    let actual_terms = actual.iter().map(|(term, _)| term.as_bytes());
+                    assert!(actual_terms.eq(&terms), "{name} {version} {text:?}");
                     assert_eq!(last_range, length - 2..length, "{name} {version} {text:?}");
                 }
             }

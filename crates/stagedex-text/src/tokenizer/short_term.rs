@@ -46,14 +46,20 @@ impl ShortTerm {
         Some(Self::from_bits(bits))
     }
 
-    /// Lowercases the first `length` of `bytes`, which are letters, digits or not ASCII. Returns
-    /// `None` if the word is too long or is not ASCII.
+    /// Lowercases the first `length` of `bytes`, which are letters, digits, punctuation from ` `
+    /// to `.`, or not ASCII. Returns `None` if the word is too long or is not ASCII.
     #[inline]
     pub fn from_ascii_word(bytes: &[u8; 16], length: usize) -> Option<Self> {
-        // Digits already have the bit that distinguishes lowercase letters.
+        // Digits and that punctuation already have the bit that distinguishes lowercase letters.
         let lowercase = u128::from_le_bytes(*bytes) | u128::from_le_bytes([0x20; 16]);
         let term = Self::from_bits(lowercase & LENGTH_MASKS.get(length)?);
         ((term.low | u64::from(term.high)) & u64::from_le_bytes([0x80; 8]) == 0).then_some(term)
+    }
+
+    /// Both must together be short.
+    pub fn append_term(self, suffix: Self) -> Self {
+        let ((bytes, length), (suffix, _)) = (self.to_bytes(), suffix.to_bytes());
+        Self::from_bits(u128::from_le_bytes(bytes) | u128::from_le_bytes(suffix) << (8 * length))
     }
 
     /// Returns the padded bytes and the term's length.

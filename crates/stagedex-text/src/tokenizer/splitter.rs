@@ -5,13 +5,18 @@ use std::borrow::Cow;
 use icu_normalizer::ComposingNormalizerBorrowed;
 
 use super::normalization::normalize_text;
-use super::runs::{RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3};
+use super::runs::{
+    RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3, visit_runs_version_4,
+    visit_runs_with_quantities,
+};
 
 #[derive(Clone, Copy)]
 pub struct RunSplitter {
     pub version: u32,
     pub splits_at_whitespace: bool,
     pub is_turkic: bool,
+    /// N-grams cross the boundary of a number and its unit, so those are no run.
+    pub emits_ngrams: bool,
 }
 
 impl RunSplitter {
@@ -20,7 +25,7 @@ impl RunSplitter {
         match (self.splits_at_whitespace, self.version) {
             (true, 1) => text.into(),
             (true, _) | (false, 1) => ComposingNormalizerBorrowed::new_nfc().normalize(text),
-            (false, version) => normalize_text(text, self.is_turkic, version >= 3).into(),
+            (false, version) => normalize_text(text, self.is_turkic, version).into(),
         }
     }
 
@@ -35,7 +40,9 @@ impl RunSplitter {
             }
             (false, 1) => visit_runs_version_1(normalized_text, visit),
             (false, 2) => visit_runs(normalized_text, visit),
-            (false, _) => visit_runs_version_3(normalized_text, visit),
+            (false, 3) => visit_runs_version_3(normalized_text, visit),
+            (false, _) if self.emits_ngrams => visit_runs_version_4(normalized_text, visit),
+            (false, _) => visit_runs_with_quantities(normalized_text, visit),
         }
     }
 

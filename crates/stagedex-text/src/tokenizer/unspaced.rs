@@ -19,6 +19,9 @@ const MAX_WORD_CLUSTER_COUNT: usize = 12;
 /// A `chinese` document has every substring of up to this many characters, as most names have.
 const MAX_SUBSTRING_LENGTH: usize = 3;
 
+/// A document has every substring of a katakana word up to this length, since compounds have no spaces.
+const MAX_KATAKANA_LENGTH: usize = 8;
+
 /// The number of clusters of a document whose tokens are listed at once.
 const WINDOW_CLUSTER_COUNT: usize = 1024;
 
@@ -103,6 +106,20 @@ impl<'a> Clusters<'a> {
             ranges.sort_unstable();
         }
         ranges
+    }
+
+    /// A query has the whole word, or its longest indexed substrings. Each character must be a cluster.
+    pub fn list_katakana_words(&self, role: TextRole) -> Vec<ClusterRange> {
+        let count = self.cluster_count();
+        let max_length = count.min(MAX_KATAKANA_LENGTH);
+        let lengths = match role {
+            TextRole::Document => 1..=max_length,
+            TextRole::Words => max_length..=max_length,
+            TextRole::Phrase => 1..=1,
+        };
+        let list_ranges = |start| lengths.clone().map(move |length| (start, start + length));
+        let ranges = (0..count).flat_map(list_ranges);
+        ranges.filter(|&(_, end)| end <= count).collect()
     }
 
     /// Returns jieba's words, and the words inside its compounds. Each character must be a cluster.

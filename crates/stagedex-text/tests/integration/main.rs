@@ -9,5 +9,6 @@ mod highlights;
 mod matches;
 mod ngram_phrases;
 mod phrase_reads;
+mod product_text;
 mod search;
 mod tokenizers;

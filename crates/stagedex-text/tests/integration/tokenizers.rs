@@ -6,7 +6,7 @@ use stagedex_text::MatchMode::{self, Phrase, Words};
 use stagedex_text::TextQuery;
 
 /// One tokenizer of each kind that normalizes text.
-const TOKENIZERS: [&str; 8] = [
+pub const TOKENIZERS: [&str; 8] = [
     "default",
     "default+ascii_folding",
     "english",
@@ -17,19 +17,19 @@ const TOKENIZERS: [&str; 8] = [
     "chinese",
 ];
 
-fn find_rows(tokenizer: &str, texts: &[&str], mode: MatchMode, query: &str) -> Vec<u32> {
+pub fn find_rows(tokenizer: &str, texts: &[&str], mode: MatchMode, query: &str) -> Vec<u32> {
     find_rows_in_version(TOKENIZER_VERSION, tokenizer, texts, mode, query)
 }
 
 /// Asserts that `query` finds `text`, and no unrelated row, as words and as a phrase.
-fn assert_found(tokenizer: &str, text: &str, query: &str) {
+pub fn assert_found(tokenizer: &str, text: &str, query: &str) {
     for mode in [Words, Phrase] {
         let rows = find_rows(tokenizer, &["zzz", text], mode, query);
         assert_eq!(rows, [1], "{tokenizer}, {mode:?}: {query:?} in {text:?}");
     }
 }
 
-fn find_rows_in_version(
+pub fn find_rows_in_version(
     version: u32,
     tokenizer: &str,
     texts: &[&str],
@@ -122,7 +122,7 @@ fn phrase_does_not_match_across_a_removed_long_token() {
 #[test]
 fn equivalent_spellings_find_each_other() {
     let pairs = [
-        ("⚠\u{FE0F}Warning sign", "warning sign"),
+        ("⚠\u{FE0F}Warning sign", "⚠ warning sign"),
         ("ℹ\u{FE0F}Info", "ℹ info"),
         ("1\u{FE0F}\u{20E3}First", "1 first"),
         ("Große Straße", "GROSSE STRASSE"),

@@ -7,9 +7,10 @@ use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, Strin
 use arrow_schema::DataType;
 use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_core::{ColumnType, RowAddress, Schema};
+use stagedex_core::{ColumnType, IndexKind, RowAddress, Schema, TOKENIZER_VERSION};
 use stagedex_rows::create_arrow_schema;
 
+use super::tokens::PRODUCT_WORDS;
 use crate::common::*;
 use crate::fixture::{DIMENSION, generate_vector, generate_words};
 
@@ -39,7 +40,9 @@ pub fn generate_name(random: &mut StdRng) -> String {
 
 fn generate_text(random: &mut StdRng, word_count: usize) -> String {
     let generate_word = |_| {
-        if random.random_bool(0.5) {
+        if random.random_bool(0.15) {
+            PRODUCT_WORDS.choose(random).unwrap().to_string()
+        } else if random.random_bool(0.5) {
             generate_name(random)
         } else {
             generate_words(random, 1)
@@ -124,12 +127,24 @@ impl Catalog {
         }
     }
 
+    /// Returns `None` without a text index.
+    fn find_index_version(&self) -> Option<u32> {
+        let mut indexes = self.table.manifest.indexes.iter();
+        indexes.find_map(|index| match index.spec.kind {
+            IndexKind::Text {
+                tokenizer_version, ..
+            } => Some(tokenizer_version),
+            _ => None,
+        })
+    }
+
     pub fn has_text_index(&self) -> bool {
-        self.table
-            .manifest
-            .indexes
-            .iter()
-            .any(|index| index.spec.name == "words")
+        self.find_index_version().is_some()
+    }
+
+    /// Returns that of `title` and `notes`.
+    pub fn get_tokenizer_version(&self) -> u32 {
+        self.find_index_version().unwrap_or(TOKENIZER_VERSION)
     }
 
     pub fn append_rows(&mut self, ids: &[i64], fragment_row_count: usize, random: &mut StdRng) {

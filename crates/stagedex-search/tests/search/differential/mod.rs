@@ -6,10 +6,11 @@ mod catalog;
 mod oracle;
 mod requests;
 mod text_oracle;
+mod tokens;
 
 use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_core::Metric;
+use stagedex_core::{IndexKind, Metric, TOKENIZER_VERSION};
 
 use self::catalog::Catalog;
 use crate::common::*;
@@ -21,11 +22,11 @@ fn compare_queries(catalog: &Catalog, state: &str, random: &mut StdRng) {
         TestNode::create_warm(&catalog.table),
         TestNode::create_cold(&catalog.table, 64 << 20),
     ];
-    let mut row_count = 0;
+    let (mut row_count, version) = (0, catalog.get_tokenizer_version());
     for _ in 0..QUERY_COUNT {
         let live_rows = catalog.list_live_rows();
-        let (request, filters) = requests::generate_request(random, &live_rows);
-        let (expected, scores) = oracle::answer_query(&live_rows, &request, &filters);
+        let (request, filters) = requests::generate_request(random, &live_rows, version);
+        let (expected, scores) = oracle::answer_query(&live_rows, &request, &filters, version);
         // Only the cold node keeps the text segments that it builds for a query.
         let needs_text_scan = !catalog.has_text_index() && request.to_string().contains("text");
         for node in &mut nodes[usize::from(needs_text_scan)..] {
@@ -52,7 +53,13 @@ fn compare_queries(catalog: &Catalog, state: &str, random: &mut StdRng) {
     );
 }
 
-fn run_history(seed: u64, shard_count: usize, fragment_row_count: usize) {
+/// The text index has `first_tokenizer_version` until it is rebuilt.
+fn run_history(
+    seed: u64,
+    shard_count: usize,
+    fragment_row_count: usize,
+    first_tokenizer_version: u32,
+) {
     let (random, mut catalog) = (&mut StdRng::seed_from_u64(seed), Catalog::new());
     let mut ids = Vec::from_iter(0..2400);
     ids[800..].shuffle(random);
@@ -62,7 +69,14 @@ fn run_history(seed: u64, shard_count: usize, fragment_row_count: usize) {
     let mut specs = Vec::from(["brand", "stock", "tags"].map(create_scalar_spec));
     specs.push(create_text_spec("words", &["title", "notes"], true));
     specs.push(create_vector_spec("vectors", "embedding", Metric::L2));
-    catalog.table.build_indexes(&specs, shard_count);
+    let mut first_specs = specs.clone();
+    if let IndexKind::Text {
+        tokenizer_version, ..
+    } = &mut first_specs[3].kind
+    {
+        *tokenizer_version = first_tokenizer_version;
+    }
+    catalog.table.build_indexes(&first_specs, shard_count);
     compare_queries(&catalog, "indexed", random);
 
     catalog.delete_rows(|id| id % 7 == 1 || (100..500).contains(&id));
@@ -84,15 +98,20 @@ fn run_history(seed: u64, shard_count: usize, fragment_row_count: usize) {
 
 #[test]
 fn queries_of_one_shard_match_the_oracle() {
-    run_history(1, 1, 600);
+    run_history(1, 1, 600, TOKENIZER_VERSION);
 }
 
 #[test]
 fn queries_of_several_shards_match_the_oracle() {
-    run_history(2, 3, 150);
+    run_history(2, 3, 150, TOKENIZER_VERSION);
 }
 
 #[test]
 fn queries_of_tiny_fragments_match_the_oracle() {
-    run_history(3, 1, 5);
+    run_history(3, 1, 5, TOKENIZER_VERSION);
+}
+
+#[test]
+fn queries_of_an_earlier_tokenizer_version_match_the_oracle() {
+    run_history(4, 2, 400, 3);
 }

@@ -8,7 +8,7 @@ use arrow_cast::parse::Parser;
 use serde_json::{Value, json};
 
 use super::catalog::TIME_TEXTS;
-use super::text_oracle::{TextModel, list_elements, list_tokens};
+use super::text_oracle::{TextModel, list_elements, list_words};
 
 /// Returns `None` for SQL's unknown.
 pub type FilterModel = Box<dyn Fn(&Value) -> Option<bool>>;
@@ -195,11 +195,18 @@ fn compare_rows(left: &Value, right: &Value, order_by: &[Value]) -> Ordering {
 
 /// `rows` are the live rows in key order. Returns the response's keys as `ids` with its other results, and
 /// the `_score` of each row if it has one.
-pub fn answer_query(rows: &[&Value], request: &Value, filters: &FilterModels) -> (Value, Vec<f32>) {
+pub fn answer_query(
+    rows: &[&Value],
+    request: &Value,
+    filters: &FilterModels,
+    tokenizer_version: u32,
+) -> (Value, Vec<f32>) {
     let is_eligible =
         |row: &Value| (filters.filter)(row) == Some(true) && row["id"] != request["vector_key"];
     let eligible = (0..rows.len()).filter(|&row| is_eligible(rows[row]));
-    let text = request.get("text").map(|_| TextModel::new(rows, request));
+    let text = request
+        .get("text_columns")
+        .map(|_| TextModel::new(rows, request, tokenizer_version));
     let (matches, scores) = find_matches(rows, eligible.collect(), request, text.as_ref());
     let matches = Vec::from_iter(matches.into_iter().map(|row| rows[row]));
     let scores = scores.into_iter().map(|(row, score)| {
@@ -225,7 +232,7 @@ pub fn answer_query(rows: &[&Value], request: &Value, filters: &FilterModels) ->
     let [offset, limit] = ["offset", "limit"].map(|name| request[name].as_u64().unwrap() as usize);
     let (page, scores): (Vec<_>, Vec<_>) = ranking.into_iter().skip(offset).take(limit).unzip();
     let find_highlights = |row: &&Value| {
-        let names = list_tokens(&request["highlight"]).into_iter();
+        let names = list_words(&request["highlight"]).into_iter();
         Value::from_iter(
             names.map(|name| (name, text.as_ref().unwrap().find_highlights(&row[name]))),
         )

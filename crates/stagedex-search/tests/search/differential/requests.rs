@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::catalog::{TIME_TEXTS, generate_name};
 use super::oracle::{FilterModel, FilterModels, compare_values};
-use super::text_oracle::list_tokens;
+use super::tokens::{PRODUCT_WORDS, list_terms, tokenize_document, tokenize_query};
 use crate::fixture::{generate_vector, generate_words};
 
 const SCALAR_COLUMNS: [&str; 9] = [
@@ -39,28 +39,30 @@ fn generate_comparison(random: &mut StdRng) -> (String, FilterModel) {
     (sql, Box::new(model))
 }
 
-fn generate_text_match(random: &mut StdRng) -> (String, FilterModel) {
+fn generate_text_match(random: &mut StdRng, version: u32) -> (String, FilterModel) {
     let calls = [
         ("title", "w1"),
         ("title", "w2 w1"),
         ("title", "w9"),
+        ("title", "16gb"),
+        ("notes", "5 mm"),
         ("title", ""),
         ("tags", "t1 t2"),
         ("brand", "b1"),
     ];
     let &(column, text) = calls.choose(random).unwrap();
     let model = move |row: &Value| {
-        let tokens = list_tokens(&row[column]);
-        (!row[column].is_null()).then(|| text.split(' ').all(|word| tokens.contains(&word)))
+        let terms = list_terms(&tokenize_document(&row[column], version));
+        (!row[column].is_null()).then(|| text.split(' ').all(|word| terms.contains(&word)))
     };
     (format!("text_match({column}, '{text}')"), Box::new(model))
 }
 
-fn generate_filter(random: &mut StdRng, depth: u32) -> (String, FilterModel) {
+fn generate_filter(random: &mut StdRng, depth: u32, version: u32) -> (String, FilterModel) {
     match random.random_range(if depth == 0 { 4..10 } else { 0..10 }) {
         0 | 1 => {
             let [(left_sql, left), (right_sql, right)] =
-                [(); 2].map(|()| generate_filter(random, depth - 1));
+                [(); 2].map(|()| generate_filter(random, depth - 1, version));
             let &(operator, dominant) = [("AND", false), ("OR", true)].choose(random).unwrap();
             let model = move |row: &Value| match [left(row), right(row)] {
                 results if results.contains(&Some(dominant)) => Some(dominant),
@@ -72,13 +74,13 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> (String, FilterModel) {
             )
         }
         2 | 3 => {
-            let (sql, model) = generate_filter(random, depth - 1);
+            let (sql, model) = generate_filter(random, depth - 1, version);
             (
                 format!("NOT ({sql})"),
                 Box::new(move |row| Some(!model(row)?)),
             )
         }
-        4 | 5 => generate_text_match(random),
+        4 | 5 => generate_text_match(random, version),
         6 => (
             "array_has(tags, 't3')".into(),
             Box::new(|row| Some(row["tags"].as_array()?.contains(&"t3".into()))),
@@ -116,8 +118,17 @@ fn generate_query_word(random: &mut StdRng) -> String {
     String::from_iter(characters)
 }
 
-fn add_text(request: &mut Value, random: &mut StdRng) {
-    let words = Vec::from_iter((0..random.random_range(1..4)).map(|_| generate_query_word(random)));
+fn add_text(request: &mut Value, random: &mut StdRng, version: u32) {
+    let is_phrase = random.random_bool(0.15);
+    let generate_word = |random: &mut StdRng| {
+        if random.random_bool(if is_phrase { 0.7 } else { 0.25 }) {
+            PRODUCT_WORDS.choose(random).unwrap().to_string()
+        } else {
+            generate_query_word(random)
+        }
+    };
+    let word_count = random.random_range(1..if is_phrase { 3 } else { 4 });
+    let text = Vec::from_iter((0..word_count).map(|_| generate_word(random))).join(" ");
     let columns = [
         &["title"][..],
         &["notes"],
@@ -125,9 +136,14 @@ fn add_text(request: &mut Value, random: &mut StdRng) {
         &["title", "notes"],
     ];
     let columns = *columns.choose(random).unwrap();
-    (request["text"], request["text_columns"]) = (words.join(" ").into(), json!(columns));
+    request[if is_phrase { "phrase" } else { "text" }] = json!(text);
+    request["text_columns"] = json!(columns);
     let synonym_count = *[1, 3, 300].choose(random).unwrap();
-    let synonyms = Vec::from_iter((0..synonym_count).map(|_| generate_query_word(random)));
+    let mut synonyms = Vec::from_iter((0..synonym_count).map(|_| generate_word(random)));
+    synonyms.retain(|word| tokenize_query(word, version).len() == 1);
+    let first_term = tokenize_query(&text, version)
+        .first()
+        .map_or("w1", |token| token.term);
     for (name, probability, value) in [
         ("operator", 0.3, json!("and")),
         ("combine", 0.3, json!("max")),
@@ -138,14 +154,15 @@ fn add_text(request: &mut Value, random: &mut StdRng) {
         ),
         ("prefix", 0.4, json!(true)),
         ("max_edits", 0.4, json!(random.random_range(1..3))),
-        ("synonyms", 0.2, json!({&words[0]: synonyms, "w2": ["w3"]})),
+        ("synonyms", 0.2, json!({first_term: synonyms, "w2": ["w3"]})),
         (
             "highlight",
             0.3,
             json!(["title", "notes"][..random.random_range(1..3)]),
         ),
     ] {
-        if random.random_bool(probability) {
+        let fits_phrase = ["combine", "text_weights", "highlight"].contains(&name);
+        if (fits_phrase || !is_phrase) && random.random_bool(probability) {
             request[name] = value;
         }
     }
@@ -165,13 +182,13 @@ fn add_vector(request: &mut Value, random: &mut StdRng, rows: &[&Value]) {
     if random.random_bool(0.3) {
         request["max_distance"] = random.random_range(2.0..20.0).into();
     }
-    if request.get("text").is_some() && random.random_bool(0.5) {
+    if request.get("text_columns").is_some() && random.random_bool(0.5) {
         request["vector_weight"] = json!([0.0, 0.3, 4.0].choose(random));
     }
 }
 
-fn generate_boost(random: &mut StdRng) -> (Value, FilterModel) {
-    let (sql, model) = generate_filter(random, 1);
+fn generate_boost(random: &mut StdRng, version: u32) -> (Value, FilterModel) {
+    let (sql, model) = generate_filter(random, 1, version);
     let mut boost = match random.random_range(0..6) {
         0 => json!({"column": "price", "midpoint": 20}),
         1 => json!({"column": "stock", "midpoint": 0.5}),
@@ -185,15 +202,20 @@ fn generate_boost(random: &mut StdRng) -> (Value, FilterModel) {
     (boost, model)
 }
 
-/// `rows` are the live rows. Also returns the models of the request's filters.
-pub fn generate_request(random: &mut StdRng, rows: &[&Value]) -> (Value, FilterModels) {
+/// `rows` are the live rows, and `version` is their tokenizer's. Also returns the models of the
+/// request's filters.
+pub fn generate_request(
+    random: &mut StdRng,
+    rows: &[&Value],
+    version: u32,
+) -> (Value, FilterModels) {
     let (mut request, mut filter): (_, FilterModel) = (json!({}), Box::new(|_| Some(true)));
     if random.random_bool(0.6) {
-        let (sql, model) = generate_filter(random, 2);
+        let (sql, model) = generate_filter(random, 2, version);
         (request["filter"], filter) = (sql.into(), model);
     }
     if random.random_bool(0.6) {
-        add_text(&mut request, random);
+        add_text(&mut request, random, version);
     }
     if random.random_bool(0.3) {
         add_vector(&mut request, random, rows);
@@ -215,7 +237,7 @@ pub fn generate_request(random: &mut StdRng, rows: &[&Value]) -> (Value, FilterM
     if random.random_bool(0.35) {
         let requests: Vec<_>;
         (requests, boosts) = (0..random.random_range(1..4))
-            .map(|_| generate_boost(random))
+            .map(|_| generate_boost(random, version))
             .unzip();
         request["boosts"] = requests.into();
     } else if random.random_bool(0.5) {

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
+use super::tokens::{Token, list_terms, tokenize_document, tokenize_query};
+
 pub fn list_elements(value: &Value) -> &[Value] {
     match value {
         Value::Null => &[],
@@ -13,7 +15,7 @@ pub fn list_elements(value: &Value) -> &[Value] {
     }
 }
 
-pub fn list_tokens(value: &Value) -> Vec<&str> {
+pub fn list_words(value: &Value) -> Vec<&str> {
     let texts = list_elements(value).iter().filter_map(Value::as_str);
     texts.flat_map(str::split_whitespace).collect()
 }
@@ -42,8 +44,8 @@ fn compute_distance(left: &[char], right: &[char], max_distance: u32) -> Option<
     distances.min().map(|distance| distance + 1)
 }
 
-fn find_cost(request: &Value, word: &str, token: &str) -> Option<u32> {
-    if token == word || list_tokens(&request["synonyms"][word]).contains(&token) {
+fn find_cost(request: &Value, (word, is_last): (&str, bool), token: &str) -> Option<u32> {
+    if token == word || list_words(&request["synonyms"][word]).contains(&token) {
         return Some(0);
     }
     let [word_characters, token_characters] = [word, token].map(|it| Vec::from_iter(it.chars()));
@@ -54,24 +56,51 @@ fn find_cost(request: &Value, word: &str, token: &str) -> Option<u32> {
         _ => 2,
     };
     let max_edits = max_edits.min(request["max_edits"].as_u64().unwrap_or(0) as u32);
-    let is_completion = request["prefix"] == true
-        && list_tokens(&request["text"]).last() == Some(&word)
-        && token.starts_with(word);
+    let is_completion = request["prefix"] == true && is_last && token.starts_with(word);
     is_completion
         .then_some(1)
         .or_else(|| compute_distance(&word_characters, &token_characters, max_edits))
 }
 
 struct Column<'a> {
-    documents: Vec<Vec<&'a str>>,
+    documents: Vec<Vec<Token<'a>>>,
     frequencies: BTreeMap<&'a str, usize>,
     document_count: usize,
     mean_length: f32,
     weight: f32,
 }
 
+impl Column<'_> {
+    fn compute_idf(&self, frequency: usize) -> f32 {
+        (((self.document_count - frequency) as f32 + 0.5) / (frequency as f32 + 0.5)).ln_1p()
+    }
+
+    /// `count` is the number of occurrences in `row`.
+    fn compute_score(&self, row: usize, idf: f32, cost: u32, count: usize) -> f64 {
+        let norm = 1.2 * (0.25 + 0.75 * self.documents[row].len() as f32 / self.mean_length);
+        let weight = idf * 2.2 * self.weight * 0.5f32.powi(cost as i32);
+        f64::from(weight * (count as f32 / (count as f32 + norm)))
+    }
+}
+
+/// Returns the tokens of each occurrence of `phrase` in `document`.
+fn find_phrases<'a>(document: &[Token<'a>], phrase: &[Token<'_>]) -> Vec<Vec<Token<'a>>> {
+    let match_at = |first: &Token<'_>| {
+        let find_token = |expected: &Token<'_>| {
+            let key = (expected.term, first.position + expected.position);
+            document.iter().find(|it| (it.term, it.position) == key)
+        };
+        phrase.iter().map(|it| find_token(it).copied()).collect()
+    };
+    let firsts = document.iter().filter(|it| it.term == phrase[0].term);
+    firsts.filter_map(match_at).collect()
+}
+
 pub struct TextModel<'a> {
     request: &'a Value,
+    tokenizer_version: u32,
+    /// Empty unless the request has a phrase of several tokens.
+    phrase: Vec<Token<'a>>,
     columns: Vec<Column<'a>>,
     /// For each distinct token of the text, the cost of each alternative.
     alternatives: Vec<BTreeMap<&'a str, u32>>,
@@ -80,11 +109,17 @@ pub struct TextModel<'a> {
 }
 
 impl<'a> TextModel<'a> {
-    pub fn new(rows: &[&'a Value], request: &'a Value) -> Self {
+    pub fn new(rows: &[&'a Value], request: &'a Value, tokenizer_version: u32) -> Self {
         let create_column = |name: &str| {
-            let documents = Vec::from_iter(rows.iter().map(|&row| list_tokens(&row[name])));
+            let documents = Vec::from_iter(
+                rows.iter()
+                    .map(|&row| tokenize_document(&row[name], tokenizer_version)),
+            );
             let mut frequencies = BTreeMap::new();
-            for &token in documents.iter().flat_map(BTreeSet::from_iter) {
+            for token in documents
+                .iter()
+                .flat_map(|it| BTreeSet::from_iter(list_terms(it)))
+            {
                 *frequencies.entry(token).or_default() += 1;
             }
             let document_count = documents.iter().filter(|tokens| !tokens.is_empty()).count();
@@ -98,7 +133,7 @@ impl<'a> TextModel<'a> {
             }
         };
         let columns = Vec::from_iter(
-            list_tokens(&request["text_columns"])
+            list_words(&request["text_columns"])
                 .into_iter()
                 .map(create_column),
         );
@@ -106,15 +141,25 @@ impl<'a> TextModel<'a> {
         for (&token, frequency) in columns.iter().flat_map(|column| &column.frequencies) {
             *vocabulary.entry(token).or_default() += frequency;
         }
+        let text = request.get("phrase").unwrap_or(&request["text"]);
+        let mut phrase = tokenize_query(text.as_str().unwrap(), tokenizer_version);
+        let words = list_terms(&phrase);
+        if request.get("phrase").is_none() || phrase.len() == 1 {
+            phrase.clear();
+        }
         let list_alternatives = |word: &str| {
             let entries = vocabulary.iter().filter_map(|(&token, &frequency)| {
-                Some((find_cost(request, word, token)?, Reverse(frequency), token))
+                let cost = find_cost(request, (word, words.last() == Some(&word)), token)?;
+                Some((cost, Reverse(frequency), token))
             });
             let first_entries = BTreeSet::from_iter(entries).into_iter().take(50);
             BTreeMap::from_iter(first_entries.map(|(cost, _, token)| (token, cost)))
         };
-        let words = BTreeSet::from_iter(list_tokens(&request["text"]));
-        let alternatives = Vec::from_iter(words.into_iter().map(list_alternatives));
+        let alternatives = Vec::from_iter(
+            BTreeSet::from_iter(words.clone())
+                .into_iter()
+                .map(list_alternatives),
+        );
         let list_max_frequencies = |costs: &BTreeMap<&str, u32>| {
             let find_max = |column: &Column<'_>| {
                 costs
@@ -130,37 +175,54 @@ impl<'a> TextModel<'a> {
         let max_frequencies = alternatives.iter().map(list_max_frequencies).collect();
         Self {
             request,
+            tokenizer_version,
+            phrase,
             columns,
             alternatives,
             max_frequencies,
         }
     }
 
+    fn combine_columns(&self, scores: impl Iterator<Item = f64>) -> f64 {
+        match self.request["combine"].as_str() {
+            Some("max") => scores.fold(0.0, f64::max),
+            _ => scores.sum(),
+        }
+    }
+
+    fn score_phrase(&self, row: usize) -> f64 {
+        self.combine_columns(self.columns.iter().map(|column| {
+            let get_frequency = |term| column.frequencies.get(term).copied().unwrap_or(0);
+            let idfs = self
+                .phrase
+                .iter()
+                .map(|it| column.compute_idf(get_frequency(it.term)));
+            let count = find_phrases(&column.documents[row], &self.phrase).len();
+            column.compute_score(row, idfs.sum(), 0, count)
+        }))
+    }
+
     /// Returns `None` unless the row matches. It rounds as the index does, so that the same rows tie.
     pub fn score_row(&self, row: usize) -> Option<f32> {
+        if !self.phrase.is_empty() {
+            return Some(self.score_phrase(row) as f32).filter(|&score| score > 0.0);
+        }
         let mut scores = Vec::new();
         for (costs, max_frequencies) in self.alternatives.iter().zip(&self.max_frequencies) {
             let score_column = |(column, &frequency): (&Column<'_>, &usize)| {
-                let idf = (((column.document_count - frequency) as f32 + 0.5)
-                    / (frequency as f32 + 0.5))
-                    .ln_1p();
-                let tokens = &column.documents[row];
-                let norm = 1.2 * (0.25 + 0.75 * tokens.len() as f32 / column.mean_length);
-                let score_token = |token: &&str| {
-                    let weight = idf * 2.2 * column.weight * 0.5f32.powi(*costs.get(token)? as i32);
-                    let count = tokens.iter().filter(|other| *other == token).count() as f32;
-                    Some(f64::from(weight * (count / (count + norm))))
+                let (idf, tokens) = (column.compute_idf(frequency), &column.documents[row]);
+                let score_token = |token: &Token<'_>| {
+                    let cost = *costs.get(token.term)?;
+                    let count = tokens.iter().filter(|it| it.term == token.term).count();
+                    Some(column.compute_score(row, idf, cost, count))
                 };
                 tokens.iter().filter_map(score_token).fold(0.0, f64::max)
             };
-            let column_scores = self.columns.iter().zip(max_frequencies).map(score_column);
-            scores.push(match self.request["combine"].as_str() {
-                Some("max") => column_scores.fold(0.0, f64::max),
-                _ => column_scores.sum(),
-            });
+            let columns = self.columns.iter().zip(max_frequencies);
+            scores.push(self.combine_columns(columns.map(score_column)));
         }
         let required_count = if self.request["operator"] == "and" {
-            scores.len()
+            scores.len().max(1)
         } else {
             1
         };
@@ -169,24 +231,25 @@ impl<'a> TextModel<'a> {
     }
 
     pub fn find_highlights(&self, value: &Value) -> Value {
-        let Some(text) = value.as_str() else {
+        if !value.is_string() {
             return list_elements(value)
                 .iter()
                 .map(|it| self.find_highlights(it))
                 .collect();
-        };
-        let (mut ranges, mut start) = (Vec::new(), 0);
-        for token in text.split(' ') {
-            let end = start + token.chars().count();
-            if self
-                .alternatives
-                .iter()
-                .any(|costs| costs.contains_key(token))
-            {
-                ranges.push([start, end]);
-            }
-            start = end + 1;
         }
-        json!(ranges)
+        let mut tokens = tokenize_document(value, self.tokenizer_version);
+        if self.phrase.is_empty() {
+            tokens.retain(|token| {
+                self.alternatives
+                    .iter()
+                    .any(|it| it.contains_key(token.term))
+            });
+        } else {
+            tokens = find_phrases(&tokens, &self.phrase).concat();
+        }
+        let indexes = tokens.iter().flat_map(|it| it.range[0]..it.range[1]);
+        let indexes = Vec::from_iter(BTreeSet::from_iter(indexes));
+        let ranges = indexes.chunk_by(|left, right| left + 1 == *right);
+        ranges.map(|it| json!([it[0], it[0] + it.len()])).collect()
     }
 }
