@@ -17,7 +17,7 @@ fn generate_word(random: &mut StdRng) -> Word {
     if random.random_bool(0.1) {
         return ["", UNSPACED_WORDS.choose(random).unwrap(), ""].map(String::from);
     }
-    let (letters, symbols) = (['a', 'a', '1', 'æ'], ['ᵃ', 'ᵃ', '¹', '⑪']);
+    let (letters, symbols) = (['e', 'e', '1', 'æ'], ['ᵉ', 'ᵉ', '¹', '⑪']);
     [(symbols, 0.3, 3), (letters, 1.0, 6), (symbols, 0.3, 3)].map(
         |(alphabet, probability, max_length)| {
             let length =
@@ -28,7 +28,7 @@ fn generate_word(random: &mut StdRng) -> Word {
 }
 
 fn normalize_text(text: &str, folds_accents: bool) -> String {
-    let text = text.replace('ᵃ', "a").replace('¹', "1").replace('⑪', "11");
+    let text = text.replace('ᵉ', "e").replace('¹', "1").replace('⑪', "11");
     text.replace('æ', if folds_accents { "ae" } else { "æ" })
 }
 
