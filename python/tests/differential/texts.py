@@ -12,9 +12,10 @@ from numpy.random import Generator
 from .sampling import choose_count, choose_indices, choose_item, choose_null_mask
 
 TOKENIZERS = ["default", "default", "default", "whitespace", "ngram3"]
+# None starts with a unit, which would form a quantity with the preceding word.
 SPECIAL_WORDS = [
     *["Red", "RED", "red,", "it's", "xk-4471", "x_y", "3.14", "...", "😀", "caf\u00e9", "cafe\u0301"],
-    *["Straße", "Привет", "हिन्दी", "한국어", "日本語", "abc日かなdef", "a\u00a0b", "w1\tw0\n"],
+    *["Straße", "Привет", "हिन्दी", "한국어", "日本語", "abc日かなdef", "c\u00a0b", "w1\tw0\n"],
     *["STRASSE", "\uff35\uff33\uff22", "usb", "⚠\ufe0fWarning", "warning", "warn\u00ading", "red™"],
     *[
         "red\u200bw1",
@@ -29,7 +30,7 @@ SPECIAL_WORDS = [
     ],
     *["한국", "한국어를", "국", "usb를", "كَتَبَ", "كتب", "x" * 300 + "red", "\u0301red"],
     *["seven77", "eight888", "fifteen_letters", "sixteen0letters0", "sixteen0letters01"],
-    *["xk4471", "k-44", "14", "😀😀red", "ガイ", "ツアーガイドブック"],
+    *["xk4471", "j-44", "14", "😀😀red", "ガイ", "ツアーガイドブック"],
     *["y" * 255, "y" * 256, "é" * 128],
 ]
 WORDS = ["w0", "w1", "w2", *SPECIAL_WORDS, *(f"w{index}" for index in range(3, 50_000))]

@@ -163,8 +163,8 @@ def test_sum_over_indexes_equals_that_of_the_oracle(table, seed):
     for name, limit in zip("abc" * 10, [1, 10, 10, 50, 5000] * 6, strict=True):
         text, scores = texts.generate_query_text(random, columns[name]), np.zeros(len(ids))
         for tokenizer, oracle in oracles.items():
-            for token in set(texts.tokenize_query(text, tokenizer)):
-                scores += oracle.compute_scores([token], is_live) * is_live
+            for phrase in texts.list_query_phrases(text, tokenizer, "text"):
+                scores += oracle.compute_scores(phrase, is_live) * is_live
         hits = table.search(text).limit(limit).to_list()
         actual = [hit["_score"] for hit in hits]
         assert actual == pytest.approx(sorted(scores[scores > 0], reverse=True)[:limit], rel=1e-4)

@@ -475,6 +475,9 @@ fn word_pairs_do_not_change_the_results_of_phrases() {
         "数据库",
         "red",
         "red",
+        "16",
+        "GB",
+        "16GB",
     ];
     let generate_words = |random: &mut StdRng, count: usize| {
         let generate_word = |_| match words.get(random.random_range(0..2 * words.len())) {

@@ -99,3 +99,23 @@ pub async fn check_merge(client: &Client) {
     let verification = client.verify(DOCUMENTS, None).await.unwrap();
     assert!(verification.ok, "{:?}", verification.errors);
 }
+
+/// Checks that an appended row has the tokenizer version of the stored index, until a rebuild.
+pub async fn check_tokenizer_upgrade(client: &Client, is_current: bool) {
+    let row =
+        json!({"id": 9000, "embedding": create_embedding(0), "body": "7.5 x 16 GB", "year": 0});
+    let rows = Rows::from_json([row]);
+    client.append(DOCUMENTS, rows).await.unwrap();
+    let check_matches = async |is_current: bool| {
+        for (text, expected) in [("7", !is_current), ("16GB", is_current), ("7.5", true)] {
+            let request = json!({"text": text, "consistency": "strong"});
+            let rows = query_rows(client, DOCUMENTS, &request).await;
+            assert_eq!(rows.len(), usize::from(expected), "{text}");
+        }
+    };
+    check_matches(is_current).await;
+    let indexes = json!([{"name": "text", "type": "text", "columns": ["body"]}]);
+    let build_id = submit_build(client, DOCUMENTS, &indexes).await;
+    wait_for_commit(client, DOCUMENTS, &build_id).await;
+    check_matches(true).await;
+}

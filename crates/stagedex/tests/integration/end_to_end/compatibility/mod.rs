@@ -147,11 +147,9 @@ async fn check_fixture(fixture: &Path, format_version: u16) {
     }
     check_queries(client, &expected.queries).await;
     check_transactions(client, &expected, format_version).await;
-    if expected
-        .histories
-        .iter()
-        .any(|(table, _)| table == documents::DOCUMENTS)
-    {
+    let mut tables = expected.histories.iter().map(|(table, _)| table);
+    let has_documents = tables.any(|table| table == documents::DOCUMENTS);
+    if has_documents {
         documents::check_merge(client).await;
     }
     let queries = change_and_restore(client, expected.queries).await;
@@ -165,6 +163,9 @@ async fn check_fixture(fixture: &Path, format_version: u16) {
     })
     .await;
     check_queries(client, &queries).await;
+    if has_documents {
+        documents::check_tokenizer_upgrade(client, format_version == FORMAT_VERSION).await;
+    }
     for (table, _) in &expected.histories {
         verify_versions(client, table).await;
         let build = post_json(client, &[table, "builds"], &json!({})).await;
