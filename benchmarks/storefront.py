@@ -7,6 +7,7 @@ milliseconds. OpenSearch has one merged segment, no request cache and exact coun
 
 import argparse
 import http.client
+import itertools
 import json
 import random
 import re
@@ -18,8 +19,10 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+import numpy as np
 import psutil
 import pyarrow as pa
+import pyarrow.compute as pc
 import stagedex
 
 from examples.storefront.packages import create_rows
@@ -57,37 +60,43 @@ class Server:
         return 1000 * cpu_time / len(queries), 1000 * statistics.median(latencies)
 
 
-def generate_batches(packages: list[Json], row_count: int) -> Iterator[list[Json]]:
-    generator = random.Random(1)
-
-    def generate_row(key: int) -> Json:
-        first, *others = generator.choices(packages, k=5)
-        return {
-            "id": key,
-            "title": f"{first['name']} {first['summary']}",
-            "body": ". ".join(other["summary"] for other in others),
-            "section": first["section"],
-            "family": first["family"],
-            "price": round(generator.lognormvariate(3, 1.2), 2),
-            "sales": int(generator.paretovariate(0.8)),
-        }
-
+def generate_batches(
+    packages: list[Json], row_count: int, has_string_keys: bool
+) -> Iterator[pa.RecordBatch]:
+    generator, source = np.random.default_rng(1), pa.RecordBatch.from_pylist(packages)
     for start in range(0, row_count, BATCH_ROW_COUNT):
-        yield [generate_row(key) for key in range(start, min(row_count, start + BATCH_ROW_COUNT))]
+        keys = range(start, min(row_count, start + BATCH_ROW_COUNT))
+        first, *others = map(source.take, generator.integers(len(source), size=(5, len(keys))))
+        yield pa.record_batch(
+            {
+                "id": [create_key(key, has_string_keys) for key in keys],
+                "title": pc.binary_join_element_wise(first["name"], first["summary"], " "),
+                "body": pc.binary_join_element_wise(*(it["summary"] for it in others), ". "),
+                "section": first["section"],
+                "family": first["family"],
+                "price": generator.lognormal(3, 1.2, len(keys)).round(2),
+                "sales": generator.pareto(0.8, len(keys)).astype(np.int64) + 1,
+            }
+        )
 
 
-def load_stagedex(database: stagedex.Connection, batches: Iterator[list[Json]]) -> None:
-    table = database.create_table(TABLE_NAME)
-    table.add(pa.concat_tables(pa.Table.from_pylist(rows) for rows in batches))
+def create_key(row_index: int, is_string: bool) -> int | str:
+    """String keys are in random order."""
+    return f"{row_index * 0x9E3779B97F4B % 2**48:012x}" if is_string else row_index
+
+
+def load_stagedex(database: stagedex.Connection, batches: Iterator[pa.RecordBatch]) -> None:
+    table, first = database.create_table(TABLE_NAME), next(batches)
+    table.add(pa.RecordBatchReader.from_batches(first.schema, itertools.chain([first], batches)))
     scalar_indexes = [stagedex.ScalarIndex(name) for name in ("section", "family")]
     table.create_index(stagedex.TextIndex(TEXT_COLUMNS), *scalar_indexes).wait()
 
 
-def load_opensearch(server: Server, batches: Iterator[list[Json]]) -> None:
+def load_opensearch(server: Server, batches: Iterator[pa.RecordBatch]) -> None:
     # Like the tokenizer `default`, this splits at every character but letters and digits.
     analyzer = {"type": "pattern", "pattern": r"[^\p{L}\p{N}]+"}
     types = {"section": "keyword", "family": "keyword", "price": "double", "sales": "long"}
-    types |= dict.fromkeys(TEXT_COLUMNS, "text") | {"id": "long"}
+    types |= dict.fromkeys(TEXT_COLUMNS, "text") | {"id": "keyword"}
     settings = {
         "number_of_replicas": 0,
         "refresh_interval": -1,
@@ -97,13 +106,13 @@ def load_opensearch(server: Server, batches: Iterator[list[Json]]) -> None:
     mappings = {"properties": {name: {"type": type_name} for name, type_name in types.items()}}
     server.send_request("PUT", f"/{TABLE_NAME}", {"settings": settings, "mappings": mappings})
     for rows in batches:
-        lines = "".join(f'{{"index": {{}}}}\n{json.dumps(row)}\n' for row in rows)
+        lines = "".join(f'{{"index": {{}}}}\n{json.dumps(row)}\n' for row in rows.to_pylist())
         server.send_request("POST", f"/{TABLE_NAME}/_bulk", lines)
     for action in ("_refresh", "_forcemerge?max_num_segments=1", "_refresh"):
         server.send_request("POST", f"/{TABLE_NAME}/{action}")
 
 
-def create_requests(words: list[str]) -> dict[str, tuple[Json, Json]]:
+def create_requests(words: list[str], key: int | str) -> dict[str, tuple[Json, Json]]:
     """Return the request of each feature for Stagedex, and for OpenSearch."""
     first, last = words
     text = f"{first} {last}"
@@ -135,6 +144,11 @@ def create_requests(words: list[str]) -> dict[str, tuple[Json, Json]]:
             {"operator": "and"},
             match_text(text, type="cross_fields", operator="and"),
         ),
+        "phrase": ({"text": None, "phrase": text}, match_text(text, type="phrase")),
+        "combine max": (
+            {"combine": "max", "text_weights": {"title": 3}},
+            match_text(text, type="cross_fields", fields=["title^3", "body"]),
+        ),
         "count": ({"count": True}, {"track_total_hits": True}),
         "facets": ({"facets": facets}, {"aggs": aggregations}),
         "order_by": ({"order_by": [{"column": "price"}]}, {"sort": ["price"]}),
@@ -142,6 +156,10 @@ def create_requests(words: list[str]) -> dict[str, tuple[Json, Json]]:
         "NOT text_match": (
             {"filter": "NOT text_match(title, 'library')"},
             {"query": {"bool": exclusion}},
+        ),
+        "key <>": (
+            {"filter": f"id <> {key!r}"},
+            {"query": {"bool": exclusion | {"must_not": {"term": {"id": key}}}}},
         ),
         "boosts": (
             {"boosts": [{"column": "price", "origin": 30, "half_life": 20}]},
@@ -189,6 +207,7 @@ def main() -> None:
     )
     parser.add_argument("--opensearch", nargs=2, metavar=("URL", "PID"))
     parser.add_argument("--row-count", type=int, default=0, help="load this many rows first")
+    parser.add_argument("--string-keys", action="store_true", help="instead of ascending integers")
     parser.add_argument("--query-count", type=int, default=500)
     parser.add_argument("--feature", default="", help="a pattern of the features to time")
     arguments = parser.parse_args()
@@ -196,10 +215,12 @@ def main() -> None:
     ours = Server(arguments.stagedex[0], int(arguments.stagedex[1]))
     peer = arguments.opensearch and Server(arguments.opensearch[0], int(arguments.opensearch[1]))
     database = stagedex.connect(arguments.stagedex[0])
+    has_string_keys = arguments.string_keys
     if arguments.row_count:
-        load_stagedex(database, generate_batches(packages, arguments.row_count))
+        list_batches = partial(generate_batches, packages, arguments.row_count, has_string_keys)
+        load_stagedex(database, list_batches())
         if peer:
-            load_opensearch(peer, generate_batches(packages, arguments.row_count))
+            load_opensearch(peer, list_batches())
     base_query, generator = database.open_table(TABLE_NAME).search(), random.Random()
     sides: list[tuple[Server, int, Callable[[Json], object]]] = [
         (ours, 0, partial(ours.send_request, "POST", f"/v1/tables/{TABLE_NAME}/query")),
@@ -208,11 +229,12 @@ def main() -> None:
     if peer:
         sides.append((peer, 1, partial(peer.send_request, "POST", f"/{TABLE_NAME}/_search")))
     print(f"{'':15}", "    CPU    HTTP", "    CPU  Python", "peer CPU   HTTP")
-    for name in filter(re.compile(arguments.feature).search, create_requests(["first", "last"])):
+    for name in filter(re.compile(arguments.feature).search, create_requests(["first", "last"], 0)):
         # The first round warms up caches and the JVM, with other words.
         for _ in range(2):
             word_lists = [generate_words(packages, generator) for _ in range(arguments.query_count)]
-            pairs = [create_requests(words)[name] for words in word_lists]
+            keys = (create_key(generator.randrange(1000), has_string_keys) for _ in word_lists)
+            pairs = [create_requests(*it)[name] for it in zip(word_lists, keys, strict=True)]
             times: list[float] = []
             for server, index, send_query in sides:
                 server.connection.close()

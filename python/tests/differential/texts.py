@@ -14,7 +14,19 @@ from .sampling import choose_count, choose_indices, choose_item, choose_null_mas
 TOKENIZERS = ["default", "default", "default", "whitespace", "ngram3"]
 # None starts with a unit, which would form a quantity with the preceding word.
 SPECIAL_WORDS = [
-    *["Red", "RED", "red,", "it's", "xk-4471", "x_y", "3.14", "...", "😀", "caf\u00e9", "cafe\u0301"],
+    *[
+        "Red",
+        "RED",
+        "red,",
+        "it's",
+        "xk-4471",
+        "x_y",
+        "3.14",
+        "...",
+        "😀",
+        "caf\u00e9",
+        "cafe\u0301",
+    ],
     *["Straße", "Привет", "हिन्दी", "한국어", "日本語", "abc日かなdef", "c\u00a0b", "w1\tw0\n"],
     *["STRASSE", "\uff35\uff33\uff22", "usb", "⚠\ufe0fWarning", "warning", "warn\u00ading", "red™"],
     *[
