@@ -20,7 +20,7 @@ It counts as a restore for open transactions, because they already know that not
 
 **Missing columns.** Only a column that was added later may be absent from an input. Its size in the manifest does not tell whether it has values, because a compaction stores nulls, and the size in the new fragments does not tell an absent column from one of nulls. So the import tasks report the columns that they saw, and workers scan the stored values of the others.
 
-**Not built: `if_greater` for `replace`.** It must know which keys were written after `since_version`, across compactions, and the filters of later deletes. Neither is recorded. Filters are deliberately absent from outcomes, since they quote rows.
+[With `if_greater`](replace-if-greater.md), it resolves later writes instead.
 
 ## `upsert`
 

@@ -24,10 +24,8 @@ pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
     else {
         return false;
     };
-    let is_compaction_due = || {
-        !state.head.has_open_transaction(Operation::Build)
-            && !select_tiny_groups(manifest).is_empty()
-    };
+    let is_compaction_due =
+        || !state.head.has_open_rebuild() && !select_tiny_groups(manifest).is_empty();
     !state.head.has_open_transaction(Operation::AutoIndex)
         && (iterate_due_indexes(manifest).next().is_some() || is_compaction_due())
 }

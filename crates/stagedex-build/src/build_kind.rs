@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::Result;
+use stagedex_core::{Result, Schema};
 use stagedex_table::{Change, Head, Manifest};
 
 use crate::query_sample::QuerySamples;
@@ -17,8 +17,25 @@ pub(crate) struct BuildView<'a> {
     pub fleet: FleetSummary,
     pub logged: &'a LoggedBuild,
     pub latest: Arc<Manifest>,
+    /// For a replacement with `if_greater`, the last version whose writes a complete job has read.
+    pub resolved: Option<&'a Arc<Manifest>>,
     pub query_samples: &'a QuerySamples,
     pub is_staged: bool,
+}
+
+impl<'a> BuildView<'a> {
+    /// Returns the schema that the latest version has after a commit of rows with `schema`.
+    pub fn merge_schema(&self, schema: &Schema) -> Result<Arc<Schema>> {
+        Ok(Arc::new(match self.latest.schema.columns.is_empty() {
+            true => schema.clone(),
+            false => self.latest.schema.merge_types(schema)?,
+        }))
+    }
+
+    /// Returns the resolved version, if rows have changed since.
+    pub fn find_outdated_resolution(&self) -> Option<&'a Arc<Manifest>> {
+        (self.resolved).filter(|it| it.version.number < self.latest.row_version)
+    }
 }
 
 pub(crate) trait BuildKind: Send + Sync {
@@ -29,6 +46,11 @@ pub(crate) trait BuildKind: Send + Sync {
 
     fn as_upsert(&self) -> Option<&UpsertingImport> {
         None
+    }
+
+    /// Whether the commit is stale unless the build has compared every row of the latest version.
+    fn compares_stored_rows(&self) -> bool {
+        false
     }
 
     /// Fails with `Conflict` if the build, whose base has the number `base_version`, can never commit.

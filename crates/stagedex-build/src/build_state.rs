@@ -158,13 +158,18 @@ impl LoggedBuild {
         (0..self.jobs.len() as u32).filter_map(|job| self.get_job(job))
     }
 
+    /// Returns the jobs whose first stage is `stage`.
+    pub(crate) fn list_stage_jobs(&self, stage: &'static str) -> impl Iterator<Item = &Job> {
+        (self.list_jobs()).filter(move |job| job.plan.get_first_stage() == stage)
+    }
+
     pub(crate) fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }
 
     pub(crate) fn find_compaction_job(&self) -> Option<&Job> {
         self.get_job(0)
-            .filter(|job| job.plan.graph.stages[0].name == COMPACTION_STAGE)
+            .filter(|job| job.plan.get_first_stage() == COMPACTION_STAGE)
     }
 
     /// Returns the compaction job, unless a current job was planned from its outputs.
@@ -255,13 +260,22 @@ impl LoggedBuild {
         spec: &IndexSpec,
         extended_build: Option<TransactionId>,
     ) -> NewIndex {
+        self.collect_index_part(spec, |plan| plan.extended_build == extended_build)
+    }
+
+    /// Returns what the jobs for which `is_match` is true have built so far of the index `spec`.
+    pub(crate) fn collect_index_part(
+        &self,
+        spec: &IndexSpec,
+        is_match: impl Fn(&JobPlan) -> bool,
+    ) -> NewIndex {
         let mut index = NewIndex {
             spec: spec.clone(),
             segments: Vec::new(),
             derived_files: Vec::new(),
         };
         for job in self.list_unreplaced_jobs() {
-            if *job.plan.spec == *spec && job.plan.extended_build == extended_build {
+            if *job.plan.spec == *spec && is_match(&job.plan) {
                 index.segments.extend(job.list_segments());
                 index.derived_files.extend(job.list_derived_files());
             }

@@ -124,12 +124,20 @@ fn list_uncovered_fragments<'a>(
         .logged
         .find_compaction_job()
         .map(|job| &job.fragment_ids);
-    let mut indexes = BTreeMap::<&str, (&Job, RoaringBitmap)>::new();
+    let mut indexes = Vec::<(&Job, RoaringBitmap)>::new();
     let is_kept = |job: &&Job| !(job.plan.is_catch_up && replaced_jobs.contains(&job.number));
     for job in view.logged.list_unreplaced_jobs().filter(is_kept) {
-        let entry = indexes.entry(&job.plan.spec.name);
-        let (_, coverage) = entry.or_insert_with(|| (job, source_ids.cloned().unwrap_or_default()));
-        *coverage |= &job.fragment_ids;
+        // A replacement has the jobs of each definition that an index has had since its submission.
+        match indexes
+            .iter_mut()
+            .find(|(first, _)| first.plan.spec == job.plan.spec)
+        {
+            Some((_, coverage)) => *coverage |= &job.fragment_ids,
+            None => indexes.push((
+                job,
+                source_ids.cloned().unwrap_or_default() | &job.fragment_ids,
+            )),
+        }
     }
     let list_fragments = |(job, coverage): (&'a Job, RoaringBitmap)| {
         let fragments = view
@@ -139,9 +147,7 @@ fn list_uncovered_fragments<'a>(
             .filter(|f| !coverage.contains(f.id));
         (job, fragments.cloned().collect())
     };
-    let mut gaps: Vec<_> = indexes.into_values().map(list_fragments).collect();
-    gaps.sort_by_key(|(job, _)| job.number);
-    gaps
+    indexes.into_iter().map(list_fragments).collect()
 }
 
 /// Returns the task of `job` whose output is the `base_segment` of later jobs.

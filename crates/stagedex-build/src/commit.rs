@@ -15,6 +15,7 @@ use crate::compaction::CompactedFragments;
 use crate::driver::Driver;
 use crate::import::MAX_INDEX_ROUND_COUNT;
 use crate::measurements::encode_commit_summary;
+use crate::resolution::KeptRows;
 use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::Term;
@@ -28,8 +29,8 @@ const COMMIT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long writers wait while the query tier loads the last deletion files of a compaction.
 const DELETION_LOADING_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Each stale commit of an upsert delays the other writers, for up to 8 s.
-const MAX_STALE_UPSERT_COUNT: u32 = 8;
+/// Each stale commit of an import that compares stored rows delays the other writers, for up to 8 s.
+const MAX_STALE_COMPARISON_COUNT: u32 = 8;
 
 /// Runs the build until its transaction is closed.
 pub(crate) async fn run_to_commit(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result<()> {
@@ -47,7 +48,7 @@ async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result
         driver,
         rounds: FinalRounds::default(),
         stale_segments_count: 0,
-        stale_upsert_count: 0,
+        stale_comparison_count: 0,
         upsert_deletions: UpsertDeletions::default(),
     };
     commit.driver.sample_queries().await;
@@ -93,7 +94,7 @@ pub(crate) struct PendingCommit<'a> {
     pub driver: Driver<'a>,
     pub rounds: FinalRounds,
     stale_segments_count: u32,
-    stale_upsert_count: u32,
+    stale_comparison_count: u32,
     upsert_deletions: UpsertDeletions,
     deletions: DeletionTranslator<'a>,
 }
@@ -148,6 +149,23 @@ impl PendingCommit<'_> {
                 .update_compaction(compaction, &compacted.rewrites, &view.latest)
                 .await?;
         }
+        if let Change::Replace(replacement) = &mut change
+            && let (Some(resolution), Some(resolved)) = (&mut replacement.resolution, view.resolved)
+        {
+            let (kept, rows) = (
+                KeptRows::from_log(view.logged, resolved)?,
+                replacement.rows.clone(),
+            );
+            let update = (self.upsert_deletions).create_update(
+                &self.deletions,
+                rows,
+                &kept.deleted,
+                resolved,
+            );
+            resolution.deletions = update.await?.deletions;
+            resolution.kept_ids = kept.fragments.iter().map(|it| it.id).collect();
+            resolution.evaluated_version = resolved.version.number;
+        }
         let (upsert, rows) = match (self.driver.kind.as_upsert(), change) {
             (Some(upsert), Change::Append(rows)) => (upsert, rows),
             (_, change) => return Ok(change),
@@ -166,7 +184,7 @@ impl PendingCommit<'_> {
     /// Whether the commit must match every row, or should cover every row as the indexes that it
     /// replaces do.
     fn delays_writers(&self) -> bool {
-        self.driver.kind.as_upsert().is_some()
+        self.driver.kind.compares_stored_rows()
             || (self.driver.build.transaction.operation == Operation::Build
                 && self.driver.create_view().latest.auto_index)
     }
@@ -268,7 +286,7 @@ impl PendingCommit<'_> {
 
     /// Seals the jobs and commits them. A compaction is stale if its sources have lost further rows.
     /// The leader then delays the writers for a second or more. Returns false if the change lacks the
-    /// segments of an index that was just committed, or the matches of an upsert in new fragments.
+    /// segments of an index that was just committed, or the comparison of an import with new rows.
     async fn send_commit(
         &mut self,
         mut change: Change,
@@ -300,11 +318,11 @@ impl PendingCommit<'_> {
                 self.stale_segments_count += 1;
                 return Ok(false);
             }
-            if self.driver.kind.as_upsert().is_some() {
-                self.stale_upsert_count += 1;
-                if self.stale_upsert_count > MAX_STALE_UPSERT_COUNT {
+            if self.driver.kind.compares_stored_rows() {
+                self.stale_comparison_count += 1;
+                if self.stale_comparison_count > MAX_STALE_COMPARISON_COUNT {
                     return Err(Error::conflict(format!(
-                        "other writes committed first {MAX_STALE_UPSERT_COUNT} times while the \
+                        "other writes committed first {MAX_STALE_COMPARISON_COUNT} times while the \
                          workers matched their rows; retry with more workers or a smaller source"
                     )));
                 }

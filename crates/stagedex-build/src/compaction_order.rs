@@ -25,7 +25,7 @@ pub(crate) async fn wait_for_earlier_builds(
     if build.transaction.operation != Operation::Build {
         return term
             .get_table(&build.scope.table)
-            .is_some_and(|state| !state.head.has_open_transaction(Operation::Build));
+            .is_some_and(|state| !state.head.has_open_rebuild());
     }
     loop {
         let earlier = inspect_earlier_builds(term, &build.scope, key);
@@ -48,7 +48,7 @@ fn inspect_earlier_builds(term: &Term, scope: &BuildScope, key: BuildKey) -> Vec
     let earlier = state
         .iter()
         .flat_map(|state| state.head.transactions.range(..scope.transaction));
-    let builds = earlier.filter(|(_, open)| open.operation == Operation::Build);
+    let builds = earlier.filter(|(_, open)| open.rebuilds_stored_rows());
     let inspect_build = |id| {
         let handle = term.get_build_handle(&scope.table, id);
         let Some(other_key) = handle.and_then(|handle| handle.key.get().copied()) else {

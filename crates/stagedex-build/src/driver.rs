@@ -17,6 +17,8 @@ use crate::coverage::ExpectedChecksums;
 use crate::final_files::FinalFiles;
 use crate::log::BuildLog;
 use crate::query_sample::{QuerySamples, store_query_samples};
+use crate::resolution::find_resolved_version;
+use crate::retry::retry_until_available;
 use crate::scheduler::{BuildKey, NewBuild, Scheduler};
 use crate::term::{OpenBuild, Term};
 use crate::{AttemptCounters, JobPlan, LogEntry, LoggedBuild};
@@ -30,6 +32,8 @@ pub(crate) struct Driver<'a> {
     pub key: BuildKey,
     pub final_files: Arc<FinalFiles>,
     base: Arc<Manifest>,
+    /// See [`BuildView::resolved`].
+    resolved: Option<Arc<Manifest>>,
     /// The lock is never contended. It lets an announcement borrow the driver during an append.
     log: Mutex<BuildLog>,
     /// Equal to the scheduler's, whose lock planning would hold for too long.
@@ -98,6 +102,7 @@ impl<'a> Driver<'a> {
             key,
             final_files: Arc::default(),
             base,
+            resolved: None,
             log: Mutex::new(log),
             logged,
             checksums,
@@ -114,6 +119,7 @@ impl<'a> Driver<'a> {
             options: &self.term.options,
             fleet: self.term.dispatcher.inspect(Scheduler::summarize_fleet),
             logged: &self.logged,
+            resolved: self.resolved.as_ref(),
             query_samples: &self.query_samples,
             is_staged: self.find_staging().is_some_and(|it| !it.is_published),
             latest: latest.unwrap_or_else(|| self.base.clone()),
@@ -155,6 +161,11 @@ impl<'a> Driver<'a> {
         }
         loop {
             self.run_planned_jobs(announcer).await?;
+            if let Some(version) = find_resolved_version(&self.logged)? {
+                let (loader, table) = (self.term.leader.loader(), &self.build.scope.table);
+                let load = || loader.load_manifest(table, &version);
+                self.resolved = Some(retry_until_available(&self.term.environment, load).await?);
+            }
             let plans = self.kind.plan_round(&self.create_view())?;
             if !self.start_round(plans).await? {
                 return self.checksums.check_coverage(&self.logged).await;

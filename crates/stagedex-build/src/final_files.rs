@@ -62,6 +62,12 @@ fn list_files(change: &Change) -> BTreeSet<&FileRef> {
             .into_iter()
             .flat_map(|segment| &segment.files),
     );
+    if let Change::Replace(replacement) = change {
+        let kept = replacement
+            .iterate_kept_indexes()
+            .flat_map(|it| &it.derived_files);
+        derived_files.extend(kept.map(|(_, file)| file));
+    }
     if let Change::Compact(compaction, change) = change {
         files.extend(compaction.deletions.iter().map(|deletions| &deletions.file));
         files.extend(list_files(change));

@@ -13,6 +13,7 @@ use stagedex_table::{Change, Head, Index, Manifest, NewRows, RowSegments};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::job::Job;
+use crate::resolution_tasks::{HISTORY_STAGE, RESOLUTION_STAGE};
 use crate::row_segments::plan_row_segments;
 use crate::{CoordinatorOptions, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs};
 
@@ -25,9 +26,13 @@ pub(crate) fn get_import_planner(options: &CoordinatorOptions) -> Result<&dyn Im
     options.import_planner.as_deref().ok_or_else(refuse)
 }
 
-/// Returns the jobs of the [`ImportPlanner`], which unlike all others read no fragment.
+/// Returns the jobs of the [`ImportPlanner`].
 fn list_fragment_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
-    let is_fragment_job = |job: &&Job| !job.plan.has_index() && job.plan.fragments.is_empty();
+    let is_fragment_job = |Job { plan, .. }: &&Job| {
+        !plan.has_index()
+            && plan.fragments.is_empty()
+            && ![HISTORY_STAGE, RESOLUTION_STAGE].contains(&plan.get_first_stage())
+    };
     logged.list_jobs().filter(is_fragment_job)
 }
 

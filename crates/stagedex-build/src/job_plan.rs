@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Fragment, IndexKind, IndexSpec, Schema, Stage, TaskGraph, TaskSpec};
+use stagedex_core::{Fragment, IndexKind, IndexSpec, Schema, Stage, TaskGraph, TaskSpec, codec};
 use stagedex_table::TransactionId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +115,22 @@ impl JobPlan {
         };
         (!groups.is_empty())
             .then(|| Self::new_without_index(schema.clone(), groups.concat(), graph))
+    }
+
+    /// Returns a job without an index whose one task has no slices.
+    pub(crate) fn new_without_rows(schema: &Arc<Schema>, stage: &str, memory_bytes: u64) -> Self {
+        let plan = Self::from_fragment_groups(schema, stage, &[Vec::new()], |_| memory_bytes);
+        plan.expect("there is a group")
+    }
+
+    pub(crate) fn with_parameters(mut self, parameters: &impl Serialize) -> Self {
+        Arc::make_mut(&mut self.graph).parameters = codec::encode(parameters);
+        self
+    }
+
+    /// Returns the name of the graph's first stage.
+    pub(crate) fn get_first_stage(&self) -> &str {
+        &self.graph.stages[0].name
     }
 
     /// Returns the index of the fragment `id` among those that the build wrote, if it is one.

@@ -31,6 +31,7 @@ mod index_build;
 mod index_definition;
 mod job;
 mod job_plan;
+mod join_plan;
 mod key_lookups;
 mod leader_lease;
 mod lifecycle;
@@ -47,6 +48,8 @@ mod query_sample;
 mod reachability;
 mod replacement;
 mod request;
+mod resolution;
+mod resolution_tasks;
 mod retry;
 mod row_match;
 mod row_segments;
@@ -71,6 +74,7 @@ pub use final_files::run_file_check;
 pub use index_definition::IndexDefinition;
 pub use job::AcceptedAttempt;
 pub use job_plan::{JobInput, JobPlan, JobShard};
+pub use join_plan::MATCHED_ROW_BYTES;
 pub use leader_lease::{LeaderRecord, read_leader};
 pub use log::LogRecord;
 pub use measurements::{FinishedBuild, MeasurementEncoder};
@@ -84,11 +88,14 @@ pub use protocol::{
 };
 pub use reachability::ReachabilityReporter;
 pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFormat};
+pub use resolution_tasks::{
+    Deletes, HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE,
+    ResolutionParameters, ResolvedRows, extend_columns,
+};
 pub use row_match::{MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, WorkerStatus, WorkerTask,
 };
-pub use upsert::MATCHED_ROW_BYTES;
 pub use verification::VerifyJob;
 pub use worker::{AttemptControl, LeaderConnector, TaskExecutor, Worker};

@@ -92,7 +92,9 @@ async fn commit_build(
         biased;
         error = conflict => Err(Rejection::Conflict(error.message)),
         result = run_to_commit(driver, announcer) => result.map_err(|error| match error.kind {
-            ErrorKind::Conflict if operation == Operation::Build => Rejection::Conflict(error.message),
+            ErrorKind::Conflict if build.transaction.rebuilds_stored_rows() => {
+                Rejection::Conflict(error.message)
+            }
             _ => Rejection::Failed(error),
         }),
         // It would hold every later version against expiry, and no client can abort it.

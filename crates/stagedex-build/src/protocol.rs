@@ -142,7 +142,13 @@ impl Lease {
             && !self.is_verification()
             && !self.is_file_check()
             && !self.is_key_lookup()
-            && ![COLUMN_CHECK_STAGE, crate::ROW_MATCH_STAGE].contains(&&*self.stage)
+            && ![
+                COLUMN_CHECK_STAGE,
+                crate::ROW_MATCH_STAGE,
+                crate::HISTORY_STAGE,
+                crate::RESOLUTION_STAGE,
+            ]
+            .contains(&&*self.stage)
     }
 
     /// Whether the task writes one key lookup for the fragments of its slices.

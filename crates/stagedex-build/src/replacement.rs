@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, Fragment, Result, codec, split_by_bytes};
-use stagedex_table::{Change, Head, Index, Manifest, Replacement};
+use roaring::MultiOps;
+use stagedex_core::{Error, Fragment, Result, split_by_bytes};
+use stagedex_table::{Change, Head, Index, Manifest, Replacement, Resolution};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::import::{Import, link_to_fragments};
 use crate::index_build::estimate_demand;
 use crate::planning::{ModelInputs, RoundPlanner};
 use crate::query_sample::list_unplanned_columns;
+use crate::resolution::ResolutionPlanner;
 use crate::sharding::ShardMap;
 use crate::{COLUMN_CHECK_STAGE, JobPlan, LoggedBuild};
 
@@ -34,7 +36,7 @@ impl ReplacingImport {
     }
 
     /// Returns the job that fails if a column which the source lacks has a stored value. A value that is
-    /// written later is a conflict.
+    /// written later is a conflict, or subject to `if_greater`.
     fn plan_column_check(&self, view: &BuildView<'_>) -> Result<Option<JobPlan>> {
         let (names, schema) = (self.import.list_missing_columns(view)?, &view.latest.schema);
         let positions = names.iter().map(|name| Ok(schema.find_column(name)?.0));
@@ -52,12 +54,22 @@ impl ReplacingImport {
         });
         let groups = Vec::from_iter(groups.map(<[_]>::to_vec));
         let get_memory = |_: &[_]| COLUMN_CHECK_MEMORY_BYTES;
-        let mut plan =
-            JobPlan::from_fragment_groups(schema, COLUMN_CHECK_STAGE, &groups, get_memory);
-        if let Some(plan) = &mut plan {
-            Arc::make_mut(&mut plan.graph).parameters = codec::encode(&names);
-        }
-        Ok(plan)
+        let plan = JobPlan::from_fragment_groups(schema, COLUMN_CHECK_STAGE, &groups, get_memory);
+        Ok(plan.map(|plan| plan.with_parameters(&names)))
+    }
+
+    /// Returns `None` without `if_greater`.
+    fn create_resolution_planner<'a>(
+        &'a self,
+        view: &'a BuildView<'a>,
+    ) -> Result<Option<ResolutionPlanner<'a>>> {
+        let create = |name| ResolutionPlanner::new(view, name, self.import.collect_rows(view)?);
+        self.import
+            .request
+            .if_greater
+            .as_deref()
+            .map(create)
+            .transpose()
     }
 
     /// Plans each index of the latest version that no job builds as it is now defined.
@@ -106,8 +118,15 @@ impl ReplacingImport {
 }
 
 impl BuildKind for ReplacingImport {
+    fn compares_stored_rows(&self) -> bool {
+        self.import.request.if_greater.is_some()
+    }
+
     fn check_conflict(&self, _: &Head, latest: &Manifest, _: u64) -> Result<()> {
-        latest.check_replacement(self.since_version)
+        match self.compares_stored_rows() {
+            true => Ok(()),
+            false => latest.check_replacement(self.since_version),
+        }
     }
 
     fn get_staged_timeout(&self) -> Result<Option<Duration>> {
@@ -123,11 +142,31 @@ impl BuildKind for ReplacingImport {
             return Ok(vec![plan]);
         }
         let mut plans = self.plan_indexes(view)?;
-        let mut jobs = view.logged.list_jobs();
-        if !jobs.any(|job| job.plan.graph.stages[0].name == COLUMN_CHECK_STAGE) {
+        if view
+            .logged
+            .list_stage_jobs(COLUMN_CHECK_STAGE)
+            .next()
+            .is_none()
+        {
             plans.extend(self.plan_column_check(view)?);
         }
+        match (self.create_resolution_planner(view)?, view.resolved) {
+            (Some(planner), None) => plans.push(planner.plan_history(self.since_version)),
+            (Some(planner), Some(resolved)) if plans.is_empty() => {
+                return planner.plan_round(resolved);
+            }
+            _ => {}
+        }
         Ok(plans)
+    }
+
+    fn plan_catch_up(&self, view: &BuildView<'_>, min_row_count: u64) -> Result<Vec<JobPlan>> {
+        if !ResolutionPlanner::is_catch_up_due(view, min_row_count) {
+            return Ok(Vec::new());
+        }
+        let planner = self.create_resolution_planner(view)?.zip(view.resolved);
+        let plan = planner.map(|(planner, resolved)| planner.plan_history(resolved.version.number));
+        Ok(Vec::from_iter(plan))
     }
 
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
@@ -135,12 +174,31 @@ impl BuildKind for ReplacingImport {
         for job in view.logged.list_jobs() {
             job.attach_derived_files(&mut rows.fragments);
         }
-        let indexes = view.latest.indexes.iter();
-        let indexes = indexes.map(|index| view.logged.collect_index(&index.spec, None));
+        let collect_indexes = |is_of_source: bool| {
+            let is_match = |plan: &JobPlan| plan.first_new_ordinal.is_some() == is_of_source;
+            let indexes = view.latest.indexes.iter();
+            let indexes = indexes.map(|it| view.logged.collect_index_part(&it.spec, is_match));
+            Vec::from_iter(indexes.filter(|index| !index.segments.is_empty()))
+        };
+        // It is stale until the commit completes it.
+        let create_resolution = || {
+            let indexes = collect_indexes(false);
+            let segments = indexes.iter().flat_map(|index| &index.segments);
+            let kept_ids = segments.map(|segment| &segment.fragment_ids).union();
+            Resolution {
+                kept_ids: kept_ids.into_iter().collect(),
+                indexes,
+                ..Resolution::default()
+            }
+        };
         Ok(Change::Replace(Replacement {
             since_version: self.since_version,
             rows,
-            indexes: indexes.filter(|index| !index.segments.is_empty()).collect(),
+            indexes: collect_indexes(true),
+            resolution: self
+                .compares_stored_rows()
+                .then(create_resolution)
+                .map(Box::new),
         }))
     }
 }

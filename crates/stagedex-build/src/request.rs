@@ -179,10 +179,11 @@ pub struct ImportRequest {
     #[serde(default, skip_serializing_if = "ImportMode::is_append")]
     pub mode: ImportMode,
     /// For `replace`, the table's version that the source reflects. A later write of rows ends the import
-    /// in `conflict`. The default is the latest version at submission, and a retry keeps it.
+    /// in `conflict`, unless `if_greater` resolves it. The default is the latest version at submission, and a retry keeps it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since_version: Option<u64>,
-    /// For `upsert`, a column: a row replaces a stored one only if its value there is greater.
+    /// For `upsert`, a column: a row replaces a stored one only if its value there is greater. For
+    /// `replace`, a stored row stays if its value is greater, and later writes that raise it are kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_greater: Option<String>,
     /// The default is `auto`.
@@ -198,8 +199,8 @@ impl ImportRequest {
     pub(crate) fn validate(&self, latest_version: u64) -> Result<()> {
         self.publish.resolve_timeout(self.staged_timeout_ms)?;
         let message = match (self.mode, self.since_version) {
-            (ImportMode::Append | ImportMode::Replace, _) if self.if_greater.is_some() => {
-                "if_greater is supported only with mode \"upsert\"".into()
+            (ImportMode::Append, _) if self.if_greater.is_some() => {
+                "if_greater is supported only with mode \"upsert\" or \"replace\"".into()
             }
             (ImportMode::Upsert, _) if !self.publish.is_auto() => {
                 "an import with mode \"upsert\" cannot be staged; omit publish".into()

@@ -13,9 +13,9 @@ use stagedex_core::{DeletionFile, Error, Fragment, FragmentId, Result, RowAddres
 pub const ROW_MATCH_STAGE: &str = "match";
 
 /// The `parameters` of a graph of [`ROW_MATCH_STAGE`].
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct MatchParameters {
-    /// Their ids are ordinals.
+    /// For an upsert, their ids are ordinals.
     pub source: Vec<Arc<Fragment>>,
     /// The rows of `source` that earlier rounds have discarded. They replace nothing.
     pub discarded_rows: RowSet,
@@ -53,7 +53,12 @@ impl RowSet {
         offsets.is_some_and(|it| it.contains(address.offset()))
     }
 
-    pub(crate) fn add_rows(&mut self, other: Self) {
+    pub(crate) fn select_fragments(&self, fragments: &[Arc<Fragment>]) -> Self {
+        let find_offsets = |it: &Arc<Fragment>| Some((it.id, self.0.get(&it.id)?.clone()));
+        Self(fragments.iter().filter_map(find_offsets).collect())
+    }
+
+    pub fn add_rows(&mut self, other: Self) {
         for (id, offsets) in other.0 {
             *self.0.entry(id).or_default() |= offsets;
         }

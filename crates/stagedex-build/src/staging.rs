@@ -68,7 +68,11 @@ impl PendingCommit<'_> {
             if self.driver.find_staging().is_none() && self.start_serial_round().await? {
                 continue;
             }
-            let latest = self.driver.create_view().latest;
+            let view = self.driver.create_view();
+            let latest = view
+                .find_outdated_resolution()
+                .cloned()
+                .unwrap_or(view.latest);
             let change = self.create_change().await?;
             self.check_conflict(&change)?;
             if staged_change.as_ref() != Some(&change) {

@@ -15,7 +15,10 @@ use crate::lookup::{describe_build, find_build};
 use crate::scheduler::{FleetSummary, Scheduler};
 use crate::supervisor::fence_table;
 use crate::term::Term;
-use crate::{BuildRequest, BuildState, BuildStatus, ImportRequest, JobPlan, LogEntry, LoggedBuild};
+use crate::{
+    BuildRequest, BuildState, BuildStatus, ImportMode, ImportRequest, JobPlan, LogEntry,
+    LoggedBuild,
+};
 
 /// Plans the indexes of `request` on the latest version.
 pub(crate) async fn plan_build(
@@ -69,7 +72,7 @@ pub(crate) async fn submit_build(
     });
     let resolved_indexes = resolved_indexes.collect();
     let mut status = submission
-        .open_build(Operation::Build, request, resolved_indexes, None)
+        .open_build(Operation::Build, request, resolved_indexes, None, None)
         .await?;
     if status.state == BuildState::Running && status.stages.is_empty() {
         status.stages = LoggedBuild::from_entries([LogEntry::Plan(plans)]).summarize_stages();
@@ -96,8 +99,16 @@ pub(crate) async fn submit_import(
         submission.check_earlier_retries().await
     };
     let first_import = submission.admit_request(check.await).await?;
+    let resolves_writes = request.mode == ImportMode::Replace && request.if_greater.is_some();
+    let since_version = resolves_writes.then(|| request.since_version.unwrap_or(u64::MAX));
     submission
-        .open_build(Operation::Import, request, Vec::new(), first_import)
+        .open_build(
+            Operation::Import,
+            request,
+            Vec::new(),
+            first_import,
+            since_version,
+        )
         .await
 }
 
@@ -297,6 +308,7 @@ impl Submission<'_> {
         request: impl StoredRequest,
         resolved_indexes: Vec<IndexSpec>,
         first_import: Option<TransactionId>,
+        since_version: Option<u64>,
     ) -> Result<BuildStatus> {
         // The request of a retry depends on the table, so only the retried build identifies it.
         let fingerprint = match self.retried_build {
@@ -312,6 +324,7 @@ impl Submission<'_> {
             fingerprint: self.idempotency_key.map(|_| fingerprint),
             incarnation: self.retried_build.and_then(Outcome::get_incarnation),
             description: codec::encode_stored(&description),
+            since_version,
             ..OpenRequest::new(operation, self.idempotency_key)
         };
         let state = match self.retried_build {

@@ -6,31 +6,19 @@
 //! | A later round omits the rows that are already discarded | A discarded row replaces a later write, and its key is lost |
 //! | A restore is a conflict | It misses the revived rows of fragments that it has matched |
 
-use std::sync::Arc;
-
-use stagedex_core::{Error, Fragment, FragmentId, Key, Result, Schema, codec, split_by_bytes};
+use stagedex_core::{Error, FragmentId, Result, Schema, codec};
 use stagedex_table::{Change, Head, Manifest};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::import::{Import, link_to_fragments};
 use crate::job::Job;
-use crate::{JobPlan, LoggedBuild, MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
-
-/// The memory of one group of the source, which takes this much for each row besides its values.
-const GROUP_BYTES: u64 = 256 << 20;
-pub const MATCHED_ROW_BYTES: u64 = 128;
-const SCAN_MEMORY_BYTES: u64 = 80 << 20;
-/// The rows that one task scans, and the least that a fragment counts as.
-const SCANNED_ROWS_PER_TASK: u64 = 16 << 20;
-const MIN_FRAGMENT_ROW_COUNT: u64 = 64 << 10;
-/// The leader holds and logs each fragment once for each group that may have one of its keys.
-const MAX_PLANNED_FRAGMENT_COUNT: usize = 2_000_000;
+use crate::join_plan::JoinPlanner;
+use crate::{JobPlan, LoggedBuild, MatchParameters, MatchedRows, ROW_MATCH_STAGE};
 
 pub(crate) struct UpsertingImport(pub Import);
 
 fn list_match_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
-    let jobs = logged.list_jobs();
-    jobs.filter(|job| job.plan.graph.stages[0].name == ROW_MATCH_STAGE)
+    logged.list_stage_jobs(ROW_MATCH_STAGE)
 }
 
 /// Returns the union of the accepted outputs.
@@ -42,20 +30,6 @@ pub(crate) fn collect_matched_rows(logged: &LoggedBuild) -> Result<MatchedRows> 
         matched.discarded.add_rows(output.discarded);
     }
     Ok(matched)
-}
-
-/// Returns those of `fragments` whose range of keys overlaps that of `group`.
-fn select_overlapping(group: &[Arc<Fragment>], fragments: &[Arc<Fragment>]) -> Vec<Arc<Fragment>> {
-    let ranges: Option<Vec<&(Key, Key)>> = group.iter().map(|it| it.key_range.as_ref()).collect();
-    let range = ranges.and_then(|ranges| {
-        let min = ranges.iter().map(|(min, _)| min).min()?;
-        Some((min, ranges.iter().map(|(_, max)| max).max()?))
-    });
-    let may_overlap = |fragment: &&Arc<Fragment>| {
-        let ranges = range.zip(fragment.key_range.as_ref());
-        ranges.is_none_or(|((min, max), (first, last))| first <= max && min <= last)
-    };
-    fragments.iter().filter(may_overlap).cloned().collect()
 }
 
 impl UpsertingImport {
@@ -83,37 +57,21 @@ impl UpsertingImport {
         if rows.fragments.is_empty() {
             return Ok(Vec::new());
         }
-        let schema = &Arc::new(match latest.schema.columns.is_empty() {
-            true => rows.schema.clone(),
-            false => latest.schema.merge_types(&rows.schema)?,
-        });
+        let schema = &view.merge_schema(&rows.schema)?;
         let source = rows.create_fragments(schema, 0)?;
         let if_greater = &self.0.request.if_greater;
-        let names = if_greater.iter().chain([&schema.key]);
-        let positions = names.map(|name| Ok(schema.find_column(name)?.0));
-        let positions: Vec<usize> = positions.collect::<Result<_>>()?;
-        let count_bytes = |fragment: &Arc<Fragment>| {
-            let value_bytes: u64 = positions.iter().map(|&it| fragment.column_bytes[it]).sum();
-            value_bytes + MATCHED_ROW_BYTES * u64::from(fragment.row_count)
-        };
         let missing_columns = self.list_missing_columns(view, schema)?;
+        let mut planner = JoinPlanner::new(schema, if_greater.as_deref())?;
         let mut plans = Vec::new();
-        let mut fragment_count = 0;
-        for group in split_by_bytes(&source, GROUP_BYTES, count_bytes) {
-            let group_bytes = GROUP_BYTES.min(group.iter().map(count_bytes).sum());
-            let find_discarded =
-                |it: &Arc<Fragment>| Some((it.id, discarded.0.get(&it.id)?.clone()));
+        for group in planner.split_groups(&source) {
             for finds_repeats in [true, false].into_iter().filter(|it| is_first_round || !it) {
-                let targets =
-                    select_overlapping(group, if finds_repeats { &source } else { &stored });
-                fragment_count += targets.len();
-                check_fragment_count(fragment_count)?;
-                let Some(mut plan) = plan_scan(schema, &targets, group_bytes) else {
+                let targets = if finds_repeats { &source } else { &stored };
+                let Some(plan) = planner.plan_scan(ROW_MATCH_STAGE, &group, targets)? else {
                     continue;
                 };
-                Arc::make_mut(&mut plan.graph).parameters = codec::encode(&MatchParameters {
-                    source: group.to_vec(),
-                    discarded_rows: RowSet(group.iter().filter_map(find_discarded).collect()),
+                let plan = plan.with_parameters(&MatchParameters {
+                    source: group.fragments.to_vec(),
+                    discarded_rows: discarded.select_fragments(group.fragments),
                     finds_repeats,
                     if_greater: if_greater.clone(),
                     missing_columns: missing_columns.clone(),
@@ -148,33 +106,13 @@ impl UpsertingImport {
     }
 }
 
-fn plan_scan(
-    schema: &Arc<Schema>,
-    fragments: &[Arc<Fragment>],
-    group_bytes: u64,
-) -> Option<JobPlan> {
-    let tasks = split_by_bytes(fragments, SCANNED_ROWS_PER_TASK, |fragment| {
-        MIN_FRAGMENT_ROW_COUNT.max(fragment.row_count.into())
-    });
-    let tasks = Vec::from_iter(tasks.map(<[_]>::to_vec));
-    JobPlan::from_fragment_groups(schema, ROW_MATCH_STAGE, &tasks, |_| {
-        SCAN_MEMORY_BYTES + group_bytes
-    })
-}
-
-fn check_fragment_count(fragment_count: usize) -> Result<()> {
-    if fragment_count <= MAX_PLANNED_FRAGMENT_COUNT {
-        return Ok(());
-    }
-    Err(Error::invalid_input(format!(
-        "the upsert would scan data files over {MAX_PLANNED_FRAGMENT_COUNT} times; import the source \
-         in parts, or with mode \"replace\""
-    )))
-}
-
 impl BuildKind for UpsertingImport {
     fn as_upsert(&self) -> Option<&Self> {
         Some(self)
+    }
+
+    fn compares_stored_rows(&self) -> bool {
+        true
     }
 
     fn check_conflict(&self, head: &Head, latest: &Manifest, base_version: u64) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Unites the rows that an upserting import deletes with the deletions of the latest version.
+//! Unites the rows that an import deletes with the deletions of the version that it has compared.
 
 use std::collections::BTreeMap;
 
@@ -113,7 +113,8 @@ impl UpsertDeletions {
             offsets |= files.reader.read_latest_offsets(fragment).await?;
         }
         let is_recent = |it: &&WrittenDeletions| {
-            offsets.difference_len(&it.file_offsets) <= MAX_INLINE_OFFSET_COUNT
+            it.file_offsets.is_subset(&offsets)
+                && offsets.difference_len(&it.file_offsets) <= MAX_INLINE_OFFSET_COUNT
         };
         let (file, file_offsets) = match previous.filter(is_recent) {
             Some(previous) => (previous.file.clone(), previous.file_offsets.clone()),

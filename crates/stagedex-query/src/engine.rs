@@ -282,7 +282,9 @@ impl QueryEngine {
                 ))
             })?;
             let min_version = request.min_version.unwrap_or(1);
-            let resolution = reader.resolve_staged_build(table, id, min_version, get_timeout());
+            let allows_lag = request.consistency == Some(Consistency::Bounded);
+            let resolution =
+                reader.resolve_staged_build(table, id, min_version, allows_lag, get_timeout());
             return resolution.await;
         }
         if let Some(number) = request.version {

@@ -172,7 +172,7 @@ impl AttemptFiles {
         self.resume_computing().map(|()| content)
     }
 
-    fn wait_for_read<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+    pub fn wait_for_read<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let content = self.block_on(async {
             let _read = self.control.track_transfer();
             request.await

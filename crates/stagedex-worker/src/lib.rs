@@ -14,9 +14,11 @@ mod index_types;
 mod key_lookup;
 mod memory;
 mod row_match;
+mod row_resolution;
 mod shared_files;
 mod uploads;
 mod verification;
+mod write_history;
 
 pub use executor::{Executor, ExecutorOptions};
 pub use import::ParquetImportPlanner;

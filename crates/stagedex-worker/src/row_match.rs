@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow_array::{Array, ArrayRef};
 use stagedex_build::{Lease, MATCHED_ROW_BYTES, MatchParameters, MatchedRows};
 use stagedex_core::{
-    Error, FragmentSlice, Key, Result, RowAddress, RowChecksum, TaskOutput, codec,
+    Error, Fragment, FragmentSlice, Key, Result, RowAddress, RowChecksum, TaskOutput, codec,
 };
 use stagedex_index::{KeyColumn, KeyColumnBuilder, RowBatch, RowSource};
 use stagedex_rows::measure_array;
@@ -39,17 +39,39 @@ pub(crate) fn run_row_match(lease: &Lease, files: &AttemptFiles) -> Result<TaskO
         matched: MatchedRows::default(),
         scanned_rows: RowChecksum::default(),
     };
-    // A worker with less memory than planned scans the slices once for each chunk of the group.
+    scan_chunks(
+        files,
+        &reader,
+        &parameters.source,
+        &columns,
+        &mut |batches| join.match_chunk(batches),
+    )?;
+    Ok(TaskOutput {
+        metadata: codec::encode(&join.matched),
+        rows: join.scanned_rows,
+        ..TaskOutput::default()
+    })
+}
+
+/// Passes the rows of `source`, which has some, to `visit` in chunks that fit the task's memory. A worker
+/// with less memory than planned thus scans its slices once for each chunk of the group.
+pub(crate) fn scan_chunks(
+    files: &AttemptFiles,
+    reader: &dyn RowSource,
+    source: &[Arc<Fragment>],
+    columns: &[&str],
+    visit: &mut dyn FnMut(Vec<RowBatch>) -> Result<()>,
+) -> Result<()> {
     let max_chunk_bytes = files
         .memory
         .get_task_bytes()
         .saturating_sub(SCAN_MEMORY_BYTES);
     let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
-    let source = Vec::from_iter(parameters.source.iter().cloned().map(FragmentSlice::from));
+    let source = Vec::from_iter(source.iter().cloned().map(FragmentSlice::from));
     files.resume_computing()?;
-    reader.scan_rows(&source, &columns, &mut |batch| {
+    reader.scan_rows(&source, columns, &mut |batch| {
         if chunk_bytes > max_chunk_bytes.max(MIN_CHUNK_BYTES) {
-            join.match_chunk(std::mem::take(&mut chunk))?;
+            visit(std::mem::take(&mut chunk))?;
             chunk_bytes = 0;
         }
         chunk_bytes += MATCHED_ROW_BYTES * batch.addresses.len() as u64;
@@ -61,15 +83,18 @@ pub(crate) fn run_row_match(lease: &Lease, files: &AttemptFiles) -> Result<TaskO
         chunk.push(batch);
         Ok(())
     })?;
-    join.match_chunk(chunk)?;
-    Ok(TaskOutput {
-        metadata: codec::encode(&join.matched),
-        rows: join.scanned_rows,
-        ..TaskOutput::default()
-    })
+    visit(chunk)
 }
 
-fn read_keys(batch: &RowBatch) -> Result<KeyColumn> {
+/// Returns the second column of `batches`, which is `if_greater`. Fails if a value is null or NaN.
+pub(crate) fn concat_order_values(batches: &[RowBatch], if_greater: &str) -> Result<ArrayRef> {
+    let arrays = Vec::from_iter(batches.iter().map(|batch| &*batch.columns[1]));
+    let values = arrow_select::concat::concat(&arrays).map_err(Error::internal)?;
+    check_order_values(&values, if_greater).map(|()| values)
+}
+
+/// Returns the first column of `batch`.
+pub(crate) fn read_keys(batch: &RowBatch) -> Result<KeyColumn> {
     let mut keys = KeyColumnBuilder::default();
     keys.extend_from_array(&batch.columns[0])?;
     Ok(keys.build())
@@ -96,13 +121,10 @@ struct Chunk {
 
 impl Chunk {
     fn new(batches: Vec<RowBatch>, parameters: &MatchParameters) -> Result<Self> {
-        let mut values = None;
-        if let Some(name) = &parameters.if_greater {
-            let arrays = Vec::from_iter(batches.iter().map(|batch| &*batch.columns[1]));
-            let array = arrow_select::concat::concat(&arrays).map_err(Error::internal)?;
-            check_order_values(&array, name)?;
-            values = Some(array);
-        }
+        let name = parameters.if_greater.as_deref();
+        let values = name
+            .map(|it| concat_order_values(&batches, it))
+            .transpose()?;
         let mut chunk = Self {
             addresses: batches
                 .iter()

@@ -42,6 +42,7 @@ pub use key_lookups::plan_build_lookups;
 pub use limits::{FRAGMENT_BYTES, WriterOptions};
 pub use multipart::PartResult;
 pub use order_column::{check_order_values, compare_order_values, find_order_column};
+pub use row_search::parse_filter;
 pub use small_write::{GroupClient, GroupOutcome, GroupReply, MAX_GROUPED_BODY_BYTES, SmallWrite};
 pub use stored_columns::StoredColumns;
 pub use writer::{WriteResult, Writer};

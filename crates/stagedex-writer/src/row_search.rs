@@ -107,7 +107,7 @@ impl WriteTransaction<'_> {
 }
 
 /// Also returns the keys in ascending order, if the filter `text` only lists keys.
-pub(crate) fn parse_filter(text: &str, manifest: &Manifest) -> Result<(Filter, Option<Vec<Key>>)> {
+pub fn parse_filter(text: &str, manifest: &Manifest) -> Result<(Filter, Option<Vec<Key>>)> {
     let filter = Filter::parse(text, &manifest.schema)?;
     let range = manifest
         .fragments

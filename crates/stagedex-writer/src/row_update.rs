@@ -109,10 +109,13 @@ impl WriteTransaction<'_> {
                 derived_files: derived_files.clone(),
                 ..self.create_update(&edit, &mut effect, &manifest).await?
             };
-            let request = CommitRequest {
+            let mut request = CommitRequest {
                 fingerprint: Some(fingerprint),
                 ..CommitRequest::new(self.id(), Change::Update(update))
             };
+            if let Edit::Delete(filter) = edit {
+                request.details.delete_filters.push(filter.into());
+            }
             let latest = match attempts.send_commit(request, &manifest).await? {
                 CommitResponse::Closed(outcome) => return Ok(outcome),
                 CommitResponse::Stale { latest } => {

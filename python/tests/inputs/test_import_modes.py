@@ -7,23 +7,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from stagedex import BuildError, InvalidInputError, ScalarIndex, TextIndex, VectorIndex
-
-
-@pytest.fixture
-def write_source(cluster, table):
-    """Return a function that writes each table as one object, and returns their prefix."""
-    store, prefixes = cluster.open_store(), []
-
-    def write(*parts):
-        prefixes.append(f"stagedex/incoming/{table.name}/{len(prefixes)}/")
-        for index, rows in enumerate(parts):
-            pq.write_table(rows, f"{prefixes[-1]}{index}.parquet", filesystem=store)
-        return f"s3://{prefixes[-1]}"
-
-    return write
 
 
 def create_rows(keys, revision):
@@ -123,7 +108,7 @@ def test_invalid_options_are_refused(table, write_source):
     source = write_source(create_rows([1], 1))
     for options, message in [
         ({"mode": "merge"}, "unknown variant"),
-        ({"mode": "replace", "if_greater": "revision"}, "if_greater is supported only"),
+        ({"if_greater": "revision"}, "if_greater is supported only"),
         ({"mode": "upsert", "publish": "manual"}, "cannot be staged"),
         ({"since_version": 1}, "since_version requires"),
         ({"mode": "replace", "since_version": 2}, "latest version 1"),

@@ -192,6 +192,7 @@ impl From<Transaction> for crate::Transaction {
             description: stored.description,
             format_version: 1,
             staging: None,
+            since_serial: None,
         }
     }
 }

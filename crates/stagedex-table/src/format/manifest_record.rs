@@ -46,7 +46,7 @@ pub(crate) struct ManifestRecord {
     pub commit: Option<Box<CommitRecord>>,
 }
 
-/// What the swap that publishes a manifest adds to the head. Only a repair reads it.
+/// What the swap that publishes a manifest adds to the head. Only a repair and a replacement read it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CommitRecord {
     pub version: VersionRecord,
@@ -56,6 +56,8 @@ pub(crate) struct CommitRecord {
     pub transaction: Option<TransactionId>,
     /// Set for a build, and for a transaction with an idempotency key.
     pub outcome: Option<Outcome>,
+    #[serde(default)]
+    pub details: crate::WriteDetails,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

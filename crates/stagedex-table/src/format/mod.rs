@@ -5,6 +5,7 @@ mod checkpoint;
 mod deletion_log;
 mod format_1;
 mod fragment_chunks;
+mod history;
 mod lineage;
 mod loader;
 mod manifest;
@@ -14,6 +15,7 @@ mod unbound_objects;
 
 pub(crate) use archive::{Archive, find_version, is_damage, list_versions};
 pub(crate) use checkpoint::{Checkpoint, list_obsolete_checkpoints};
+pub use history::read_write_history;
 pub use loader::ManifestLoader;
 pub use manifest::ManifestDelta;
 pub(crate) use manifest::StoredManifest;

@@ -331,6 +331,7 @@ impl<'a> Batch<'a> {
                 parent,
                 transaction: Some(request.transaction),
                 outcome: outcome.cloned(),
+                details: (*request.details).clone(),
             };
             let stored = StoredManifest::encode(commit, manifest, predecessor, &mut self.objects);
             self.latest = Some(Arc::new(stored));

@@ -35,6 +35,7 @@ const MAX_ATTEMPT_COUNT: usize = 32;
 /// No attempt starts later than this, since the writers have given up by then.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 
+#[expect(clippy::large_enum_variant, reason = "most commands are requests")]
 pub(super) enum Command {
     Request(TableCommand),
     Cleanup(CleanupPlan),

@@ -24,6 +24,8 @@ pub struct OpenRequest {
     pub description: Bytes,
     /// If set, the request fails with `NotFound` unless the table has this incarnation.
     pub incarnation: Option<u64>,
+    /// Sets [`crate::Transaction::since_serial`]. A number above that of the base version stands for it.
+    pub since_version: Option<u64>,
 }
 
 impl OpenRequest {
@@ -34,6 +36,7 @@ impl OpenRequest {
             fingerprint: None,
             description: Bytes::new(),
             incarnation: None,
+            since_version: None,
         }
     }
 }
@@ -196,8 +199,12 @@ impl Change {
 
     pub fn list_new_segments(&self) -> Vec<&Segment> {
         match self {
-            Self::Build(indexes) | Self::Replace(crate::Replacement { indexes, .. }) => {
-                indexes.iter().flat_map(|index| &index.segments).collect()
+            Self::Build(indexes) => indexes.iter().flat_map(|index| &index.segments).collect(),
+            Self::Replace(replacement) => {
+                let segments = replacement.indexes.iter().flat_map(|it| &it.segments);
+                segments
+                    .chain(replacement.iterate_kept_segments())
+                    .collect()
             }
             Self::AutoIndex(updates) | Self::RestoreIndexes(IndexRestore { updates, .. }) => {
                 updates
@@ -252,6 +259,8 @@ pub struct CommitRequest {
     pub replica_count: Option<u32>,
     /// For [`Operation::Write`], the writes whose combined effect `change` is.
     pub writes: Vec<GroupedWrite>,
+    /// Stored in the manifest of the new version.
+    pub details: Box<crate::WriteDetails>,
 }
 
 impl CommitRequest {
@@ -265,6 +274,7 @@ impl CommitRequest {
             adopted_index_names: Vec::new(),
             replica_count: None,
             writes: Vec::new(),
+            details: Default::default(),
         }
     }
 }

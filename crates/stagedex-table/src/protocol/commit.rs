@@ -182,10 +182,8 @@ impl Head {
     fn may_reuse_derived_files(&self, transaction: &Transaction) -> bool {
         self.transactions.values().any(|open| {
             open.id != transaction.id
-                && matches!(
-                    open.operation,
-                    Operation::Build | Operation::AutoIndex | Operation::Restore
-                )
+                && (open.rebuilds_stored_rows()
+                    || matches!(open.operation, Operation::AutoIndex | Operation::Restore))
         })
     }
 
@@ -224,12 +222,12 @@ impl Head {
         let evaluated_version = match change {
             Change::Update(update) => update.evaluated_version,
             Change::RestoreIndexes(restore) => restore.evaluated_version,
+            Change::Replace(replacement) => replacement.resolution.as_ref()?.evaluated_version,
             _ => return None,
         };
         let latest = context.latest?;
-        let current_versions = latest.row_version..=latest.version.number;
         self.latest
-            .filter(|_| !current_versions.contains(&evaluated_version))
+            .filter(|_| !latest.has_rows_of(evaluated_version))
     }
 
     fn apply_change(
@@ -288,7 +286,8 @@ impl Head {
             }
             (Operation::Import, Change::Replace(replacement)) => {
                 let rebase = start_rebase()?;
-                rebase.latest.check_replacement(replacement.since_version)?;
+                replacement.check_conflict(rebase.latest)?;
+                self.check_compaction_conflict(transaction, change)?;
                 let manifest = rebase.apply_replacement(replacement)?;
                 (row_count, build_id) = (manifest.count_live_rows(), Some(transaction.id));
                 manifest

@@ -82,10 +82,14 @@ impl Change {
         }
     }
 
-    /// Returns the committed fragments that a build or `auto_index` covers or compacts.
+    /// Returns the committed fragments that a build, a replacement or `auto_index` covers or compacts.
     pub(super) fn collect_read_fragment_ids(&self) -> RoaringBitmap {
         if let Self::Compact(compaction, change) = self {
             return compaction.collect_source_ids() | change.collect_read_fragment_ids();
+        }
+        if let Self::Replace(replacement) = self {
+            let segments = replacement.iterate_kept_segments();
+            return segments.flat_map(|it| &it.fragment_ids).collect();
         }
         let list_ids = |segment: &'_ Segment| {
             let first_new_ordinal = segment.fragment_id_map.first_new_ordinal;
@@ -136,7 +140,7 @@ impl Head {
         change: &Change,
     ) -> Result<()> {
         if let (Operation::AutoIndex, Change::Compact(..)) = (transaction.operation, change)
-            && self.has_open_transaction(Operation::Build)
+            && self.has_open_rebuild()
         {
             return Err(Error::conflict(
                 "auto_index cannot compact while a build is open",

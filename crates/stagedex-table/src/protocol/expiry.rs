@@ -192,7 +192,7 @@ impl Head {
         let mut held_serials: Vec<u64> = self.pins.keys().copied().collect();
         held_serials.extend(self.held_serials.range(..first_serial));
         for transaction in self.transactions.values() {
-            match transaction.base.map(|base| base.id.serial()) {
+            match transaction.get_held_serial() {
                 Some(base) if transaction.operation.reads_later_versions() => {
                     limit = limit.min(base);
                 }

@@ -240,6 +240,9 @@ impl Head {
         if request.operation.is_listed_build() {
             self.check_build_capacity(archived)?;
         }
+        let since_serial = request
+            .since_version
+            .map(|it| self.resolve_since_serial(it));
         let transaction = Transaction {
             id: TransactionId {
                 number: self.next_transaction_number,
@@ -252,6 +255,7 @@ impl Head {
             description: request.description.clone(),
             format_version: FORMAT_VERSION,
             staging: None,
+            since_serial: since_serial.transpose()?,
         };
         self.next_transaction_number += 1;
         self.transactions
@@ -313,6 +317,11 @@ impl Head {
         self.transactions
             .values()
             .any(|open| open.operation == operation)
+    }
+
+    /// See [`Transaction::rebuilds_stored_rows`].
+    pub fn has_open_rebuild(&self) -> bool {
+        (self.transactions.values()).any(Transaction::rebuilds_stored_rows)
     }
 
     /// Whether `id` is open in neither this head nor any later one.

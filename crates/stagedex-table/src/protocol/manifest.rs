@@ -108,6 +108,11 @@ impl Manifest {
         fragment_files.chain(self.indexes.iter().flat_map(Index::iterate_files))
     }
 
+    /// Whether no row has changed or moved between the version `number` and this one.
+    pub fn has_rows_of(&self, number: u64) -> bool {
+        (self.row_version..=self.version.number).contains(&number)
+    }
+
     pub fn count_live_rows(&self) -> u64 {
         self.fragments.compute_totals().live_row_count
     }

@@ -41,7 +41,7 @@ pub use merge_tiers::{
     MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier, find_size_limit,
     is_lowest_tier, select_merged_segments,
 };
-pub use replacement::Replacement;
+pub use replacement::{Replacement, Resolution, WriteDetails};
 pub use shard::{LayoutCache, Shard, ShardLayout};
 pub use staging::{HeldBuild, StagedChange, Staging, StagingUpdate};
 pub use transaction::{

@@ -15,7 +15,19 @@ impl Manifest {
         let start_rebase = |manifest| Rebase::new_preview(transaction, manifest);
         let preview = match change {
             Change::Append(rows) => start_rebase(self).apply_append(rows),
-            Change::Replace(replacement) => start_rebase(self).apply_replacement(replacement),
+            Change::Replace(replacement) => {
+                let (mut replacement, mut base) = (replacement.clone(), self.clone());
+                if let Some(resolution) = &mut replacement.resolution
+                    && !self.has_rows_of(resolution.evaluated_version)
+                {
+                    // The ids of the new fragments are wrong, and must follow all that it knows.
+                    resolution.deletions.clear();
+                    let last_id = change.collect_read_fragment_ids().max();
+                    base.next_fragment_id =
+                        base.next_fragment_id.max(last_id.map_or(0, |id| id + 1));
+                }
+                Rebase::new_preview(transaction, &base).apply_replacement(&replacement)
+            }
             Change::Update(update) => {
                 let mut update = update.clone();
                 // After another change of rows, the ids of the update's own fragments are wrong.

@@ -21,8 +21,8 @@ use std::sync::Arc;
 
 use roaring::MultiOps;
 use stagedex_core::{
-    Column, ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, MAX_COLUMN_COUNT,
-    MAX_LEAF_COUNT, Result, Schema, Segment,
+    Column, ColumnType, DeletionFile, DerivedFile, Error, FileRef, Fragment, FragmentId,
+    MAX_COLUMN_COUNT, MAX_LEAF_COUNT, Result, Schema, Segment,
 };
 
 use super::row_segments::shift_segment;
@@ -128,7 +128,10 @@ impl<'a> Rebase<'a> {
     /// definition.
     pub fn apply_replacement(mut self, replacement: &Replacement) -> Result<Manifest> {
         let (first_id, number) = (self.next.next_fragment_id, self.next.version.number);
-        self.next.fragments = FragmentList::default();
+        let resolution = replacement.resolution.as_ref();
+        let kept_ids = resolution.iter().flat_map(|it| &it.kept_ids);
+        let kept = kept_ids.filter_map(|&id| self.latest.find_fragment(id));
+        self.next.fragments = FragmentList::from_iter(kept.cloned());
         let mut indexes = Vec::new();
         for index in &mut self.next.indexes {
             index.segments.clear();
@@ -137,8 +140,14 @@ impl<'a> Rebase<'a> {
         for segment in indexes.iter_mut().flat_map(|index| &mut index.segments) {
             *segment = shift_segment(std::mem::take(segment), first_id);
         }
+        for kept in replacement.iterate_kept_indexes() {
+            if let Some(index) = indexes.iter_mut().find(|index| index.spec == kept.spec) {
+                index.segments.extend_from_slice(&kept.segments);
+                index.derived_files.extend_from_slice(&kept.derived_files);
+            }
+        }
         self.add_rows(&replacement.rows)?;
-        self.next.row_version = number;
+        self.delete_rows(resolution.map_or(&[], |it| &it.deletions))?;
         (self.next.write_version, self.next.restore_version) = (number, number);
         self.apply_build(&indexes)
     }
@@ -156,7 +165,12 @@ impl<'a> Rebase<'a> {
             self.add_rows(rows)?;
         }
         self.attach_derived_files(&update.derived_files)?;
-        for (id, deletions) in &update.deletions {
+        self.delete_rows(&update.deletions)
+    }
+
+    /// Applies [`RowUpdate::deletions`].
+    fn delete_rows(&mut self, files: &[(FragmentId, DeletionFile)]) -> Result<()> {
+        for (id, deletions) in files {
             let current = self.latest.find_fragment(*id);
             let current_file = current.and_then(|it| it.deletions.as_ref()?.file.as_ref());
             if let Some(file) = deletions
@@ -178,7 +192,7 @@ impl<'a> Rebase<'a> {
             }
             fragment.deletions = Some(deletions.clone());
         }
-        for &(id, _) in &update.deletions {
+        for &(id, _) in files {
             if self
                 .next
                 .find_fragment(id)

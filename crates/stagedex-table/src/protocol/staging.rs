@@ -6,6 +6,7 @@
 //! | A staged build commits only after that decision | A faulty driver publishes unchecked indexes |
 //! | The timeout aborts only an unpublished build | It aborts a build whose publication was acknowledged |
 //! | A query checks the conflict rules itself | After a restore, it misses the revived rows until the leader aborts the build |
+//! | A query applies a [`crate::Resolution`] only to the rows that it has evaluated | It omits later writes, and deletes the wrong rows |
 //! | A closed build keeps its files like a superseded version | Cleanup deletes them under a query |
 
 use std::sync::Arc;
@@ -124,9 +125,10 @@ impl Head {
 
     /// Call it in the swap that closes `transaction`.
     pub(super) fn hold_staged_files(&mut self, transaction: &Transaction) {
-        if let (Some(_), Some(base)) = (&transaction.staging, transaction.base) {
+        if let (Some(_), Some(base_serial)) = (&transaction.staging, transaction.get_held_serial())
+        {
             let held = HeldBuild {
-                base_serial: base.id.serial(),
+                base_serial,
                 sequence: self.sequence,
             };
             self.held_builds.insert(transaction.id, held);
@@ -159,7 +161,10 @@ impl Head {
         latest: &Manifest,
     ) -> Result<()> {
         let index_change = match change {
-            Change::Replace(it) => return latest.check_replacement(it.since_version),
+            Change::Replace(replacement) => {
+                replacement.check_conflict(latest)?;
+                return self.check_compaction_conflict(transaction, change);
+            }
             Change::Compact(_, change) => change,
             change => change,
         };

@@ -125,9 +125,22 @@ pub struct Transaction {
     /// Set once a build has been staged.
     #[serde(default)]
     pub staging: Option<Box<crate::Staging>>,
+    /// For an import that commits a [`crate::Resolution`], the first of the versions that it holds.
+    #[serde(default)]
+    pub since_serial: Option<u64>,
 }
 
 impl Transaction {
+    /// Whether its commit has new segments of stored fragments, which `auto_index` must not compact.
+    pub fn rebuilds_stored_rows(&self) -> bool {
+        self.operation == Operation::Build || self.since_serial.is_some()
+    }
+
+    /// Returns the serial of the first version that the transaction holds.
+    pub(super) fn get_held_serial(&self) -> Option<u64> {
+        self.since_serial.or(self.base.map(|base| base.id.serial()))
+    }
+
     pub fn get_bound_key(&self) -> Option<Fingerprint> {
         let key_hash = self.fingerprint.and(self.key_hash)?;
         Some(self.operation.qualify_key(key_hash))

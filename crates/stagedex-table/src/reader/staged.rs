@@ -14,6 +14,7 @@ use crate::format::map_concurrently;
 use crate::{Change, DeletionReader, Manifest, StagedChange, TransactionId};
 
 const CACHE_CAPACITY: usize = 4;
+const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Identifies one change of a staged build.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,15 +35,20 @@ pub(super) type ChangeCache = parking_lot::Mutex<VecDeque<Arc<CachedChange>>>;
 impl TableReader {
     /// Returns a lease on a version that is the latest at some time during the call, and on the files of
     /// the build `id`. Fails with `Conflict` unless that build is then staged and can still commit.
+    ///
+    /// A [`crate::Resolution`] applies only to the rows that it has evaluated, so the call waits until
+    /// the build has caught up with earlier writes. With `allows_lag`, only `min_version` makes it wait.
     pub async fn resolve_staged_build(
         &self,
         table: &str,
         id: TransactionId,
-        min_version: u64,
+        mut min_version: u64,
+        allows_lag: bool,
         timeout: Duration,
     ) -> Result<VersionLease> {
         let environment = self.store.environment();
         let watcher = self.get_watcher(&mut self.watchers.lock(), table);
+        let mut is_lagging = false;
         let resolution = async {
             loop {
                 let view = watcher.wait_for_view(Freshness::Strong).await?;
@@ -60,18 +66,41 @@ impl TableReader {
                 };
                 let lease =
                     VersionLease::new(watcher.pins.clone(), *latest, stored, view.staleness)
-                        .with_staged_build(build, head.get_lease_duration());
+                        .with_staged_build(build.clone(), head.get_lease_duration());
                 let cached = self.find_change(file);
                 let staged = lease.protect(self.load_change(&cached, file)).await?;
                 let check = head.check_staged_change(transaction, &staged.change, lease.manifest());
                 check.map_err(|error| error.with_context(format!("build {id} cannot commit")))?;
-                return Ok(lease);
+                let evaluated_version = match &staged.change {
+                    Change::Replace(it) => it.resolution.as_ref().map(|it| it.evaluated_version),
+                    _ => None,
+                };
+                let Some(number) =
+                    evaluated_version.filter(|&it| !lease.manifest().has_rows_of(it))
+                else {
+                    return Ok(lease);
+                };
+                if !std::mem::replace(&mut is_lagging, true) && !allows_lag {
+                    min_version = min_version.max(lease.manifest().row_version);
+                }
+                if number >= min_version {
+                    let lease = self.pin_version(&watcher, head, number).await?;
+                    return Ok(lease.with_staged_build(build, head.get_lease_duration()));
+                }
+                environment.sleep(RESOLUTION_POLL_INTERVAL).await;
             }
         };
         let result = environment.timeout(timeout, resolution).await;
         result.unwrap_or_else(|| {
+            let cause = match is_lagging {
+                true => {
+                    ": it has not caught up with the latest writes; set consistency to \"bounded\", \
+                     without min_version, to query it without them"
+                }
+                false => "",
+            };
             Err(Error::unavailable(format!(
-                "staged_build {id} of table {table:?} was not resolved within {timeout:?}"
+                "staged_build {id} of table {table:?} was not resolved within {timeout:?}{cause}"
             )))
         })
     }

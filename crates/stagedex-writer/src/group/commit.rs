@@ -7,7 +7,7 @@ use stagedex_core::{Error, Result};
 use stagedex_rows::{Omissions, PartialRows};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, GroupResponse, Leader, Manifest, NewRows,
-    OpenTransaction, RowUpdate, TableCommand, TableRequest, TableResponse,
+    OpenTransaction, RowUpdate, TableCommand, TableRequest, TableResponse, WriteDetails,
 };
 
 use super::decoding::{Action, measure_batch};
@@ -36,6 +36,7 @@ pub(super) async fn send_group_command(
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "most groups commit")]
 pub(super) enum GroupEnd {
     /// With the transaction that the same swap has opened.
     Closed(Option<OpenTransaction>),
@@ -80,15 +81,21 @@ impl<'a> GroupCommit<'a> {
         let mut attempts = self.transaction.start_commit();
         loop {
             let start_time = environment.now();
-            let effect = self.evaluate_group(group, &manifest).await?;
+            let mut effect = self.evaluate_group(group, &manifest).await?;
             if group.members.is_empty() {
                 return Ok(GroupEnd::Empty);
             }
             let evaluation_time = environment.now();
+            let filters = group.members.iter().flat_map(|it| it.write.filter.clone());
+            let details = WriteDetails {
+                delete_filters: filters.collect(),
+                unraised_columns: std::mem::take(&mut effect.unraised_columns),
+            };
             let change = self.create_change(group, effect, &manifest).await?;
             let upload_time = environment.now();
             let mut request = CommitRequest {
                 writes: group.list_identities(),
+                details: details.into(),
                 ..CommitRequest::new(self.transaction.id(), change)
             };
             attempts.prepare_commit(&mut request, &manifest).await?;

@@ -28,6 +28,8 @@ pub(super) const MAX_GROUP_BYTES: u64 = 32 << 20;
 pub(super) struct DecodedWrite {
     pub schema: Arc<Schema>,
     pub action: Action,
+    /// The text of a delete's filter.
+    pub filter: Option<String>,
     /// The size of the rows that the write adds or scans.
     pub size_bytes: u64,
 }
@@ -114,6 +116,10 @@ pub(super) fn decode_write(write: &SmallWrite, manifest: &Manifest) -> Result<De
     Ok(DecodedWrite {
         schema,
         action,
+        filter: match &write.content {
+            WriteContent::Filter(text) => Some(text.to_string()),
+            WriteContent::Rows { .. } => None,
+        },
         size_bytes,
     })
 }

@@ -15,6 +15,7 @@ use super::member::Decision;
 use super::stored_rows::StoredRows;
 use crate::deletion_files::{RowOffsets, contains_row, insert_row};
 use crate::omitted_values::find_non_null_row;
+use crate::order_column::{compare_order_values, find_order_column};
 use crate::row_merge::fill_omitted_values;
 
 /// The rows of each batch that the fragment's encoder receives.
@@ -27,6 +28,8 @@ pub(super) struct GroupEffect {
     /// Without those that a later write replaced or deleted.
     pub new_rows: Vec<RecordBatch>,
     pub deleted_rows: RowOffsets,
+    /// See [`stagedex_table::WriteDetails::unraised_columns`].
+    pub unraised_columns: Vec<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +55,8 @@ struct Evaluation<'a> {
     /// Each with the offsets of its live rows.
     batches: Vec<(RecordBatch, RoaringBitmap)>,
     deleted_rows: RowOffsets,
+    /// The batch index and the offset of each new row that a later write replaced, and of its successor.
+    replaced_rows: Vec<[(usize, usize); 2]>,
     /// The size of the rows that updates have produced.
     merged_bytes: u64,
 }
@@ -73,6 +78,7 @@ pub(super) fn evaluate_writes(
             .collect(),
         batches: Vec::new(),
         deleted_rows: RowOffsets::new(),
+        replaced_rows: Vec::new(),
         merged_bytes: 0,
     };
     let mut decisions = Vec::new();
@@ -89,6 +95,7 @@ pub(super) fn evaluate_writes(
     Ok(GroupEffect {
         decisions,
         new_rows: evaluation.collect_new_rows()?,
+        unraised_columns: evaluation.list_unraised_columns()?,
         deleted_rows: evaluation.deleted_rows,
     })
 }
@@ -137,7 +144,9 @@ impl<'a> Evaluation<'a> {
                 )));
             }
         }
-        replaced.iter().for_each(|it| self.delete_row(it.current));
+        for pair in replaced {
+            self.replace_row(pair.current, pair.input.offset() as usize);
+        }
         let rows = edit
             .keys
             .keys
@@ -164,7 +173,9 @@ impl<'a> Evaluation<'a> {
                 .collect()
         })?;
         self.merged_bytes += measure_batch(&merged);
-        pairs.iter().for_each(|pair| self.delete_row(pair.current));
+        for (offset, pair) in pairs.iter().enumerate() {
+            self.replace_row(pair.current, offset);
+        }
         Ok(self.add_rows(merged, pairs.iter().map(|pair| pair.key).zip(0..)))
     }
 
@@ -225,6 +236,34 @@ impl<'a> Evaluation<'a> {
             indexes.push((arrays.len() - 1, offset));
         }
         interleave(&arrays, &indexes).map_err(Error::internal)
+    }
+
+    /// Deletes `row` in favour of the one at `offset` of the next batch.
+    fn replace_row(&mut self, row: Row, offset: usize) {
+        if let Row::New(batch_index, old_offset) = row {
+            let successor = (self.batches.len(), offset);
+            (self.replaced_rows).push([(batch_index, old_offset as usize), successor]);
+        }
+        self.delete_row(row);
+    }
+
+    fn list_unraised_columns(&self) -> Result<Vec<String>> {
+        let rows = [0, 1].map(|side| Vec::from_iter(self.replaced_rows.iter().map(|it| it[side])));
+        let mut names = Vec::new();
+        for (index, column) in self.schema.columns.iter().enumerate() {
+            if self.replaced_rows.is_empty()
+                || find_order_column(self.schema, &column.name).is_err()
+            {
+                continue;
+            }
+            let arrays = Vec::from_iter(self.batches.iter().map(|(it, _)| &**it.column(index)));
+            let collect = |side: usize| interleave(&arrays, &rows[side]).map_err(Error::internal);
+            let compare = compare_order_values(&collect(0)?, &collect(1)?)?;
+            if (0..self.replaced_rows.len()).any(|row| compare(row, row).is_ge()) {
+                names.push(column.name.clone());
+            }
+        }
+        Ok(names)
     }
 
     fn delete_row(&mut self, row: Row) {

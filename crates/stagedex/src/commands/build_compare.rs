@@ -67,10 +67,15 @@ impl Side {
         (table, key_column): (&str, &str),
         query: &QueryRequest,
     ) -> Result<BTreeSet<String>> {
-        // A read of a staged build is always strong, so only this gives comparable latencies.
+        // Every read of a staged build reads the head, as a strong one does. A bounded one does not
+        // also wait for a replacement to resolve the latest writes.
+        let consistency = match self.staged_build {
+            Some(_) => Consistency::Bounded,
+            None => Consistency::Strong,
+        };
         let request = QueryRequest {
             staged_build: self.staged_build.clone(),
-            consistency: Some(Consistency::Strong),
+            consistency: Some(consistency),
             ..query.clone()
         };
         let start_time = Instant::now();

@@ -7,7 +7,9 @@ use stagedex_build::{BuildState, ImportMode, ImportRequest, LogEntry, PublishMod
 use stagedex_core::ErrorKind;
 use stagedex_simulated_cluster::read_rows;
 use stagedex_simulation::{Fault, Rule};
-use stagedex_table::{Change, CommitRequest, Manifest, NewRows, Operation, Replacement};
+use stagedex_table::{
+    Change, CommitRequest, CommitResponse, Manifest, NewRows, Operation, Replacement, Resolution,
+};
 use stagedex_table::{OpenRequest, TransactionState};
 
 use crate::builds::compaction::{delete_rows, read_latest_rows};
@@ -145,11 +147,59 @@ fn head_refuses_a_replacement_that_would_undo_a_write() {
                 segments: Vec::new(),
             },
             indexes: Vec::new(),
+            resolution: None,
         });
         let commit =
             client.commit_and_close(TABLE, CommitRequest::new(open.transaction().id, change));
         let error = commit.await.unwrap().to_result().unwrap_err();
         assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+        assert_eq!(read_latest_rows(cluster).await.len(), 800);
+    });
+}
+
+/// A write can commit between the last comparison of a replacement with `if_greater` and its commit.
+#[test]
+fn head_commits_a_resolution_only_after_the_version_that_it_evaluated() {
+    run_scenario(SMALL, async |cluster| {
+        let import_id = submit_replacement(cluster, &create_request()).await;
+        let head = cluster.get_head(TABLE).unwrap();
+        let request = OpenRequest {
+            description: head.transactions[&import_id.parse().unwrap()]
+                .description
+                .clone(),
+            since_version: Some(1),
+            ..OpenRequest::new(Operation::Import, None)
+        };
+        cluster.abort_build(TABLE, &import_id).await.unwrap();
+        let client = cluster.create_client(&cluster.simulation.test_node());
+        let open = TransactionState::from(client.open(TABLE, request).await.unwrap());
+        let commit = async |evaluated_version| {
+            let change = Change::Replace(Replacement {
+                since_version: 1,
+                rows: NewRows {
+                    schema: stagedex_simulated_cluster::create_schema(),
+                    fragments: Vec::new(),
+                    segments: Vec::new(),
+                },
+                indexes: Vec::new(),
+                resolution: Some(Box::new(Resolution {
+                    evaluated_version,
+                    kept_ids: vec![0],
+                    ..Resolution::default()
+                })),
+            });
+            let request = CommitRequest::new(open.transaction().id, change);
+            client.commit(TABLE, request).await.unwrap()
+        };
+        let CommitResponse::Stale { latest } = commit(1).await else {
+            panic!("the replacement omits the rows of version 2");
+        };
+        assert_eq!(read_latest_rows(cluster).await.len(), 800);
+        let CommitResponse::Closed(outcome) = commit(latest.id.number).await else {
+            panic!("no row has changed");
+        };
+        // The source is empty, and the kept fragment has all rows.
+        assert_eq!(outcome.to_result().unwrap().row_count, 800);
         assert_eq!(read_latest_rows(cluster).await.len(), 800);
     });
 }

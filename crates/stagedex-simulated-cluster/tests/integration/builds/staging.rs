@@ -40,7 +40,7 @@ async fn stage_compaction(cluster: &Fixture) -> String {
 
 async fn resolve_build(reader: &TableReader, build_id: &str) -> Result<VersionLease> {
     reader
-        .resolve_staged_build(TABLE, build_id.parse()?, 1, PAUSE)
+        .resolve_staged_build(TABLE, build_id.parse()?, 1, false, PAUSE)
         .await
 }
 

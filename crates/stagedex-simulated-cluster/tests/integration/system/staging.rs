@@ -41,7 +41,10 @@ pub async fn end_staged_build(world: &Arc<World>, build_id: &str) -> Result<Buil
 async fn query_staged_build(world: Arc<World>, id: TransactionId) {
     let (simulation, store) = (&world.simulation, world.simulation.store());
     let reader = TableReader::new(store.clone());
-    let lease = match reader.resolve_staged_build(TABLE, id, 1, MINUTE).await {
+    let lease = match reader
+        .resolve_staged_build(TABLE, id, 1, false, MINUTE)
+        .await
+    {
         Ok(lease) => lease,
         Err(error) => {
             let is_refused = matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound);

@@ -235,6 +235,7 @@ impl<'a> Planner<'a> {
             parent: Some(source.id),
             transaction: None,
             outcome: None,
+            details: Default::default(),
         };
         StoredManifest::encode(commit, manifest, None, &mut self.objects);
         if version.id.number > number + 1 {
