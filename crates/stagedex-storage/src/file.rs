@@ -202,7 +202,7 @@ impl Store {
             let table = self.download_range(file, range).await?;
             ChecksumTable::decode(file, table.into_bytes())
         };
-        let cell = self.shared.tables.get_cell(file);
+        let cell = self.shared.tables.get_cell(file, self.environment().now());
         cell.get_or_try_init(download).await.cloned()
     }
 
@@ -227,7 +227,11 @@ impl Store {
             let table = ChecksumTable::decode(file, table)?;
             if range.end - range.start < file.content_length {
                 // The cell is already full, or being filled, if this fails.
-                _ = self.shared.tables.get_cell(file).set(table.clone());
+                _ = self
+                    .shared
+                    .tables
+                    .get_cell(file, self.environment().now())
+                    .set(table.clone());
             }
             (blocks, table)
         } else {

@@ -1,12 +1,16 @@
 //! Where a reader gets the footers and deletion bitmaps of fragments.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use moka::sync::Cache;
 use roaring::RoaringBitmap;
 use stagedex_core::{DeletionFile, FileRef, FileSource, Fragment, Result, RowChecksum};
 
 use super::FragmentFooter;
+
+/// Otherwise the entries of deleted files would accumulate until the cache is full.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Supplies parsed metadata to a [`super::RowReader`]. Each method returns one value for each item,
 /// in order, and may read missing ones from `files`.
@@ -98,6 +102,7 @@ fn create_cache<T: Send + Sync + 'static>(
     const ENTRY_BYTES: usize = 256;
     Cache::builder()
         .max_capacity(capacity_bytes)
+        .time_to_idle(IDLE_TIMEOUT)
         .weigher(move |_, value: &Arc<T>| {
             (ENTRY_BYTES + count_bytes(value))
                 .try_into()
