@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, ErrorKind, Result, Schema, codec, format_1};
+use stagedex_core::{Column, Error, ErrorKind, Result, Schema, codec, format_1};
 use stagedex_rows::Input;
 use stagedex_storage::WriteOutcome;
 use stagedex_table::{
@@ -230,6 +230,43 @@ fn check_part_count(part_count: u32) -> Result<()> {
     Ok(())
 }
 
+/// Whether a restore has removed `column`, and `table` has since gained an incompatible one of its name.
+fn is_replaced_column(column: &Column, table: &Schema) -> bool {
+    let is_replaced =
+        |(_, it): (_, &Column)| it.id != column.id && it.merge_column(column).is_none();
+    column.is_optional && table.find_column(&column.name).is_ok_and(is_replaced)
+}
+
+fn omit_replaced_columns(schema: &Schema, table: &Schema) -> Schema {
+    let mut schema = schema.clone();
+    schema.columns.retain(|it| !is_replaced_column(it, table));
+    schema
+}
+
+/// Removes the derived files of the replaced columns of `schema`, which is that of `fragment`. Fails if
+/// its file stores one.
+fn remove_replaced_columns(
+    fragment: &mut NewFragment,
+    schema: &Schema,
+    table: &Schema,
+) -> Result<()> {
+    for (column, &size_bytes) in schema.columns.iter().zip(&fragment.column_bytes) {
+        if is_replaced_column(column, table) {
+            if size_bytes > 0 {
+                return Err(Error::invalid_input(format!(
+                    "a part has values of column {:?}, which a restore has removed, and which now has \
+                     another type; abort the append, and upload the parts again",
+                    column.name
+                )));
+            }
+            fragment
+                .derived_files
+                .retain(|it| it.column_id != column.id);
+        }
+    }
+    Ok(())
+}
+
 /// Fails with the transaction's error unless it committed.
 fn decode_summaries(outcome: &Outcome) -> Result<Vec<PartSummary>> {
     outcome.to_result()?;
@@ -265,10 +302,11 @@ impl WriteTransaction<'_> {
         input: &Input,
         schema: &Arc<Schema>,
     ) -> Result<UploadedRows> {
-        let (mut extended, mut added) = (Schema::clone(schema), Schema::clone(self.get_schema()?));
+        let mut added = Schema::clone(self.get_schema()?);
+        let mut extended = omit_replaced_columns(schema, &added);
         added
             .columns
-            .retain(|column| column.is_optional && schema.find_column(&column.name).is_err());
+            .retain(|column| column.is_optional && extended.find_column(&column.name).is_err());
         if !added.columns.is_empty() {
             let names = Vec::from_iter(added.columns.iter().map(|column| column.name.clone()));
             let find_names = move |input: &Input| input.find_column_names(&names);
@@ -433,11 +471,14 @@ impl WriteTransaction<'_> {
             Some(schema) => schema,
             None => Schema::clone(self.get_schema()?),
         };
-        let (mut summaries, mut rows) = (Vec::new(), UploadedRows::new(&schema).rows);
+        let table_schema = self.get_schema()?;
+        let mut rows = UploadedRows::new(&omit_replaced_columns(&schema, table_schema)).rows;
         for part_schema in records.iter().flat_map(|record| &record.widened_schema) {
+            let part_schema = &omit_replaced_columns(part_schema, table_schema);
             rows.schema.add_optional_columns(part_schema);
             rows.schema = rows.schema.merge_types(part_schema)?;
         }
+        let mut summaries = Vec::new();
         for mut record in records {
             let part_schema = record.widened_schema.as_deref().unwrap_or(&schema);
             let columns = rows.schema.columns.iter();
@@ -446,6 +487,7 @@ impl WriteTransaction<'_> {
                 own_columns.position(|own| own.name == column.name)
             }));
             for fragment in &mut record.fragments {
+                remove_replaced_columns(fragment, part_schema, table_schema)?;
                 let sizes = positions.iter();
                 let sizes =
                     sizes.map(|position| position.map_or(0, |at| fragment.column_bytes[at]));

@@ -202,6 +202,22 @@ def test_part_may_have_a_column_that_was_added_after_an_earlier_part(node):
     assert rows == [{"id": 0, "stock": None}, {"id": 1, "stock": 5}]
 
 
+@pytest.mark.parametrize("first_value", [None, "text"])
+@pytest.mark.parametrize("second_value", [None, True])
+def test_column_is_added_again_with_another_type_between_parts(node, first_value, second_value):
+    table = node.create_table([{"id": 0}], auto_index=False)
+    table.add_column("added", "string")
+    path = node.open_append([{"id": 1, "added": first_value}])
+    node.send_post("restore", {"version": 2}).require_success()
+    table.add_column("added", "Boolean")
+    node.send_post(f"{path}/parts/1", [{"id": 2, "added": second_value}]).require_success()
+    response = node.send_post(f"{path}/commit", {"part_count": 2})
+    assert response.status == (400 if first_value else 200)
+    rows = table.search().select("added").consistency("strong").to_list()
+    expected = [None] if first_value else [None, None, second_value]
+    assert [row["added"] for row in rows] == expected
+
+
 def test_restore_removes_a_column_that_no_part_has(node):
     table = node.create_table(schema={"id": "Int64"})
     path = node.open_append([{"id": 0}])
