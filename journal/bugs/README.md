@@ -260,12 +260,12 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P42 | JSON Lines refuse some values of JSON results | Fixed | [1](p42-json-result-written-back.md) |
 | P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
-| P45 | A restore that removes an added column fails an open append or import that never had it | Partly fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
+| P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
 | P51 | Empty lists over a sliced array are refused | Fixed | [1](p51-empty-slice-of-list-values.md) |
 | P52 | Nested views are sent once for each slice | Fixed | [1](p52-nested-views-are-sent-repeatedly.md) |
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |
-| P54 | A directory of CSV files with a late text column is refused | Open | [1](../input-check.md) |
+| P54 | A directory of CSV files with a late text column is refused | Fixed | [1](../input-check.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

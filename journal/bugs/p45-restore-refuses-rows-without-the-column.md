@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Cost.** A part or an import task writes up to one more file for each added column whose first value is not in its first batch.
 
-**Left.** A further independent test by a model added the removed column's name again, with another type, between two parts. A part with a value in it, or the commit, got 400; 10 pairs of types gave no wrong value. 0.3.0 has it too. `upload_part_rows` and `collect_parts` match the transaction's recorded schema by name. A fix must replace a recorded column in both, and was not tried. Expected to fail: `test_part_may_have_a_column_that_was_added_again_with_another_type`.
+**The name returns with another type.** A later part with a value in it, or the commit, got 400, because the append matched its recorded schema by name. Both now omit a recorded column whose name the table has under another id, with an incompatible type. A part that stored values in the removed column is still refused. Test: `test_column_is_added_again_with_another_type_between_parts`.

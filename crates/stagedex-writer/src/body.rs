@@ -18,6 +18,8 @@ pub struct RowBody {
     pub partition_types: PartitionTypes,
     /// The columns of all bodies of an append that this one may omit, for a table without a schema.
     pub column_names: Vec<String>,
+    /// The untyped columns to which another body of the append gives the type `string`.
+    pub string_column_names: Vec<String>,
     pub format: InputFormat,
     /// For an upsert or an update, the column in which a row must exceed the one that it replaces.
     pub if_greater: Option<String>,
@@ -31,6 +33,7 @@ impl RowBody {
             name: name.into(),
             partition_types: PartitionTypes::default(),
             column_names: Vec::new(),
+            string_column_names: Vec::new(),
             format,
             if_greater: None,
             chunks: stream::iter([Ok(content)]).boxed(),
@@ -98,7 +101,9 @@ impl Writer {
             }
             if is_complete {
                 let input = spool.finish(&body.name, body.format);
-                let input = input.with_column_names(body.column_names);
+                let input = input
+                    .with_column_names(body.column_names)
+                    .with_string_column_names(body.string_column_names);
                 return Ok((input.with_partition_types(body.partition_types), permits));
             }
         }

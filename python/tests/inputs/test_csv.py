@@ -157,3 +157,18 @@ def test_hexadecimal_code_is_no_integer(table, write_csv):
         with pytest.raises(subprocess.CalledProcessError):
             write_csv(f"id,code\n{record}\n", "upsert")
     assert read_rows(table) == [{"id": 12000, "code": 123456}]
+
+
+@pytest.mark.parametrize("has_schema", [False, True])
+def test_first_file_with_values_decides_the_type(cluster, table, tmp_path, has_schema):
+    if has_schema:
+        table.add([{"id": -1, "code": None, "stock": None}])
+    for key, fields in enumerate([",", "007,", "110,5"]):
+        (tmp_path / f"{key}.csv").write_text(f"id,code,stock\n{key},{fields}\n")
+    cluster.run_command("append", table.name, tmp_path)
+    rows = table.search().where("id >= 0").select("code", "stock").consistency("strong").to_list()
+    assert [(row["code"], row["stock"]) for row in rows] == [
+        (None, None),
+        ("007", None),
+        ("110", 5),
+    ]

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use arrow_array::RecordBatch;
-use stagedex_core::{Error, Result, Schema};
+use stagedex_core::{ColumnType, Error, Result, Schema};
 
 use super::batches::InputPart;
 use super::descriptor::Input;
@@ -70,6 +70,13 @@ impl Input {
     }
 
     fn widen_schema(&self, mut schema: Schema) -> Result<Schema> {
+        for column in &mut schema.columns {
+            if column.column_type == ColumnType::Text
+                && self.string_column_names.contains(&column.name)
+            {
+                column.can_widen = false;
+            }
+        }
         let earlier = schema.clone();
         widen_columns::<UntypedSurvey>(self, &mut schema)?;
         schema_inference::check_widened_schema(&earlier, &schema)?;

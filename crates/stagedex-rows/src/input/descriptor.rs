@@ -23,6 +23,8 @@ pub struct Input {
     pub(super) partition_types: PartitionTypes,
     /// Columns that a new table gets from JSON Lines or CSV even if all rows omit them.
     pub(super) column_names: Box<[String]>,
+    /// Untyped columns that another input of the same append gives the type `string`.
+    pub(super) string_column_names: Box<[String]>,
     pub(super) view: Option<Arc<TableView>>,
     pub(super) format: InputFormat,
     pub(super) source: Source,
@@ -38,6 +40,7 @@ impl Input {
             has_partitions: true,
             partition_types: PartitionTypes::default(),
             column_names: Box::default(),
+            string_column_names: Box::default(),
             view: None,
             format,
             source,
@@ -90,6 +93,15 @@ impl Input {
     pub fn with_column_names(self, column_names: Vec<String>) -> Self {
         Self {
             column_names: column_names.into(),
+            ..self
+        }
+    }
+
+    /// Returns this input as one of several, which give the untyped columns `names` the type `string`.
+    #[must_use]
+    pub fn with_string_column_names(self, names: Vec<String>) -> Self {
+        Self {
+            string_column_names: names.into(),
             ..self
         }
     }

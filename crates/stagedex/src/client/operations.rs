@@ -160,7 +160,10 @@ impl Client {
         concurrency: usize,
         on_part: impl Fn(u64),
     ) -> Result<WriteResult> {
-        let mut has_schema = !self.get_table(table, None).await?.schema.is_empty();
+        let description = self.get_table(table, None).await?;
+        let mut has_schema = !description.schema.is_empty();
+        let string_names = Rows::list_string_names(&parts, description).await;
+        let string_names = &(!string_names.is_empty()).then(|| serde_json::json!(string_names));
         let on_part = &on_part;
         let part_count = parts.len() as u32;
         let types = PartitionTypes::from_input_names(parts.iter().filter_map(Rows::get_file_name));
@@ -176,6 +179,7 @@ impl Client {
             let request = create_part_request(table, transaction_id, index, rows);
             let request = request.with_parameter("partition_types", types.as_ref());
             let request = request.with_parameter("column_names", names.as_ref());
+            let request = request.with_parameter("string_column_names", string_names.as_ref());
             let response: PartResult = self.send(request).await?;
             on_part(response.row_count);
             Result::<u64>::Ok(response.row_count)

@@ -32,8 +32,18 @@ struct RowParameters {
     /// For a table without a schema, a JSON array of columns that it gets even if the first rows of JSON
     /// Lines or CSV omit them.
     column_names: Option<String>,
+    /// For a part of an append, a JSON array of columns that become `string` if they have no type yet.
+    string_column_names: Option<String>,
     #[param(ignore)]
     if_greater: Option<String>,
+}
+
+fn parse_json_parameter<T: serde::de::DeserializeOwned + Default>(
+    name: &str,
+    text: Option<String>,
+) -> stagedex_core::Result<T> {
+    let value = text.map_or_else(|| Ok(T::default()), |text| serde_json::from_str(&text));
+    value.map_err(|error| stagedex_core::Error::invalid_input(error).with_context(name))
 }
 
 /// A streamed body of rows, in the format that `Content-Type` names.
@@ -49,6 +59,7 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
             file_name,
             partition_types,
             column_names,
+            string_column_names,
             if_greater,
         }) = Query::parse_uri(&parts.uri)?;
         let path = parts.uri.path();
@@ -56,20 +67,13 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
             let message = "if_greater applies only to upsert and update";
             return Err(stagedex_core::Error::invalid_input(message).into());
         }
-        let partition_types = serde_json::from_str(partition_types.as_deref().unwrap_or("{}"))
-            .map_err(|error| {
-                stagedex_core::Error::invalid_input(error).with_context("partition_types")
-            })?;
-        let column_names =
-            serde_json::from_str(column_names.as_deref().unwrap_or("[]")).map_err(|error| {
-                stagedex_core::Error::invalid_input(error).with_context("column_names")
-            })?;
         let transfer = parts.extensions.get::<std::sync::Arc<Transfer>>().cloned();
         let transfer = transfer.expect("admission knows every route that receives rows");
         Ok(Self(RowBody {
             name: file_name.unwrap_or_else(|| "request body".into()),
-            partition_types,
-            column_names,
+            partition_types: parse_json_parameter("partition_types", partition_types)?,
+            column_names: parse_json_parameter("column_names", column_names)?,
+            string_column_names: parse_json_parameter("string_column_names", string_column_names)?,
             if_greater,
             format: InputFormat::from_content_type(get_media_type(&parts.headers))?,
             chunks: transfer.track_upload(body.into_stream().boxed()),
