@@ -87,10 +87,10 @@ impl Import {
         get_import_planner(view.options)?.has_row_order(&list_outputs(view.logged))
     }
 
-    /// Returns the columns of the base version that no object of the source has.
+    /// See [`ImportPlanner::list_missing_columns`].
     pub fn list_missing_columns(&self, view: &BuildView<'_>) -> Result<Vec<String>> {
         let planner = get_import_planner(view.options)?;
-        planner.list_missing_columns(&self.base.schema, &list_outputs(view.logged))
+        planner.list_missing_columns(&self.request, &self.base.schema, &list_outputs(view.logged))
     }
 
     /// Plans the segments of each index of the latest version that has none yet.

@@ -47,9 +47,11 @@ pub trait ImportPlanner: Send + Sync + 'static {
         task_memory_bytes: u64,
     ) -> Result<Option<TaskGraph>>;
 
-    /// Returns the columns of `schema` that no object has, once `rounds` are complete.
+    /// Returns the columns of `schema` that no object has, once `rounds` are complete. For an upsert of
+    /// plain objects, it returns those that any lacks.
     fn list_missing_columns(
         &self,
+        _request: &ImportRequest,
         _schema: &Schema,
         _rounds: &[RoundOutputs],
     ) -> Result<Vec<String>> {

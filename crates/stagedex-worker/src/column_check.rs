@@ -29,7 +29,7 @@ pub(crate) fn run_column_check(lease: &Lease, files: &AttemptFiles) -> Result<Ta
 
 pub(crate) fn create_missing_column_error(name: &str) -> Error {
     Error::invalid_input(format!(
-        "the source lacks column {name:?}, which has stored values; add the column to the \
-                 source, with nulls to clear them"
+        "the source lacks column {name:?}, which has stored values; add the column to every \
+         object, with nulls to clear them"
     ))
 }

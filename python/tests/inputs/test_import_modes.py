@@ -198,4 +198,8 @@ def test_upsert_refuses_to_erase_a_value_or_to_compare_a_null(table, write_sourc
         job = table.import_parquet(write_source(create_rows([2], 3)), mode="upsert", **options)
         with pytest.raises(BuildError, match=message):
             job.wait()
+    with_stock = create_rows([3], 3).append_column("stock", [[7]])
+    job = table.import_parquet(write_source(with_stock, create_rows([2], 3)), mode="upsert")
+    with pytest.raises(BuildError, match='lacks column "stock"'):
+        job.wait()
     assert read_revisions(table.search()) == [(1, 2), (2, 1), (3, 2)]

@@ -84,4 +84,6 @@ struct WrittenRows {
     fragments: Vec<NewFragment>,
     /// The columns that one of the task's objects has, even if they are null.
     supplied_columns: BTreeSet<String>,
+    /// The columns that some rows lack.
+    omitted_columns: BTreeSet<String>,
 }

@@ -1,7 +1,7 @@
 //! Authorizes an import's source, and plans each round from the outputs of the earlier ones.
 
 use serde::de::DeserializeOwned;
-use stagedex_build::{ImportPlanner, ImportRequest, RoundOutputs};
+use stagedex_build::{ImportMode, ImportPlanner, ImportRequest, RoundOutputs};
 use stagedex_core::{Result, Schema, Stage, TaskGraph, TaskSpec, codec};
 use stagedex_rows::{InputPart, PartitionTypes};
 use stagedex_storage::SourceUrl;
@@ -108,12 +108,19 @@ impl ImportPlanner for ParquetImportPlanner {
 
     fn list_missing_columns(
         &self,
+        request: &ImportRequest,
         schema: &Schema,
         rounds: &[RoundOutputs],
     ) -> Result<Vec<String>> {
         let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
-        let is_missing =
-            |name: &String| !written.iter().any(|it| it.supplied_columns.contains(name));
+        // In a snapshot, a file that lacks a column stands for nulls.
+        let checks_each_object =
+            request.mode == ImportMode::Upsert && decode_source(rounds)?.layout.is_none();
+        let is_missing = |name: &String| {
+            !written.iter().any(|it| it.supplied_columns.contains(name))
+                || (checks_each_object
+                    && written.iter().any(|it| it.omitted_columns.contains(name)))
+        };
         let names = schema.columns.iter().map(|column| column.name.clone());
         Ok(names.filter(is_missing).collect())
     }

@@ -163,7 +163,7 @@ impl ImportAttempt<'_> {
         let buffer_bytes = MIN_BUFFER_BYTES + extra_buffer_bytes;
         let columns = StoredColumns::new(&self.schema, true);
         let mut writer = FragmentWriter::new(self.lease, &self.files, columns, fragment_bytes);
-        let mut supplied_columns = BTreeSet::new();
+        let (mut supplied_columns, mut omitted_columns) = (BTreeSet::new(), BTreeSet::new());
         for (object, part) in parts {
             self.decode_file(object, Some(part), buffer_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
@@ -171,7 +171,8 @@ impl ImportAttempt<'_> {
                     let PartialRows { rows, omissions } = batch?;
                     let names = self.schema.columns.iter().map(|column| &column.name);
                     let is_supplied = |name: &&String| !omissions.contains_key(from_ref(*name));
-                    supplied_columns.extend(names.filter(is_supplied));
+                    supplied_columns.extend(names.clone().filter(is_supplied));
+                    omitted_columns.extend(names.filter(|name| !is_supplied(name)));
                     writer.write_batch(&rows)?;
                 }
                 Ok(())
@@ -180,6 +181,7 @@ impl ImportAttempt<'_> {
         Ok(WrittenRows {
             fragments: writer.finish()?,
             supplied_columns: supplied_columns.into_iter().cloned().collect(),
+            omitted_columns: omitted_columns.into_iter().cloned().collect(),
         })
     }
 
