@@ -270,6 +270,11 @@ impl ValueSet {
         self.list_values()?.into_iter().map(convert_value).collect()
     }
 
+    /// Whether it has the lowest and the highest values, as the complement of a list has.
+    pub fn is_unbounded(&self) -> bool {
+        self.starts_inside && self.boundaries.len().is_multiple_of(2)
+    }
+
     /// Returns the values in ascending order, unless there are infinitely many or a long run of them.
     pub fn list_values(&self) -> Option<Vec<Value<'static>>> {
         const MAX_RUN_LENGTH: usize = 64;

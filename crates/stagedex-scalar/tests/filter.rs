@@ -612,7 +612,14 @@ fn check_key_filters(keys: &[Key], create_array: fn(&[Key]) -> ArrayRef) {
     for _ in 0..60 {
         let [x, y, z] = [(); 3].map(|()| keys.choose(random).unwrap());
         let [a, b, c] = [x, y, z].map(format_key);
-        let cases: [(_, KeyModel<'_>); 4] = [
+        let cases: [(_, KeyModel<'_>); 7] = [
+            (format!("key <> {a}"), &|key| key != x),
+            (format!("key NOT IN ({a}, {b}, {c})"), &|key| {
+                ![x, y, z].contains(&key)
+            }),
+            (format!("key NOT IN ({a}, {b}) OR key IS NULL"), &|key| {
+                key != x && key != y
+            }),
             (format!("key IN ({a}, {b}, {c})"), &|key| {
                 [x, y, z].contains(&key)
             }),

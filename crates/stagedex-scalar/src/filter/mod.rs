@@ -90,7 +90,11 @@ impl Filter {
 
     /// Returns the filter `column = value`, which never compares strings as times.
     pub fn from_value(column: &str, value: Value<'static>) -> Self {
-        let values = ValueSet::from_ranges(vec![(value.clone(), value.get_successor())]);
+        let range = (value.clone(), value.get_successor());
+        Self::from_values(column, ValueSet::from_ranges(vec![range]))
+    }
+
+    pub(crate) fn from_values(column: &str, values: ValueSet) -> Self {
         Self {
             columns: vec![column.into()],
             root: Predicate::Column(0, Test::In(values)),

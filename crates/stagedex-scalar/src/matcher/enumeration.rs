@@ -132,7 +132,7 @@ impl Matcher<'_> {
                     .extend(positions.map(|position| position as u32));
             }
             Node::Test(Lookup::Included(_), _) => candidates.tests.push((node, conditions)),
-            Node::All(_) | Node::Test(Lookup::Excluded(_) | Lookup::None, _) => {
+            Node::All(_) | Node::Test(Lookup::Excluded(..) | Lookup::None, _) => {
                 let fragment_count = self.scope.fragments.fragments().len() as u32;
                 candidates.positions.insert_range(0..fragment_count);
             }
@@ -143,10 +143,7 @@ impl Matcher<'_> {
         let (mut matches, mut slices) = (RowSet::default(), Vec::new());
         for position in positions {
             let fragment = &self.scope.fragments.fragments()[position];
-            match self
-                .root
-                .classify_keys(self.scope.get_key_ranges().get_range(position))
-            {
+            match self.root.classify_fragment(position, fragment.id) {
                 Truth::True => {
                     let mut offsets = RoaringBitmap::new();
                     offsets.insert_range(0..fragment.row_count);

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use stagedex_core::Result;
 use stagedex_index::{SearchContext, get_arrow_type, narrow_key_search};
 
+use super::excluded_keys::ExcludedKeys;
 use super::key_ranges::{KeyRange, KeyRanges};
 use super::row_counts::RowCounts;
 use super::scope::FilterScope;
@@ -23,6 +24,8 @@ pub(super) struct KeyTest<'a> {
     /// The rows of the fragments whose key ranges match wholly, and of those that they do not decide.
     range_counts: (u64, u64),
     row_count: u64,
+    /// [`ExcludedKeys::expected_row_count`], if the test rejects a list of keys.
+    excluded_count: Option<u64>,
     /// For a list of scattered keys, the ascending positions of all fragments that may have a match.
     pub listed_positions: Option<Vec<usize>>,
     /// By position, the fragments that their key range does not decide, and whose candidates are known.
@@ -61,6 +64,7 @@ impl<'a> KeyTest<'a> {
             ranges,
             range_counts: (0, scope.fragments.row_count()),
             row_count: scope.fragments.row_count(),
+            excluded_count: ExcludedKeys::new(values, scope).map(|it| it.expected_row_count),
             listed_positions: None,
             ordered_matches: HashMap::default(),
         };
@@ -196,6 +200,9 @@ impl<'a> KeyTest<'a> {
 
     /// Ignores key orders, which only some nodes hold, and expects one row for each key of a list.
     pub fn count_rows_repeatably(&self) -> RowCounts {
+        if let Some(excluded_count) = self.excluded_count {
+            return RowCounts::for_excluded_rows(excluded_count, self.row_count);
+        }
         let (true_count, undecided_count) = self.range_counts;
         let Some(keys) = self.values.list_values() else {
             return RowCounts::for_fragments(true_count, true_count + undecided_count);

@@ -5,6 +5,7 @@
 //! and loaded values decide what they can, and the remaining rows are read. See `journal/query-filters.md`.
 
 mod enumeration;
+mod excluded_keys;
 mod first_matches;
 mod indexed_test;
 mod key_ranges;
@@ -131,7 +132,7 @@ impl<'a> Matcher<'a> {
         scope: &'a FilterScope,
         sources: FilterSources<'a>,
     ) -> Result<Self> {
-        let (root, counts) = Node::new(filter, scope, sources.context, sources.text_match_rows)?;
+        let (root, counts) = Node::new(filter, scope, sources)?;
         let position = scope.find_typical_position();
         let loaded_scan = position.and_then(|position| root.estimate_loaded_scan(position));
         let costs = match loaded_scan {
@@ -200,6 +201,12 @@ impl<'a> Matcher<'a> {
             return self.matches.get().map(|matches| matches.contains(address));
         }
         Some(truth == Truth::True)
+    }
+
+    /// Whether all rows of the fragment at `position` are known to match, without a test of each.
+    pub fn accepts_fragment(&self, position: usize) -> bool {
+        let id = self.scope.fragments.fragments()[position].id;
+        self.root.classify_fragment(position, id) == Truth::True
     }
 
     /// Returns the matches among `addresses`, which are in the scope, in ascending order.

@@ -1,17 +1,18 @@
 //! A predicate whose tests have been looked up in the indexes and key ranges of a scope.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use stagedex_core::{Result, RowAddress};
-use stagedex_index::SearchContext;
+use stagedex_core::{FragmentId, Result, RowAddress};
 
-use super::LISTED_ROW_NANOSECONDS;
+use super::excluded_keys::ExcludedKeys;
 use super::indexed_test::IndexedTest;
 use super::key_ranges::KeyRange;
 use super::key_test::KeyTest;
 use super::row_counts::RowCounts;
 use super::scope::FilterScope;
 use super::value_test::ValueTest;
+use super::{FilterSources, LISTED_ROW_NANOSECONDS};
 use crate::blocks::LoadedColumn;
 use crate::filter::{Filter, Predicate, Test};
 use crate::row_set::RowSet;
@@ -36,16 +37,17 @@ pub(super) enum Lookup<'a> {
     Key(KeyTest<'a>),
     /// All matches.
     Included(&'a RowSet),
-    /// All rows that do not match.
-    Excluded(&'a RowSet),
+    /// All rows that do not match, and an estimate of their number that does not depend on the cache.
+    Excluded(Cow<'a, RowSet>, u64),
     None,
 }
 
 impl Lookup<'_> {
-    /// Returns what holds for all rows of the fragment at `position`.
-    pub fn classify_fragment(&self, position: usize) -> Truth {
+    /// Returns what holds for all rows of the fragment at `position`, which has the id `id`.
+    pub fn classify_fragment(&self, position: usize, id: FragmentId) -> Truth {
         match self {
             Self::Key(test) => test.classify_fragment(position),
+            Self::Excluded(rows, _) if rows.get_offsets(id).is_none() => Truth::True,
             _ => Truth::Undecided,
         }
     }
@@ -55,10 +57,9 @@ impl<'a> Node<'a> {
     pub fn new(
         filter: &'a Filter,
         scope: &'a FilterScope,
-        context: &'a dyn SearchContext,
-        text_match_rows: &'a [RowSet],
+        sources: FilterSources<'a>,
     ) -> Result<(Self, RowCounts)> {
-        let columns = filter.columns();
+        let (columns, context) = (filter.columns(), sources.context);
         let look_up = |column| IndexedTest::look_up_column(filter, column, scope, context);
         let tests = columns.iter().copied().enumerate().map(look_up);
         let open_column = |name: &&str| {
@@ -70,10 +71,9 @@ impl<'a> Node<'a> {
         };
         let mut builder = NodeBuilder {
             filter,
-            text_match_rows,
+            sources,
             columns: columns.iter().map(open_column).collect::<Result<_>>()?,
             scope,
-            context,
             key_index: columns.iter().position(|&name| name == scope.schema.key),
             tests: tests
                 .map(|tests| tests.map(Vec::into_iter))
@@ -104,12 +104,8 @@ impl<'a> Node<'a> {
             Self::Test(Lookup::Index(test), _) => test.count_rows(),
             Self::Test(Lookup::Key(test), _) => test.count_rows_repeatably(),
             Self::Test(Lookup::Included(rows), _) => RowCounts::for_listed_rows(rows.count_rows()),
-            Self::Test(Lookup::Excluded(rows), _) => {
-                let match_count = row_count - rows.count_rows();
-                RowCounts {
-                    scanned_count: row_count,
-                    ..RowCounts::for_fragments(match_count, match_count)
-                }
+            Self::Test(Lookup::Excluded(_, count), _) => {
+                RowCounts::for_excluded_rows(*count, row_count)
             }
             Self::Test(Lookup::None, _) => RowCounts::for_fragments(0, row_count),
         }
@@ -125,7 +121,7 @@ impl<'a> Node<'a> {
             Lookup::Index(test) => test.classify_row(position, address),
             Lookup::Key(test) => test.classify_row(position, address.offset()),
             Lookup::Included(rows) => rows.contains(address).into(),
-            Lookup::Excluded(rows) => (!rows.contains(address)).into(),
+            Lookup::Excluded(rows, _) => (!rows.contains(address)).into(),
             Lookup::None => Truth::Undecided,
         };
         if truth == Truth::Undecided {
@@ -146,7 +142,7 @@ impl<'a> Node<'a> {
             Self::Test(Lookup::Index(_), test) => test
                 .estimate_scan(position)
                 .or(Some(LISTED_ROW_NANOSECONDS)),
-            Self::Test(Lookup::Included(_) | Lookup::Excluded(_), _) => Some(ROW_SET_NANOSECONDS),
+            Self::Test(Lookup::Included(_) | Lookup::Excluded(..), _) => Some(ROW_SET_NANOSECONDS),
             Self::Test(Lookup::None, test) => test.estimate_scan(position),
         }
     }
@@ -163,6 +159,14 @@ impl<'a> Node<'a> {
             }
             Self::Test(Lookup::None, test) => test.prefetch_row(position, address.offset()),
             Self::Test(..) => {}
+        }
+    }
+
+    /// Returns what holds for all rows of the fragment at `position`, which has the id `id`.
+    pub fn classify_fragment(&self, position: usize, id: FragmentId) -> Truth {
+        match self {
+            Self::Test(lookup, _) => lookup.classify_fragment(position, id),
+            _ => self.combine_operands(|operand| operand.classify_fragment(position, id)),
         }
     }
 
@@ -193,18 +197,17 @@ impl<'a> Node<'a> {
     }
 }
 
-struct NodeBuilder<'a, 'c> {
+struct NodeBuilder<'a> {
     scope: &'a FilterScope,
-    context: &'c dyn SearchContext,
+    sources: FilterSources<'a>,
     columns: Arc<[LoadedColumn<'a>]>,
     filter: &'a Filter,
-    text_match_rows: &'a [RowSet],
     key_index: Option<usize>,
     /// The remaining tests of each column of the filter. A column without an index has none.
     tests: Vec<std::vec::IntoIter<IndexedTest<'a>>>,
 }
 
-impl<'a> NodeBuilder<'a, '_> {
+impl<'a> NodeBuilder<'a> {
     fn convert_predicate(&mut self, predicate: &'a Predicate) -> Result<(Node<'a>, RowCounts)> {
         if let Predicate::Column(index, _) = predicate
             && let Some(test) = self.tests[*index].next()
@@ -225,9 +228,9 @@ impl<'a> NodeBuilder<'a, '_> {
                 (Node::Any(operands), counts)
             }
             &Predicate::TextMatch(index) => {
-                let rows = &self.text_match_rows[index];
+                let rows = &self.sources.text_match_rows[index];
                 let lookup = if self.filter.text_matches()[index].is_negated {
-                    Lookup::Excluded(rows)
+                    Lookup::Excluded(Cow::Borrowed(rows), rows.count_rows())
                 } else {
                     Lookup::Included(rows)
                 };
@@ -236,7 +239,14 @@ impl<'a> NodeBuilder<'a, '_> {
                 (node, counts)
             }
             Predicate::Column(index, Test::In(values)) if Some(*index) == self.key_index => {
-                let (test, counts) = KeyTest::new(values, self.scope, self.context)?;
+                if let Some(keys) = ExcludedKeys::new(values, self.scope)
+                    && let Some(rows) = keys.find_rows(self.scope, self.sources)?
+                {
+                    let counts = RowCounts::for_excluded_rows(rows.count_rows(), row_count);
+                    let lookup = Lookup::Excluded(Cow::Owned(rows), keys.expected_row_count);
+                    return Ok((self.create_test(lookup, predicate), counts));
+                }
+                let (test, counts) = KeyTest::new(values, self.scope, self.sources.context)?;
                 (self.create_test(Lookup::Key(test), predicate), counts)
             }
             _ => (

@@ -30,6 +30,14 @@ impl RowCounts {
         }
     }
 
+    pub fn for_excluded_rows(excluded_count: u64, row_count: u64) -> Self {
+        let match_count = row_count - excluded_count;
+        Self {
+            scanned_count: row_count,
+            ..Self::for_fragments(match_count, match_count)
+        }
+    }
+
     /// The first of `operands` lists the candidates.
     pub fn intersect_operands(operands: &[Self], row_count: u64) -> Self {
         let first = operands.first().copied();

@@ -86,10 +86,10 @@ impl Batch<'_> {
                 return Ok(&rows ^ &rejected);
             }
             Node::Test(Lookup::Included(set), _) => return Ok(&rows & &self.find_members(set)),
-            Node::Test(Lookup::Excluded(set), _) => return Ok(&rows & &!&self.find_members(set)),
+            Node::Test(Lookup::Excluded(set, _), _) => return Ok(&rows & &!&self.find_members(set)),
             Node::Test(lookup, test) => (lookup, test),
         };
-        match lookup.classify_fragment(self.position) {
+        match lookup.classify_fragment(self.position, self.fragment_id) {
             Truth::True => return Ok(rows),
             Truth::False => return Ok(BooleanBuffer::new_unset(rows.len())),
             Truth::Undecided => {}
@@ -129,12 +129,8 @@ impl Matcher<'_> {
         let names = self.filter.columns();
         let mut slices_by_columns = BTreeMap::<_, Vec<_>>::new();
         for group in slices.chunk_by(|a, b| a.fragment.id == b.fragment.id) {
-            let mut columns = Vec::new();
-            list_read_columns(
-                &self.root,
-                self.get_position(group[0].fragment.id),
-                &mut columns,
-            );
+            let (id, mut columns) = (group[0].fragment.id, Vec::new());
+            list_read_columns(&self.root, self.get_position(id), id, &mut columns);
             columns.sort_unstable();
             columns.dedup();
             slices_by_columns
@@ -215,18 +211,19 @@ impl Matcher<'_> {
     }
 }
 
-/// Appends the columns that `node` must read of the fragment at `position`.
-fn list_read_columns(node: &Node<'_>, position: usize, columns: &mut Vec<usize>) {
+/// Appends the columns that `node` must read of the fragment at `position`, which has the id `id`.
+fn list_read_columns(node: &Node<'_>, position: usize, id: FragmentId, columns: &mut Vec<usize>) {
     match node {
         Node::All(operands) | Node::Any(operands) => {
             operands
                 .iter()
-                .for_each(|operand| list_read_columns(operand, position, columns));
+                .for_each(|operand| list_read_columns(operand, position, id, columns));
         }
         Node::Test(Lookup::Index(test), _)
             if test.coverage.find_segment_index(position).is_some() => {}
+        Node::Test(Lookup::Excluded(..), _) => {}
         Node::Test(lookup, test) => {
-            if lookup.classify_fragment(position) == Truth::Undecided
+            if lookup.classify_fragment(position, id) == Truth::Undecided
                 && test.classify_row(position, 0) == Truth::Undecided
             {
                 columns.extend(test.predicate.get_own_columns());

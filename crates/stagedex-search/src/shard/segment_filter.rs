@@ -183,7 +183,10 @@ impl RowFilter for SegmentFilter<'_> {
                     .iter()
                     .map(|row| RowAddress::new(first.fragment_id(), row.offset()));
                 match shard.find_position(first) {
-                    Some(position) if shard.selection.filter.is_none() => {
+                    Some(position)
+                        if shard.selection.filter.is_none()
+                            || shard.selection.matcher.accepts_fragment(position) =>
+                    {
                         shard
                             .selection
                             .test_live_rows(position, rows, &mut matches[indexes]);

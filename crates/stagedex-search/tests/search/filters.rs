@@ -50,3 +50,29 @@ fn loaded_filters_read_no_more_than_the_keys_of_their_matches() {
         );
     }
 }
+
+#[test]
+fn excluded_keys_are_looked_up_instead_of_scanned() {
+    let (mut fixture, mut rows) = (Fixture::new(), generate_rows(0..64_000));
+    rows.shuffle(&mut StdRng::seed_from_u64(1));
+    fixture.append_rows(&rows, 4000);
+    fixture.delete_rows(|row| row.id % 7 == 1);
+    let node = TestNode::create_warm(&fixture.table);
+    for keys in [&[2][..], &[0, 1, 30_000, 63_999, 64_000]] {
+        let filter = format!("id NOT IN {keys:?}")
+            .replace('[', "(")
+            .replace(']', ")");
+        let request = json!({"filter": filter, "count": true, "limit": 0, "profile": true});
+        let response = node.run_query(&request);
+        let matches = fixture
+            .iterate_live_rows()
+            .filter(|row| !keys.contains(&row.id));
+        assert_eq!(response.match_count, Some(matches.count() as u64));
+        let steps = response.profile.unwrap().steps;
+        let read_bytes: u64 = steps.iter().map(|step| step.read_bytes).sum();
+        assert!(
+            read_bytes <= 100 * keys.len() as u64,
+            "{filter} read {read_bytes} bytes"
+        );
+    }
+}
