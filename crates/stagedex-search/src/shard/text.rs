@@ -7,6 +7,7 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, FragmentId, Result, RowAddress, split_by_bytes};
 use stagedex_index::{RowFilter, get_deletion_key, scan_in_parallel};
+use stagedex_scalar::RowSet;
 use stagedex_text::{
     AlternativeCounter, AlternativeCounts, DeletedRows, PartMatches, RowBoost, TextRequest,
     TextResult, TextScope, TextSegment, find_best_sums, search_text, visit_text_matches,
@@ -133,6 +134,27 @@ pub(super) fn visit_matches<'a>(
             offsets.iter().map(|offset| RowAddress::new(id, offset)),
         ))
     })
+}
+
+/// Returns the rows of [`visit_matches`] in a `shard` without a filter, and possibly deleted ones.
+pub(super) fn collect_unfiltered_matches<'a>(
+    context: &'a TaskContext<'a>,
+    shard: &'a ShardSelection<'a>,
+    plan: &TextPlan,
+) -> Result<RowSet> {
+    let mut rows = RowSet::default();
+    for source in &plan.sources {
+        visit_parts(context, std::slice::from_ref(shard), source, &mut |part| {
+            if !part.is_dense() {
+                return part.visit_rows(&mut |addresses| {
+                    rows.insert_addresses(addresses);
+                    Ok(())
+                });
+            }
+            part.visit_unfiltered_offsets(&mut |id, offsets| rows.insert_offsets(id, offsets))
+        })?;
+    }
+    Ok(rows)
 }
 
 /// Counts the rows of [`visit_matches`].

@@ -49,21 +49,11 @@ pub(super) fn find_text_match_rows(
         return Ok(Vec::new());
     };
     let (step, all_rows, mut row_sets) = (context.start_step(), Filter::default(), Vec::new());
-    let shards = [ShardSelection::new(
-        context,
-        shard_index,
-        None,
-        &all_rows,
-        &[],
-    )?];
+    let shard = ShardSelection::new(context, shard_index, None, &all_rows, &[])?;
     for (call, text) in filter.text_matches().iter().zip(plans) {
-        let mut rows = RowSet::default();
-        text::visit_matches(context, &shards, text, &mut |addresses| {
-            rows.insert_addresses(addresses);
-            Ok(())
-        })?;
+        let mut rows = text::collect_unfiltered_matches(context, &shard, text)?;
         if call.is_negated {
-            add_null_rows(context, shards[0].view, &call.column, &mut rows)?;
+            add_null_rows(context, shard.view, &call.column, &mut rows)?;
         }
         row_sets.push(rows);
     }

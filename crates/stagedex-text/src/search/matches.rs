@@ -1,7 +1,8 @@
 //! Enumerates and counts all rows that match a query, without scores.
 
-use stagedex_core::{Result, RowAddress};
-use stagedex_index::SearchContext;
+use roaring::RoaringBitmap;
+use stagedex_core::{FragmentId, Result, RowAddress};
+use stagedex_index::{Prefilter, SearchContext};
 
 use super::clause::PartClauses;
 use super::clause_matching::ClauseMatcher;
@@ -18,6 +19,9 @@ const BATCH_LENGTH: usize = 4096;
 
 /// Rows are sorted if at most one in this many matches, and otherwise inserted into a bitmap.
 const MIN_SORT_DIVISOR: u32 = 1024;
+
+/// A bitmap of all rows is cheaper than their addresses if more than one in this many matches.
+const DENSE_DIVISOR: u32 = 64;
 
 /// The documents of one part that match a query, and pass the prefilter of its segment.
 pub struct PartMatches<'a> {
@@ -105,8 +109,51 @@ impl PartMatches<'_> {
         Ok(())
     }
 
+    /// Whether [`Self::visit_unfiltered_offsets`] is faster than [`Self::visit_rows`].
+    pub fn is_dense(&self) -> bool {
+        self.documents.count_documents() > self.part.header.document_count / DENSE_DIVISOR
+    }
+
+    /// Passes fragment ids with the offsets of their matches to `visit`. The segment's filter only
+    /// selects the fragments, so the offsets include those of deleted rows.
+    pub fn visit_unfiltered_offsets(
+        &self,
+        visit: &mut dyn FnMut(FragmentId, RoaringBitmap),
+    ) -> Result<()> {
+        let (segment, header) = (self.part.location.segment, self.part.header);
+        let rows = DocumentSet::from_documents(header.document_count, self.map_documents()?);
+        for (range, first) in header.addresses.iterate_ranges() {
+            let mut words = vec![0u64; range.len().div_ceil(64)];
+            rows.select_positions(range.start as usize..range.end as usize, &mut words);
+            let offsets =
+                RoaringBitmap::from_lsb0_bytes(first.offset(), bytemuck::cast_slice(&words));
+            let is_selected = |offset| {
+                segment
+                    .filter
+                    .contains(RowAddress::new(first.fragment_id(), offset))
+            };
+            if offsets.iter().any(is_selected) {
+                visit(
+                    segment.filter.get_table_address(first).fragment_id(),
+                    offsets,
+                );
+            }
+        }
+        segment.context.check_cancellation()
+    }
+
     /// Returns the part's row of each match, in ascending order.
     fn list_rows(&self) -> Result<Vec<u32>> {
+        let (mut rows, document_count) = (self.map_documents()?, self.part.header.document_count);
+        if rows.len() as u32 <= document_count / MIN_SORT_DIVISOR {
+            rows.sort_unstable();
+            return Ok(rows);
+        }
+        Ok(DocumentSet::from_documents(document_count, rows).list_documents())
+    }
+
+    /// Returns the part's row of each match, in the order of the documents.
+    fn map_documents(&self) -> Result<Vec<u32>> {
         let (
             OpenPart {
                 location,
@@ -128,10 +175,6 @@ impl PartMatches<'_> {
         for row in &mut rows {
             *row = unpack_value(&packed_rows, width, *row).min(document_count - 1);
         }
-        if rows.len() as u32 <= document_count / MIN_SORT_DIVISOR {
-            rows.sort_unstable();
-            return Ok(rows);
-        }
-        Ok(DocumentSet::from_documents(document_count, rows).list_documents())
+        Ok(rows)
     }
 }
