@@ -138,6 +138,8 @@ def create_requests(words: list[str], key: int | str) -> dict[str, tuple[Json, J
     }
     decay = {"exp": {"price": {"origin": 30, "scale": 20}}}
     exclusion = {"must": plain["query"], "must_not": {"match": {"title": "library"}}}
+    other_keys: Json = {"filter": f"id <> {key!r}"}
+    peer_other_keys: Json = {"query": {"bool": exclusion | {"must_not": {"term": {"id": key}}}}}
     requests: dict[str, tuple[Json, Json]] = {
         "text": ({}, {}),
         "operator and": (
@@ -157,9 +159,10 @@ def create_requests(words: list[str], key: int | str) -> dict[str, tuple[Json, J
             {"filter": "NOT text_match(title, 'library')"},
             {"query": {"bool": exclusion}},
         ),
-        "key <>": (
-            {"filter": f"id <> {key!r}"},
-            {"query": {"bool": exclusion | {"must_not": {"term": {"id": key}}}}},
+        "key <>": (other_keys, peer_other_keys),
+        "key <>, count": (
+            other_keys | {"count": True},
+            peer_other_keys | {"track_total_hits": True},
         ),
         "boosts": (
             {"boosts": [{"column": "price", "origin": 30, "half_life": 20}]},
