@@ -10,7 +10,7 @@ use stagedex_core::{DerivedFile, FileRef, FragmentId, RowChecksum, RowSpace, Seg
 use stagedex_table::NewFragment;
 
 use crate::protocol::is_intermediate_file;
-use crate::{AttemptId, JobInput, JobPlan};
+use crate::{AttemptId, JobInput, JobPlan, JobShard};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AcceptedAttempt {
@@ -53,6 +53,8 @@ pub(crate) struct Job {
     pub rows: Arc<RowSpace>,
     /// The committed fragments of the plan.
     pub fragment_ids: RoaringBitmap,
+    /// The fragments of each of the plan's shards. Every announcement lists them.
+    shard_fragment_ids: Arc<[RoaringBitmap]>,
     pub round: usize,
     /// Whether one of the plan's inputs was invalidated.
     pub is_discarded: bool,
@@ -81,9 +83,15 @@ impl Job {
             shard_positions.push(*count);
             *count += 1;
         }
+        let rows = Arc::new(RowSpace::new(plan.fragments.clone()));
+        let collect_ids = |shard: &JobShard| {
+            let fragments = rows.slice_fragments(&shard.rows).iter();
+            fragments.map(|fragment| fragment.id).collect()
+        };
         Self {
             number,
-            rows: Arc::new(RowSpace::new(plan.fragments.clone())),
+            shard_fragment_ids: plan.shards.iter().map(collect_ids).collect(),
+            rows,
             fragment_ids: plan
                 .fragments
                 .iter()
@@ -157,8 +165,8 @@ impl Job {
         let segments = shards.map(|((range_index, shard), partial_output)| {
             let accepted = self.get_accepted(graph.get_segment_task(range_index));
             let output = accepted.map_or(partial_output, |accepted| &accepted.output);
-            let fragments = self.rows.slice_fragments(&shard.rows);
-            let mut segment = Segment::from_output(fragments, shard.shard_index, output);
+            let mut segment = Segment::from_output(&[], shard.shard_index, output);
+            segment.fragment_ids = self.shard_fragment_ids[range_index as usize].clone();
             segment.fragment_id_map.first_new_ordinal = self.plan.first_new_ordinal.unwrap_or(0);
             segment
         });
