@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, FileRef};
+use stagedex_core::{Error, FileRef, Result, codec};
 use stagedex_table::{
-    ManifestDelta, ObjectId, StagedBuild, TransactionId, VersionId, VersionRecord,
+    Change, ManifestDelta, ObjectId, StagedBuild, TransactionId, VersionId, VersionRecord,
 };
 use twox_hash::XxHash3_64;
 
@@ -145,12 +145,34 @@ pub(crate) struct PrepareRequest {
     pub transaction: TransactionId,
     /// Random, and new for each change.
     pub revision: u64,
-    /// An encoded `Change`, unless the node has this revision.
-    pub change: Option<Bytes>,
+    /// `None` if the node has this revision.
+    pub change: Option<EncodedChange>,
     /// Files of `change`, each with the bytes of its object.
     pub files: Vec<(FileRef, Bytes)>,
     pub flags: ChangeFlags,
     pub known_state: Option<PreparationState>,
+}
+
+/// A compressed [`Change`]. It is mostly similar paths, and one writer sends it to every node.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EncodedChange {
+    pub decompressed_length: usize,
+    pub compressed: Bytes,
+}
+
+impl EncodedChange {
+    pub fn encode(change: &Change) -> Self {
+        let content = codec::encode(change);
+        Self {
+            decompressed_length: content.len(),
+            compressed: lz4_flex::block::compress(&content).into(),
+        }
+    }
+
+    pub fn decode(&self) -> Result<Change> {
+        let content = lz4_flex::block::decompress(&self.compressed, self.decompressed_length);
+        codec::decode(&content.map_err(Error::internal)?)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use futures::future::{Either, RemoteHandle, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use stagedex_core::{Error, ErrorKind, FileRef, Result, codec};
+use stagedex_core::{Error, ErrorKind, FileRef, Result};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
     Change, ManifestDelta, Publication, Publisher, TableDemand, TableLayout, TransactionId,
@@ -21,7 +21,9 @@ use tokio::sync::Notify;
 use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
-use crate::protocol::{ChangeFlags, PreparationState, PrepareRequest, Progress, Request, ShardKey};
+use crate::protocol::{
+    ChangeFlags, EncodedChange, PreparationState, PrepareRequest, Progress, Request, ShardKey,
+};
 use crate::query_sample::{SampleRequest, collect_sample};
 use crate::readiness::{Report, WaitReason, compute_write_delay, find_wait_reason};
 use crate::usage::StallDetector;
@@ -97,7 +99,7 @@ pub(crate) fn broadcast_request(peers: &Peers, request: Request) {
 #[derive(Clone)]
 struct Revision {
     id: u64,
-    change: Bytes,
+    change: EncodedChange,
     flags: ChangeFlags,
     /// The `instance_id` of each node that gets the attached files.
     file_recipients: BTreeSet<u64>,
@@ -124,7 +126,15 @@ struct Announcement {
 
 impl Announcement {
     fn set_change(&self, change: &Change, is_partial: bool) {
-        let (file_recipients, change) = (self.list_file_recipients(change), codec::encode(change));
+        let (file_recipients, change) = (
+            self.list_file_recipients(change),
+            EncodedChange::encode(change),
+        );
+        tracing::debug!(
+            decompressed_bytes = change.decompressed_length,
+            compressed_bytes = change.compressed.len(),
+            "announcing a change"
+        );
         let mut state = self.state.lock();
         let flags = ChangeFlags {
             is_partial,
@@ -200,7 +210,7 @@ impl Announcement {
                 continue;
             };
             let superseded = async {
-                let delay = revision.change.len() as f64 / PARTIAL_BYTES_PER_SECOND;
+                let delay = revision.change.decompressed_length as f64 / PARTIAL_BYTES_PER_SECOND;
                 let mut delay = environment.sleep(Duration::from_secs_f64(delay));
                 revised.await;
                 loop {
@@ -232,8 +242,10 @@ impl Announcement {
         }
         loop {
             let change = known_state.is_none().then(|| revision.change.clone());
-            let is_large =
-                !files.is_empty() || change.iter().any(|it| it.len() > MAX_SMALL_MESSAGE_BYTES);
+            let is_large = !files.is_empty()
+                || change
+                    .iter()
+                    .any(|it| it.compressed.len() > MAX_SMALL_MESSAGE_BYTES);
             let request = Request::Prepare(PrepareRequest {
                 table: self.table.clone(),
                 transaction: self.transaction,
@@ -272,7 +284,7 @@ impl Announcement {
         if TableLayout::new(&self.table).is_file_of(path, self.transaction) {
             return Ok(true);
         }
-        let change: Change = codec::decode(&revision.change)?;
+        let change = revision.change.decode()?;
         let segments = change.list_new_segments();
         let mut files = Vec::from_iter(segments.iter().flat_map(|segment| &segment.files));
         if let Change::Build(indexes) = &change {

@@ -127,9 +127,7 @@ impl<B: Backend> Node<B> {
             let Some(change) = &request.change else {
                 return Ok(None);
             };
-            let content = self
-                .resolve_change(&table.name, codec::decode(change)?)
-                .await?;
+            let content = self.resolve_change(&table.name, change.decode()?).await?;
             let mut files = None;
             if !request.files.is_empty() {
                 files = Some(self.backend.receive_files(request.files).await?);
