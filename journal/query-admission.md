@@ -57,10 +57,21 @@ rejected [again](bugs/h4-no-backpressure.md): it would slow a stream of appends 
 
 The goodput of 103% shows how much the highest rate varied within one run.
 
+### A spike whose p99 is 2 s
+
+Some spikes of 6 s have a p99 of 2 s: 1 of 16 runs of a debug build, 1 of 3 release runs before [the change of routing](replica-choice.md),
+and 0 of 3 after it. In the one that we examined, a node answered 2,318 queries while the other two answered 1,338 and 1,215. It refused few, and
+answered those of the first 2 s late, so its own backlog had probably not grown enough to count as an overload.
+
+`experiments/shared-overload.patch` makes a node refuse late queries while any peer reports an overload. Its 11 runs had a p99 of 124 to 212 ms
+and a mean goodput of 91%. The 11 alternating runs without it had 119 to 194 ms and 93%, so the fault did not occur in either. It showed no gain,
+and was not merged. All these runs were on a shared machine, at a load average of 55 to 120.
+
 ## What remains
 
 - Goodput is near 90%, and below it in some runs. Refusals cost the one-core nodes CPU time, which was not measured alone.
-- One spike missed a p99 of 250 ms, and one run of writes had a second with a p99 of 1.6 s. The causes are unknown.
+- Entry nodes get unequal shares of saturated shards.
+- One run of writes had a second with a p99 of 1.6 s. The cause is unknown.
 - Closed-loop clients that saturate a node can be refused for up to 15 s after a spike, or after their number has grown.
 - Without workers, queries are protected by nearly stopping the writers. Any number of writes needs merges on the query nodes.
 - Segments that arrive while the tier is idle can overload it later (H4).

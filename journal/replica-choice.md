@@ -34,6 +34,31 @@ clear gain. We first guessed that the shares oscillated in the second row; the t
 The round trip had always counted, and leaving it out made three saturated nodes exchange more tasks. We suspect that the
 last column differs only by chance, since its p99 is the peak of the first second, but two seeds cannot show that.
 
+## Three real nodes
+
+The events of [the manual](../docs/query-performance.md#on-a-busy-tier) ran alternately on release builds without LTO, on 6 shared cores at a
+load average of about 100. The highest rate varied twofold, and was lowest in the third new run. Figures are p99 in milliseconds.
+
+| Event | Before | With the last option above |
+| --- | --- | --- |
+| A slow node at 60%, first 5 s | 335, 1,088, 160 | 90, 120, 135 |
+| After that | 60, 37, 108 | **195, 179, 172** |
+| During a rebuild beside it | 296, 198, 59 | 94, 74, **2,865 with 245 refusals** |
+| A rebuild without a fault, at 60% | 32, 30, 27 | **90, 55, 202** |
+| A zone's loss | 24, 23, 19 | 13, 25, 454 (203 before the loss) |
+| A rebuild with appends at 70% | 89, 70, 118 | 63, 192, 177 |
+
+The second row was a regression. We think that the two healthy nodes, at 90%, passed tasks to the ejected one, and were now too busy to take their
+hedges. Three variants of one debug build then ran twice each:
+
+| Variant | After the first 5 s | A rebuild without a fault |
+| --- | --- | --- |
+| Unchanged | 159, 36 | 37, 26 |
+| A degraded node's task is hedged to a busy replica too | 1,065 (it was ejected late), 43 | 188, 22 |
+| **A degraded node's mean latency counts against it** | 76, 45 | 36, 38 |
+
+That is weak evidence, and the choice has not been timed in a release build. The fourth row's difference did not recur in these runs, and is unexplained.
+
 ## Slow owners with two replicas
 
 Three of 36 nodes were rightly `slow`, so about 12 of 144 will be. These rules follow from reasoning, and have only simulations.

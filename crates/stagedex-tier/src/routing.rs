@@ -127,7 +127,7 @@ impl<B: Backend> Node<B> {
         if let Some(cpu_time) = cpu_time {
             delay = self.predict_queue_delays(peer)[get_queue_index(cpu_time)];
             if !candidate.is_healthy {
-                delay += MIN_DELAY + cpu_time;
+                delay += MIN_DELAY + cpu_time + peer.estimate_task_latency();
             }
         }
         if Arc::ptr_eq(peer, &self.own_peer) {
