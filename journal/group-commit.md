@@ -78,3 +78,10 @@ The round trips are one for stored values, two for the group's files, two for th
 - A queued write kept its decoder's slot, which its own group needed.
 - The manifest omitted a group's outcome, so a repair of the head lost its keys.
 - The benchmark encoded slices of string views with the strings of all 20,000 sample rows. Its upserts were then too large for a group.
+
+## An idle machine
+
+The busy 4 cores had given 1,353 one-row writes a second and 5,818 rows a second in upserts of 100. On 32 idle cores, the same code gives 1,809 to 1,896 and 11,968 to 13,055, so both rates were limited by the machine.
+
+- **The p99 of one-row writes is still 1.5 s.** In a run of 15 s, the first 1,000 writes are 4% of all. On the busy machine, the leader's log shows why they are slow: the first two groups are each made stale by a write that commits alone, and evaluate with cold caches, which took 434 instead of 150 ms. A longer run on the idle machine, which would show the steady p99, was not made.
+- **Tried, and not kept: counting the terms of deleted rows on several threads.** That scan is about half of the cluster's CPU time under upserts of 100 rows. Slices of a part's dictionary on up to 8 threads gave 6,110 and 6,044 rows a second, against 5,808 and 6,540, on 4 cores that had no idle time. The prototype also miscounted five terms in `term_counts_from_text_equal_those_from_lists`, probably because its slices ended with their last group, whereas lists are decoded with reads past their end.

@@ -38,4 +38,6 @@ A first design matched new fragments against all source rows. With `if_greater` 
 
 Each pair of rows is decided alone. If a table already has two rows of one key, on both sides of the source's value, the lesser is deleted and the source's row skipped, whereas a plain upsert keeps both.
 
+An independent test by a model found that a column which only some objects have was erased in the rows of the others. Such a source is now refused if it replaces any value of that column. Checking only the rows of those objects was not built: a data file mixes objects.
+
 It cannot be staged, because a query would have to match the fragments written since the last round.

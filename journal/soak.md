@@ -34,5 +34,4 @@ Cells are mean resident MiB in minutes 30 to 40, and in minutes 60 to 70.
 | The store, 2 MiB a minute after an hour | Each of 150 blocking threads allocated read buffers, and slowly acquired a heap page for every size | The runtime's threads allocate them. After 5 minutes it had 226 MiB instead of 518, in one run each. |
 | A worker, 1.5 MiB a minute | Its cache kept the model of every build | Models are freed after 10 idle minutes. Growth in the last 30 minutes fell from 30 and 44 MiB to 7 and 12. |
 
-The caches of footers and checksum tables still keep entries of deleted files until they reach their
-limits.
+[Sustained small writes](write-memory.md) later showed the same for the caches of footers and checksum tables.
