@@ -26,7 +26,8 @@ class ConnectionPool:
             if not parts.hostname or re.search(r"[\0- @]", parts.netloc):
                 raise ValueError("expected a host, without spaces or a user name")
             self._address = parts.hostname, port
-            host = parts.netloc.encode("idna").decode()
+            name, colon, suffix = parts.netloc.partition(":")
+            host = name.encode("idna").decode() + colon + suffix
         except ValueError as error:
             raise InvalidInputError(f"urls has {url!r}: {error}") from error
         self._headers = {"Host": host, "Accept-Encoding": "identity"}

@@ -112,6 +112,13 @@ def test_host_name_is_resolved(server):
         assert connection.list_tables() == ["items"]
 
 
+def test_port_does_not_count_toward_the_length_of_a_host_name():
+    # A connection sends no request before its first use.
+    stagedex.connect(f"http://{'a' * 63}:8080").close()
+    with pytest.raises(stagedex.InvalidInputError, match="urls has"):
+        stagedex.connect(f"http://{'a' * 64}:8080")
+
+
 @pytest.mark.parametrize(
     "address", ["", "127.0.0.1:port", "user@127.0.0.1", "[::1", "a..b", "local host"]
 )
