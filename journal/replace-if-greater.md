@@ -14,12 +14,19 @@ Only the chosen options were built, so the others have no figures.
 | Where do kept rows go? | Copy them to new fragments | The commit would be unchanged, but later deletes would have to find the copies by key, which is wrong for repeated keys. It also adds a round while writers wait. |
 | | **Keep their fragments, and delete the other rows** | Chosen. Writes move rows to new fragments, so the old ones normally vanish whole. A rebuild's catch-up indexes the others with the new models. |
 | Which rows of a compaction were written? | Record its order of sources | Exact, but a further stored field and a translation of bitmaps on the leader. |
-| | **Join them with the written keys** | Chosen. It is the task of an upserting import. `auto_index` does not compact while the import is open, so it normally runs once. |
+| | **Join them with the written rows, by key and value** | Chosen. If several rows equal one write, it is a conflict. `auto_index` does not compact while the import is open, so it normally runs once. |
 | What does a staged query read? | The change, applied to the latest version | Wrong after any write: the query node would have to join keys and apply filters. |
 | | Refuse `publish: manual` | The check before publishing is the reason for the feature. |
 | | **The version that the import last resolved** | Chosen. The query waits until that includes all writes before its arrival, so it is still a strong read. |
 
 A catch-up is three serial rounds: `history`, `resolve`, and the segments. The last one runs while writers wait. The commit rule is that of an upsert: stale unless no row has changed since the resolved version.
+
+## What failed
+
+An independent reader, a model, reproduced two wrong results of the first version.
+
+- **Timing decided whether a write survived.** One round let a row of the source replace it, and a later filter deleted only that row. I had judged both outcomes valid, but the key then vanished although no delete had matched the acknowledged row. A round after a delete by filter now compares the replaced rows again.
+- **A compaction revived an obsolete row of a repeated key**, because moved rows were matched by key alone. One case remains: if a filter deletes the written row, and not an older one of the same key and value, a compaction makes that one count as written.
 
 ## Where it differs from the specification
 

@@ -147,6 +147,7 @@ impl Lease {
                 crate::ROW_MATCH_STAGE,
                 crate::HISTORY_STAGE,
                 crate::RESOLUTION_STAGE,
+                crate::WRITE_SEARCH_STAGE,
             ]
             .contains(&&*self.stage)
     }

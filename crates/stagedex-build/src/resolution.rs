@@ -7,8 +7,10 @@
 //! | --- | --- |
 //! | All three rounds use the rows of the resolved version | A staged query sees a part of a later write |
 //! | A stored row stays if it was written or is greater, unless a row of the source replaces it | A new key is lost, or an obsolete one stays |
-//! | A row that a compaction moved counts as written if a write had its key | The same, after `auto_index` has merged small writes |
-//! | A deleted or discarded row of the source replaces nothing | A key that is written again after its delete is lost |
+//! | A row that a compaction moved counts as written if a write had its key and its value | The same, after `auto_index` has merged small writes |
+//! | If several stored rows then equal one write, it is a conflict | An obsolete row of a repeated key stays |
+//! | A deleted row of the source replaces nothing | A key that is written again after its delete is lost |
+//! | After a delete by filter, the replaced rows are compared again | A write is lost if a round precedes the delete of the row that replaced it |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,13 +24,12 @@ use crate::catch_up::plan_catch_up;
 use crate::catch_up_schedule::LARGE_ROUND_ROW_COUNT;
 use crate::import::link_to_fragments;
 use crate::job::Job;
-use crate::join_plan::{JoinPlanner, KeyGroup};
+use crate::join_plan::JoinPlanner;
 use crate::resolution_tasks::{
-    HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE, ResolutionParameters,
-    ResolvedRows, extend_columns,
+    FoundWrites, HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE,
+    ResolutionParameters, ResolvedRows, WRITE_SEARCH_STAGE, WriteSearchParameters, extend_columns,
 };
-use crate::upsert::collect_matched_rows;
-use crate::{JobPlan, LoggedBuild, MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
+use crate::{JobPlan, LoggedBuild, MatchedRows, RowSet};
 
 const MAX_HISTORY_TASK_COUNT: u64 = 256;
 const MIN_TASK_VERSION_COUNT: u64 = 2;
@@ -55,16 +56,46 @@ pub(crate) fn find_resolved_version(logged: &LoggedBuild) -> Result<Option<Versi
     Ok(output.map(|output| output.last_version))
 }
 
+/// The `replaced` rows of a fragment are those of the last round that compared it.
 fn collect_resolved_rows(logged: &LoggedBuild) -> Result<ResolvedRows> {
-    let mut rows = ResolvedRows::default();
-    let jobs = logged.list_stage_jobs(RESOLUTION_STAGE);
-    for accepted in jobs.flat_map(Job::list_accepted) {
-        let output: ResolvedRows = codec::decode(&accepted.output.metadata)?;
-        rows.discarded.add_rows(output.discarded);
-        rows.greater.add_rows(output.greater);
-        rows.replaced.add_rows(output.replaced);
+    let (mut rows, mut rounds) = (ResolvedRows::default(), BTreeMap::new());
+    for job in logged.list_stage_jobs(RESOLUTION_STAGE) {
+        for id in &job.fragment_ids {
+            if rounds.insert(id, job.round) != Some(job.round) {
+                rows.replaced.0.remove(&id);
+            }
+        }
+        for accepted in job.list_accepted() {
+            let output: ResolvedRows = codec::decode(&accepted.output.metadata)?;
+            rows.deleted.add_rows(output.deleted);
+            rows.lesser.add_rows(output.lesser);
+            rows.greater.add_rows(output.greater);
+            rows.replaced.add_rows(output.replaced);
+        }
     }
     Ok(rows)
+}
+
+/// Returns the stored rows that equal a write. Fails with `Conflict` if several equal one.
+fn collect_found_writes(logged: &LoggedBuild) -> Result<RowSet> {
+    let mut stored = RowSet::default();
+    for job in logged.list_stage_jobs(WRITE_SEARCH_STAGE) {
+        let (mut written, mut pair_count) = (RowSet::default(), 0);
+        for accepted in job.list_accepted() {
+            let output: FoundWrites = codec::decode(&accepted.output.metadata)?;
+            stored.add_rows(output.stored);
+            written.add_rows(output.written);
+            pair_count += output.pair_count;
+        }
+        if pair_count > written.0.values().map(RoaringBitmap::len).sum() {
+            return Err(Error::conflict(
+                "a write after since_version has the key and the if_greater value of several rows, and \
+                 a compaction has moved rows since, so it cannot be identified; import a source that \
+                 reflects it, with a later since_version",
+            ));
+        }
+    }
+    Ok(stored)
 }
 
 /// The fragments that were added after `since_version`.
@@ -102,8 +133,8 @@ impl KeptRows {
     /// `logged` has compared all fragments of `resolved`.
     pub fn from_log(logged: &LoggedBuild, resolved: &Manifest) -> Result<Self> {
         let mut rows = collect_resolved_rows(logged)?;
-        rows.greater
-            .add_rows(collect_matched_rows(logged)?.replaced);
+        rows.greater.add_rows(collect_found_writes(logged)?);
+        rows.deleted.add_rows(rows.lesser);
         let written = NewFragments::from_log(logged)?.written;
         let compared = logged.list_stage_jobs(RESOLUTION_STAGE);
         let compared = compared.flat_map(|job| &job.plan.fragments);
@@ -133,7 +164,7 @@ impl KeptRows {
             fragments,
             deleted: MatchedRows {
                 replaced,
-                discarded: rows.discarded,
+                discarded: rows.deleted,
             },
         })
     }
@@ -206,7 +237,9 @@ impl<'a> ResolutionPlanner<'a> {
         };
         let stored = resolved.fragments.iterate_range(first_id..FragmentId::MAX);
         let stored = Vec::from_iter(stored.map(|it| extend_columns(it, &self.schema)));
-        let mut plans = self.plan_comparison(&stored, &pending, previous.is_none())?;
+        let mut targets = self.list_reopened_fragments(resolved, &pending)?;
+        targets.extend_from_slice(&stored);
+        let mut plans = self.plan_comparison(&targets, &pending, previous.is_none())?;
         plans.extend(self.plan_write_search(stored)?);
         let mut plans = link_to_fragments(logged, plans);
         for plan in &mut plans {
@@ -215,6 +248,38 @@ impl<'a> ResolutionPlanner<'a> {
             plan.inputs.extend(inputs.map(|job| job.to_input()));
         }
         Ok(plans)
+    }
+
+    /// Returns the compared fragments of `resolved` in which a row may stay after all, because a filter
+    /// of `history` can delete the source's row that replaced it. A delete by key also deletes that row.
+    fn list_reopened_fragments(
+        &self,
+        resolved: &Manifest,
+        history: &[&Job],
+    ) -> Result<Vec<Arc<Fragment>>> {
+        let outputs = history.iter().flat_map(|job| decode_history(job));
+        if !outputs
+            .collect::<Result<Vec<_>>>()?
+            .iter()
+            .any(|it| it.has_filters)
+        {
+            return Ok(Vec::new());
+        }
+        let logged = self.view.logged;
+        let (rows, new) = (
+            collect_resolved_rows(logged)?,
+            NewFragments::from_log(logged)?,
+        );
+        let may_keep_rows = |id: &&FragmentId| {
+            new.written.contains_key(id)
+                || new.compacted_ids.contains(**id)
+                || rows.greater.0.contains_key(id)
+        };
+        let ids = rows.replaced.0.keys().filter(may_keep_rows);
+        let fragments = ids.filter_map(|&id| resolved.find_fragment(id));
+        Ok(Vec::from_iter(
+            fragments.map(|it| extend_columns(it, &self.schema)),
+        ))
     }
 
     /// Returns at least one job. They apply the deletes of `history` to the source, and compare it with
@@ -227,7 +292,7 @@ impl<'a> ResolutionPlanner<'a> {
     ) -> Result<Vec<JobPlan>> {
         let outputs = history.iter().flat_map(|job| job.list_accepted());
         let delete_files = Vec::from_iter(outputs.flat_map(|it| it.output.files.clone()));
-        let discarded = collect_resolved_rows(self.view.logged)?.discarded;
+        let deleted = collect_resolved_rows(self.view.logged)?.deleted;
         let source = self.rows.create_fragments(&self.schema, 0)?;
         let mut planner = JoinPlanner::new(&self.schema, Some(self.if_greater))?;
         let mut plans = Vec::new();
@@ -241,7 +306,7 @@ impl<'a> ResolutionPlanner<'a> {
                 plan.with_parameters(&ResolutionParameters {
                     if_greater: self.if_greater.into(),
                     source: group.fragments.to_vec(),
-                    discarded_rows: discarded.select_fragments(group.fragments),
+                    deleted_rows: deleted.select_fragments(group.fragments),
                     delete_files: delete_files.clone(),
                 })
             }));
@@ -249,19 +314,27 @@ impl<'a> ResolutionPlanner<'a> {
         Ok(plans)
     }
 
-    /// Returns the jobs that find the written keys in those of `stored` that a compaction added.
+    /// Returns the jobs that find the written rows among `stored`, if a compaction added one of these.
     fn plan_write_search(&self, mut stored: Vec<Arc<Fragment>>) -> Result<Vec<JobPlan>> {
-        let fragments = NewFragments::from_log(self.view.logged)?;
-        stored.retain(|it| fragments.compacted_ids.contains(it.id));
-        let written = fragments.written.values();
-        let written = Vec::from_iter(written.map(|it| extend_columns(it, &self.schema)));
-        let (mut planner, mut plans) = (JoinPlanner::new(&self.schema, None)?, Vec::new());
-        for group @ KeyGroup { fragments, .. } in planner.split_groups(&written) {
-            let plan = planner.plan_scan(ROW_MATCH_STAGE, &group, &stored)?;
+        let new = NewFragments::from_log(self.view.logged)?;
+        if !stored.iter().any(|it| new.compacted_ids.contains(it.id)) {
+            return Ok(Vec::new());
+        }
+        // The written fragments show whether a moved row only equals a write that is still in place.
+        stored.retain(|it| new.compacted_ids.contains(it.id) || new.written.contains_key(&it.id));
+        let written = Vec::from_iter(
+            new.written
+                .values()
+                .map(|it| extend_columns(it, &self.schema)),
+        );
+        let mut planner = JoinPlanner::new(&self.schema, Some(self.if_greater))?;
+        let mut plans = Vec::new();
+        for group in planner.split_groups(&written) {
+            let plan = planner.plan_scan(WRITE_SEARCH_STAGE, &group, &stored)?;
             plans.extend(plan.map(|plan| {
-                plan.with_parameters(&MatchParameters {
-                    source: fragments.to_vec(),
-                    ..MatchParameters::default()
+                plan.with_parameters(&WriteSearchParameters {
+                    if_greater: self.if_greater.into(),
+                    written_fragments: group.fragments.to_vec(),
                 })
             }));
         }

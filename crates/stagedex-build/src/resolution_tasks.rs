@@ -12,6 +12,8 @@ use crate::RowSet;
 pub const HISTORY_STAGE: &str = "history";
 /// A task applies deletes to one group of the source's fragments, and compares it with its slices.
 pub const RESOLUTION_STAGE: &str = "resolve";
+/// A task finds the rows of its slices that have the key and the value of a row of some written fragments.
+pub const WRITE_SEARCH_STAGE: &str = "find_writes";
 
 /// The `parameters` of a task of [`HISTORY_STAGE`].
 #[derive(Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub struct HistoryOutput {
     pub written_fragments: Vec<Arc<Fragment>>,
     /// The fragments that compactions added.
     pub compacted_ids: Vec<FragmentId>,
+    /// Whether one of the files has [`Deletes::filters`].
+    pub has_filters: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,8 +52,8 @@ pub struct ResolutionParameters {
     pub if_greater: String,
     /// Their ids are ordinals.
     pub source: Vec<Arc<Fragment>>,
-    /// The rows of `source` that earlier rounds have discarded.
-    pub discarded_rows: RowSet,
+    /// The rows of `source` that the deletes of earlier rounds have matched.
+    pub deleted_rows: RowSet,
     /// Each is a [`Deletes`].
     pub delete_files: Vec<FileRef>,
 }
@@ -57,12 +61,32 @@ pub struct ResolutionParameters {
 /// The `metadata` of the output of a task of [`RESOLUTION_STAGE`], or the union of several.
 #[derive(Default, Serialize, Deserialize)]
 pub struct ResolvedRows {
-    /// Of the source: those that a delete matches, or that have a greater stored row.
-    pub discarded: RowSet,
+    /// Of the source: those that a delete matches.
+    pub deleted: RowSet,
+    /// Of the source: those that have a greater stored row.
+    pub lesser: RowSet,
     /// Of the table: those that are greater than a row of the source.
     pub greater: RowSet,
     /// Of the table: those for which the source has an equal or greater row that is not deleted.
     pub replaced: RowSet,
+}
+
+/// The `parameters` of a graph of [`WRITE_SEARCH_STAGE`].
+#[derive(Serialize, Deserialize)]
+pub struct WriteSearchParameters {
+    pub if_greater: String,
+    pub written_fragments: Vec<Arc<Fragment>>,
+}
+
+/// The `metadata` of the output of a task of [`WRITE_SEARCH_STAGE`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct FoundWrites {
+    /// Of the slices.
+    pub stored: RowSet,
+    /// Of the written fragments: those that one of `stored` equals.
+    pub written: RowSet,
+    /// The number of equal pairs. It exceeds the size of `written` if a write equals several rows.
+    pub pair_count: u64,
 }
 
 /// Returns `fragment`, which is of an earlier version, with the columns that `schema` has gained since.

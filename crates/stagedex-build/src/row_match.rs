@@ -13,9 +13,9 @@ use stagedex_core::{DeletionFile, Error, Fragment, FragmentId, Result, RowAddres
 pub const ROW_MATCH_STAGE: &str = "match";
 
 /// The `parameters` of a graph of [`ROW_MATCH_STAGE`].
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct MatchParameters {
-    /// For an upsert, their ids are ordinals.
+    /// Their ids are ordinals.
     pub source: Vec<Arc<Fragment>>,
     /// The rows of `source` that earlier rounds have discarded. They replace nothing.
     pub discarded_rows: RowSet,

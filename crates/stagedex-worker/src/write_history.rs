@@ -45,6 +45,7 @@ pub(crate) fn run_history_task(
         if_greater: &parameters.if_greater,
         deletes: Deletes::default(),
         delete_files: Vec::new(),
+        has_filters: false,
     };
     let (mut written_fragments, mut compacted_ids) = (Vec::new(), Vec::new());
     let mut previous = load_manifest(&versions[0].0)?;
@@ -79,6 +80,7 @@ pub(crate) fn run_history_task(
             next_fragment_id: previous.next_fragment_id,
             written_fragments,
             compacted_ids,
+            has_filters: history.has_filters,
         }),
         files: history.delete_files,
         ..TaskOutput::default()
@@ -102,6 +104,8 @@ struct History<'a> {
     /// Those that `delete_files` lack.
     deletes: Deletes,
     delete_files: Vec<FileRef>,
+    /// Whether one of `delete_files` has filters.
+    has_filters: bool,
 }
 
 impl History<'_> {
@@ -246,6 +250,7 @@ impl History<'_> {
 
     fn write_deletes(&mut self) -> Result<()> {
         let deletes = std::mem::take(&mut self.deletes);
+        self.has_filters |= !deletes.filters.is_empty();
         if !deletes.keys.is_empty() || !deletes.filters.is_empty() {
             let name = format!(
                 "{INTERMEDIATE_FILE_PREFIX}deletes-{}",

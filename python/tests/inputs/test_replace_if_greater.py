@@ -127,6 +127,41 @@ def test_staged_replacement_keeps_up_with_writes(table, write_source):
     assert table.verify()["ok"]
 
 
+@pytest.mark.parametrize("catches_up", [False, True])
+def test_write_stays_if_a_later_filter_deletes_its_replacement(table, write_source, catches_up):
+    fill_table(table)
+    source = write_source(create_rows([1], 1), create_rows([2], 5))
+    job = table.import_parquet(source, publish="manual", **OPTIONS)
+    job.wait()
+    table.upsert(create_rows([2], 3))
+    if catches_up:
+        assert_revisions(table, {1: 1, 2: 5}, job.build_id)
+    assert table.delete("title = 'item revision5'")["row_count"] == 0
+    assert_revisions(table, {1: 1, 2: 3}, job.build_id)
+    job.publish()
+    assert_revisions(table, {1: 1, 2: 3})
+    assert table.verify()["ok"]
+
+
+@pytest.mark.parametrize("compacts", [False, True])
+@pytest.mark.parametrize("revision", [0, 3])
+def test_compaction_revives_no_row_of_a_repeated_key(table, write_source, compacts, revision):
+    fill_table(table)
+    since_version = table.add(create_rows([2], revision))["version"] - 1
+    table.delete("id = 3")
+    if compacts:
+        table.rebuild_indexes(purge=True).wait()
+    source = write_source(create_rows([1], 1))
+    job = table.import_parquet(source, since_version=since_version, **OPTIONS)
+    if compacts and revision == 0:
+        with pytest.raises(BuildError, match="cannot be identified") as failure:
+            job.wait()
+        assert failure.value.status["state"] == "conflict"
+    else:
+        job.wait()
+        assert_revisions(table, {1: 1, 2: revision})
+
+
 def test_invalid_column_or_value_fails_the_import(table, write_source):
     fill_table(table)
     for rows, column, message in [
