@@ -133,6 +133,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | A56 | A delayed deletion hides a node that serves a dropped table | Fixed | [1](a56-delayed-deletion-of-a-node-record.md) |
 | A57 | A damaged listing hides a node that serves a dropped table | Fixed | [1](a57-damaged-listing-of-nodes.md) |
 | A60 | A damaged record hides a node that serves a dropped table | Fixed | [1](a60-damaged-node-record.md) |
+| A61 | A replacement keeps an obsolete row of a repeated key after a compaction | Partly fixed | [1](../replace-if-greater.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
