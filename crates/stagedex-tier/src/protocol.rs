@@ -59,7 +59,7 @@ pub enum ShardState {
     Loaded,
     /// Loading has ended, but some resources failed or had no room.
     PartlyLoaded,
-    /// Only columns are still loading. The node gets tasks that no other can run without the store.
+    /// Only columns are still loading. The node declines the tasks that need them.
     LoadingColumns,
 }
 

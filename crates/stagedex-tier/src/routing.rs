@@ -195,12 +195,15 @@ impl<B: Backend> Node<B> {
                 .any(|(it, _)| it.is_in_own_zone && it.is_healthy);
             let get_order = |(candidate, attempt): &(&Candidate, Attempt),
                              get_latency: &dyn Fn(&Peer) -> Duration| {
+                // Most tasks read no column, and would overload the first replica that has them all.
+                let route = match attempt.route {
+                    Route::Replica(ShardState::LoadingColumns) if earlier_attempts.is_empty() => {
+                        Route::Replica(ShardState::Loaded)
+                    }
+                    route => route,
+                };
                 // A whole replica comes first even while it is suspected, which lasts only briefly.
-                let kind = (
-                    attempt.is_partly_loaded(),
-                    candidate.is_suspected,
-                    attempt.route,
-                );
+                let kind = (attempt.is_partly_loaded(), candidate.is_suspected, route);
                 let leaves_zone = has_zone_replica && !candidate.is_in_own_zone;
                 let is_preferred = is_preferred(&attempt.peer);
                 let mut delay = self.predict_delay(candidate, request.cpu_time);

@@ -20,9 +20,9 @@ use crate::failover::run_with_fallback;
 use crate::hedging::{GroupLatencies, HedgedTask};
 use crate::node::Node;
 use crate::peer::Peer;
-use crate::protocol::{Request, ShardKey, ShardState, TaskRequest, TaskResponse};
+use crate::protocol::{Request, ShardKey, TaskRequest, TaskResponse};
 use crate::query_limit::QueryPermit;
-use crate::routing::{Attempt, Route, RoutingRequest};
+use crate::routing::{Attempt, RoutingRequest};
 
 /// A node that answers pings but not its task gets this fraction of the query's remaining time.
 const FAILOVER_TIMEOUT_DIVISOR: u32 = 4;
@@ -320,7 +320,8 @@ impl<B: Backend> Session<B> {
             // Its mean latency shows that even if its last report of its queue is old.
             let max_latency = (delay / 2).max(elapsed / 4);
             let can_help = groups.iter().all(|(attempt, _)| {
-                attempt.route == Route::Replica(ShardState::Loaded)
+                !attempt.is_forced()
+                    && !attempt.is_partly_loaded()
                     && node.predict_queue_delays(&attempt.peer)[queue_index] <= delay / 4
                     && attempt.peer.estimate_task_latency() <= max_latency
             });

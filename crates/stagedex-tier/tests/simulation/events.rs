@@ -12,6 +12,7 @@ use stagedex_table::{Change, Publisher, Settings};
 
 use crate::backend::LOAD_BYTES_PER_SECOND;
 use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, SECOND};
+use crate::load::{CPU_TIME, set_slowdown};
 use crate::traffic::run_traffic;
 use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE, Writer, create_file, run_scenario};
 
@@ -108,6 +109,35 @@ fn first_queries_avoid_owners_without_the_index_while_all_owners_load_columns() 
         )
         .await;
         report.assert_undisturbed(FIRST_LATENCY);
+    });
+}
+
+#[test]
+fn first_owner_that_has_loaded_the_columns_does_not_get_all_searches() {
+    run_scenario(async |cluster, writer| {
+        let (table, nodes) = ("unqueried", cluster.list_nodes());
+        writer.create_unindexed_table(table).await;
+        let (transaction, mut change) = writer.create_build(table, 1, 10_000_000, "part").await;
+        if let Change::Build(indexes) = &mut change {
+            let column = create_file(table, transaction, "column", SHARD_BYTES);
+            indexes[0].segments[0].files.push(column);
+        }
+        writer
+            .publish_change(table, transaction, change)
+            .await
+            .unwrap();
+        nodes.iter().for_each(|node| set_slowdown(node, 1));
+        let run_search = async || {
+            let result = nodes[1].run_query(table, CPU_TIME, CPU_TIME).await;
+            result.unwrap().unwrap();
+        };
+        run_search().await;
+        let _stalled_links = join_all(nodes[1..].iter().map(|it| it.backend.link.lock())).await;
+        let load_time = Duration::from_secs_f64(SHARD_BYTES as f64 / LOAD_BYTES_PER_SECOND);
+        cluster.simulation.sleep(load_time + 2 * SECOND).await;
+        set_slowdown(&nodes[0], 50);
+        let duration = cluster.measure_duration(run_search()).await;
+        assert!(duration < 10 * CPU_TIME, "{duration:?}");
     });
 }
 
