@@ -104,3 +104,7 @@ of 10 s, and later queries wait for the same cache entry. We inferred this from 
 A shorter timeout would abandon long transfers from a saturated store again and again. Instead, a
 read that has received nothing for 1 s gets a copy beside it, and the first to end wins. Workers do not
 hedge: their stores are saturated by design, and the scheduler runs backup attempts.
+
+Query nodes saturate stores too, when many load at once. Every read then stalls, and each opened a connection
+a second, which [collapsed a store](fleet-eighth.md#the-second-attempt). A process now has at most two copies in flight.
+After a power loss, copies end within a round trip, so the others follow quickly. The limit has not run on a fleet.

@@ -76,7 +76,15 @@ impl Store {
         let read = || self.retry(initial_timeout, attempt);
         match self.read_goal {
             ReadGoal::Throughput => read().await,
-            ReadGoal::Latency => hedge_read(self.environment(), progress, read).await,
+            ReadGoal::Latency => {
+                hedge_read(
+                    self.environment(),
+                    &self.shared.hedge_permits,
+                    progress,
+                    read,
+                )
+                .await
+            }
         }
     }
 

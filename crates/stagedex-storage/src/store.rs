@@ -17,6 +17,7 @@ use twox_hash::XxHash3_64;
 use crate::clients::{Clients, Endpoint};
 use crate::counters::{AtomicCounters, StoreCounters};
 use crate::file::ReadGoal;
+use crate::hedge::MAX_COPY_COUNT;
 use crate::options::{CloudProvider, StoreOptions};
 use crate::table_cache::TableCache;
 
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
     pub tables: TableCache,
     pub transfer_permits: Semaphore,
     pub low_latency_permits: Semaphore,
+    pub hedge_permits: Semaphore,
 }
 
 /// A path, resolved to the endpoint that holds it and its key there.
@@ -111,6 +113,7 @@ impl Store {
             tables: TableCache::default(),
             transfer_permits: Semaphore::new(MAX_CONCURRENT_TRANSFERS),
             low_latency_permits: Semaphore::new(MAX_LOW_LATENCY_READS),
+            hedge_permits: Semaphore::new(MAX_COPY_COUNT),
         };
         Self {
             shared: Arc::new(shared),
