@@ -100,3 +100,7 @@ Written before its cluster started.
 1. **With the fixes of the first three bottlenecks, do both rebuilds pass?** The table and the 50 workers are as before, since the faults appeared only with full caches and shards of 28 million rows. The tier is the smallest whose queries take at most 40% of its cores. The limit is about 150 core-hours.
 2. **How many queries a second do two replicas serve?** The other nodes stop after the rebuilds, so this needs no further loading.
 3. **Only if both rebuilds pass: does the same hold for 2 billion rows?** That takes about 900 machines and at most 800 core-hours, once.
+
+## Question for the third attempt
+
+Written before its cluster started. **With the limit on hedged store reads and the routing fix, does a whole tier load at once, and does one rebuild keep its p99?** Both faults appeared only with tens of machines. The tier is 11 shards with 6 replicas, about 30% of its cores, since the slowest hosts saturated at 40%. The limit is 300 core-hours.
