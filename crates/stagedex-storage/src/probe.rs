@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Result};
 
 use crate::store::{Location, RESERVED_DIRECTORY};
@@ -11,8 +10,6 @@ use crate::{ObjectInfo, ObjectVersion, Payload, Store, WriteOutcome};
 
 const ROUND_COUNT: usize = 3;
 const RACER_COUNT: usize = 16;
-/// Each takes a connection for each racer of each round.
-const CONCURRENT_ENDPOINT_COUNT: usize = 16;
 /// An older probe object belongs to a process that died while probing.
 const ABANDONED_AGE: Duration = Duration::from_secs(600);
 
@@ -21,23 +18,9 @@ impl Store {
     ///
     /// A sequential check is not enough: some stores test the condition and write without a lock.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
-        self.probe_endpoints(usize::MAX).await.map(drop)
-    }
-
-    /// Like [`Self::probe_conditional_writes`], for at most `max_count` endpoints, from a random
-    /// one. Returns whether that was all of them.
-    pub async fn probe_endpoints(&self, max_count: usize) -> Result<bool> {
-        let count = self.shared.endpoints.len();
-        let first_index = match count > max_count {
-            true => self.environment().generate_random() as usize % count,
-            false => 0,
-        };
-        stream::iter((first_index..first_index + count.min(max_count)).map(|index| index % count))
-            .map(|index| self.probe_endpoint(index))
-            .buffer_unordered(CONCURRENT_ENDPOINT_COUNT)
-            .try_collect::<()>()
-            .await?;
-        Ok(count <= max_count)
+        let endpoint_indexes = 0..self.shared.endpoints.len();
+        try_join_all(endpoint_indexes.map(|index| self.probe_endpoint(index))).await?;
+        Ok(())
     }
 
     async fn probe_endpoint(&self, endpoint_index: usize) -> Result<()> {
@@ -122,30 +105,5 @@ fn get_only_winner(mut versions: Vec<ObjectVersion>, condition: &str) -> Result<
             "the store applied {winner_count} of {RACER_COUNT} concurrent writes with one \
              {condition} condition, instead of exactly one; Stagedex needs atomic conditional writes"
         ))),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use object_store::memory::InMemory;
-    use stagedex_core::SystemEnvironment;
-
-    use super::*;
-    use crate::clients::Clients;
-
-    #[tokio::test]
-    async fn sample_of_endpoints_takes_its_share_of_the_writes() {
-        let count_writes = async |max_count| {
-            let clients = Clients::from_clients((0..40).map(|_| Arc::new(InMemory::new()) as _));
-            let store =
-                Store::from_clients(None, clients, String::new(), Arc::new(SystemEnvironment));
-            let is_complete = store.probe_endpoints(max_count).await.unwrap();
-            (is_complete, store.get_counters().put_count)
-        };
-        let endpoint_write_count = (2 * ROUND_COUNT * RACER_COUNT) as u64;
-        assert_eq!(count_writes(2).await, (false, 2 * endpoint_write_count));
-        assert_eq!(count_writes(40).await, (true, 40 * endpoint_write_count));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use stagedex_build::{Coordinator, CoordinatorOptions, read_leader};
+use stagedex_build::{Coordinator, CoordinatorOptions};
 use stagedex_core::Error;
 use stagedex_storage::{Store, StoreCounters};
 use stagedex_tier::{DEFAULT_TIER_DIRECTORY, Peers, TierPublisher};
@@ -30,8 +30,6 @@ const FALLBACK_OPTIONS: ExecutorOptions = ExecutorOptions {
     memory_limit_bytes: 1 << 30,
 };
 
-const SAMPLED_ENDPOINT_COUNT: usize = 2;
-
 #[derive(Debug, clap::Args)]
 pub(crate) struct CoordinatorArgs {
     /// The address of the HTTP API, which workers also use
@@ -50,23 +48,13 @@ pub(crate) struct CoordinatorArgs {
     import: ImportArgs,
 }
 
-/// The first coordinator of a store probes all of its endpoints, and later ones a sample. Otherwise
-/// the probes of a fleet would grow with its coordinators times its endpoints.
-async fn probe_store(store: &Store) -> stagedex_core::Result<()> {
-    let is_complete = store.probe_endpoints(SAMPLED_ENDPOINT_COUNT).await?;
-    if is_complete || read_leader(store).await.is_ok_and(|it| it.is_some()) {
-        return Ok(());
-    }
-    store.probe_conditional_writes().await
-}
-
 pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     let shutdown = system::listen_for_shutdown()?;
     args.api.keys.check_listener(args.listen)?;
     let settings = args.settings.to_settings()?;
     let open = async {
         let store = args.store.open_store().await?;
-        retry_during_outage(|| probe_store(&store)).await?;
+        retry_during_outage(|| store.probe_conditional_writes()).await?;
         store.confirm_access();
         anyhow::Ok(store)
     };
