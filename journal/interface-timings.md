@@ -82,3 +82,53 @@ At 500,000 rows, alternately on six cores of a loaded machine:
 | Restore that indexes every row again | 2.52, 2.69, 2.32 | 1.43, 1.54, 1.58 |
 
 The new update wrote five fragments instead of three, which may account for part of the restore's gain.
+
+## The tables
+
+They are of releases before 0.5.0.
+
+`make bench-interfaces` prints this table: each feature through Python, the command line and plain HTTP. These are the medians of three runs of a release build on a 32-core AMD EPYC, with the default `stagedex up`, `TMPDIR=/dev/shm` and pyarrow 27. Rows have 64 dimensions and 68 words.
+
+| ms | Python, 100 rows | CLI | HTTP | Python, 200,000 rows | CLI | HTTP |
+| --- | --: | --: | --: | --: | --: | --: |
+| Append Parquet | 7.5 | 24 | 5.6 | 351 | 400 | 343 |
+| Append Arrow | 5.9 | 23 | 4.7 | 229 | 335 | 286 |
+| Append JSON Lines |  | 25 | 6.3 |  | 969 | 894 |
+| Append dicts | 6.6 |  |  | 722 |  |  |
+| Append pandas | 5.9 |  |  | 364 |  |  |
+| Append polars | 5.6 |  |  | 240 |  |  |
+| Import | 16 | 26 | 15 | 404 | 387 | 393 |
+| Upsert all | 6.5 | 17 | 6.1 | 357 | 345 | 313 |
+| Delete half | 5.1 | 14 | 4.9 | 11 | 20 | 11 |
+| Build | 14 | 22 | 14 | 424 | 384 | 378 |
+| Verify | 4.9 | 15 | 5.1 | 209 | 223 | 210 |
+| Vector | 1.1 | 9.8 | 0.8 | 1.3 | 10 | 1.1 |
+| Filtered vector | 1.2 | 10 | 0.8 | 1.7 | 11 | 1.4 |
+| Exhaustive | 1.1 | 9.1 | 0.7 | 3.4 | 13 | 3.1 |
+| Text | 0.9 | 9.1 | 0.6 | 1.1 | 10 | 0.9 |
+| Phrase | 1.1 | 10 | 0.7 | 1.0 | 9.4 | 0.7 |
+| Hybrid | 1.2 | 10 | 0.9 | 1.4 | 9.6 | 1.2 |
+| Filter | 1.0 | 10 | 0.8 | 1.1 | 9.2 | 0.7 |
+| 100,000 by key | 1.3 | 11 | 1.1 | 20 | 42 | 21 |
+| 100,000 by text | 1.4 | 11 | 1.2 | 70 | 113 | 80 |
+| 100,000 vectors | 1.5 | 12 | 1.8 | 79 | 372 | 194 |
+| As dicts, text, Arrow | 1.8 | 12 | 1.4 | 481 | 1080 | 89 |
+
+- HTTP is the floor: it sends encoded files and decodes no rows. The CLI's times include about 9 ms for its start. Each append is the table's first.
+- Queries return 10 rows with `title`: as Arrow to Python, and as JSON to the others. The last four return up to 100,000 rows, and the last two add `embedding`. The last uses `to_list`, the CLI's text and HTTP's Arrow.
+- For bulk data, use Arrow or Parquet. Dicts and JSON Lines load three times slower than Arrow, and `to_list` takes six times as long as `to_arrow`.
+
+The same command times the following. These are the means of two runs on an 8-core AMD EPYC, where a plain vector query takes about 4 ms and the CLI starts in 17 ms.
+
+| ms | Python, 100 rows | CLI | HTTP | Python, 200,000 rows | CLI | HTTP |
+| --- | --: | --: | --: | --: | --: | --: |
+| Add a column | 12 | 35 | 13 | 10 | 34 | 9.9 |
+| Update one | 28 | 43 | 25 | 32 | 80 | 37 |
+| Delete one | 17 | 35 | 17 | 22 | 80 | 24 |
+| Drop an index | 8.7 | 30 | 10 | 14 | 27 | 10 |
+| Restore indexes | 45 | 57 | 44 | 47 | 70 | 50 |
+| Purge | 50 | 69 | 48 | 1333 | 1392 | 1327 |
+| Get one | 3.0 | 20 | 2.9 | 3.5 | 22 | 3.1 |
+| Vector, list filter | 3.7 | 20 | 3.2 | 4.7 | 22 | 4.3 |
+| Text of a list | 2.6 | 25 | 2.3 | 3.6 | 21 | 3.3 |
+| Vector, offset 80 | 3.3 | 21 | 2.8 | 4.4 | 21 | 4.0 |
