@@ -85,3 +85,19 @@ The busy 4 cores had given 1,353 one-row writes a second and 5,818 rows a second
 
 - **The p99 of one-row writes is still 1.5 s.** In a run of 15 s, the first 1,000 writes are 4% of all. On the busy machine, the leader's log shows why they are slow: the first two groups are each made stale by a write that commits alone, and evaluate with cold caches, which took 434 instead of 150 ms. A longer run on the idle machine, which would show the steady p99, was not made.
 - **Tried, and not kept: counting the terms of deleted rows on several threads.** That scan is about half of the cluster's CPU time under upserts of 100 rows. Slices of a part's dictionary on up to 8 threads gave 6,110 and 6,044 rows a second, against 5,808 and 6,540, on 4 cores that had no idle time. The prototype also miscounted five terms in `term_counts_from_text_equal_those_from_lists`, probably because its slices ended with their last group, whereas lists are decoded with reads past their end.
+
+## Sustained writes
+
+A development build ran `--rows 50000 --clients 100 --rate 40 --duration 45m` on 4 busy cores, with
+`STAGEDEX_VERSION_RETENTION`, `STAGEDEX_PIN_TTL` and `STAGEDEX_CLEANUP_INTERVAL` at `20s`. Its writes
+took 7,753 versions, and none failed. These are the peak resident sizes in MiB.
+
+| Minutes | Leader | Larger query node |
+| --- | --: | --: |
+| 10 to 15 | 572 | 1,082 |
+| 25 to 30 | 633 | 1,139 |
+| 40 to 45 | 626 | 1,141 |
+
+Caches keep superseded files for about 10 minutes, so memory rises at first. The leader also holds
+70 minutes of [idempotency keys](../docs/writes.md#limits). In a run of 64 minutes with a retention of 2, the store stayed
+between 10,940 and 15,612 objects, and a cleanup pass took 2.5 to 6.0 s.
