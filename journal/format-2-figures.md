@@ -89,3 +89,34 @@ The peers ran once each, in process and closed-loop, on 16 cores of the same mac
 | Text | 26,440 | 9,596: one merged index of tantivy 0.27 | 2.8 |
 
 Rates vary between machines of one kind: on another, Faiss answered 14,014 a second at 64 dimensions.
+
+## Through events
+
+```sh
+events() { python3 -m benchmarks.events --threads 2 --rate 500 "$@"; }
+events all
+events --dimension 768 --rows 500000 appends appends-without-workers imports
+events --rows 5000000 filters
+events --threads 4 text-on-disk
+events --threads 4 --rows 1000000 --rate 1000 disk-cache
+```
+
+[Each event](../docs/benchmarks.md#events-on-one-machine) ran once on an idle virtual machine with 8 cores of AMD EPYC, four of them for three query nodes and their client. The table has 2 million rows of 64 dimensions, unless a command says otherwise. Without an event, p99 is 2.4 to 4.7 ms.
+
+| Event | p99, ms | Worst second | Also |
+| --- | --- | --: | --- |
+| An append of 1.5 to 100% | 2.8-7.0 | 25 | 1.5% is acknowledged within 1 s |
+| An import of 1.5 to 100% | 3.0-16 | 38 | |
+| A rebuild with appends | 4.2-6.5 | 13 | |
+| The same with a saturated store | 3.3 | 9 | Indexes add 30 to 130 ms to an append of 1,000 rows, or 80 to 210 ms on a shared machine |
+| A store latency of 400 ms or 2 s | 3.3 | 5 | An append takes 7 to 8 times the latency |
+| Filtered vector queries | 3.9-9.6 | 11 | 1.6 to 2.8 times the CPU of unfiltered ones. The search alone takes up to 7 times with rare compound filters. |
+| Restarts, and halving or doubling the tier | 2.9-17 | 20 | |
+| A node paused or killed, or no coordinator | 3.8-7.1 | 16 | |
+| A node cut off | 12-53 | 104 | A commit is up to 6.4 s later |
+| Expensive queries or stalled clients | 2.6-8.8 | 11 | Expensive queries may get 429 or time out |
+| Returned text on `--cache-dir` | 4.6 | 6 | |
+| Indexes of 3 times the memory cache, on `--cache-dir` | 14 | 23 | 22% of the rate in memory from a virtual disk, 80% from the page cache |
+| The same, 6 times | 34 | 62 | 16% and 42% |
+
+Apart from those expensive ones, no query failed.

@@ -36,7 +36,7 @@ last column differs only by chance, since its p99 is the peak of the first secon
 
 ## Three real nodes
 
-The events of [the manual](../docs/query-performance.md#on-a-busy-tier) ran alternately on release builds without LTO, on 6 shared cores at a
+The events of [the manual](../docs/query-performance.md#through-events) ran alternately on release builds without LTO, on 6 shared cores at a
 load average of about 100. The highest rate varied twofold, and was lowest in the third new run. Figures are p99 in milliseconds.
 
 | Event | Before | With the last option above |

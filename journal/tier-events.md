@@ -2,7 +2,7 @@
 
 **Targets.** No query fails, and each node stays under its memory limit. p99 stays within 1.5 times that without the event, plus 3 ms, and under 100 ms in the worst second. Some events have a target of their own.
 
-[Query performance](../docs/query-performance.md#through-events) has the commands and the machines. The tables have 0.5 to 5 million rows, not the fleet's 50. Each figure is one run unless several are listed. The runs used `e60dafb` or one of the two commits before it, less unrelated changes to searches. No node exceeded its limit, and only the marked run failed queries.
+[The figures of 0.3.0](format-2-figures.md#through-events) has the commands and the machines. The tables have 0.5 to 5 million rows, not the fleet's 50. Each figure is one run unless several are listed. The runs used `e60dafb` or one of the two commits before it, less unrelated changes to searches. No node exceeded its limit, and only the marked run failed queries.
 
 | Event | p99 without; with, ms | Worst second | Own target, and figure | Result |
 | --- | --- | --- | --- | --- |
