@@ -83,6 +83,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L83 | A delete by an indexed column counts deleted rows again, and drops live ones | Fixed | [1](../history-check-writes.md) |
 | L84 | An upsert of a snapshot keeps a random row of a repeated key | Fixed | [1](../input-check.md) |
 | L85 | CSV turns hexadecimal codes and long decimals into other numbers | Fixed | [1](../input-check.md) |
+| L86 | An upserting import erases a column that only some objects lack | Fixed | [1](../release-check-0-5.md#findings) |
+| L87 | A delayed request of a repair brings back an older head | Open | [1](../release-check-0-5.md#l87) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -274,5 +276,5 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | K21 | 24 nodes do not serve 5,000 queries a second at 250 million rows; 2 billion rows have never run | Open | [1](k21-scale-not-reached.md) |
 | K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md) |
 | K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |
-| K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Partly fixed | [1](k24-long-runs-of-format-1.md) |
+| K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Partly fixed | [1](k24-long-runs-of-format-1.md), [2](../release-check-0-5.md) |
 | K25 | The suite has not run with the clock far ahead | Fixed | [1](k25-clock-far-ahead.md) |
