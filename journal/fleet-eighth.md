@@ -22,9 +22,9 @@ The records are `one-shard.jsonl` and `eighth.jsonl` in `benchmarks/fleet/result
 
 Its runs with "wrong answers" are a fault of the script: the delete had been refused for the size of its filter, and the check expected those rows to be gone.
 
-## 250 million rows: the result
+## The first attempt
 
-The rebuilds ran `194a1953`, the first build `51673406`, and the upload and the stores `b940d602`, all with thin LTO. [The manual](../docs/scaling.md#250-million-rows-of-768-dimensions) has the tables.
+The rebuilds ran `194a1953`, the first build `51673406`, and the upload and the stores `b940d602`, all with thin LTO.
 
 | Target | Measured | Result |
 | --- | --- | --- |
@@ -39,7 +39,7 @@ The rebuilds ran `194a1953`, the first build `51673406`, and the upload and the 
 
 ## Bottlenecks
 
-In order of harm. None has been removed, since no budget was left to test a change.
+In order of harm, as they were then.
 
 1. **Substitutes take loaded replicas away.** A node that is ejected for 10 s stops counting as an owner. No node was free, so the tier moved at least four serving nodes to other shards, and gave two full ones a second shard. Each move dropped a replica, and loaded about 45 GB at up to 300 MB/s. The remaining owners of the shards that had lost one were saturated, while the median node had 2 idle cores. The commit waited 211 s, all refusals came in this period or after it, and three nodes were still loading two minutes after the commit. A substitute should use only free room.
 2. **Healthy nodes report the impairment `loading`.** From 12 to 52 s after the last task, 33 of 36 did, for 4 to 17 s each. They received about 10 MB/s, which is their query traffic. They were probably computing filter codes, which reads no bytes and so looks like a stall; we have no profile of that period. This started the moves. Three nodes whose hosts took 1 to 3.6 of their cores were rightly `slow`, and can start them too.
@@ -70,9 +70,57 @@ So half of the old gap was the fixed cost of asking a shard, which has since fal
 - Loaders have equal shares, but the slowest ran at 60% of the median's speed. Idle coordinators repeated the nine slowest shares, which is safe and stores nothing twice.
 - We chose 9 shards against the dry run's advice, to save CPU. With 16, each move would have been half as long. Whether that tier passes is unknown.
 
+## Questions for the second attempt
+
+Written before its cluster started.
+
+1. **With the fixes of the first three bottlenecks, do both rebuilds pass?** The table and the 50 workers are as before, since the faults appeared only with full caches and shards of 28 million rows. The tier is the smallest whose queries take at most 40% of its cores. The limit is about 150 core-hours.
+2. **How many queries a second do two replicas serve?** The other nodes stop after the rebuilds, so this needs no further loading.
+3. **Only if both rebuilds pass: does the same hold for 2 billion rows?** That takes about 900 machines and at most 800 core-hours, once.
+
+## The second attempt
+
+The rebuilds ran `1192e676` with the sampled probe that is described below, and the upload and first build `46a4027a`, with thin LTO. The records are `eighth-second.jsonl`. It took 347 core-hours, not 150: the first tier was lost, and the hosts were slower. A row of the first build cost 34.5 core-microseconds instead of 23.5, and it took 348 s instead of 261.
+
+| Target | Plain | Leader and two query nodes fail | Result |
+| --- | --- | --- | --- |
+| 5,000 queries a second on two replicas | 18 nodes hold 3,000. The runs used 45. | | **Missed** |
+| Commit within 10 minutes | 382 s | 366 s | Met |
+| No failed or wrong query | 0 of 2,209,812 | 0 of 2,134,760; the client repeated 381 whose connection broke | Met |
+| p99 of 100 ms | 6.1 s; 229 of 442 seconds met it | 13.4 s; 45 of 426 | **Missed** |
+| Recall@10 of 0.95 | 0.979 | 0.978 | Met |
+| `verify` clean, no orphan | Clean | Clean; no orphan after both | Met |
+
+The first attempt's first two bottlenecks were gone: no shard moved, and no node reported `loading`. Hedges fell from 6% of the requests to 0.7%. The commit waited 31 to 42 s for the tier, not 211. A query still cost 29 ms, on the slower hosts.
+
+### What failed
+
+1. **A store collapsed when 45 nodes loaded at once.** All loads converge on the slowest store. Its reads stalled for over a second, and [each then opened a connection a second](store-client.md#hedged-reads-on-query-nodes). It fell from 90 to 20 MB/s, ran out of its 20,000 file descriptors, and had 15,000 closed sockets with unsent data. Leaders resigned six times, since one endpoint did not answer. We inferred the cause from the store's sockets: a limit on spending destroyed those nodes with their logs. The same program then loaded 18 nodes at a time, at 5 GB/s. Hedges are now limited.
+2. **After the commit, one replica got all tasks of its shard.** The rebuild had displaced 5 GB of columns that these queries do not read. Routing preferred a replica that had loaded them again, so the first of five to finish got everything. Tasks waited 1.2 s while the median node had over 3 idle cores, and the backlog reached 6 s. `8cbca9bc` fixes it.
+3. **The weakest shard sets the capacity.** Four or more nodes were usually `slow`, and hosts took up to 4.8 of their 8 cores. The tunnel took about one more core of each node. The p99 was 423 ms before the first rebuild began, and the second began with a backlog of 6 s. In it, 90% of the slow queries waited for one shard at a time: first that of the slowed node, then that of the killed one. So 40% of the cores is too much on these machines.
+4. **Appends** left up to 7 segments a shard, and raised the median node from 3.9 to 4.9 cores. That saturated the weakest shard from 100 to 165 s, with a p99 of up to 2.4 s. The profile is flat: `score_tiles` has 6.5%, and `find_lists`, `quantize_query` and `open_lists` together 6%. Afterwards the p99 stayed at 63 to 110 ms for 170 s, while the tier loaded the new indexes.
+5. **At the last task,** latency rose to 1.7 s for 10 s. The median node used a core more, and a quarter of the nodes waited for their disks. They were probably computing filter codes; we have no profile of it.
+6. **A rebuilt index costs more.** `RowMap::find_record` took 7.4% of a node after the commit and 1.2% before, perhaps because the rebuild omits deleted rows. The page cache also shrank from 15 to 7 GB, which doubled the disk reads to 10,000 a second.
+
+At a low load after both rebuilds, a vector query took 35 ms of CPU, a filtered one 69, words 19 and a hybrid one 91.
+
+### The scripts
+
+| Change | Effect |
+| --- | --- |
+| Stores and coordinators generate rows too, and loaders steal each other's parts | All ended within 30 s of each other, unattended. The upload took 320 s, no less than the median loader before, on slower hosts. |
+| The client logs its histograms every 5 s | The report no longer depends on its exit. |
+| The dry run counts refine codes once | It asks for 12 shards instead of 16. Nine lacked 5.4 GB a node, and the plan leaves a tenth free. |
+
+Each loader starts a coordinator, whose probe makes 96 writes to every endpoint. So 106 of them took up to a minute to start on 54 stores, and 750 on 350 stores would take about 7 minutes. `6e979b2a` let later coordinators probe only two endpoints, and the third attempt had it. **It was reverted,** because it weakens a safety check. A larger fleet needs it or fewer coordinators.
+
+## Question for the third attempt
+
+Written before its cluster started. **With the limit on hedged store reads and the routing fix, does a whole tier load at once, and does one rebuild keep its p99?** Both faults appeared only with tens of machines. The tier is 11 shards with 6 replicas, about 30% of its cores, since the slowest hosts saturated at 40%. The limit is 300 core-hours.
+
 ## A plan for 2 billion rows
 
-**Do not start it before the first three bottlenecks are fixed** and this run has passed, which takes about 110 core-hours without the second rebuild. All figures below are extrapolations.
+It has not run. All figures below are extrapolations from the first attempt, whose hosts built a row in two thirds of the time of the later ones.
 
 | Role | Machines | Cores | Reason |
 | --- | --: | --: | --- |
@@ -93,14 +141,4 @@ So half of the old gap was the fixed cost of asking a shard, which has since fal
 
 **That tier cannot serve 5,000 queries a second.** A node holds 1,500 shard searches a second without a build, and 1,250 were too many during one. Two replicas at 5,000 a second need 2,500, and four replicas exceed the limit of 2,048 cores. So either run all rows at 1,500 queries a second, or run about 750 million rows at 5,000 a second on five replicas of 27 shards.
 
-## Questions for the second attempt
-
-Written before its cluster started.
-
-1. **With the fixes of the first three bottlenecks, do both rebuilds pass?** The table and the 50 workers are as before, since the faults appeared only with full caches and shards of 28 million rows. The tier is the smallest whose queries take at most 40% of its cores. The limit is about 150 core-hours.
-2. **How many queries a second do two replicas serve?** The other nodes stop after the rebuilds, so this needs no further loading.
-3. **Only if both rebuilds pass: does the same hold for 2 billion rows?** That takes about 900 machines and at most 800 core-hours, once.
-
-## Question for the third attempt
-
-Written before its cluster started. **With the limit on hedged store reads and the routing fix, does a whole tier load at once, and does one rebuild keep its p99?** Both faults appeared only with tens of machines. The tier is 11 shards with 6 replicas, about 30% of its cores, since the slowest hosts saturated at 40%. The limit is 300 core-hours.
+Three steps were tried at that size on one machine. A commit of 80,000 parts takes 16 s, and a version's list of files 0.3 s; the check for orphans needs about 540 such lists. A part costs 13 reads, most of them of a few records, so their stores would get over 1,000 reads a second.

@@ -68,3 +68,21 @@ The first build moved 1.8 TB, the query nodes' loading included, at about the st
 For the rebuilds of the scenario that kept their leader, the estimated time was 26% too low to 10% too high. For the two first builds it was 13% too low (250M) and 68% too high (50M). The size of a text index and a node's share of the loading have changed in it since, without a new run. It now applies the clouds' default limits, under which a rebuild of 2 billion rows needs 8,800 GETs a second to end in 5 minutes. It has since taken its rates from [the table's last build](build-estimate.md).
 
 The runs on 1,000 machines and on 2 billion rows were not started.
+
+## The figures of release 0.3.0
+
+The table had 50 million rows of 64 dimensions, on 128 one-core workers, 64 stores of 2 cores and 24 query nodes of 8 cores. The records are in `benchmarks/fleet/results/rebuilds.jsonl`.
+
+Settings are the defaults, except that `task_row_count` is 7,500, which gives about 22,000 tasks. The load is 5,000 queries a second. Each row is one run, and earlier runs' appends had grown the table to 53 to 56 million rows.
+
+| Run | Last task, s | Commit, s | Failed queries | p99 before; during, ms |
+| --- | --: | --: | --- | --: |
+| Standard mix | 15.2 | 17.9 | 0 of 390,277 | 52; 49 |
+| | 15.1 | 18.0 | 0 of 390,744 | 23; 45 |
+| | 15.0 | 20.3 | 0 of 402,553 | 26; 50 |
+| Full mix | 16.4 | 25.6 | 0 of 430,883 | 89; 88 |
+| Standard mix; the leader and a query node killed | 26.0 | 30.9 | 0 of 455,492 | 38; 64 |
+
+Recall@10 of 200 queries is 0.962 to 0.978. After each run of the standard mix, `verify` was clean and no orphan remained. In the last, the client repeated 51 queries whose connection to the killed node broke.
+
+The first build, with the planner's task size and no queries, takes 13.1 s.
