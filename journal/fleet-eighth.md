@@ -95,7 +95,7 @@ The first attempt's first two bottlenecks were gone: no shard moved, and no node
 
 ### What failed
 
-1. **A store collapsed when 45 nodes loaded at once.** All loads converge on the slowest store. Its reads stalled for over a second, and [each then opened a connection a second](store-client.md#hedged-reads-on-query-nodes). It fell from 90 to 20 MB/s, ran out of its 20,000 file descriptors, and had 15,000 closed sockets with unsent data. Leaders resigned six times, since one endpoint did not answer. We inferred the cause from the store's sockets: a limit on spending destroyed those nodes with their logs. The same program then loaded 18 nodes at a time, at 5 GB/s. Hedges are now limited.
+1. **A store collapsed when 45 nodes loaded at once.** All loads converge on the slowest store. Its reads stalled for over a second, and [each then opened a connection a second](store-client.md#hedged-reads-on-query-nodes). It fell from 90 to 20 MB/s, ran out of its 20,000 file descriptors, and had 15,000 closed sockets with unsent data. Leaders resigned six times, since one endpoint did not answer. We inferred the cause from the store's sockets: a limit on spending destroyed those nodes with their logs. The same program then loaded 18 nodes at a time, at 5 GB/s. Hedges are now limited, which [was not enough](#the-third-attempt).
 2. **After the commit, one replica got all tasks of its shard.** The rebuild had displaced 5 GB of columns that these queries do not read. Routing preferred a replica that had loaded them again, so the first of five to finish got everything. Tasks waited 1.2 s while the median node had over 3 idle cores, and the backlog reached 6 s. `8cbca9bc` fixes it.
 3. **The weakest shard sets the capacity.** Four or more nodes were usually `slow`, and hosts took up to 4.8 of their 8 cores. The tunnel took about one more core of each node. The p99 was 423 ms before the first rebuild began, and the second began with a backlog of 6 s. In it, 90% of the slow queries waited for one shard at a time: first that of the slowed node, then that of the killed one. So 40% of the cores is too much on these machines.
 4. **Appends** left up to 7 segments a shard, and raised the median node from 3.9 to 4.9 cores. That saturated the weakest shard from 100 to 165 s, with a p99 of up to 2.4 s. The profile is flat: `score_tiles` has 6.5%, and `find_lists`, `quantize_query` and `open_lists` together 6%. Afterwards the p99 stayed at 63 to 110 ms for 170 s, while the tier loaded the new indexes.
@@ -118,9 +118,26 @@ Each loader starts a coordinator, whose probe makes 96 writes to every endpoint.
 
 Written before its cluster started. **With the limit on hedged store reads and the routing fix, does a whole tier load at once, and does one rebuild keep its p99?** Both faults appeared only with tens of machines. The tier is 11 shards with 6 replicas, about 30% of its cores, since the slowest hosts saturated at 40%. The limit is 300 core-hours.
 
+## The third attempt
+
+**No to both.** It ran `8a400e2d`, which has the sampled probe, on 80 stores and other hosts, with AVX-512. The upload and the first build had 100 workers and an earlier program; the rebuild had 50. The records are `eighth-third.jsonl`. It took 293 core-hours.
+
+| Target | Measured | Result |
+| --- | --- | --- |
+| Commit within 10 minutes | 340 s; the last task ended at 303 | Met |
+| No failed or wrong query | 0 of 2,003,413 | Met |
+| p99 of 100 ms | 502 ms; 64 of 401 seconds met it; 130 ms before the build | **Missed** |
+| Recall@10 of 0.95; `verify`; orphans | 0.980; clean; none | Met |
+
+1. **Loading still collapses the slowest store.** The 66 nodes loaded at 7 GB/s, and then stopped with a few percent left, for 200 s. That store had fallen from 90 to 40 MB/s under 2,200 connections, and its reads timed out. Leaders resigned seven times. Only the exhaustion of descriptors was gone. We cut the nodes off from it, and let them back in groups of 12 to 18; each group finished in 20 to 36 s. So hedges were not the only cause: a node limits its loads in total, and all of them end up waiting for one endpoint. A limit for each endpoint, which falls after a timeout, is the next thing to try. **This is open, and has no test.**
+2. **One shard again set the tail.** Hosts took over 2 cores from 11 to 24 nodes at a time, and a query cost 37 ms before the build, so the tier started at 35% and not 30%. The six nodes of one shard lost 12.7 of their 48 cores, against a median of 6.7. Over half of the slow queries waited for it, while the median node had 2 to 3 idle cores. Placement gives every shard the same number of nodes, whatever their speed. Giving a saturated shard another replica would address this; it was not tried.
+3. **Appends and the last task** raised the median from 35 ms to over 100, as before. The second rise began near the last task and outlasted the commit. Its cause is unknown: both profiled nodes happened to get little CPU time.
+
+The stall after the commit did not recur, but the routing fix was not exercised: 11 shards leave room for the columns.
+
 ## A plan for 2 billion rows
 
-It has not run. All figures below are extrapolations from the first attempt, whose hosts built a row in two thirds of the time of the later ones.
+It has not run, because no attempt at an eighth met the p99. All figures below are extrapolations from the first attempt, whose hosts built a row in two thirds of the time of the later ones.
 
 | Role | Machines | Cores | Reason |
 | --- | --: | --: | --- |

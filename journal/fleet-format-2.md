@@ -85,4 +85,6 @@ Settings are the defaults, except that `task_row_count` is 7,500, which gives ab
 
 Recall@10 of 200 queries is 0.962 to 0.978. After each run of the standard mix, `verify` was clean and no orphan remained. In the last, the client repeated 51 queries whose connection to the killed node broke.
 
+![Attempts, faults and query latency during the second rebuild](../docs/images/rebuild.png)
+
 The first build, with the planner's task size and no queries, takes 13.1 s.

@@ -107,4 +107,5 @@ hedge: their stores are saturated by design, and the scheduler runs backup attem
 
 Query nodes saturate stores too, when many load at once. Every read then stalls, and each opened a connection
 a second, which [collapsed a store](fleet-eighth.md#the-second-attempt). A process now has at most two copies in flight.
-After a power loss, copies end within a round trip, so the others follow quickly. The limit has not run on a fleet.
+After a power loss, copies end within a round trip, so the others follow quickly. On a fleet the limit kept the store within its descriptors, but
+[its reads still timed out](fleet-eighth.md#the-third-attempt).

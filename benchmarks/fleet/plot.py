@@ -1,4 +1,4 @@
-"""Draws the image of docs/scaling.md: `python3 -m benchmarks.fleet.plot`. It needs matplotlib."""
+"""Draws the timeline of a rebuild: `python3 -m benchmarks.fleet.plot`. It needs matplotlib."""
 
 import argparse
 import json
