@@ -133,6 +133,11 @@ mod tests {
         while permits.len() < 10_000
             && let Ok(permit) = admission.admit(Some(route), &mut request).await
         {
+            // An unfinished upload would stall after a second, and lose its room.
+            if let Some(upload) = request.extensions_mut().remove::<Arc<Transfer>>() {
+                let mut chunks = upload.track_upload(futures::stream::empty().boxed());
+                assert!(chunks.next().await.is_none());
+            }
             permits.push(permit);
         }
         permits.len()
