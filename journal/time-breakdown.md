@@ -1,0 +1,56 @@
+# Where the time goes
+
+The job is a rebuild of three indexes under 5,000 queries a second, with two failing workers and 1.5% of the rows appended. **The table has 250 million rows, an eighth of the full size.** The full size needs [734 core-hours or more](fleet-eighth.md#a-plan-for-2-billion-rows), and 360 were left.
+
+The figures are from one run of `8a400e2d`, the [third attempt](fleet-eighth.md#the-third-attempt): 50 workers and 80 stores of one core, and 66 query nodes of 8 cores. Its records are `benchmarks/fleet/results/eighth-third.jsonl`.
+
+## The time and the limit
+
+**The commit came after 340 s. The limit is 76 s, so the job took 4.5 times as long.** A worker's network runs on its one core, so transfers and computation add up.
+
+| For each row | Amount | Best measured rate of one core | Core-microseconds |
+| --- | --- | --- | --: |
+| Read the vector once, and write the indexes once | 1,536 + 337 bytes | 170 MB/s, one TCP stream | 11.0 |
+| [Int8 products](shuffle-speed.md#roofline-of-the-shuffle) | 693,000 | 300 G a second | 2.3 |
+| [Split, sort and encode the text](build-speed.md#text-kernels) | 68 words | | 2.0 |
+| 247.5 million rows on 50 cores | | | 15.3, or 76 s |
+
+This omits the text's bytes, intermediate files, training and compaction. The stores and the query nodes could overlap their work with it.
+
+## Phases
+
+These records have no task's worker. So the columns give the time by which 50% and 90% of a phase's task time had elapsed, in seconds since submission, and not when its machines finished.
+
+| Phase | Start | 50% | 90% | Last | Tail | Why the last were last |
+| --- | --: | --: | --: | --: | --: | --- |
+| `compact` | 0 | 5 | 10 | 15 | 5 | Not measured |
+| `sample`, `train` | 15 | 25 | 31 | 41 | 10 | Not measured |
+| `text` | 15 | 53 | 87 | 203 | 116 | The tasks after 130 s are those of appended rows, by their time. |
+| `shuffle` | 41 | 159 | 220 | 290 | 70 | Not measured. From 240 to 255 s, fewer than 45 attempts ran on the 49 workers. |
+| `partition`, `calibrate` | 45 | 272 | 290 | 303 | 13 | They wait for their shard's last `shuffle` task. |
+| Loading and commit | 303 | | | 340 | | Waiting for the query tier. The stores' traffic had fallen from 6 to 0.4 GB/s by 318 s, so it was not loading bytes. |
+
+## Shares of the time
+
+Each is the role's median, over the whole rebuild and the 60 s after it, since the samples of single machines were not kept.
+
+| Share of the cores | User | Kernel | Taken by the host | Waiting for disk | Idle |
+| --- | --: | --: | --: | --: | --: |
+| Workers | 36% | 25% | 10% | 0% | 27% |
+| Stores | 5% | 24% | 10% | 0% | 61% |
+| Query nodes | 38% | 16% | 11% | 0.4% | 36% |
+
+The worker process had 40% of its core, and the network's tunnel and interrupts 21%. The 97 s after the last task are 24% of the period, which is nearly all of the workers' idle time. **So until the last task the workers were busy,** and a third of their CPU time went to the network. What they waited for was not measured.
+
+## Queries
+
+| Period, s | Median, ms | p99, ms |
+| --- | --: | --: |
+| Before the build | 24 | 130 |
+| Whole run | 74 | 502 |
+| 30 to 145, appends | 116 | 267 |
+| 145 to 288 | 35 | 119 |
+| 288 to 340, last tasks and commit | 171 | 389 |
+| 340 to 400 | 138 | 312 |
+
+The last four rows are medians of each second's figure. A shard's search takes about 3 ms of CPU. What the rest of a query's time consists of was not measured. Over half of the slow queries waited for one shard, whose hosts took 12.7 of its 48 cores.
