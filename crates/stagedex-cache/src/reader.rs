@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use stagedex_core::timing::{TimePart, measure_wait};
 use stagedex_core::{
     Cancellation, Error, ErrorKind, FileSource, RangeRequest, Result, copy_aligned, memory,
 };
@@ -139,7 +140,7 @@ impl<'a> CacheReader<'a> {
     ) -> Result<Option<Bytes>> {
         memory::try_grow(range.end - range.start)?;
         let range = extent.intersect_range(range);
-        if let Some(buffer) = content.read_range(range.clone()) {
+        if let Some(buffer) = measure_wait(TimePart::Disk, || content.read_range(range.clone())) {
             return Ok(Some(buffer));
         }
         self.check_store_access(&file.path)?;

@@ -1,12 +1,13 @@
 //! The entry points of a query node.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stagedex_cache::{Cache, CacheStatistics};
 use stagedex_core::memory::MemoryPool;
+use stagedex_core::timing::{TimePart, TimeParts};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_search::{
     Consistency, OutputFormat, Query, QueryOutput, QueryRequest, SharedProfile, Step,
@@ -14,7 +15,7 @@ use stagedex_search::{
 };
 use stagedex_storage::Store;
 use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader, VersionLease};
-use stagedex_tier::{Cost, Impairment, Peers, Session, Tier};
+use stagedex_tier::{Cost, Impairment, Peers, Session, SessionTimes, Tier};
 
 use crate::backend::SearchBackend;
 use crate::error::{CheckedVersion, QueryError};
@@ -121,24 +122,34 @@ impl QueryEngine {
             result.ok_or_else(|| create_timeout_error(timeout))??;
         }
         let (kind, version_time) = (request.get_kind(), environment.now() - arrival_time);
+        let entry_times = Mutex::default();
         let start_attempt = || {
             let (searcher, snapshot) = (&self.0.backend.searcher, session.snapshot().clone());
             let mut query =
                 searcher.start_query(snapshot, request.clone(), format, lease.staleness());
             query.start_profile(profile.clone(), version_time);
-            self.run_steps(&session, query)
+            self.run_steps(&session, query, &entry_times)
         };
         let work = lease.protect(self.memory().run_job(timeout / 2, start_attempt));
         let remaining_time = deadline.saturating_sub(environment.now());
         let result = environment.timeout(remaining_time, work).await;
         // On a busy machine, the work can end after the deadline but before its timer fires.
         let result = result.filter(|result| result.is_err() || environment.now() <= deadline);
-        let seconds = (environment.now() - arrival_time).as_secs_f64();
-        let metrics = self.peers().metrics();
-        metrics.record_query(table, kind, seconds);
-        if let Some(cause) = find_failure_cause(result.as_ref()) {
-            metrics.record_failure(table, kind, cause);
+        let (duration, metrics) = (environment.now() - arrival_time, self.peers().metrics());
+        let SessionTimes {
+            parts: mut times,
+            last_node,
+        } = session.get_times();
+        times.add_parts(&entry_times.into_inner());
+        times.add_time(TimePart::Version, version_time);
+        times.add_remainder(TimePart::Other, duration);
+        metrics.record_query(table, kind, duration.as_secs_f64());
+        match find_failure_cause(result.as_ref()) {
+            Some(cause) => metrics.record_failure(table, kind, cause),
+            None => metrics.record_query_times(kind, &times),
         }
+        let mut profile = profile.lock();
+        (profile.times, profile.last_node) = (times, last_node);
         match result {
             // The node was paused or cut off past its pin. A repeat reads a version that is retained.
             Some(Err(error)) if error.kind == ErrorKind::Expired && !is_exact => {
@@ -305,23 +316,28 @@ impl QueryEngine {
         }
     }
 
+    /// `times` receives the time of this node's own steps.
     async fn run_steps(
         &self,
         session: &Session<SearchBackend>,
         query: Query,
+        times: &Mutex<TimeParts>,
     ) -> Result<QueryOutput> {
         let state = Arc::new(Mutex::new((query, Vec::new())));
         let advance_query = |state: &Mutex<(Query, _)>| {
             let (query, results) = &mut *state.lock();
-            query.advance_query(std::mem::take(results))
+            let start_time = Instant::now();
+            let step = query.advance_query(std::mem::take(results))?;
+            Ok((step, start_time.elapsed()))
         };
-        let mut task_cost = Cost::default();
+        let (mut task_cost, mut part) = (Cost::default(), TimePart::Plan);
         loop {
             let is_cheap = {
                 let (query, results) = &*state.lock();
                 query.is_next_step_cheap(results)
             };
-            let step = if is_cheap {
+            let start_time = Instant::now();
+            let (step, step_time) = if is_cheap {
                 advance_query(&state)?
             } else {
                 // A merge costs no more than the task whose results it merges.
@@ -335,6 +351,10 @@ impl QueryEngine {
                 });
                 job.await?
             };
+            let wait_time = start_time.elapsed().saturating_sub(step_time);
+            times.lock().add_time(TimePart::EntryQueue, wait_time);
+            times.lock().add_time(part, step_time);
+            part = TimePart::Merge;
             match step {
                 Step::Done(output) => {
                     if let Some((column, vector)) = state.lock().0.get_searched_vector() {

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use bytes::Bytes;
+use stagedex_core::timing::{TimePart, measure_wait};
 use stagedex_core::{Cancellation, Error, FileSource, RangeRequest, Result};
 use stagedex_storage::Store;
 
@@ -26,13 +27,14 @@ pub(crate) struct StoreFiles {
 
 impl FileSource for StoreFiles {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        self.network_pool.handle.block_on(async {
+        let read = async {
             tokio::select! {
                 biased;
                 result = self.store.read_ranges(requests) => result,
                 error = wait_for_cancellation() => Err(error),
             }
-        })
+        };
+        measure_wait(TimePart::Store, || self.network_pool.handle.block_on(read))
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
+use stagedex_core::timing::{get_thread_cpu_time, measure_thread};
 use stagedex_core::{Cancellation, Error, ErrorKind, Result, memory};
 use stagedex_tier::{COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, Permit};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -109,8 +109,9 @@ impl ThreadPools {
             JobClass::Cold | JobClass::Expensive => (&self.background, Duration::MAX),
         };
         spawn_job(pool, cpu_budget, move |cancellation| {
-            let _permit = permit;
-            work(cancellation)
+            let (result, times) = measure_thread(|| work(cancellation));
+            permit.record_thread_times(times);
+            result
         })
     }
 
@@ -180,11 +181,6 @@ fn spawn_job<T: Send + 'static>(
         let _interest = interest;
         job.await.map_err(Error::internal)?
     })
-}
-
-fn get_thread_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.try_into().unwrap_or_default()
 }
 
 fn lower_thread_priority() {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stagedex_core::timing::TimeParts;
 use utoipa::ToSchema;
 
 /// A profile that outlives its query.
@@ -14,6 +15,12 @@ pub type SharedProfile = Arc<Mutex<QueryProfile>>;
 pub struct QueryProfile {
     pub plan: PlanProfile,
     pub steps: Vec<StepProfile>,
+    /// What the query's time was spent on. It is known only after the response, for the log.
+    #[serde(skip)]
+    pub times: TimeParts,
+    /// The URL of the node whose answer the first round of tasks waited for, for the log.
+    #[serde(skip)]
+    pub last_node: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -5,15 +5,16 @@
 //! table's backlog delay the others.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
+use stagedex_core::timing::TimeParts;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
 use crate::metrics::{TierMetrics, create_labels};
@@ -92,6 +93,7 @@ pub struct Permit {
     start_time: Duration,
     /// [`UsageMeter::service_time`] at `start_time`.
     start_service_time: Duration,
+    pub(crate) thread_times: Arc<OnceLock<TimeParts>>,
 }
 
 impl Permit {
@@ -102,6 +104,11 @@ impl Permit {
     /// Returns the time from the job's arrival to this permit, an attempt in another class included.
     pub fn get_wait_time(&self) -> Duration {
         self.start_time - self.job.arrival_time
+    }
+
+    /// Reports what the job's thread spent its time on.
+    pub fn record_thread_times(&self, times: TimeParts) {
+        self.thread_times.get_or_init(|| times);
     }
 
     /// If false, a job that needs the store must fail with `NotCached`.
@@ -256,6 +263,7 @@ impl Queue {
             job,
             start_time: now,
             start_service_time: state.meter.service_time,
+            thread_times: Arc::default(),
         }
     }
 

@@ -61,6 +61,6 @@ pub use peer::Transport;
 pub use peers::{DEFAULT_TIER_DIRECTORY, Peers};
 pub use protocol::{Capacity, ShardKey, ShardState};
 pub use publisher::TierPublisher;
-pub use session::Session;
+pub use session::{Session, SessionTimes};
 pub use shard_count::{ShardPlan, TierFit};
 pub use tier::{Tier, TierOptions};

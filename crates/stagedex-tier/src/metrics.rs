@@ -1,10 +1,13 @@
 //! The tier's Prometheus metrics.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use stagedex_core::timing::TimeParts;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -29,11 +32,44 @@ impl Drop for GaugeGuard {
     }
 }
 
+/// The upper bounds of the ranges of latency, in milliseconds.
+const LATENCY_BUCKETS: [&str; 15] = [
+    "1", "2", "4", "8", "16", "32", "64", "128", "256", "512", "1024", "2048", "4096", "8192",
+    "+Inf",
+];
+
+/// Counts requests, and sums each part of their time, by their range of latency. So the slowest
+/// requests have sums of their own, which any number of nodes and intervals can be added up for.
+#[derive(Clone, Default)]
+struct TimeBreakdown<const LABEL_COUNT: usize> {
+    counts: Family<[(&'static str, &'static str); LABEL_COUNT], Counter>,
+    seconds: Family<[(&'static str, &'static str); 2], Counter<f64, AtomicU64>>,
+}
+
+impl<const LABEL_COUNT: usize> TimeBreakdown<LABEL_COUNT> {
+    /// Sums `times`, and returns the label of their range.
+    fn add_times(&self, times: &TimeParts) -> (&'static str, &'static str) {
+        let milliseconds = times.get_total().as_micros().div_ceil(1000);
+        let index = milliseconds.next_power_of_two().ilog2() as usize;
+        let bucket = (
+            "max_ms",
+            LATENCY_BUCKETS[index.min(LATENCY_BUCKETS.len() - 1)],
+        );
+        for (name, time) in times.iterate_parts() {
+            let counter = self.seconds.get_or_create(&[bucket, ("part", name)]);
+            counter.inc_by(time.as_secs_f64());
+        }
+        bucket
+    }
+}
+
 /// Clones share their values.
 #[derive(Clone)]
 pub struct TierMetrics {
     query_seconds: Family<Labels, Histogram>,
     query_failures: Family<Labels, Counter>,
+    query_times: TimeBreakdown<2>,
+    task_times: TimeBreakdown<1>,
     pub(crate) queue_depth: Family<Labels, Gauge>,
     pub(crate) refusals: Family<Labels, Counter>,
     pub(crate) slow_jobs: Family<Labels, Counter>,
@@ -52,6 +88,8 @@ impl Default for TierMetrics {
         Self {
             query_seconds: Family::new_with_constructor(create_histogram),
             query_failures: Family::default(),
+            query_times: TimeBreakdown::default(),
+            task_times: TimeBreakdown::default(),
             queue_depth: Family::default(),
             refusals: Family::default(),
             slow_jobs: Family::default(),
@@ -69,6 +107,16 @@ impl TierMetrics {
     pub fn record_query(&self, table: &str, kind: &str, seconds: f64) {
         let labels = create_labels(&[("table", table), ("kind", kind)]);
         self.query_seconds.get_or_create(&labels).observe(seconds);
+    }
+
+    pub fn record_query_times(&self, kind: &'static str, times: &TimeParts) {
+        let labels = [self.query_times.add_times(times), ("kind", kind)];
+        self.query_times.counts.get_or_create(&labels).inc();
+    }
+
+    pub(crate) fn record_task_times(&self, times: &TimeParts) {
+        let labels = [self.task_times.add_times(times)];
+        self.task_times.counts.get_or_create(&labels).inc();
     }
 
     pub fn record_failure(&self, table: &str, kind: &str, cause: &str) {
@@ -90,6 +138,14 @@ impl TierMetrics {
         registry.register("query_duration_seconds", help, metrics.query_seconds);
         let help = "Queries that entered at this node and failed";
         registry.register("query_failures", help, metrics.query_failures);
+        let help = "Answered queries that entered at this node, by range of latency";
+        registry.register("timed_queries", help, metrics.query_times.counts);
+        let help = "What the time of those queries was spent on";
+        registry.register("query_part_seconds", help, metrics.query_times.seconds);
+        let help = "Answered tasks of queries that entered at this node, by range of latency";
+        registry.register("timed_tasks", help, metrics.task_times.counts);
+        let help = "What the time of those tasks was spent on";
+        registry.register("task_part_seconds", help, metrics.task_times.seconds);
         let help = "Queries that wait for admission, and jobs that wait for a thread or for memory";
         registry.register("query_queue_depth", help, metrics.queue_depth);
         registry.register(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stagedex_core::timing::TimeParts;
 use stagedex_core::{Error, FileRef, Result, codec};
 use stagedex_table::{
     Change, ManifestDelta, ObjectId, StagedBuild, TransactionId, VersionId, VersionRecord,
@@ -241,8 +242,8 @@ pub(crate) struct TaskRequest {
 pub(crate) enum TaskResponse<T> {
     Done {
         result: T,
-        /// How long the task waited for a thread.
-        wait_time: Duration,
+        /// From the task's arrival in its queue to its result.
+        times: TimeParts,
         load: LoadReport,
     },
     /// Names a manifest that the node has.

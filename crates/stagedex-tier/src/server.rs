@@ -243,15 +243,16 @@ impl<B: Backend> Node<B> {
             deadline: self.environment().now() + request.timeout,
             answering_peers: Mutex::default(),
             permit: OnceCell::new(),
+            times: Mutex::default(),
         };
         let task = codec::decode(&request.task)?;
         let run = pin!(session.run_locally(&task, &request.shard_indexes, request.cost, is_forced));
         let result = self.environment().timeout(request.timeout, run).await;
         let result = result.ok_or_else(|| Error::unavailable("the query exceeded timeout_ms"))?;
-        let (result, wait_time) = result?;
+        let (result, times) = result?;
         Ok(TaskResponse::Done {
             result,
-            wait_time,
+            times,
             load: self.admission.report_load(),
         })
     }

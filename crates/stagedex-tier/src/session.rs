@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
+use stagedex_core::timing::{TimePart, TimeParts};
 use stagedex_core::{Error, ErrorKind, Result, codec};
 use stagedex_table::{StagedBuild, VersionRecord};
 use tokio::sync::OnceCell;
@@ -39,6 +40,16 @@ pub struct Session<B: Backend> {
     pub(crate) deadline: Duration,
     pub(crate) answering_peers: Mutex<Vec<Arc<Peer>>>,
     pub(crate) permit: OnceCell<QueryPermit>,
+    pub(crate) times: Mutex<SessionTimes>,
+}
+
+/// The time that a query has spent in [`Session::run_task`].
+#[derive(Clone, Default)]
+pub struct SessionTimes {
+    /// For the first task, those of the request that ended last.
+    pub parts: TimeParts,
+    /// The URL of that request's node.
+    pub last_node: Option<String>,
 }
 
 /// A task, and what all its attempts share.
@@ -47,6 +58,9 @@ struct Call<B: Backend> {
     encoded_task: OnceLock<Bytes>,
     cost: Cost,
     latencies: GroupLatencies,
+    start_time: Duration,
+    /// The node of the last answer so far, and the time until that answer.
+    last_answer: Mutex<Option<(Arc<Peer>, TimeParts)>>,
 }
 
 impl<B: Backend> Call<B> {
@@ -80,6 +94,10 @@ impl<B: Backend> Session<B> {
         Ok(())
     }
 
+    pub fn get_times(&self) -> SessionTimes {
+        self.times.lock().clone()
+    }
+
     /// Makes the tier hold the table, before the tables without recent queries.
     pub fn record_query(&self) {
         self.table.record_query();
@@ -111,17 +129,30 @@ impl<B: Backend> Session<B> {
         shard_indexes: &[u32],
         cost: Cost,
     ) -> Result<Vec<B::TaskResult>> {
+        let environment = self.node.environment();
+        let arrival_time = environment.now();
         self.admit_query(cost).await?;
         let mut call = Call {
             task: Arc::new(task),
             encoded_task: OnceLock::new(),
             cost,
             latencies: GroupLatencies::new(0),
+            start_time: environment.now(),
+            last_answer: Mutex::default(),
         };
         let groups = self.route_shards(&call, &self.create_keys(shard_indexes), &[]);
         let groups = groups.ok_or_else(|| Error::internal("a shard has no first attempt"))?;
         call.latencies = GroupLatencies::new(groups.len());
-        self.run_groups(&call, groups, &[]).await
+        let results = self.run_groups(&call, groups, &[]).await?;
+        let SessionTimes { parts, last_node } = &mut *self.times.lock();
+        parts.add_time(TimePart::Admission, call.start_time - arrival_time);
+        if last_node.is_some() {
+            parts.add_time(TimePart::LaterRounds, environment.now() - call.start_time);
+        } else if let Some((peer, times)) = call.last_answer.into_inner() {
+            parts.add_parts(&times);
+            *last_node = Some(peer.address.url.clone());
+        }
+        Ok(results)
     }
 
     /// The cost of its first task decides a query's flow.
@@ -134,14 +165,14 @@ impl<B: Backend> Session<B> {
     }
 
     /// Runs a task on this node. Unless it `is_forced`, it may read the store only for what no other
-    /// replica would have either. Also returns its wait for a thread.
+    /// replica would have either. Also returns what its time was spent on.
     pub(crate) async fn run_locally(
         &self,
         task: &Arc<B::Task>,
         shard_indexes: &[u32],
         cost: Cost,
         is_forced: bool,
-    ) -> Result<(B::TaskResult, Duration)> {
+    ) -> Result<(B::TaskResult, TimeParts)> {
         let may_read_store =
             || is_forced || (!self.table.is_stale() && self.has_loaded(shard_indexes));
         let cost = Cost {
@@ -149,17 +180,26 @@ impl<B: Backend> Session<B> {
             ..cost
         };
         let (node, table) = (&self.node, &self.table.name);
-        // A second attempt may also wait for other jobs' reads of the store.
-        let wait_time = OnceLock::new();
+        let (start_time, attempt) = (node.environment().now(), Mutex::new(None));
         let run = |permit: Permit| {
-            wait_time.get_or_init(|| permit.get_wait_time());
+            let mut attempt = attempt.lock();
+            let (mut times, part) = match attempt.take() {
+                None => (TimeParts::default(), TimePart::Queue),
+                Some((times, _)) => (times, TimePart::Restart),
+            };
+            times.add_remainder(part, permit.get_wait_time());
+            *attempt = Some((times, permit.thread_times.clone()));
             node.backend
                 .run_task(self.snapshot(), task, shard_indexes, permit)
         };
         let job = node
             .admission
             .run_job(table, cost, self.deadline, may_read_store, run);
-        Ok((job.await?, wait_time.into_inner().unwrap_or_default()))
+        let result = job.await?;
+        let (mut times, thread_times) = attempt.into_inner().unwrap_or_default();
+        thread_times.get().inspect(|it| times.add_parts(it));
+        times.add_remainder(TimePart::Handoff, node.environment().now() - start_time);
+        Ok((result, times))
     }
 
     /// Whether the node has finished loading the shards of this version or of a later one.
@@ -343,18 +383,22 @@ impl<B: Backend> Session<B> {
     ) -> Result<B::TaskResult> {
         let indexes = Vec::from_iter(shards.iter().map(|shard| shard.index));
         let start_time = self.node.environment().now();
-        let (result, wait_time) = if self.is_local(attempt) {
+        let (result, mut times) = if self.is_local(attempt) {
             Box::pin(self.run_locally(&call.task, &indexes, call.cost, attempt.is_forced())).await?
         } else {
             self.run_remotely(call, attempt, &indexes).await?
         };
         if let Some(permit) = self.permit.get() {
-            permit.record_task_wait(wait_time);
+            permit.record_task_wait(times.get_time(TimePart::Queue));
         }
         let latency = self.node.environment().now() - start_time;
         let task = self.describe_task(call, attempt, shards);
         self.node.hedge_policy.record_latency(task, latency);
         call.latencies.record_latency(latency, shards.len());
+        times.add_remainder(TimePart::Transit, latency);
+        self.node.peers.metrics.record_task_times(&times);
+        times.add_time(TimePart::HedgeDelay, start_time - call.start_time);
+        *call.last_answer.lock() = Some((attempt.peer.clone(), times));
         Ok(result)
     }
 
@@ -363,7 +407,7 @@ impl<B: Backend> Session<B> {
         call: &Call<B>,
         attempt: &Attempt,
         shard_indexes: &[u32],
-    ) -> Result<(B::TaskResult, Duration)> {
+    ) -> Result<(B::TaskResult, TimeParts)> {
         let peer = &attempt.peer;
         let task = call.encoded_task.get_or_init(|| codec::encode(&*call.task));
         let mut manifest = None;
@@ -384,12 +428,12 @@ impl<B: Backend> Session<B> {
             match peer.send_request(&request, is_large).await? {
                 TaskResponse::Done {
                     result,
-                    wait_time,
+                    times,
                     load,
                 } => {
                     peer.record_load(load);
                     self.answering_peers.lock().push(peer.clone());
-                    return Ok((result, wait_time));
+                    return Ok((result, times));
                 }
                 TaskResponse::MissingManifest(base) => {
                     let (loader, base) = (

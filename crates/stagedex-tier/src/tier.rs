@@ -125,6 +125,7 @@ impl<B: Backend> Tier<B> {
             deadline,
             answering_peers: Mutex::default(),
             permit: OnceCell::new(),
+            times: Mutex::default(),
         }
     }
 

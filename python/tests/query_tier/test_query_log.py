@@ -104,3 +104,19 @@ def test_history_counts_each_query_of_each_node_once(testbed):
         assert (sum_field(node, "query_count"), sum_field(node, "failed_count")) == (6, 0)
     nodes[1].pause()
     assert nodes[0].get_body("/v1/cluster/queries")["unreachable_nodes"] == [nodes[1].url]
+
+
+def test_parts_of_a_query_add_up_to_its_duration_in_the_log_and_the_metrics(testbed):
+    node = start_cluster(testbed, "--slow-query-time=0s")
+    node.send_post("query", {"text": "word1", "consistency": "strong"}).require_success()
+    event = list_query_events(node)[-1]
+    parts_ms = json.loads(event["parts_ms"])
+    assert {"version", "plan", "compute", "handoff", "merge"} <= set(parts_ms)
+    assert event["last_node"] == node.url
+    assert node.sum_metric("timed_queries_total", 'kind="text"') == 1
+    assert node.sum_metric("timed_tasks_total") == 1
+    seconds = node.sum_metric("query_part_seconds_total")
+    assert seconds == pytest.approx(node.sum_metric("query_duration_seconds_sum"), abs=1e-5)
+    assert seconds == pytest.approx(sum(parts_ms.values()) / 1000)
+    task_seconds = node.sum_metric("task_part_seconds_total", 'part="compute"')
+    assert task_seconds == pytest.approx(parts_ms["compute"] / 1000)

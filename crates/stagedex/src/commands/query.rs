@@ -383,7 +383,7 @@ fn format_facet(column: &str, counts: &[FacetCount]) -> Result<String> {
     Ok(format!("\n{}", format_table(&[column, "count"], cells)))
 }
 
-fn format_profile(QueryProfile { plan, steps }: &QueryProfile) -> String {
+fn format_profile(QueryProfile { plan, steps, .. }: &QueryProfile) -> String {
     let indexes = plan
         .vector_index
         .iter()

@@ -2,7 +2,7 @@
 
 mod history;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -99,6 +99,9 @@ impl QueryRecord<'_> {
         let error = error
             .filter(|error| matches!(error.code, DamagedFile | Expired | Overloaded | Unavailable));
         let profile = self.profile.lock();
+        let (parts, last_node) = (profile.times.iterate_parts(), profile.last_node.clone());
+        let parts = parts.map(|(name, time)| (name, time.as_micros() as f64 / 1e3));
+        let parts_ms = Some(BTreeMap::from_iter(parts)).filter(|it| !it.is_empty());
         let profile = (!profile.steps.is_empty()).then(|| serde_json::json!(*profile).to_string());
         tracing::warn!(
             request_id = self.request_id,
@@ -109,6 +112,8 @@ impl QueryRecord<'_> {
             code = code.as_ref().and_then(|code| code.as_str()),
             error = error.map(|error| &error.message),
             omitted_count = (omitted_count > 0).then_some(omitted_count),
+            parts_ms = parts_ms.map(|it| tracing::field::display(serde_json::json!(it))),
+            last_node,
             profile = profile.map(tracing::field::display),
             "{event}"
         );
