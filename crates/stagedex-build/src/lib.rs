@@ -95,7 +95,8 @@ pub use resolution_tasks::{
 pub use row_match::{MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
-    AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, WorkerStatus, WorkerTask,
+    AttemptOutcome, AttemptRecord, AttemptTimes, BuildState, BuildStatus, BuildTimeline,
+    WorkerStatus, WorkerTask,
 };
 pub use verification::VerifyJob;
 pub use worker::{AttemptControl, LeaderConnector, TaskExecutor, Worker};

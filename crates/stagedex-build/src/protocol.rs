@@ -9,6 +9,8 @@ use stagedex_core::{Result, TaskAssignment, TaskOutput};
 use stagedex_table::{TableLayout, TransactionId};
 use tokio::sync::mpsc;
 
+use crate::AttemptTimes;
+
 /// One end of an ordered, reliable duplex connection. Dropping an end closes the connection.
 ///
 /// A transport holds the opposite end and relays messages between it and a socket.
@@ -219,6 +221,7 @@ pub enum WorkerMessage {
     Finish {
         lease: LeaseId,
         result: Result<TaskOutput>,
+        times: AttemptTimes,
     },
 }
 

@@ -115,6 +115,20 @@ pub enum AttemptOutcome {
     Failed,
 }
 
+/// How the thread of an attempt spent its time, in microseconds. It omits the threads that
+/// prefetch and upload meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AttemptTimes {
+    pub cpu_us: u64,
+    /// For other attempts to free memory, before it started.
+    pub memory_wait_us: u64,
+    /// For one of the worker's `--threads`.
+    pub thread_wait_us: u64,
+    /// For reads of the store, or of the source of an import.
+    pub read_wait_us: u64,
+    pub write_wait_us: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AttemptRecord {
     /// The worker's `id` in the cluster view.
@@ -123,11 +137,19 @@ pub struct AttemptRecord {
     #[serde(default)]
     pub worker_name: String,
     pub stage: String,
+    /// All attempts of a task have the same.
+    #[serde(default)]
+    pub task_id: String,
+    /// Whether the task indexes rows that were written during the build.
+    #[serde(default)]
+    pub is_catch_up: bool,
     /// Milliseconds since submission.
     pub start_ms: u64,
     /// Milliseconds since submission; null while the attempt runs.
     pub end_ms: Option<u64>,
     pub outcome: AttemptOutcome,
+    /// Null unless the attempt was accepted or failed.
+    pub times: Option<AttemptTimes>,
 }
 
 /// The attempts that the latest leader of a build granted.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment, TaskOutput};
 use stagedex_storage::Store;
 use stagedex_table::Settings;
@@ -15,7 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader_lease::get_poll_interval;
 use crate::{
-    AttemptProgress, ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId,
+    AttemptProgress, AttemptTimes, ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId,
     ReachabilityReporter, WorkerCapacity, WorkerDescription, WorkerMessage, read_leader,
 };
 
@@ -45,12 +46,13 @@ pub trait TaskExecutor: Send + Sync + 'static {
     async fn run_attempt(&self, lease: Lease, control: Arc<AttemptControl>) -> Result<TaskOutput>;
 }
 
-/// Carries an attempt's progress to the worker loop, and its cancellation to the executor.
+/// Carries an attempt's progress and times to the worker loop, and its cancellation to the executor.
 #[derive(Debug, Default)]
 pub struct AttemptControl {
     progress: AtomicU64,
     /// Each read or upload in flight holds a clone.
     transfer_token: Arc<()>,
+    times: Mutex<AttemptTimes>,
     cancellation: CancellationToken,
 }
 
@@ -76,6 +78,15 @@ impl AttemptControl {
             counter: self.progress.load(Ordering::Relaxed),
             is_transferring: Arc::strong_count(&self.transfer_token) > 1,
         }
+    }
+
+    /// Adds `duration` to the field that `select` returns.
+    pub fn add_time(&self, select: fn(&mut AttemptTimes) -> &mut u64, duration: Duration) {
+        *select(&mut self.times.lock()) += duration.as_micros() as u64;
+    }
+
+    pub fn get_times(&self) -> AttemptTimes {
+        *self.times.lock()
     }
 
     /// Fails with `Cancelled` if the attempt was cancelled.
@@ -143,9 +154,9 @@ pub(crate) async fn serve_connection(
     loop {
         tokio::select! {
             biased;
-            Some((lease, result)) = results.recv() => {
+            Some((lease, result, times)) = results.recv() => {
                 attempts.controls.remove(&lease);
-                connection.send_message(WorkerMessage::Finish { lease, result });
+                connection.send_message(WorkerMessage::Finish { lease, result, times });
             }
             message = connection.receiver.recv() => {
                 match message {
@@ -306,7 +317,7 @@ struct RunningAttempts {
     environment: SharedEnvironment,
     executor: Arc<dyn TaskExecutor>,
     controls: BTreeMap<LeaseId, (Arc<AttemptControl>, DropGuard)>,
-    result_sender: mpsc::UnboundedSender<(LeaseId, Result<TaskOutput>)>,
+    result_sender: mpsc::UnboundedSender<(LeaseId, Result<TaskOutput>, AttemptTimes)>,
 }
 
 impl RunningAttempts {
@@ -317,9 +328,9 @@ impl RunningAttempts {
         self.controls.insert(id, (control.clone(), guard));
         let (executor, result_sender) = (self.executor.clone(), self.result_sender.clone());
         self.environment.spawn(Box::pin(async move {
-            let result = executor.run_attempt(lease, control).await;
+            let result = executor.run_attempt(lease, control.clone()).await;
             // After the connection has closed, the result is of no use.
-            let _ = result_sender.send((id, result));
+            let _ = result_sender.send((id, result, control.get_times()));
         }));
     }
 

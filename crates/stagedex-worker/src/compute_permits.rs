@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use stagedex_build::AttemptControl;
@@ -76,12 +76,13 @@ impl PermitClaim {
         }
         self.release_locked(&mut state);
         state.waiting_ranks.insert(self.rank);
-        let mut result = Ok(());
+        let (start_time, mut result) = (Instant::now(), Ok(()));
         while result.is_ok() && state.is_outranked(self.rank, state.free_count) {
             let released = &self.permits.released;
             released.wait_for(&mut state, CANCELLATION_POLL_INTERVAL);
             result = control.check_cancellation();
         }
+        control.add_time(|it| &mut it.thread_wait_us, start_time.elapsed());
         state.waiting_ranks.remove(&self.rank);
         self.is_held = result.is_ok();
         state.free_count -= u32::from(self.is_held);

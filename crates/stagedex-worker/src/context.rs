@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::thread::{self, ThreadId};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stagedex_build::{AttemptControl, INTERMEDIATE_FILE_PREFIX, Lease};
+use stagedex_build::{AttemptControl, AttemptTimes, INTERMEDIATE_FILE_PREFIX, Lease};
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result, Schema, TaskOutput};
 use stagedex_index::{IndexType, RowSource, TaskContext};
 use stagedex_rows::RowReader;
@@ -34,7 +35,7 @@ pub(crate) fn run_attempt(
     };
     context.report_progress()?;
     let output = index_type.run_task(&lease.assignment, &context)?;
-    files.block_on(files.uploads.wait_for_files(|_| true))?;
+    files.wait_for_write(files.uploads.wait_for_files(|_| true))?;
     Ok(output)
 }
 
@@ -87,9 +88,9 @@ impl AttemptFiles {
     pub fn upload_file(&self, encoded: EncodedFile) -> Result<FileRef> {
         let (resources, _transfer) = (&self.resources, self.control.track_transfer());
         let file = if is_shared_file(&encoded.file.path) {
-            self.block_on(resources.shared_files.upload_file(&self.layout, encoded))?
+            self.wait_for_write(resources.shared_files.upload_file(&self.layout, encoded))?
         } else {
-            self.block_on(self.store.upload_file(encoded))?
+            self.wait_for_write(self.store.upload_file(encoded))?
         };
         self.control.record_progress();
         Ok(file)
@@ -97,7 +98,7 @@ impl AttemptFiles {
 
     /// Returns before the file is durable, if the worker has the memory to hold it meanwhile.
     fn start_upload(&self, encoded: EncodedFile) -> Result<FileRef> {
-        self.block_on(self.uploads.wait_for_vacancy())?;
+        self.wait_for_write(self.uploads.wait_for_vacancy())?;
         let (file, resources) = (encoded.file.clone(), &self.resources);
         let reservation = resources.memory.try_reserve_memory(file.size_bytes);
         let Some(reservation) = reservation.filter(|_| !is_shared_file(&file.path)) else {
@@ -132,10 +133,19 @@ impl AttemptFiles {
         thread::current().id() == self.task_thread
     }
 
-    fn release_permit(&self) {
-        if self.is_task_thread() {
-            self.claim.lock().release();
+    /// On the task's thread, releases the permit and adds the time of `wait` to the field `select`.
+    fn wait_without_permit<T>(
+        &self,
+        select: fn(&mut AttemptTimes) -> &mut u64,
+        wait: impl FnOnce() -> T,
+    ) -> T {
+        if !self.is_task_thread() {
+            return wait();
         }
+        self.claim.lock().release();
+        let (start_time, output) = (Instant::now(), wait());
+        self.control.add_time(select, start_time.elapsed());
+        output
     }
 
     /// Reports progress, and blocks the task's thread until it may compute.
@@ -149,10 +159,18 @@ impl AttemptFiles {
         }
     }
 
-    pub fn block_on<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.release_permit();
+    fn run_request<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let request = self.control.run_cancellable(request);
         self.resources.runtime.block_on(request)
+    }
+
+    /// Waits for a read, and does not take the permit again.
+    pub fn block_on<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.wait_without_permit(|it| &mut it.read_wait_us, || self.run_request(request))
+    }
+
+    fn wait_for_write<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.wait_without_permit(|it| &mut it.write_wait_us, || self.run_request(request))
     }
 
     /// Returns the stored object of `file`, with its checksum table.
@@ -165,10 +183,11 @@ impl AttemptFiles {
         if let Some(content) = shared_files.get_cached_file(file) {
             return Ok(content);
         }
-        self.release_permit();
-        let read = self.control.track_transfer();
-        let content = shared_files.read_file(&self.resources.runtime, &self.layout, file)?;
-        drop(read);
+        let read = || {
+            let _read = self.control.track_transfer();
+            shared_files.read_file(&self.resources.runtime, &self.layout, file)
+        };
+        let content = self.wait_without_permit(|it| &mut it.read_wait_us, read)?;
         self.resume_computing().map(|()| content)
     }
 
@@ -197,8 +216,7 @@ impl FileSource for AttemptFiles {
     }
 
     fn wait_for_prefetch(&self, wait: &mut dyn FnMut()) -> Result<()> {
-        self.release_permit();
-        wait();
+        self.wait_without_permit(|it| &mut it.read_wait_us, wait);
         self.resume_computing()
     }
 }

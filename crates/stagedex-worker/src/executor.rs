@@ -1,12 +1,14 @@
 //! Admits attempts by memory, and runs each on a thread of its own.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use stagedex_build::{
     AttemptControl, COLUMN_CHECK_STAGE, HISTORY_STAGE, Lease, RESOLUTION_STAGE, ROW_MATCH_STAGE,
     TaskExecutor, WRITE_SEARCH_STAGE, WorkerCapacity, run_file_check,
 };
+use stagedex_core::timing::get_thread_cpu_time;
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
 use stagedex_index::IndexType;
 use stagedex_rows::FragmentCache;
@@ -165,9 +167,11 @@ impl Executor {
         attempt: Arc<(Lease, Arc<AttemptControl>, Arc<AttemptMemory>)>,
     ) -> Result<TaskOutput> {
         let (lease, control, memory) = &*attempt;
+        let start_time = Instant::now();
         control
             .run_cancellable(memory.start_run(&self.resources.memory))
             .await?;
+        control.add_time(|it| &mut it.memory_wait_us, start_time.elapsed());
         if memory.is_exclusive() {
             self.resources.fragments.clear();
             self.resources.shared_files.clear_cache();
@@ -175,7 +179,10 @@ impl Executor {
         if lease.is_file_check() {
             let store = self.resources.store.with_label(&lease.stage);
             let check = run_file_check(&store, lease, control);
-            return control.run_cancellable(check).await;
+            let start_time = Instant::now();
+            let result = control.run_cancellable(check).await;
+            control.add_time(|it| &mut it.read_wait_us, start_time.elapsed());
+            return result;
         }
         let index_type = (self.get_index_type)(&lease.assignment.spec.kind);
         let (resources, sources) = (self.resources.clone(), self.sources.clone());
@@ -185,7 +192,8 @@ impl Executor {
         let thread = self.resources.runtime.spawn_blocking(move || {
             let (lease, control, memory) = &*attempt;
             let files = AttemptFiles::new(resources, lease, control.clone(), memory.clone());
-            span.in_scope(|| {
+            let start_cpu_time = get_thread_cpu_time();
+            let result = span.in_scope(|| {
                 if lease.is_compaction() {
                     run_compaction_task(lease, &files)
                 } else if lease.is_key_lookup() {
@@ -207,7 +215,9 @@ impl Executor {
                 } else {
                     run_attempt(index_type, lease, &files)
                 }
-            })
+            });
+            control.add_time(|it| &mut it.cpu_us, get_thread_cpu_time() - start_cpu_time);
+            result
         });
         // The error of a panicked thread includes the panic's message.
         thread.await.map_err(Error::internal)?

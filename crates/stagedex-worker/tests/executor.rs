@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_build::{AttemptControl, AttemptId, BuildScope, Lease, TaskExecutor, TaskId};
+use stagedex_core::timing::get_thread_cpu_time;
 use stagedex_core::{
     ErrorKind, FileSource, IndexKind, IndexSpec, PlanRequest, Result, RowAddress, Schema, Segment,
     TaskAssignment, TaskGraph, TaskOutput, TaskSpec,
@@ -16,6 +17,8 @@ use stagedex_worker::{Executor, ExecutorOptions};
 use tokio::task::JoinHandle;
 
 const MEMORY_LIMIT_BYTES: u64 = 512 << 20;
+const PREFETCH_DURATION: Duration = Duration::from_millis(20);
+const COMPUTE_DURATION: Duration = Duration::from_millis(5);
 
 /// Counts the tasks that are inside a section at once.
 struct Gauge {
@@ -81,6 +84,12 @@ impl IndexType for ScriptedIndex {
             b"prefetch" => {
                 let wait = &mut || _ = BOTH_PREFETCHING.wait();
                 context.files().wait_for_prefetch(wait)?;
+            }
+            b"wait" => {
+                let wait = &mut || std::thread::sleep(PREFETCH_DURATION);
+                context.files().wait_for_prefetch(wait)?;
+                let end_time = get_thread_cpu_time() + COMPUTE_DURATION;
+                while get_thread_cpu_time() < end_time {}
             }
             b"lose" => {
                 for name in ["invalid//path", "first", "second", "third"] {
@@ -204,6 +213,23 @@ async fn wait_for_a_prefetch_releases_the_only_thread_to_another_task() {
     let executor = create_executor(&Store::new_in_memory(), 1);
     let leases = (0..2).map(|lease| create_lease(lease, "prefetch"));
     assert_eq!(run_attempts(&executor, leases).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn attempt_reports_its_cpu_time_and_its_wait_for_a_read() {
+    let executor = create_executor(&Store::new_in_memory(), 1);
+    let (control, attempt) = start_attempt(&executor, create_lease(0, "wait"));
+    attempt.await.unwrap().unwrap();
+    let times = control.get_times();
+    let (cpu_time, read_time) = (times.cpu_us, times.read_wait_us);
+    assert!(
+        Duration::from_micros(cpu_time) >= COMPUTE_DURATION,
+        "{times:?}"
+    );
+    assert!(
+        Duration::from_micros(read_time) >= PREFETCH_DURATION,
+        "{times:?}"
+    );
 }
 
 #[tokio::test]

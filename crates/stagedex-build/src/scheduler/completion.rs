@@ -8,8 +8,8 @@ use stagedex_core::{Error, ErrorKind, Result, TaskOutput};
 use super::fleet::SIDELINE_FAILURE_COUNT;
 use super::{Attempt, DEFERRED_PRIORITY, Effect, Scheduler, TaskKey, WorkerId};
 use crate::{
-    AcceptedAttempt, AttemptId, AttemptOutcome, AttemptRecord, BuildScope, LeaderMessage, LeaseId,
-    LogEntry,
+    AcceptedAttempt, AttemptId, AttemptOutcome, AttemptRecord, AttemptTimes, BuildScope,
+    LeaderMessage, LeaseId, LogEntry,
 };
 
 /// The number of failed attempts of a task that fails its build. Each runs on another worker,
@@ -48,11 +48,13 @@ impl Scheduler {
         worker: WorkerId,
         lease: LeaseId,
         result: Result<TaskOutput>,
+        times: AttemptTimes,
     ) {
-        let attempt = self.attempts.get(&lease);
+        let attempt = self.attempts.get_mut(&lease);
         let Some(attempt) = attempt.filter(|attempt| attempt.worker == worker) else {
             return;
         };
+        attempt.times = Some(times);
         let key = attempt.get_task_key();
         match result {
             Ok(_) if attempt.is_revoked => self.count_rejection(key),

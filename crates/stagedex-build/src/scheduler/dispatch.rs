@@ -225,6 +225,7 @@ impl Scheduler {
             started_at: self.now,
             progress: AttemptProgress::default(),
             progressed_at: self.now,
+            times: None,
             is_revoked: false,
         };
         self.occupy_slot(&attempt, heartbeat_interval);

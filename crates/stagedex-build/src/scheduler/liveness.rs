@@ -82,7 +82,11 @@ impl Scheduler {
                     }
                 }
             }
-            WorkerMessage::Finish { lease, result } => self.finish_attempt(id, lease, result),
+            WorkerMessage::Finish {
+                lease,
+                result,
+                times,
+            } => self.finish_attempt(id, lease, result, times),
         }
         self.dispatch_tasks();
     }

@@ -23,8 +23,8 @@ use stagedex_core::Error;
 use self::fleet::Fleet;
 use self::ready_queue::{ReadyQueue, Source};
 use crate::{
-    AttemptCounters, AttemptId, AttemptProgress, AttemptRecord, AttemptTotals, BuildProgress,
-    BuildScope, LeaderMessage, LeaseId, LogEntry, LoggedBuild, TaskId,
+    AttemptCounters, AttemptId, AttemptProgress, AttemptRecord, AttemptTimes, AttemptTotals,
+    BuildProgress, BuildScope, LeaderMessage, LeaseId, LogEntry, LoggedBuild, TaskId,
 };
 
 pub use self::builds::NewBuild;
@@ -126,6 +126,8 @@ struct Attempt {
     started_at: Duration,
     progress: AttemptProgress,
     progressed_at: Duration,
+    /// Set when the worker finishes the attempt.
+    times: Option<AttemptTimes>,
     /// Whether the lease ended, although the worker has not yet finished the attempt.
     is_revoked: bool,
 }

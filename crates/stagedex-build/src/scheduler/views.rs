@@ -201,10 +201,13 @@ impl Scheduler {
         let worker = worker.expect("removing a worker removes its attempts");
         let is_lost =
             outcome == AttemptOutcome::Cancelled && worker.liveness != Liveness::Responsive;
+        let job = build.logged.get_job(attempt.id.task.job);
         AttemptRecord {
             worker: worker.description.id.clone(),
             worker_name: format!("{}:{}", worker.description.host, worker.description.pid),
             stage: attempt.stage.clone(),
+            task_id: attempt.id.task.to_string(),
+            is_catch_up: job.is_some_and(|job| job.plan.is_catch_up),
             start_ms: build.get_age_us(attempt.started_at) / 1000,
             end_ms: (outcome != AttemptOutcome::Running).then(|| build.get_age_us(self.now) / 1000),
             outcome: if is_lost {
@@ -212,6 +215,7 @@ impl Scheduler {
             } else {
                 outcome
             },
+            times: attempt.times,
         }
     }
 }

@@ -180,8 +180,13 @@ impl Harness {
             ..TaskOutput::default()
         });
         let lease = lease.attempt.lease;
-        self.scheduler
-            .handle_message(self.now, worker, WorkerMessage::Finish { lease, result });
+        let times = Default::default();
+        let message = WorkerMessage::Finish {
+            lease,
+            result,
+            times,
+        };
+        self.scheduler.handle_message(self.now, worker, message);
         self.collect_leases();
     }
 

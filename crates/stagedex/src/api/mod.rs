@@ -10,9 +10,9 @@ mod rows;
 mod tables;
 
 pub use stagedex_build::{
-    AttemptOutcome, AttemptRecord, BuildState, BuildStatus, BuildTimeline, ImportMode,
-    ImportRequest, IndexDefinition, PublishMode, SourceFormat, StageStatus, WorkerStatus,
-    WorkerTask,
+    AttemptOutcome, AttemptRecord, AttemptTimes, BuildState, BuildStatus, BuildTimeline,
+    ImportMode, ImportRequest, IndexDefinition, PublishMode, SourceFormat, StageStatus,
+    WorkerStatus, WorkerTask,
 };
 pub use stagedex_rows::InputFormat as RowFormat;
 pub use stagedex_search::{

@@ -247,6 +247,7 @@ impl Benchmark<'_> {
             row_count,
             appended_row_count,
             status,
+            timeline: client.get_timeline(TABLE, &build_id).await?,
             usage: usage.subtract(&usage_before),
             stage_traffic: usage.subtract_stages(&usage_before),
             faults: faults?,

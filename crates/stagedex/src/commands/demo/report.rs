@@ -11,7 +11,7 @@ use super::MIN_RECALL;
 use super::faults::FaultReport;
 use super::load::LoadReport;
 use super::usage::RoleUsage;
-use crate::api::{BuildStatus, TableDescription};
+use crate::api::{BuildStatus, BuildTimeline, TableDescription};
 use crate::commands::build::format_build;
 use crate::commands::output::{format_count, format_size, format_table};
 use crate::local_cluster::Role;
@@ -38,6 +38,7 @@ pub(super) struct BuildReport {
     pub row_count: u64,
     pub appended_row_count: u64,
     pub status: BuildStatus,
+    pub timeline: BuildTimeline,
     /// It omits the workers that were killed or paused.
     pub usage: BTreeMap<Role, RoleUsage>,
     /// The store traffic of each stage's tasks, from the same workers as `usage`.
