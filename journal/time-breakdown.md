@@ -54,3 +54,7 @@ The worker process had 40% of its core, and the network's tunnel and interrupts 
 | 340 to 400 | 138 | 312 |
 
 The last four rows are medians of each second's figure. A shard's search takes about 3 ms of CPU. What the rest of a query's time consists of was not measured. Over half of the slow queries waited for one shard, whose hosts took 12.7 of its 48 cores.
+
+## Question for a small cluster
+
+Written before it started. **What do the median and the slowest 1% of the queries consist of, when idle, during appends, and around the last task and the commit?** One machine has neither the virtual disks, nor the network, nor the hosts of the fleet. So this has the conditions of each of its nodes, on a tenth of its cores: 2 shards of 23 million rows on 6 query nodes, 10 workers and 16 stores. The limit is 60 core-hours.

@@ -2,15 +2,18 @@
 
 import argparse
 import json
+import lzma
 import os
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 AddParser = Callable[..., argparse.ArgumentParser]
+Record = dict[str, Any]
 
 RETRY_TIMEOUT_SECONDS = 60
 RETRY_DELAY_SECONDS = 0.2
@@ -26,6 +29,16 @@ class FleetError(Exception):
     def __init__(self, message: str, status: int | None = None) -> None:
         super().__init__(message)
         self.status = status
+
+
+def read_records(paths: list[Path]) -> list[Record]:
+    """Reads files of JSON Lines, which may be compressed with xz."""
+    records: list[Record] = []
+    for path in paths:
+        content = path.read_bytes()
+        lines = (lzma.decompress(content) if path.suffix == ".xz" else content).splitlines()
+        records += map(json.loads, lines)
+    return records
 
 
 def record_result(arguments: argparse.Namespace, result: dict[str, Any]) -> None:
@@ -62,7 +75,7 @@ def send_request(
             request = urllib.request.Request(url, content, headers, method=method)
             with urllib.request.urlopen(request, timeout=timeout_seconds) as response:
                 is_json = response.headers.get_content_type() == "application/json"
-                return json.load(response) if is_json else None
+                return json.load(response) if is_json else response.read().decode()
         except urllib.error.HTTPError as error:
             message = f"status {error.code}: {error.read().decode()}"
             status = error.code

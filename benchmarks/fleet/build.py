@@ -1,12 +1,10 @@
 """Runs one build, with an optional competing build, and records its time and traffic."""
 
 import argparse
-import json
 import time
 import uuid
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 from .api import get_table_url, send_request, wait_until
@@ -32,7 +30,6 @@ def add_build_arguments(parser: argparse.ArgumentParser) -> None:
     add("--worker-count", type=int, help="the workers to wait for; by default --worker-hosts")
     add("--store-throughput", type=int, help="bytes a second, for the estimate")
     add("--competing-build-delay", type=float, help="seconds until a second, equal build")
-    add("--timeline-output", type=Path, help="write every attempt to this file")
 
 
 class Build:
@@ -150,8 +147,6 @@ class BuildMeasurement:
         result["stage_cpu_seconds"][ALL_STAGES] += workers.read_increase()["cpu_seconds"]
         version = result["build"]["committed_version"] or result["build"]["base_version"]
         table = send_request(f"{get_table_url(self.arguments)}?version={version}")
-        if self.arguments.timeline_output:
-            self.arguments.timeline_output.write_text(json.dumps(timeline))
         return result | {
             "unix_time": round(self.build.unix_time, 2),
             "last_task_seconds": max(s["end_ms"] or 0 for s in result["build"]["stages"]) / 1000,
@@ -160,5 +155,6 @@ class BuildMeasurement:
             "worker_usage": sum_usages(list(workers.totals.values())),
             "reporting_worker_count": sum(map(bool, workers.totals.values())),
             "worker_peak_memory_bytes": max(workers.peak_memory_bytes.values(), default=0),
+            "timeline": timeline,
             **summarize_timeline(timeline),
         }

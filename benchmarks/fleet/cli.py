@@ -4,7 +4,7 @@ import argparse
 import re
 from pathlib import Path
 
-from . import checks, faults, load, machine, measure, roles
+from . import breakdown, checks, faults, load, machine, measure, roles
 
 
 def parse_hosts(text: str) -> list[str]:
@@ -22,8 +22,8 @@ def parse_hosts(text: str) -> list[str]:
 def parse_arguments(command: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.fleet", allow_abbrev=False)
     add = parser.add_argument
-    add("--url", required=True, help="a coordinator that no fault stops")
-    add("--directory", type=Path, required=True, help="for process ids, data and ground truth")
+    add("--url", default="http://127.0.0.1:7700", help="a coordinator that no fault stops")
+    add("--directory", type=Path, default=Path(), help="for process ids, data and ground truth")
     add("--output-directory", type=Path, help="for logs and results.jsonl; by default --directory")
     add("--executable", default="stagedex")
     add("--bench-executable", default="stagedex-bench")
@@ -42,7 +42,7 @@ def parse_arguments(command: list[str]) -> argparse.Namespace:
     add("--upload-concurrency", type=int, default=4, help="of each upload process")
     add("--writer-urls", help="the nodes that receive rows, with commas; by default --url")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (roles, load, measure, faults, checks, machine):
+    for module in (roles, load, measure, faults, checks, machine, breakdown):
         module.add_commands(commands.add_parser)
     arguments = parser.parse_args(command)
     arguments.output_directory = arguments.output_directory or arguments.directory

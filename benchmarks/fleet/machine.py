@@ -5,6 +5,7 @@ import json
 import math
 import os
 import shutil
+import socket
 import statistics
 import time
 from collections import defaultdict
@@ -12,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from .api import AddParser, report_result
+from .api import AddParser, Record, read_records, report_result
 from .roles import ROLES, get_pid_path
 
 SECTOR_BYTES = 512
@@ -25,6 +26,7 @@ def add_commands(add_parser: AddParser) -> None:
     monitor = add_parser("monitor", help="append this machine's load to machine.jsonl")
     monitor.add_argument("--interval", type=float, default=5, help="in seconds")
     monitor.add_argument("--duration", type=float, default=math.inf, help="in seconds")
+    monitor.add_argument("--host", default=socket.gethostname(), help="that of `start`")
     monitor.set_defaults(run=monitor_machine)
 
     summary = add_parser("summarize-machines", help="report each role's load in a period")
@@ -41,9 +43,13 @@ def read_fields(path: str) -> list[list[str]]:
 
 def read_counters(arguments: argparse.Namespace) -> Figures:
     """Each name is that of the counter's increase in a second."""
+    core_names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    cores = [row[1:9] for row in read_fields("/proc/stat") if row[0] in core_names]
     user, nice, system, idle, iowait, irq, softirq, steal = (
-        int(ticks) / TICKS_PER_SECOND for ticks in read_fields("/proc/stat")[0][1:9]
+        sum(map(int, ticks)) / TICKS_PER_SECOND for ticks in zip(*cores, strict=True)
     )
+    paging = {name: int(count) for name, count in read_fields("/proc/vmstat")}
+    tcp = dict(zip(*(row for row in read_fields("/proc/net/snmp") if row[0] == "Tcp"), strict=True))
     devices = {path.parent.name for path in Path("/sys/block").glob("*/device")}
     disks = [row for row in read_fields("/proc/diskstats") if row[2] in devices]
     interfaces = [row for row in read_fields("/proc/net/dev")[2:] if row[0] != "lo"]
@@ -57,6 +63,9 @@ def read_counters(arguments: argparse.Namespace) -> Figures:
         "disk_read_mb": sum(int(row[5]) for row in disks) * SECTOR_BYTES / 1e6,
         "disk_pending_reads": sum(int(row[6]) for row in disks) / 1000,
         "disk_written_mb": sum(int(row[9]) for row in disks) * SECTOR_BYTES / 1e6,
+        "page_faults": paging["pgfault"],
+        "refaulted_pages": paging.get("workingset_refault_file", 0),
+        "retransmitted_segments": int(tcp["RetransSegs"]),
         # A sum would count tunnelled traffic twice.
         "received_mb": max((int(row[1]) for row in interfaces), default=0) / 1e6,
         "sent_mb": max((int(row[9]) for row in interfaces), default=0) / 1e6,
@@ -67,6 +76,7 @@ def read_counters(arguments: argparse.Namespace) -> Figures:
             pid = int(get_pid_path(arguments.directory, role).read_text())
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
             counters[f"{role}_cores"] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+            counters[f"{role}_user_cores"] = int(fields[11]) / TICKS_PER_SECOND
     return counters
 
 
@@ -92,35 +102,56 @@ def monitor_machine(arguments: argparse.Namespace) -> None:
             for name, count in current.items()
             if name in previous
         }
-        sample = {"unix_time": time.time(), **rates, **read_gauges(arguments)}
-        line = json.dumps({name: round(n, 2) for name, n in sample.items()}, separators=(",", ":"))
+        times = {"unix_time": time.time(), "seconds": current_time - previous_time}
+        figures = times | rates | read_gauges(arguments)
+        sample = {"host": arguments.host} | {name: round(n, 2) for name, n in figures.items()}
+        line = json.dumps(sample, separators=(",", ":"))
         with (arguments.output_directory / "machine.jsonl").open("a") as output:
             print(line, file=output)
         previous, previous_time = current, current_time
 
 
-def summarize_machine(arguments: argparse.Namespace, path: Path) -> Figures:
-    """Returns the mean of each rate and the maximum of each size."""
-    series = defaultdict(list)
-    for sample in map(json.loads, path.read_text().splitlines()):
-        if arguments.start <= sample.pop("unix_time") <= arguments.end:
-            for name, value in sample.items():
-                series[name].append(value)
-    return {
-        name: max(values) if name.endswith("_gb") else statistics.mean(values)
-        for name, values in series.items()
-    }
+class MachineSamples:
+    """The samples of any number of machines."""
+
+    def __init__(self, records: list[Record]) -> None:
+        self.samples = defaultdict(list)
+        for record in records:
+            if "idle_cores" in record:
+                self.samples[record["host"]].append(record)
+
+    def summarize_period(self, start_time: float, end_time: float) -> dict[str, dict[str, Figures]]:
+        """Returns the mean of each rate and the maximum of each size, by role and host.
+
+        A machine counts for the last of `ROLES` that it ran, or else as a client."""
+        roles: defaultdict[str, dict[str, Figures]] = defaultdict(dict)
+        for host, samples in self.samples.items():
+            figures, total_seconds = defaultdict[str, float](float), 0.0
+            for sample in samples:
+                unix_time = sample["unix_time"]
+                seconds = min(unix_time, end_time) - max(unix_time - sample["seconds"], start_time)
+                if seconds <= 0:
+                    continue
+                total_seconds += seconds
+                for name in sample.keys() - {"host", "unix_time", "seconds"}:
+                    if name.endswith("_gb"):
+                        figures[name] = max(figures[name], sample[name])
+                    else:
+                        figures[name] += sample[name] * seconds
+            if total_seconds:
+                role = next((it for it in reversed(ROLES) if f"{it}_cores" in figures), "client")
+                roles[role][host] = {
+                    name: value if name.endswith("_gb") else value / total_seconds
+                    for name, value in sorted(figures.items())
+                }
+        return roles
 
 
 def summarize_machines(arguments: argparse.Namespace) -> None:
-    """A machine counts for the last of `ROLES` that it ran, or else as a client."""
-    machines = defaultdict(list)
-    for path in arguments.paths:
-        if figures := summarize_machine(arguments, path):
-            role = next((it for it in reversed(ROLES) if f"{it}_cores" in figures), "client")
-            machines[role].append(figures)
+    samples = MachineSamples(read_records(arguments.paths))
     roles: dict[str, dict[str, Any]] = {}
-    for role, members in machines.items():
+    for role, machines in samples.summarize_period(arguments.start, arguments.end).items():
+        members = list(machines.values())
         roles[role] = {"machine_count": len(members)}
         for name in members[0]:
             values = [figures[name] for figures in members if name in figures]

@@ -1,12 +1,12 @@
 """Draws the timeline of a rebuild: `python3 -m benchmarks.fleet.plot`. It needs matplotlib."""
 
 import argparse
-import json
 from pathlib import Path
 from typing import Any
 
 from matplotlib import pyplot
 
+from .api import Record, read_records
 from .summary import ACTIVITY_INTERVAL_MS
 
 RESULTS_DIRECTORY = Path(__file__).parent / "results"
@@ -22,12 +22,6 @@ BANDS = {
     "text_merge": ["text_merge", "text_collect"],
 }
 EVENT_LABELS = {"append": "append", "pause": "paused", "freeze": "stopped for good"}
-
-Record = dict[str, Any]
-
-
-def read_records(path: Path) -> list[Record]:
-    return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 def sum_activity(activity: dict[str, list[int]], stages: list[str], length: int) -> list[int]:
@@ -100,7 +94,7 @@ def main() -> None:
     parser.add_argument("--output-directory", type=Path, default=IMAGE_DIRECTORY)
     arguments = parser.parse_args()
     directory = arguments.output_directory
-    plot_timeline(read_records(arguments.rebuilds), arguments.name, directory / "rebuild.png")
+    plot_timeline(read_records([arguments.rebuilds]), arguments.name, directory / "rebuild.png")
 
 
 if __name__ == "__main__":

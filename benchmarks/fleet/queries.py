@@ -12,6 +12,7 @@ from .api import FleetError, is_ready, wait_until
 from .load import get_ground_truth_path, list_generator_flags
 from .roles import list_query_urls
 from .summary import merge_errors, summarize_profiles
+from .tier_samples import sample_tier
 from .usage import UsageReader
 
 MIN_RECALL = 0.95
@@ -23,9 +24,11 @@ def add_query_arguments(parser: argparse.ArgumentParser, after_seconds: float) -
     add("--kinds", help="equal shares of these kinds; see `stagedex-bench traffic --help`")
     add("--rate", type=int, default=5000, help="queries a second; with 0 only recall is measured")
     add("--clients", type=int, help="instead of --rate, clients that each wait for their answer")
+    add("--warm-up", type=float, default=0, help="seconds of queries before --duration")
     add("--duration", type=float, default=10, help="seconds of queries without the event")
     add("--after", type=float, default=after_seconds, help="seconds of queries after the event")
     add("--ready-count", type=int, help="the query nodes to wait for; by default all")
+    add("--sample-interval", type=float, default=3, help="seconds between reads of their metrics")
     add("--skip-recall", action="store_true")
     add("--profile-queries", type=int, default=0, help="of each kind, after the load")
 
@@ -63,16 +66,19 @@ def run_query_load(
         def measure_phase(name: str) -> Iterator[None]:
             print(name, file=process.stdin, flush=True)
             unix_time = round(time.time(), 2)
-            yield
-            phases.append({"name": name, "unix_time": unix_time, "usage": tier.read_increase()})
+            with sample_tier(arguments) as samples:
+                yield
+            phase = {"name": name, "unix_time": unix_time, "tier_samples": samples}
+            phases.append(phase | {"usage": tier.read_increase()})
 
         try:
             if not process.stdout or not process.stdout.readline():
                 raise FleetError(f"stagedex-bench traffic exited with status {process.wait()}")
             tier = UsageReader("query-node", arguments.query_hosts)
-            if arguments.duration:
-                with measure_phase("idle"):
-                    time.sleep(arguments.duration)
+            for name, seconds in (("warm-up", arguments.warm_up), ("idle", arguments.duration)):
+                if seconds:
+                    with measure_phase(name):
+                        time.sleep(seconds)
             with measure_phase("event") if has_event else nullcontext():
                 yield report
                 time.sleep(arguments.after)

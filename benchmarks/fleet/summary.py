@@ -129,7 +129,8 @@ def format_queries(report: dict[str, Any]) -> Iterator[str]:
         yield (
             f"{phase['name']}: {phase['failed_count']} of {phase['query_count']} failed;"
             f" p50 {phase['p50_ms']:.1f}, p99 {phase['p99_ms']:.1f},"
-            f" worst second {phase['worst_second_p99_ms']:.1f} ms; {format_query_usage(phase)}"
+            f" worst second {phase['worst_second_p99_ms']:.1f} ms;"
+            f" client's delay p99 {phase['send_delay_p99_ms']:.1f} ms; {format_query_usage(phase)}"
         )
     for phase in report["measurements"][-1:]:
         kinds = phase["kinds"].items()

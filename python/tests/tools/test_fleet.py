@@ -93,3 +93,9 @@ def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path: Pat
     assert logged_count == sum(phase["query_count"] for phase in report["phases"].values())
     assert results["summarize-machines"]["roles"]["store"]["store_cores"]["max"] > 0
     assert results["find-orphans"]["object_count"] >= 11
+    breakdown = subprocess.check_output(
+        [*fleet, "breakdown", output, tmp_path / "machine.jsonl"], cwd=REPOSITORY, text=True
+    )
+    rows = {line.split(" | ")[0]: line for line in breakdown.splitlines()}
+    assert f"| all tasks ({rebuild['attempt_outcomes']['accepted']})" in rows, breakdown
+    assert "store reads" in rows["| all tasks"] and "compute" in rows["| Whole run"], breakdown

@@ -53,6 +53,7 @@ impl LoadState {
             body,
             check_response,
         } = self.source.choose_query(random);
+        let send_delay = scheduled_time.elapsed();
         let response = tokio::time::timeout(QUERY_TIMEOUT, self.target.send_query(&body)).await;
         let latency = scheduled_time.elapsed();
         let response = response.context("the query timed out").flatten();
@@ -75,9 +76,9 @@ impl LoadState {
         };
         let error = outcome.as_ref().err().map(|failure| failure.body.as_str());
         self.source.observe_outcome(kind, latency, error);
-        self.recorder
-            .lock()
-            .add_outcome(kind, address, scheduled_time, latency, outcome);
+        let mut recorder = self.recorder.lock();
+        recorder.add_send_delay(send_delay);
+        recorder.add_outcome(kind, address, scheduled_time, latency, outcome);
     }
 }
 

@@ -44,6 +44,8 @@ pub struct LoadReport {
     pub p99_ms: f64,
     pub worst_second_p99_ms: f64,
     pub max_ms: f64,
+    /// From a query's scheduled time until the client sent it. The latencies include it.
+    pub send_delay_p99_ms: f64,
     /// Each whole second of the load, in order.
     pub seconds: Vec<GroupReport>,
     pub kinds: BTreeMap<&'static str, GroupReport>,
@@ -84,6 +86,7 @@ impl Group {
 pub struct Recorder {
     start_time: Instant,
     total: Group,
+    send_delays: Vec<Duration>,
     seconds: Vec<Group>,
     kinds: BTreeMap<&'static str, Group>,
     nodes: BTreeMap<Arc<str>, Group>,
@@ -96,12 +99,17 @@ impl Recorder {
         Self {
             start_time: Instant::now(),
             total: Group::default(),
+            send_delays: Vec::new(),
             seconds: Vec::new(),
             kinds: BTreeMap::new(),
             nodes: BTreeMap::new(),
             recall: Recall::default(),
             errors: BTreeMap::new(),
         }
+    }
+
+    pub fn add_send_delay(&mut self, delay: Duration) {
+        self.send_delays.push(delay);
     }
 
     pub fn add_outcome(
@@ -161,6 +169,7 @@ impl Recorder {
             p99_ms: total.p99_ms,
             worst_second_p99_ms: seconds.iter().map(|s| s.p99_ms).fold(0.0, f64::max),
             max_ms: compute_percentile_ms(&mut self.total.latencies, 100),
+            send_delay_p99_ms: compute_percentile_ms(&mut self.send_delays, 99),
             seconds,
             kinds: create_group_reports(&mut self.kinds),
             nodes: create_group_reports(&mut self.nodes),
