@@ -15,7 +15,7 @@ use stagedex_index::get_arrow_type;
 use super::descriptor::Input;
 use super::format::InputFormat;
 use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
-use super::schema_inference::{check_column_count, check_name_lengths, check_unique_names};
+use super::schema_checks::{check_column_count, check_name_lengths, check_unique_names};
 
 /// The JSON value that the fields of a column stand for.
 #[derive(Clone, Copy, PartialEq)]

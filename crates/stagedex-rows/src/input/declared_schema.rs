@@ -4,9 +4,8 @@ use arrow_schema::{DataType, Field, Fields};
 use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
 
 use super::embeddings::create_vector_type;
-use super::schema_inference::{
-    check_name_lengths, check_unique_names, create_column_type, create_schema,
-};
+use super::schema_checks::{check_name_lengths, check_unique_names, create_schema};
+use super::schema_inference::create_column_type;
 use crate::column_type::MAX_NESTING_DEPTH;
 
 /// Returns the type of the column `name`. `type_name` is `string`, `vector` with a `dimension`,

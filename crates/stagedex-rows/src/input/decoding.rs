@@ -18,7 +18,9 @@ use super::survey::{self, widen_columns};
 use super::time_survey::TimeSurvey;
 use super::untyped_survey::UntypedSurvey;
 use super::widening::NumberSurvey;
-use super::{directories, ipc, json_inference, json_lines, pandas_metadata, schema_inference};
+use super::{
+    directories, ipc, json_inference, json_lines, pandas_metadata, schema_checks, schema_inference,
+};
 
 impl Input {
     /// A hash of everything that supplies values: the input's bytes, and the partitions in its name.
@@ -79,7 +81,7 @@ impl Input {
         }
         let earlier = schema.clone();
         widen_columns::<UntypedSurvey>(self, &mut schema)?;
-        schema_inference::check_widened_schema(&earlier, &schema)?;
+        schema_checks::check_widened_schema(&earlier, &schema)?;
         widen_columns::<NumberSurvey>(self, &mut schema)?;
         widen_columns::<TimeSurvey>(self, &mut schema)?;
         directories::fix_partition_types(&mut schema, self);

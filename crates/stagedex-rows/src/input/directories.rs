@@ -17,7 +17,7 @@ use super::local_times::cast_strictly;
 use super::normalizer::MissingColumns;
 use super::partition_paths::{NULL_PARTITION, Partition, parse_partitions};
 use super::partition_types::{PartitionTypes, check_inferred_integer};
-use super::schema_inference::check_schema;
+use super::schema_checks::check_schema;
 use super::survey::{find_columns, has_values};
 use super::value_errors::report_unexpected;
 

@@ -13,7 +13,8 @@ use stagedex_index::get_arrow_type;
 use super::batches::{RawBatch, RawBatches};
 use super::extra_casts::{list_children, replace_children};
 use super::omissions::{FieldPath, Omissions};
-use super::schema_inference::{check_unique_names, is_inferred};
+use super::schema_checks::check_unique_names;
+use super::schema_inference::is_inferred;
 use crate::column_type::canonicalize_type;
 use crate::leaves::{has_struct, list_child_types};
 

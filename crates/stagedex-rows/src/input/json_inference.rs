@@ -16,9 +16,8 @@ use super::format::InputFormat;
 use super::json_lines::{BATCH_VALUE_COUNT, parse_rows};
 use super::json_times::TimeParts;
 use super::line_chunks::{LineChunk, map_chunks};
-use super::schema_inference::{
-    check_column_count, create_column_type, create_schema, has_wider_type,
-};
+use super::schema_checks::{check_column_count, create_schema};
+use super::schema_inference::{create_column_type, has_wider_type};
 use super::value_errors::report_unexpected;
 
 /// What the values seen so far have in common.

@@ -39,6 +39,7 @@ mod partition_types;
 mod precision;
 mod process_memory;
 mod remote_file;
+mod schema_checks;
 mod schema_inference;
 mod source;
 mod spark_vectors;

@@ -21,7 +21,7 @@ use super::json_lines::BATCH_VALUE_COUNT;
 use super::json_numbers::RawEntries;
 use super::line_chunks::{LineChunk, map_chunks};
 use super::parquet_file::{ParquetFile, Selection};
-use super::schema_inference::check_column_count;
+use super::schema_checks::check_column_count;
 
 /// What the values of one input require of one column. Invalid values are ignored, because decoding
 /// reports them with their rows.

@@ -21,7 +21,7 @@ use super::batches::RawBatch;
 use super::conversion::{convert_values, is_convertible};
 use super::extra_casts::{list_children, replace_children};
 use super::local_times::cast_strictly;
-use super::schema_inference::check_unique_names;
+use super::schema_checks::check_unique_names;
 use crate::column_type::{canonicalize_type, get_item_type};
 
 pub struct TableView {

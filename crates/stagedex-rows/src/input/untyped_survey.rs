@@ -9,8 +9,9 @@ use stagedex_core::{Column, ColumnType, Error, Result, WideningLimits};
 use super::embeddings::ListSample;
 use super::json_inference::JsonType;
 use super::json_times::exceeds_nanosecond_range;
+use super::schema_checks::check_column_count;
 use super::schema_inference::{
-    InputColumn, check_column_count, create_column_type, has_wider_type, is_inferred, is_untyped,
+    InputColumn, create_column_type, has_wider_type, is_inferred, is_untyped,
 };
 use super::survey::ColumnSurvey;
 use crate::column_type::{canonicalize_type, format_column_type};
