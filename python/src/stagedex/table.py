@@ -89,10 +89,7 @@ class AsyncTable:
         options = {"format": format, "source_version": source_version}
         fields |= {name: value for name, value in options.items() if value is not None}
         fields |= _describe_publication(publish, staged_timeout)
-        status = await self._transport.post_json(
-            self._format_path("imports"), fields, idempotency_key
-        )
-        return self.get_build(status["build_id"])
+        return await self._start_job("imports", fields, idempotency_key)
 
     async def upsert(
         self,
@@ -132,9 +129,7 @@ class AsyncTable:
         `column_type` is spelled as in `create_table`, such as `Int64` or `vector[768]`.
         """
         path, fields = self._format_path("columns"), {"name": name, "type": column_type}
-        version: int = (await self._transport.post_json(path, fields, idempotency_key))["version"]
-        self._tracker.record_version(version)
-        return version
+        return self._record_version(await self._transport.post_json(path, fields, idempotency_key))
 
     async def delete(
         self, predicate: str, *values: object, idempotency_key: str | None = None
@@ -157,9 +152,7 @@ class AsyncTable:
         response = await self._transport.post_json(
             path, fields, idempotency_key, max_timeout=SCAN_TIMEOUT
         )
-        new_version: int = response["version"]
-        self._tracker.record_version(new_version)
-        return new_version
+        return self._record_version(response)
 
     async def create_index(
         self,
@@ -183,10 +176,7 @@ class AsyncTable:
             "replica_count": replica_count,
             **_describe_publication(publish, staged_timeout),
         }
-        status = await self._transport.post_json(
-            self._format_path("builds"), fields, idempotency_key
-        )
-        return self.get_build(status["build_id"])
+        return await self._start_job("builds", fields, idempotency_key)
 
     async def rebuild_indexes(
         self,
@@ -211,10 +201,7 @@ class AsyncTable:
             "purge": purge,
             **_describe_publication(publish, staged_timeout),
         }
-        status = await self._transport.post_json(
-            self._format_path("builds"), fields, idempotency_key
-        )
-        return self.get_build(status["build_id"])
+        return await self._start_job("builds", fields, idempotency_key)
 
     async def plan_build(
         self,
@@ -249,9 +236,7 @@ class AsyncTable:
         path = self._format_path("indexes", name, next_default=next_default)
         headers = create_write_headers(idempotency_key)
         response = await self._transport.send_request("DELETE", path, headers=headers)
-        new_version: int = decode_json(response)["version"]
-        self._tracker.record_version(new_version)
-        return new_version
+        return self._record_version(decode_json(response))
 
     def get_build(self, build_id: str) -> AsyncBuildJob:
         return AsyncBuildJob(self._transport, self._tracker, self.name, build_id)
@@ -306,6 +291,17 @@ class AsyncTable:
 
     def _format_path(self, *segments: str, **parameters: object) -> str:
         return format_path("tables", self.name, *segments, **parameters)
+
+    async def _start_job(
+        self, route: str, fields: Mapping[str, object], idempotency_key: str | None
+    ) -> AsyncBuildJob:
+        status = await self._transport.post_json(self._format_path(route), fields, idempotency_key)
+        return self.get_build(status["build_id"])
+
+    def _record_version(self, response: Mapping[str, Any]) -> int:
+        version: int = response["version"]
+        self._tracker.record_version(version)
+        return version
 
     async def _post_rows(
         self,
