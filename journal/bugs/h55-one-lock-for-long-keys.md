@@ -20,4 +20,4 @@ Another independent test by a model found that the delay needs no large file: wi
 
 **The rest is fixed** by [the memory pool](../memory-pool.md), which replaced the estimates and budgets above. The tests that were expected to fail pass.
 
-**Its tests depended on an idle machine.** The append takes 0.5 s, and took 5.4 to 6.3 s beside 40 busy loops, because its threads have a low priority. The tests' processes now get their own scheduling groups; their limits and workload are unchanged.
+**Its tests depended on an idle machine.** The append takes 0.5 s, and took 5.4 to 6.3 s beside 40 busy loops, because its threads have a low priority. That [priority is now higher](../thread-priority.md); the tests' limits and workload are unchanged.

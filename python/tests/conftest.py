@@ -31,8 +31,6 @@ def limit_duration():
         raise SetupError(f"the test did not end within {TEST_TIMEOUT} s")
 
     signal.signal(signal.SIGALRM, raise_timeout)
-    # A process in its own session misses the signal of the group, so the teardown must end it.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     signal.alarm(TEST_TIMEOUT)
     yield
     signal.alarm(0)

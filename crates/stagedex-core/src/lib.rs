@@ -14,6 +14,7 @@ mod prefetch;
 mod row;
 mod schema;
 mod task;
+pub mod thread_priority;
 pub mod timing;
 
 pub use aligned_buffer::{AlignedBuffer, copy_aligned};

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stagedex_core::thread_priority::{lower_thread_priority, record_foreground_job};
 use stagedex_core::timing::{get_thread_cpu_time, measure_thread};
 use stagedex_core::{Cancellation, Error, ErrorKind, Result, memory};
 use stagedex_tier::{COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, Permit};
@@ -13,8 +14,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::load_cores::LoadCores;
 use crate::store_files::READ_CANCELLATION;
 
-/// A thread of normal priority gets nine tenths of a core that it shares with one of these.
-const BACKGROUND_NICENESS: i32 = 10;
 /// For the background jobs that need no permit, such as the checks of attached files.
 const SPARE_THREAD_COUNT: usize = 32;
 /// A new thread must fault its heap in again, which delays its first jobs.
@@ -55,8 +54,7 @@ impl ThreadPool {
         Self::new(
             Builder::new_current_thread()
                 .thread_name(name)
-                .max_blocking_threads(max_thread_count)
-                .on_thread_start(lower_thread_priority),
+                .max_blocking_threads(max_thread_count),
         )
     }
 }
@@ -104,11 +102,11 @@ impl ThreadPools {
         permit: Permit,
         work: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
-        let (pool, cpu_budget) = match permit.class() {
-            JobClass::Cheap => (&self.foreground, JobClass::CHEAP_CPU_BUDGET),
-            JobClass::Cold | JobClass::Expensive => (&self.background, Duration::MAX),
+        let (pool, priority) = match permit.class() {
+            JobClass::Cheap => (&self.foreground, Priority::Foreground),
+            JobClass::Cold | JobClass::Expensive => (&self.background, Priority::Background),
         };
-        spawn_job(pool, cpu_budget, move |cancellation| {
+        spawn_job(pool, priority, move |cancellation| {
             let (result, times) = measure_thread(|| work(cancellation));
             permit.record_thread_times(times);
             result
@@ -120,7 +118,7 @@ impl ThreadPools {
         &self,
         work: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
-        spawn_job(&self.background, Duration::MAX, work)
+        spawn_job(&self.background, Priority::Background, work)
     }
 
     /// Like [`Self::run_in_background`], on the cores that queries can spare.
@@ -129,7 +127,7 @@ impl ThreadPools {
         work: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
         let (load_cores, cpu_time) = (self.load_cores.clone(), self.load_cpu_time.clone());
-        spawn_job(&self.loads, Duration::MAX, move |cancellation| {
+        spawn_job(&self.loads, Priority::Background, move |cancellation| {
             load_cores.restrict_thread();
             READ_CANCELLATION.set(Some(cancellation.clone()));
             work(&meter_cpu_time(cancellation.clone(), cpu_time))
@@ -156,14 +154,29 @@ fn meter_cpu_time(cancellation: Cancellation, total: Arc<Mutex<Duration>>) -> Ca
     })
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Priority {
+    /// The job is cancelled once it has used [`JobClass::CHEAP_CPU_BUDGET`].
+    Foreground,
+    /// The thread keeps the lowest priority of its jobs until it exits, after 10 s without one.
+    Background,
+}
+
 fn spawn_job<T: Send + 'static>(
     pool: &ThreadPool,
-    cpu_budget: Duration,
+    priority: Priority,
     work: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
 ) -> BoxFuture<'static, Result<T>> {
     let interest = Arc::new(());
     let weak_interest = Arc::downgrade(&interest);
     let job = pool.handle.spawn_blocking(memory::inherit_account(move || {
+        let cpu_budget = match priority {
+            Priority::Foreground => JobClass::CHEAP_CPU_BUDGET,
+            Priority::Background => {
+                lower_thread_priority();
+                Duration::MAX
+            }
+        };
         let (start_time, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
         let cancellation = Cancellation::new(move || {
             // The wall clock is cheaper to read, but also counts the time without a core.
@@ -175,19 +188,16 @@ fn spawn_job<T: Send + 'static>(
             Ok(())
         });
         cancellation.check()?;
-        work(&cancellation)
+        let result = work(&cancellation);
+        if priority == Priority::Foreground {
+            record_foreground_job(get_thread_cpu_time().saturating_sub(start_cpu_time));
+        }
+        result
     }));
     Box::pin(async move {
         let _interest = interest;
         job.await.map_err(Error::internal)?
     })
-}
-
-fn lower_thread_priority() {
-    // Only Linux has a priority for each thread. A refusal costs only latency.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(BACKGROUND_NICENESS);
-    }
 }
 
 #[cfg(test)]

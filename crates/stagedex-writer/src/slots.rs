@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stagedex_core::thread_priority::lower_thread_priority;
 use stagedex_core::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -9,8 +10,6 @@ use crate::run_blocking;
 
 /// Work on at most this many bytes does not queue behind bulk loads, and has normal priority.
 pub(crate) const SMALL_INPUT_BYTES: u64 = 8 << 20;
-/// A query gets 99% of a core that it shares with a thread of this niceness.
-const BULK_NICENESS: i32 = 19;
 
 pub(crate) struct Slots {
     small: Arc<Semaphore>,
@@ -66,10 +65,7 @@ impl Slot {
         let thread = std::thread::Builder::new()
             .name("bulk-write".into())
             .spawn(move || {
-                // Only Linux has a priority for each thread. A refusal costs only latency.
-                if cfg!(target_os = "linux") {
-                    _ = rustix::process::nice(BULK_NICENESS);
-                }
+                lower_thread_priority();
                 sender.send(work()).ok();
             });
         thread.map_err(Error::internal)?;

@@ -43,21 +43,16 @@ class Response:
 class Process:
     """One role. As a container's limit would, a watchdog kills it above `memory_limit_mib`."""
 
-    def __init__(self, command, environment, log_path, port, memory_limit_mib, is_isolated=False):
+    def __init__(self, command, environment, log_path, port, memory_limit_mib):
         self.command, self.environment, self.log_path = command, environment, log_path
         self.port, self.url = port, f"http://127.0.0.1:{port}"
         self.memory_limit_mib, self.peak_memory_mib = memory_limit_mib, 0
         self.store_proxy = self.peer_proxy = None
-        self.is_isolated = is_isolated
 
     def start(self):
         with self.log_path.open("ab") as log:
             self.child = subprocess.Popen(
-                self.command,
-                env=self.environment,
-                stdout=log,
-                stderr=log,
-                start_new_session=self.is_isolated,
+                self.command, env=self.environment, stdout=log, stderr=log
             )
         threading.Thread(target=self._watch_memory, args=(self.child,), daemon=True).start()
         return self

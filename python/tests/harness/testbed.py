@@ -26,7 +26,6 @@ class Testbed:
 
     def __init__(self, directory, stack):
         self.directory, self.stack, self.processes = directory, stack, []
-        self.is_isolated = False
         self.environment = {
             "STAGEDEX_STORE": "s3://stagedex/data",
             "STAGEDEX_CLUSTER_KEY": uuid.uuid4().hex,
@@ -65,8 +64,7 @@ class Testbed:
             variables = {"AWS_ENDPOINT_URL": store_proxy.url} | variables
         log_path = self.directory / f"{len(self.processes)}-{role}.log"
         command, environment = [EXECUTABLE, role, *flags], self.environment | variables
-        process = Process(command, environment, log_path, port, memory_limit_mib, self.is_isolated)
-        process.start()
+        process = Process(command, environment, log_path, port, memory_limit_mib).start()
         process.store_proxy = store_proxy
         self.processes.append(process)
         self.stack.callback(process.stop)
@@ -107,13 +105,6 @@ class Testbed:
 
         self.worker = worker.wait_for_start("the connection", is_connected)
         return worker
-
-    def isolate_scheduling(self):
-        """Start each later process in its own session, to which Linux gives its own share of CPU.
-
-        Otherwise the other tests starve the low-priority threads that write and load rows.
-        """
-        self.is_isolated = True
 
     def start_cluster(self, *coordinator_flags, **query_node_options):
         """Start one process of each role, and return the query node."""

@@ -44,8 +44,6 @@ def create_strings(row_count, length, seed=0):
 
 @pytest.fixture
 def small_node(testbed):
-    # Large queries run at a low priority.
-    testbed.isolate_scheduling()
     return testbed.start_cluster(memory_limit_mib=MIN_NODE_MEMORY_MIB)
 
 

@@ -45,7 +45,6 @@ def test_versions_expire_while_listings_of_many_other_tables_are_retried(testbed
     [(500, 1280), (1500, 768)],
 )
 def test_stalled_load_of_long_keys_blocks_no_other_table(testbed, key_length, memory_limit_mib):
-    testbed.isolate_scheduling()
     node = testbed.start_cluster(store_proxy=True, memory_limit_mib=memory_limit_mib)
     generator = random.Random(0)
     rows = [{"id": generator.randbytes(key_length // 2).hex()} for _ in range(20_000)]
@@ -105,7 +104,6 @@ def test_restarted_node_loads_a_new_index_although_another_head_is_denied(testbe
 
 
 def test_stalled_load_of_many_files_of_long_keys_blocks_no_other_table(testbed):
-    testbed.isolate_scheduling()
     coordinator, generator = testbed.start_coordinator(), random.Random(0)
     node = testbed.start_query_node(store_proxy=True, cache_size="512MiB", memory_limit_mib=2048)
 
