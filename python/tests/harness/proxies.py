@@ -11,8 +11,9 @@ import time
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler
 
-import psutil
 import urllib3
+
+from .sockets import is_connected_to_process
 
 
 @dataclass
@@ -157,10 +158,7 @@ class TcpConnection(socketserver.BaseRequestHandler):
                         sink.sendall(proxy.edit_data(data))
 
     def is_from_process(self, process):
-        with contextlib.suppress(psutil.Error):
-            sockets = psutil.Process(process.child.pid).net_connections("tcp4")
-            return any(entry.laddr == self.client_address for entry in sockets)
-        return False
+        return is_connected_to_process(self.request, process.child.pid)
 
 
 class TcpProxy(LoopbackServer):
