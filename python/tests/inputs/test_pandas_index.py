@@ -35,7 +35,10 @@ def test_ids_and_row_numbers_are_the_same_input():
         pd.RangeIndex(2, -1, -1),
         [1.0, 0.0, math.nan],
         [None] * 3,
+        pd.Index([2, 0, 1], dtype="float32"),
         pd.CategoricalIndex([2, 0, 1]),
+        pd.CategoricalIndex([2.0, 0.0, 1.0]),
+        pd.CategoricalIndex([None] * 3),
         pd.MultiIndex.from_arrays([[2, 0, 1], [1, 2, 3]], names=[None, "id"]),
     ],
 )
