@@ -1,11 +1,11 @@
 .PHONY: test test-rust test-python test-install test-operations test-known-issues test-large \
 	test-soak test-minio fuzz bench-interfaces lint lint-rust lint-python lint-guards lint-project \
-	test-doc test-typescript executable python-client update-openapi
+	test-doc test-typescript executable release-executable python-client update-openapi
 
 VENV := target/python-venv
 PYTEST := $(VENV)/bin/pytest -rfEX --durations 10
 # A Python test waits for two thirds of its time, and its cluster takes about 1 GiB, at most 3.5 GiB.
-PYTHON_JOBS ?= $(shell .ci/count-jobs 'cores / 2 + 7' 3)
+PYTHON_JOBS ?= $(shell .ci/count-jobs 'cores * 3 / 2 + 2' 3)
 KNOWN_ISSUE_JOBS ?= $(shell .ci/count-jobs 'cores / 8 + 6' 4)
 # `loadgroup` assigns the tests one by one, in the order that conftest.py gives them.
 PARALLEL_PYTEST := $(PYTEST) --dist loadgroup --numprocesses
@@ -37,8 +37,8 @@ test-python: executable python-client
 		--ignore python/tests/install --ignore python/tests/known_issues \
 		--ignore python/tests/typescript
 
-# Runs the documents' commands, which build in release mode and listen on port 7700.
-test-install: python-client
+# Runs the documents' commands, which listen on port 7700.
+test-install: release-executable python-client
 	$(PYTEST) python/tests/install
 
 # The tests of /ui, the alerts and the deployment files. They need chromium, prometheus, kubectl,
@@ -119,6 +119,10 @@ update-count-limits:
 # Without `--tests`, Cargo would select other features, and compile the dependencies a second time.
 executable:
 	cargo build --workspace --locked --bins --tests
+
+# The documents' `cargo run` and `cargo install` select the same features, and reuse this build.
+release-executable:
+	cargo run --release --locked -- --version
 
 # The tests import the installed wheel, not the source directory.
 python-client: $(VENV)/client-installed

@@ -6,27 +6,28 @@ mkdir -p $log_directory
 # Usage: run_phase NAME COMMAND...
 # Prints the log at the phase's end, so that concurrent phases do not interleave.
 run_phase() {
-  local name=$1 start_time=$SECONDS result=passed
+  local name=$1 start_time=$SECONDS result=passed TIMEFORMAT='%0U + %0S' cpu_times
   echo "Starting $name at $start_time s"
-  "${@:2}" >"$log_directory/$name.log" 2>&1 || result=FAILED
+  cpu_times=$({ time "${@:2}" >"$log_directory/$name.log" 2>&1; } 2>&1) || result=FAILED
   {
     flock 3
-    printf '%-18s %s in %4d s, from %4d s\n' "$name" $result $((SECONDS - start_time)) "$start_time" >&3
+    printf '%-18s %s in %4d s, from %4d s, with %5d s of CPU time\n' \
+      "$name" $result $((SECONDS - start_time)) "$start_time" $((cpu_times)) >&3
     echo "==== $name $result"
     cat "$log_directory/$name.log"
   } 3>>$log_directory/results
   [[ $result == passed ]]
 }
 
-# Usage: run_targets JOB_COUNT TARGET...
-# Runs each Make target as a phase, JOB_COUNT at a time. Only `summarize_phases` reports a failure.
-run_targets() (
+# Usage: run_targets MAKE_COMMAND TARGET...
+# Runs each target as a phase, in sequence. Fails if any has failed.
+run_targets() {
+  local target status=0
   for target in "${@:2}"; do
-    while (($(jobs -pr | wc -l) >= $1)); do wait -n || true; done
-    run_phase "$target" make --keep-going --jobs "$1" --output-sync "$target" &
+    run_phase "$target" $1 --keep-going "$target" || status=1
   done
-  wait
-)
+  return $status
+}
 
 # Prints each phase's duration, and the errors of those that failed. Fails unless all have passed.
 summarize_phases() {
