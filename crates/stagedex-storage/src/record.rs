@@ -265,6 +265,27 @@ impl Store {
             .await
     }
 
+    /// Tries to write `value` over `expected`, or to a missing `path`. Only a read shows the outcome.
+    ///
+    /// Each attempt has other bytes, so the version that it writes exists during at most one interval,
+    /// even if the condition holds again when a delayed attempt arrives.
+    pub async fn write_unique_record<T: Serialize + ?Sized>(
+        &self,
+        path: &str,
+        value: &T,
+        expected: Option<&ObjectVersion>,
+    ) -> Result<()> {
+        let (location, payload) = (&self.locate(path)?, Payload::encode(value));
+        let attempt = |timeout| {
+            let object = self.create_envelope(payload.clone(), expected).encode(path);
+            self.send_put(location, object.into(), create_put_mode(expected), timeout)
+        };
+        match self.retry(SMALL_REQUEST_TIMEOUT, attempt).await {
+            Ok(_) | Err(Failure::ConditionFailed) => Ok(()),
+            Err(failure) => Err(failure.into_error("write", path)),
+        }
+    }
+
     /// Writes `value` unconditionally. A delayed attempt may overwrite a later write.
     pub async fn put_record<T: Serialize + ?Sized>(&self, path: &str, value: &T) -> Result<()> {
         self.put_payload(path, Payload::encode(value)).await
@@ -297,6 +318,15 @@ impl Store {
             payload,
         };
         envelope.encode(path)
+    }
+
+    fn create_envelope(&self, payload: Payload, expected: Option<&ObjectVersion>) -> Envelope {
+        let expected_etag = expected.map(|version| &version.etag);
+        Envelope {
+            write_id: self.environment().generate_random(),
+            condition_hash: XxHash3_64::oneshot(&codec::encode(&expected_etag)),
+            payload,
+        }
     }
 
     pub(crate) async fn read_payload_at(
@@ -379,19 +409,9 @@ impl Store {
         expected: Option<&ObjectVersion>,
     ) -> Result<WriteOutcome> {
         let expected_etag = expected.map(|version| &version.etag);
-        let envelope = Envelope {
-            write_id: self.environment().generate_random(),
-            condition_hash: XxHash3_64::oneshot(&codec::encode(&expected_etag)),
-            payload,
-        };
+        let envelope = self.create_envelope(payload, expected);
         let object = envelope.encode(location.path);
-        let create_update = |version: &ObjectVersion| {
-            PutMode::Update(UpdateVersion {
-                e_tag: version.etag.clone(),
-                version: version.generation.clone(),
-            })
-        };
-        let mut mode = expected.map_or(PutMode::Create, create_update);
+        let mut mode = create_put_mode(expected);
         let mut retry = Retry::new(self, SMALL_REQUEST_TIMEOUT);
         let mut may_be_applied = false;
         let failure = loop {
@@ -422,7 +442,7 @@ impl Store {
                     }
                     // On GCS, a copy of the record onto itself changes only its generation.
                     if let Some(record) = current.filter(|it| it.version.etag.is_some()) {
-                        mode = create_update(&record.version);
+                        mode = create_put_mode(Some(&record.version));
                     }
                     match failure {
                         // S3 answers 409 to concurrent writes, possibly without applying any of them.
@@ -448,6 +468,15 @@ impl Store {
             Err(error)
         }
     }
+}
+
+fn create_put_mode(expected: Option<&ObjectVersion>) -> PutMode {
+    expected.map_or(PutMode::Create, |version| {
+        PutMode::Update(UpdateVersion {
+            e_tag: version.etag.clone(),
+            version: version.generation.clone(),
+        })
+    })
 }
 
 /// Decides the outcome of `written` from the record that was read after its condition failed.

@@ -5,7 +5,8 @@ import subprocess
 
 import pytest
 import stagedex
-from harness import EXECUTABLE, REPOSITORY, TABLE, list_paths, require_condition
+import urllib3
+from harness import EXECUTABLE, REPOSITORY, TABLE, list_paths, require_condition, wait_for
 
 from .test_damage import TABLE_PREFIX, restart_after_change
 
@@ -107,3 +108,51 @@ def test_head_of_an_earlier_format_is_repaired(testbed, format_version):
     table = connection.open_table("catalog")
     assert table.count_rows() == newest["row_count"] == 452
     assert table.verify()["errors"] == []
+
+
+@pytest.mark.parametrize("is_missing", [True, False])
+def test_delayed_requests_of_a_repair_do_not_hide_later_commits(testbed, is_missing):
+    coordinator, node = testbed.start_coordinator(store_proxy=True), testbed.start_query_node()
+    table, delayed_requests = node.create_table([{"id": 1}]), {}
+
+    def lose_head():
+        if is_missing:
+            testbed.open_bucket().delete_file(HEAD_KEY)
+        else:
+            testbed.write_object(HEAD_KEY, b"damage")
+
+    def delay_first_attempt(request):
+        condition = request.headers["If-Match"]
+        if condition in delayed_requests:
+            return request.forward()
+        delayed_requests[condition] = (request.path, request.body, dict(request.headers))
+        return None
+
+    lose_head()
+    coordinator.store_proxy.intercept_requests("PUT", HEAD_KEY, delay_first_attempt)
+    coordinator.send_post("repair", {}).require_success()
+    coordinator.store_proxy.clear_fault()
+    table.add([{"id": 2}])
+
+    lose_head()
+    statuses = [
+        urllib3.request(
+            "PUT", coordinator.store_proxy.url + path, body=body, headers=headers
+        ).status
+        for path, body, headers in delayed_requests.values()
+    ]
+    assert testbed.start_query_node().send_query(consistency="strong").status == 503
+    assert statuses[-1] == 412
+    coordinator.send_post("repair", {}).require_success()
+    wait_for("the repaired head", lambda: node.send_query(consistency="strong").status == 200)
+    assert list_ids(node, consistency="strong") == [1, 2]
+
+
+def test_node_refuses_an_older_head_than_it_has_seen(testbed, node):
+    table = node.create_table([{"id": 1}])
+    older_head = testbed.read_object(HEAD_KEY)
+    table.add([{"id": 2}])
+    assert list_ids(node, consistency="strong") == [1, 2]
+    testbed.write_object(HEAD_KEY, older_head)
+    response = node.send_query(consistency="strong")
+    assert (response.status, response.get_error_code()) == (503, "damaged_file")

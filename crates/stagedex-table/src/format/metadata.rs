@@ -31,12 +31,14 @@ pub(crate) async fn list_head_paths(store: &Store) -> Result<Vec<String>> {
     Ok(objects.into_iter().map(|object| object.path).collect())
 }
 
-/// Returns `None` if there is no object at `path`.
+/// Returns `None` if there is no head at `path`.
 pub(crate) async fn read_listed_head(store: &Store, path: &str) -> Result<Option<Head>> {
-    let record = store.read_confirmed_payload(path).await?;
-    record
-        .map(|record| decode_head(path, &record.value))
-        .transpose()
+    let Some(record) = store.read_confirmed_payload(path).await? else {
+        return Ok(None);
+    };
+    let head = decode_head(path, &record.value)?;
+    head.check_repair_placeholder(path)?;
+    Ok(Some(head).filter(|head| !head.is_unwritten()))
 }
 
 fn decode_head(path: &str, payload: &Payload) -> Result<Head> {
@@ -98,7 +100,7 @@ pub(crate) fn decode_object<T: MetadataObject>(payload: Payload) -> Result<T> {
 #[derive(Clone, Debug)]
 pub(crate) struct StoredHead {
     pub head: Arc<Head>,
-    /// `None` if the head has never been written.
+    /// `None` if the key has neither a head nor a [`super::Placeholder`].
     pub version: Option<ObjectVersion>,
     /// The encoded head, if it has an earlier format.
     pub legacy_payload: Option<Payload>,
@@ -166,8 +168,26 @@ impl MetadataStore {
         }
     }
 
-    /// Reads the head. Nothing is transferred if it is still `previous`.
+    /// Reads the head. Nothing is transferred if it is still `previous`, and it fails if it is older.
     pub async fn read_head(&self, previous: Option<&StoredHead>) -> Result<StoredHead> {
+        let previous = previous.filter(|previous| !previous.head.is_unwritten());
+        let stored = self.read_head_or_placeholder(previous).await?;
+        let path = self.layout.get_head_path();
+        stored.head.check_repair_placeholder(&path)?;
+        match previous.map(|previous| previous.head.sequence) {
+            Some(_) if stored.head.is_unwritten() => Err(create_missing_error(&path)),
+            Some(sequence) if stored.head.sequence < sequence => {
+                let evidence = format!("this node has seen sequence number {sequence}");
+                Err(self.create_older_head_error(&evidence))
+            }
+            _ => Ok(stored),
+        }
+    }
+
+    pub async fn read_head_or_placeholder(
+        &self,
+        previous: Option<&StoredHead>,
+    ) -> Result<StoredHead> {
         let path = self.layout.get_head_path();
         let record = match previous.and_then(|head| Some((head, head.version.as_ref()?))) {
             None => self.store.read_confirmed_payload(&path).await?,
@@ -175,7 +195,7 @@ impl MetadataStore {
                 match self.store.read_payload_if_changed(&path, version).await? {
                     RecordChange::Unchanged => return Ok(head.clone()),
                     RecordChange::Changed(record) => Some(record),
-                    RecordChange::Missing => return Err(create_missing_error(&path)),
+                    RecordChange::Missing => None,
                 }
             }
         };
@@ -213,12 +233,12 @@ impl MetadataStore {
         }
     }
 
+    /// `previous` must be a head or a [`super::Placeholder`], whose version never recurs.
     pub async fn swap_head(&self, previous: &StoredHead, next: &Head) -> Result<WriteOutcome> {
         let path = self.layout.get_head_path();
-        match &previous.version {
-            Some(version) => self.store.update_record(&path, next, version).await,
-            None => self.store.create_record(&path, next).await,
-        }
+        let version = previous.version.as_ref();
+        let version = version.ok_or_else(|| create_missing_error(&path))?;
+        self.store.update_record(&path, next, version).await
     }
 
     /// Like [`Self::swap_head`], for a `next` that only adds pins. The head keeps its format,

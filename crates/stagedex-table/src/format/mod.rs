@@ -11,6 +11,7 @@ mod loader;
 mod manifest;
 mod manifest_record;
 mod metadata;
+mod placeholder;
 mod unbound_objects;
 
 pub(crate) use archive::{Archive, find_version, is_damage, list_versions};
@@ -24,3 +25,4 @@ pub(crate) use metadata::{
     MetadataObject, MetadataStore, NewObjects, StoredHead, decode_object, list_head_names,
     list_head_paths, list_table_names, map_concurrently, read_listed_head,
 };
+pub(crate) use placeholder::Placeholder;

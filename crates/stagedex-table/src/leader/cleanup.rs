@@ -204,7 +204,7 @@ pub(super) async fn ensure_checkpoint(
     // A repair that began before the checkpoint was written may keep objects that `head` does not.
     // This read is unconditional, since damage need not change the ETag.
     let stored = metadata.read_head(None).await?;
-    if stored.version.is_none() || stored.head.repair_id != head.repair_id {
+    if stored.head.is_unwritten() || stored.head.repair_id != head.repair_id {
         let message = format!(
             "the head of table {:?} was lost or repaired before its checkpoint was confirmed",
             head.name

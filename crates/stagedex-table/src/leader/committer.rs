@@ -23,7 +23,7 @@ use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::cleanup::OUTCOME_RETENTION;
 use super::reservation::Reservation;
 use super::{LeaderContext, LeaderEvent, TableState};
-use crate::format::{Archive, MetadataStore, StoredHead, StoredManifest};
+use crate::format::{Archive, MetadataStore, Placeholder, StoredHead, StoredManifest};
 use crate::{
     ArchivedOutcomes, CommitRequest, CommitResponse, Head, TableCommand, TableResponse,
     TransactionId,
@@ -156,7 +156,7 @@ impl Committer {
         // A swap proves that the snapshot was current. Without one, only a read does.
         // A damaged manifest may have been repaired.
         let mut is_fresh =
-            self.snapshot.stored.version.is_none() || self.snapshot.latest_error.is_some();
+            self.snapshot.stored.head.is_unwritten() || self.snapshot.latest_error.is_some();
         let environment = self.context.store.environment().clone();
         let deadline = environment.now() + BATCH_TIMEOUT;
         for _ in (0..MAX_ATTEMPT_COUNT).take_while(|_| environment.now() < deadline) {
@@ -170,6 +170,12 @@ impl Committer {
             match batch.finish() {
                 None if is_fresh => return Ok(decisions),
                 None => {}
+                // The next attempt reads it, and only then checks that the name is unused.
+                Some(_) if self.snapshot.stored.version.is_none() => {
+                    (self.metadata)
+                        .write_placeholder(Placeholder::Creation, None)
+                        .await?;
+                }
                 Some((mut next, objects)) => {
                     self.metadata.write_objects(objects).await?;
                     let swap = self
@@ -303,12 +309,11 @@ impl Committer {
     async fn load_snapshot(&self, stored: StoredHead, allows_damage: bool) -> Result<Snapshot> {
         let (head, cached) = (&stored.head, &self.snapshot);
         self.context.observe_head(head)?;
-        if stored.version.is_none() {
+        if head.is_unwritten() {
             self.check_name_is_unused().await?;
         }
         let known = &cached.stored.head;
-        if head.sequence < known.sequence
-            || head.next_transaction_number < known.next_transaction_number
+        if head.next_transaction_number < known.next_transaction_number
             || head.next_serial < known.next_serial
         {
             let evidence = format!("this leader has seen sequence number {}", known.sequence);

@@ -377,7 +377,7 @@ impl Leader {
             self.context.check_active()?;
             let metadata = MetadataStore::new(self.context.store.clone(), table);
             let stored = metadata.read_head(None).await?;
-            if stored.version.is_none() {
+            if stored.head.is_unwritten() {
                 stored.head.get_latest()?;
             }
         }

@@ -164,7 +164,7 @@ impl TableReader {
     pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Option<(u64, Duration)>> {
         let metadata = MetadataStore::new(self.store.clone(), table);
         let stored = metadata.read_head(None).await?;
-        if stored.version.is_none() || stored.head.latest.is_some() {
+        if stored.head.is_unwritten() || stored.head.latest.is_some() {
             return Ok(None);
         }
         let (head, path) = (&stored.head, metadata.layout.get_head_path());

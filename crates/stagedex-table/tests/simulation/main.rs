@@ -4,6 +4,7 @@ mod cleanup;
 mod cluster;
 mod conflicts;
 mod damaged_metadata;
+mod delayed_heads;
 mod deletion_log;
 mod failover;
 mod freshness;

@@ -1,6 +1,7 @@
 //! The repair of a damaged head or archive.
 
 use futures::FutureExt;
+use futures::future::{join, join_all};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_simulation::{self as simulation, Fault};
 use stagedex_table::*;
@@ -448,4 +449,49 @@ fn archive_of_many_versions_is_repaired_under_continuous_commits() {
         );
         assert_eq!(cluster.count_versions().await, 3201);
     });
+}
+
+/// A chunk never has the latest version, so it proves only the earlier commits of the last swap.
+#[test]
+fn archive_chunk_of_a_failed_swap_hides_no_commit_of_the_previous_one() {
+    for is_damaged in [false, true] {
+        run_scenario(async |cluster| {
+            cluster.append_keys(0..28).await;
+            let mut requests = Vec::new();
+            for _ in 0..3 {
+                requests.push(cluster.prepare_append(1).await);
+            }
+            let objects = cluster.simulation.object_store();
+            let swap = objects.add_rule(Fault::Delay(SECOND), is_head_swap);
+            let other = cluster
+                .client
+                .open(TABLE, OpenRequest::new(Operation::Append, None));
+            let commits = async {
+                swap.wait_until_matched().await;
+                join_all(requests.into_iter().map(|it| cluster.spawn_commit(it))).await
+            };
+            _ = join(other, commits).await;
+            let (latest, paths) = (cluster.get_head().latest.unwrap(), cluster.list_paths());
+            objects.remove_object(&cluster.layout.get_head_path());
+            cluster.try_append("refused").await.unwrap_err();
+            assert!(
+                cluster.list_paths().len() > paths.len(),
+                "no chunk was written"
+            );
+
+            cluster.start_leader(create_settings());
+            if is_damaged {
+                cluster.damage_metadata(latest.manifest);
+                let report = cluster.plan_repair().await;
+                assert_eq!(report.state, RepairState::NeedsManifest);
+                cluster
+                    .repair_table(Some(report.candidates[0].manifest))
+                    .await;
+            } else {
+                cluster.repair_table(None).await;
+            }
+            let row_count = cluster.load_latest().await.count_live_rows();
+            assert_eq!(row_count, 31 - u64::from(is_damaged));
+        });
+    }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, join3};
 use parking_lot::Mutex;
+use stagedex_simulation::Operation::{Create, Update};
 use stagedex_simulation::{Fault, StoreFaults, run_seeds};
 use stagedex_storage::decode_record;
 use stagedex_table::*;
@@ -20,7 +21,7 @@ struct History {
     committed_manifests: BTreeSet<ObjectId>,
 }
 
-/// Also checks that no counter of the head ever decreases.
+/// Also checks that no counter of the head ever decreases, and that no placeholder replaces a head.
 fn record_history(cluster: &Cluster) -> Arc<Mutex<History>> {
     let head = cluster.get_head();
     let committed_manifests = [head.latest.unwrap().manifest].into();
@@ -44,6 +45,12 @@ fn record_history(cluster: &Cluster) -> Arc<Mutex<History>> {
                 decode_record::<Head>(&event.path, body).unwrap(),
                 &mut *history.lock(),
             );
+            if head.is_unwritten() {
+                let replaced = event.previous_body.as_ref();
+                let replaced = replaced.and_then(|it| decode_record::<Head>(&event.path, it).ok());
+                assert!(replaced.is_none_or(|it| it.is_unwritten()));
+                return;
+            }
             let previous = &history.head;
             assert!(head.sequence > previous.sequence && head.epoch >= previous.epoch);
             assert!(head.next_serial >= previous.next_serial);
@@ -97,7 +104,7 @@ async fn run_coordinators(cluster: &Cluster) {
     }
 }
 
-/// Damages the table, and repairs it like an operator who knows which commit was the last.
+/// Damages the head or the archive, and repairs it.
 async fn run_repairs(cluster: &Cluster, history: &Mutex<History>) {
     let (simulation, head_path) = (&cluster.simulation, cluster.layout.get_head_path());
     let objects = simulation.object_store();
@@ -118,30 +125,49 @@ async fn run_repairs(cluster: &Cluster, history: &Mutex<History>) {
         if simulation.draw_bool(0.5) {
             cluster.start_leader(create_settings());
         }
-        loop {
-            let report = match cluster.spawn_repair(true, None).await.unwrap() {
-                Err(error) if error.is_retryable() => continue,
-                result => result.unwrap(),
-            };
-            if report.state == RepairState::Intact {
-                break;
-            }
-            let was_committed =
-                |it: &&RepairCandidate| history.lock().committed_manifests.contains(&it.manifest);
-            let mut candidates = report.candidates.iter();
-            assert!(
-                candidates
-                    .clone()
-                    .all(|it| !it.is_committed || was_committed(&it))
-            );
-            let manifest = (report.state == RepairState::NeedsManifest)
-                .then(|| candidates.find(was_committed).unwrap().manifest);
-            cluster.spawn_repair(false, manifest).await;
-        }
+        repair_until_intact(cluster, history).await;
     }
 }
 
-async fn run_workload(cluster: Cluster) {
+/// Repairs the table like an operator who knows which commit was the last.
+async fn repair_until_intact(cluster: &Cluster, history: &Mutex<History>) {
+    loop {
+        let report = match cluster.spawn_repair(true, None).await.unwrap() {
+            Err(error) if error.is_retryable() => continue,
+            result => result.unwrap(),
+        };
+        if report.state == RepairState::Intact {
+            break;
+        }
+        let was_committed =
+            |it: &&RepairCandidate| history.lock().committed_manifests.contains(&it.manifest);
+        let mut candidates = report.candidates.iter();
+        assert!(
+            candidates
+                .clone()
+                .all(|it| !it.is_committed || was_committed(&it))
+        );
+        let manifest = (report.state == RepairState::NeedsManifest)
+            .then(|| candidates.find(was_committed).unwrap().manifest);
+        cluster.spawn_repair(false, manifest).await;
+    }
+}
+
+/// Makes the head missing again and again, while writes of it are delayed for minutes.
+async fn run_head_losses(cluster: &Cluster, history: &Mutex<History>) {
+    let (simulation, head_path) = (&cluster.simulation, cluster.layout.get_head_path());
+    while wait_for_next_step(cluster, MINUTE * 2).await {
+        for operation in [Create, Update] {
+            let delay = Fault::Delay(simulation.draw_range(SECOND * 5..MINUTE * 5));
+            (simulation.object_store()).add_rule(delay, move |it| it.operation == operation);
+        }
+        simulation.object_store().remove_object(&head_path);
+        wait_for_next_step(cluster, MINUTE).await;
+        repair_until_intact(cluster, history).await;
+    }
+}
+
+async fn run_workload(cluster: Cluster, damage: impl AsyncFn(&Cluster, &Mutex<History>)) {
     let history = record_history(&cluster);
     cluster
         .simulation
@@ -151,7 +177,7 @@ async fn run_workload(cluster: Cluster) {
     let (row_counts, (), ()) = join3(
         writers,
         run_coordinators(&cluster),
-        run_repairs(&cluster, &history),
+        damage(&cluster, &history),
     )
     .await;
     cluster.simulation.heal();
@@ -176,5 +202,18 @@ async fn run_workload(cluster: Cluster) {
 
 #[test]
 fn repairs_under_random_faults_lose_no_row_and_reuse_no_id() {
-    run_seeds(0..100, |seed| run_seed(seed, run_workload));
+    run_seeds(0..100, |seed| {
+        run_seed(seed, async |cluster| {
+            run_workload(cluster, run_repairs).await
+        })
+    });
+}
+
+#[test]
+fn delayed_writes_of_a_head_that_is_lost_repeatedly_lose_no_row() {
+    run_seeds(0..20, |seed| {
+        run_seed(seed, async |cluster| {
+            run_workload(cluster, run_head_losses).await
+        })
+    });
 }

@@ -25,6 +25,8 @@ pub(super) struct Diagnosis {
     /// Has the version of the stored object, which may be damaged, and so the condition of the repair.
     pub base: StoredHead,
     pub base_kind: BaseKind,
+    /// Whether that version may recur, as that of a missing object or of unknown content may.
+    pub needs_placeholder: bool,
     pub head_error: Option<Error>,
     /// The whole archive of `base`, from the store or from the leader's memory.
     pub archive: Option<Arc<Archive>>,
@@ -53,19 +55,23 @@ pub(super) async fn diagnose_table(table: &TableHandle) -> Result<Diagnosis> {
     let (store, path) = (&metadata.store, metadata.layout.get_head_path());
     // It is read before the content, so that the repair cannot replace a later, intact head.
     let mut version = store.read_object_version(&path).await?;
-    let stored = separate_damage(metadata.read_head(None).await)?;
+    let stored = separate_damage(metadata.read_head_or_placeholder(None).await)?;
     let snapshot = table.last_snapshot.borrow().clone();
     let (mut head, mut base_kind) = match &snapshot {
         Some(it) if it.stored.version == version => (it.stored.head.clone(), BaseKind::Current),
         Some(it) => (it.stored.head.clone(), BaseKind::Checkpoint),
         None => (Arc::new(Head::new(&metadata.table)), BaseKind::Empty),
     };
+    let mut has_placeholder = false;
     let head_error = match stored {
-        Ok(stored) if stored.version.is_some() => {
+        Ok(stored) if !stored.head.is_unwritten() => {
             (head, version, base_kind) = (stored.head, stored.version, BaseKind::Current);
             None
         }
-        Ok(_) => Some(Error::damaged_file(&path, "it does not exist")),
+        Ok(stored) => {
+            has_placeholder = version.is_some() && stored.version == version;
+            Some(Error::damaged_file(&path, "it does not exist"))
+        }
         Err(error) => Some(error),
     };
     let mut max_sequence = head.sequence;
@@ -114,6 +120,7 @@ pub(super) async fn diagnose_table(table: &TableHandle) -> Result<Diagnosis> {
             legacy_payload: None,
         },
         base_kind,
+        needs_placeholder: base_kind != BaseKind::Current && !has_placeholder,
         head_error,
         archive,
         archive_error,

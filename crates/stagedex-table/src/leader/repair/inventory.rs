@@ -135,18 +135,28 @@ impl Inventory {
             .filter_map(|&id| Some((id, self.find_commit(id)?.parent?)))
     }
 
-    /// Returns the manifests whose commit a descendant proves. The parent of the first manifest of a
-    /// swap was the latest in a stored head, whether or not that swap succeeded.
-    pub fn collect_committed_ancestors(&self) -> BTreeSet<ObjectId> {
-        let mut committed = BTreeSet::new();
-        for (_, parent) in self
+    /// Returns the manifests whose commit another manifest proves.
+    ///
+    /// The parent of the first manifest of a swap was the latest in a stored head, whether or not that
+    /// swap succeeded. A swap is atomic, so an archived version proves the later ones of its swap.
+    pub fn collect_committed_manifests(&self) -> BTreeSet<ObjectId> {
+        let (across_swaps, within_swaps): (Vec<_>, Vec<_>) = self
             .iterate_parents()
-            .filter(|(id, parent)| parent.sequence < id.sequence)
-        {
+            .partition(|(id, parent)| parent.sequence < id.sequence);
+        let mut children =
+            BTreeMap::from_iter(within_swaps.iter().map(|&(id, parent)| (parent, id)));
+        let mut committed = BTreeSet::new();
+        for (_, parent) in across_swaps {
             for ancestor in self.iterate_ancestry(parent) {
                 if !committed.insert(ancestor) {
                     break;
                 }
+            }
+        }
+        for mut id in self.archived_versions.keys().copied() {
+            while let Some(child) = children.remove(&id) {
+                committed.insert(child);
+                id = child;
             }
         }
         committed

@@ -1,4 +1,4 @@
-//! The repair of a damaged head or archive, by one conditional write of the head.
+//! The repair of a damaged head or archive, by one swap of the head or of its [`Placeholder`].
 //!
 //! ```text
 //! cleanup   write checkpoint | read the head: intact, not repaired | delete that head's garbage
@@ -23,6 +23,7 @@ use self::plan::plan_repair;
 pub use self::report::{RepairCandidate, RepairOptions, RepairReport, RepairState};
 use super::TableHandle;
 use crate::Head;
+use crate::format::Placeholder;
 
 const MAX_ATTEMPT_COUNT: usize = 16;
 
@@ -37,6 +38,8 @@ pub(super) async fn run_repair(
     let metadata = &table.metadata;
     let mut inventory = Inventory::default();
     let mut unconfirmed: Vec<(Head, RepairReport)> = Vec::new();
+    // A placeholder hides the damage from later attempts.
+    let mut first_errors = None;
     for attempt_index in 0..MAX_ATTEMPT_COUNT {
         // The first attempt reads the most objects, so only the later ones delay other commits.
         let guard = match attempt_index {
@@ -56,13 +59,20 @@ pub(super) async fn run_repair(
         }
         check_lease().await?;
         inventory.scan_table(metadata, &diagnosis).await?;
-        let (report, swap) = plan_repair(table, &diagnosis, &inventory, options).await?;
+        let (mut report, swap) = plan_repair(table, &diagnosis, &inventory, options).await?;
+        report.errors = (first_errors.get_or_insert_with(|| diagnosis.list_errors())).clone();
         if options.dry_run {
             return Ok(report);
         }
         let Some((head, objects)) = swap else {
             return Err(report.create_choice_error(&metadata.table));
         };
+        if diagnosis.needs_placeholder {
+            // This plan is discarded: the head may have been repaired and lost again since its reads.
+            let version = diagnosis.base.version.as_ref();
+            (metadata.write_placeholder(Placeholder::Repair, version)).await?;
+            continue;
+        }
         metadata.write_objects(objects).await?;
         table.context.check_active()?;
         let outcome = metadata.swap_head(&diagnosis.base, &head).await?;

@@ -119,14 +119,14 @@ impl Planner<'_> {
         }
         let (inventory, decided_sequence) = (self.inventory, self.get_decided_sequence());
         let is_write = |id: &&ObjectId| !inventory.is_repair(**id);
-        let mut ids = inventory
-            .manifests
-            .keys()
-            .filter(is_write)
-            .chain(&inventory.damaged_ids);
+        let mut ids = inventory.manifests.keys().filter(is_write);
+        // It may be a later manifest of the last decided swap.
+        let may_be_last =
+            |id: &ObjectId| id.sequence > self.base.sequence && id.sequence >= decided_sequence;
         let newest = self.committed.iter().max_by_key(|(_, version)| **version);
         let is_certain = newest.is_some_and(|(id, _)| *id == first.manifest)
-            && ids.all(|id| id.sequence <= decided_sequence);
+            && ids.all(|id| id.sequence <= decided_sequence)
+            && !inventory.damaged_ids.iter().any(may_be_last);
         Ok(is_certain.then_some(0))
     }
 }

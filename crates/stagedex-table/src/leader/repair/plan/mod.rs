@@ -72,8 +72,8 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(table: &'a TableHandle, diagnosis: &'a Diagnosis, inventory: &'a Inventory) -> Self {
         let base = &*diagnosis.base.head;
-        let ancestors = inventory.collect_committed_ancestors();
-        let records = (ancestors
+        let proven = inventory.collect_committed_manifests();
+        let records = (proven
             .iter()
             .filter_map(|&id| Some(&inventory.find_commit(id)?.version)))
         .chain(inventory.archived_versions.values())
@@ -86,7 +86,7 @@ impl<'a> Planner<'a> {
         )
         .chain(&base.recent_versions);
         let records = BTreeMap::from_iter(records.map(|record| (record.id.serial(), *record)));
-        let committed = (ancestors
+        let committed = (proven
             .iter()
             .filter_map(|id| Some((*id, inventory.manifests.get(id)?.version))))
         .chain(records.values().map(|record| (record.manifest, record.id)));
@@ -112,7 +112,6 @@ impl<'a> Planner<'a> {
             head,
             report: RepairReport {
                 state: RepairState::Repairable,
-                errors: diagnosis.list_errors(),
                 ..RepairReport::default()
             },
         }
