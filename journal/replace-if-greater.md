@@ -13,8 +13,8 @@ Only the chosen options were built, so the others have no figures.
 | | **Workers read the retained versions** | Chosen. The difference of two manifests gives the added and the removed rows. Only the filters, and what a group hides, are stored in addition, in the manifest that the commit writes anyway. |
 | Where do kept rows go? | Copy them to new fragments | The commit would be unchanged, but later deletes would have to find the copies by key, which is wrong for repeated keys. It also adds a round while writers wait. |
 | | **Keep their fragments, and delete the other rows** | Chosen. Writes move rows to new fragments, so the old ones normally vanish whole. A rebuild's catch-up indexes the others with the new models. |
-| Which rows of a compaction were written? | Record its order of sources | Exact, but a further stored field and a translation of bitmaps on the leader. |
-| | **Join them with the written rows, by key and value** | Chosen. If several rows equal one write, it is a conflict. `auto_index` does not compact while the import is open, so it normally runs once. |
+| Which rows of a compaction were written? | Join them with the written rows, by key and value | Built first, and removed: it cannot tell equal rows apart. |
+| | **Record its order of sources** | Chosen. See [below](#following-rows-through-compactions). |
 | What does a staged query read? | The change, applied to the latest version | Wrong after any write: the query node would have to join keys and apply filters. |
 | | Refuse `publish: manual` | The check before publishing is the reason for the feature. |
 | | **The version that the import last resolved** | Chosen. The query waits until that includes all writes before its arrival, so it is still a strong read. |
@@ -26,7 +26,17 @@ A catch-up is three serial rounds: `history`, `resolve`, and the segments. The l
 An independent reader, a model, reproduced two wrong results of the first version.
 
 - **Timing decided whether a write survived.** One round let a row of the source replace it, and a later filter deleted only that row. I had judged both outcomes valid, but the key then vanished although no delete had matched the acknowledged row. A round after a delete by filter now compares the replaced rows again.
-- **A compaction revived an obsolete row of a repeated key**, because moved rows were matched by key alone. One case remains: if a filter deletes the written row, and not an older one of the same key and value, a compaction makes that one count as written.
+- **A compaction revived an obsolete row of a repeated key**, because moved rows were matched by key alone. Matching the value too left A61: a filter deletes the written row, and an older one of the same key and value then counts as written.
+
+## Following rows through compactions
+
+No comparison of content can fix A61, since two rows may be equal in every column. A further refusal, for a written row that was deleted, would have needed a join of all written rows with all deleted ones.
+
+I had rejected the exact way because it seemed to need the deletions that each source had when the compaction was planned, whose version may have expired. It does not. A compaction commits only if it has carried over every later deletion, so the n-th live row of the sources in the previous version is the n-th live row of the new fragments. The manifest stores only the order of the sources. A `history` task returns the live offsets of the fragments that may have written rows, and the leader translates ranges of offsets, of which there is at most one for each write and each new fragment.
+
+That removed the `find_writes` stage, a block nested loop, and the conflict for several equal rows. A compaction by 0.4.0 of fragments that were added after `since_version` is a conflict, like its deletes.
+
+The commit's list of sources was in the order of a cache's keys, not in that of the rows. The system simulation now follows rows through every compaction, including those that race with deletes.
 
 ## Where it differs from the specification
 

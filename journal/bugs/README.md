@@ -84,7 +84,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L84 | An upsert of a snapshot keeps a random row of a repeated key | Fixed | [1](../input-check.md) |
 | L85 | CSV turns hexadecimal codes and long decimals into other numbers | Fixed | [1](../input-check.md) |
 | L86 | An upserting import erases a column that only some objects lack | Fixed | [1](../release-check-0-5.md#findings) |
-| L87 | A delayed request of a repair brings back an older head | Open | [1](../release-check-0-5.md#l87) |
+| L87 | A delayed request of a repair brings back an older head | Fixed | [1](l87-delayed-request-of-a-repair.md) |
+| L88 | A repair drops the last commit of a swap that had several | Fixed | [1](l88-repair-drops-the-last-commit-of-a-swap.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -135,7 +136,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | A56 | A delayed deletion hides a node that serves a dropped table | Fixed | [1](a56-delayed-deletion-of-a-node-record.md) |
 | A57 | A damaged listing hides a node that serves a dropped table | Fixed | [1](a57-damaged-listing-of-nodes.md) |
 | A60 | A damaged record hides a node that serves a dropped table | Fixed | [1](a60-damaged-node-record.md) |
-| A61 | A replacement keeps an obsolete row of a repeated key after a compaction | Partly fixed | [1](../replace-if-greater.md) |
+| A61 | A replacement keeps an obsolete row of a repeated key after a compaction | Fixed | [1](../replace-if-greater.md#following-rows-through-compactions) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |

@@ -20,9 +20,10 @@ const FILE_NAME_PREFIX: &str = "deletions-";
 /// Everything that determines the deletion files of one rewrite.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct RewriteState {
+    /// It is compared first, since [`Compaction::sources`] has the order of the new fragments.
+    first_fragment_index: u32,
     /// See [`Rewrite::count_source_rows`].
     source_row_counts: Vec<(FragmentId, u64)>,
-    first_fragment_index: u32,
     output_row_counts: Vec<u32>,
 }
 
@@ -55,8 +56,8 @@ impl<'a> DeletionTranslator<'a> {
         let (mut updates, mut first_fragment_index) = (Vec::new(), 0);
         for rewrite in rewrites {
             let state = RewriteState {
-                source_row_counts: rewrite.count_source_rows(latest),
                 first_fragment_index,
+                source_row_counts: rewrite.count_source_rows(latest),
                 output_row_counts: rewrite.output_row_counts.clone(),
             };
             first_fragment_index += rewrite.output_row_counts.len() as u32;

@@ -89,8 +89,8 @@ pub use protocol::{
 pub use reachability::ReachabilityReporter;
 pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFormat};
 pub use resolution_tasks::{
-    Deletes, FoundWrites, HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE,
-    ResolutionParameters, ResolvedRows, WRITE_SEARCH_STAGE, WriteSearchParameters, extend_columns,
+    Deletes, HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE,
+    ResolutionParameters, ResolvedRows, extend_columns,
 };
 pub use row_match::{MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};

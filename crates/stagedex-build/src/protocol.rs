@@ -149,7 +149,6 @@ impl Lease {
                 crate::ROW_MATCH_STAGE,
                 crate::HISTORY_STAGE,
                 crate::RESOLUTION_STAGE,
-                crate::WRITE_SEARCH_STAGE,
             ]
             .contains(&&*self.stage)
     }

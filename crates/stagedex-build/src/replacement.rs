@@ -164,8 +164,8 @@ impl BuildKind for ReplacingImport {
         if !ResolutionPlanner::is_catch_up_due(view, min_row_count) {
             return Ok(Vec::new());
         }
-        let planner = self.create_resolution_planner(view)?.zip(view.resolved);
-        let plan = planner.map(|(planner, resolved)| planner.plan_history(resolved.version.number));
+        let planner = self.create_resolution_planner(view)?;
+        let plan = planner.map(|planner| planner.plan_history(self.since_version));
         Ok(Vec::from_iter(plan))
     }
 

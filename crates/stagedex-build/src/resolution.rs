@@ -7,17 +7,15 @@
 //! | --- | --- |
 //! | All three rounds use the rows of the resolved version | A staged query sees a part of a later write |
 //! | A stored row stays if it was written or is greater, unless a row of the source replaces it | A new key is lost, or an obsolete one stays |
-//! | A row that a compaction moved counts as written if a write had its key and its value | The same, after `auto_index` has merged small writes |
-//! | If several stored rows then equal one write, it is a conflict | An obsolete row of a repeated key stays |
+//! | A written row is followed through compactions by its position, not by its key | An obsolete row of a repeated key stays |
 //! | A deleted row of the source replaces nothing | A key that is written again after its delete is lost |
 //! | After a delete by filter, the replaced rows are compared again | A write is lost if a round precedes the delete of the row that replaced it |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roaring::RoaringBitmap;
 use stagedex_core::{Error, Fragment, FragmentId, Result, Schema, TaskSpec, codec};
-use stagedex_table::{Manifest, NewRows, VersionRecord};
+use stagedex_table::{Manifest, NewRows, RowRanges, VersionRecord};
 
 use crate::build_kind::BuildView;
 use crate::catch_up::plan_catch_up;
@@ -26,8 +24,8 @@ use crate::import::link_to_fragments;
 use crate::job::Job;
 use crate::join_plan::JoinPlanner;
 use crate::resolution_tasks::{
-    FoundWrites, HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE,
-    ResolutionParameters, ResolvedRows, WRITE_SEARCH_STAGE, WriteSearchParameters, extend_columns,
+    HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE, ResolutionParameters,
+    ResolvedRows, extend_columns,
 };
 use crate::{JobPlan, LoggedBuild, MatchedRows, RowSet};
 
@@ -76,49 +74,22 @@ fn collect_resolved_rows(logged: &LoggedBuild) -> Result<ResolvedRows> {
     Ok(rows)
 }
 
-/// Returns the stored rows that equal a write. Fails with `Conflict` if several equal one.
-fn collect_found_writes(logged: &LoggedBuild) -> Result<RowSet> {
-    let mut stored = RowSet::default();
-    for job in logged.list_stage_jobs(WRITE_SEARCH_STAGE) {
-        let (mut written, mut pair_count) = (RowSet::default(), 0);
-        for accepted in job.list_accepted() {
-            let output: FoundWrites = codec::decode(&accepted.output.metadata)?;
-            stored.add_rows(output.stored);
-            written.add_rows(output.written);
-            pair_count += output.pair_count;
+/// Returns the rows that were written after `since_version`, at their addresses in the resolved version.
+fn collect_written_rows(logged: &LoggedBuild) -> Result<RowRanges> {
+    let mut rows = RowRanges::new();
+    for output in logged
+        .list_stage_jobs(HISTORY_STAGE)
+        .flat_map(decode_history)
+    {
+        let output = output?;
+        for (id, row_count) in output.written_fragments {
+            rows.entry(id).or_default().push(0..row_count);
         }
-        if pair_count > written.0.values().map(RoaringBitmap::len).sum() {
-            return Err(Error::conflict(
-                "a write after since_version has the key and the if_greater value of several rows, and \
-                 a compaction has moved rows since, so it cannot be identified; import a source that \
-                 reflects it, with a later since_version",
-            ));
+        for row_move in &output.row_moves {
+            row_move.translate_rows(&mut rows)?;
         }
     }
-    Ok(stored)
-}
-
-/// The fragments that were added after `since_version`.
-#[derive(Default)]
-struct NewFragments {
-    written: BTreeMap<FragmentId, Arc<Fragment>>,
-    compacted_ids: RoaringBitmap,
-}
-
-impl NewFragments {
-    fn from_log(logged: &LoggedBuild) -> Result<Self> {
-        let mut fragments = Self::default();
-        for output in logged
-            .list_stage_jobs(HISTORY_STAGE)
-            .flat_map(decode_history)
-        {
-            let output = output?;
-            let written = output.written_fragments.into_iter();
-            fragments.written.extend(written.map(|it| (it.id, it)));
-            fragments.compacted_ids.extend(output.compacted_ids);
-        }
-        Ok(fragments)
-    }
+    Ok(rows)
 }
 
 /// What the commit makes of the rows of the resolved version and of the source.
@@ -133,9 +104,8 @@ impl KeptRows {
     /// `logged` has compared all fragments of `resolved`.
     pub fn from_log(logged: &LoggedBuild, resolved: &Manifest) -> Result<Self> {
         let mut rows = collect_resolved_rows(logged)?;
-        rows.greater.add_rows(collect_found_writes(logged)?);
         rows.deleted.add_rows(rows.lesser);
-        let written = NewFragments::from_log(logged)?.written;
+        let mut written = collect_written_rows(logged)?;
         let compared = logged.list_stage_jobs(RESOLUTION_STAGE);
         let compared = compared.flat_map(|job| &job.plan.fragments);
         let row_counts = BTreeMap::from_iter(compared.map(|it| (it.id, it.count_live_rows())));
@@ -143,18 +113,16 @@ impl KeptRows {
         for fragment in &resolved.fragments {
             let id = fragment.id;
             let mut offsets = rows.replaced.0.remove(&id).unwrap_or_default();
-            if written.contains_key(&id) {
-                if row_counts.get(&id) == Some(&offsets.len()) {
-                    continue;
-                }
-            } else {
-                let kept = rows.greater.0.remove(&id).unwrap_or_default() - &offsets;
-                if kept.is_empty() {
-                    continue;
-                }
-                offsets.insert_range(0..fragment.row_count);
-                offsets -= kept;
+            let mut kept = rows.greater.0.remove(&id).unwrap_or_default();
+            for range in written.remove(&id).unwrap_or_default() {
+                kept.insert_range(range);
             }
+            kept -= &offsets;
+            if kept.is_empty() || row_counts.get(&id) == Some(&offsets.len()) {
+                continue;
+            }
+            offsets.insert_range(0..fragment.row_count);
+            offsets -= kept;
             fragments.push(fragment.clone());
             if !offsets.is_empty() {
                 replaced.0.insert(id, offsets);
@@ -200,17 +168,20 @@ impl<'a> ResolutionPlanner<'a> {
         view.logged.is_complete() && row_count + version_count * VERSION_ROW_COUNT >= min_row_count
     }
 
-    /// Returns the job that reads the writes between `first_version` and the latest version.
-    pub fn plan_history(&self, first_version: u64) -> JobPlan {
+    /// Returns the job that reads the writes after the resolved version, or else after `since_version`.
+    pub fn plan_history(&self, since_version: u64) -> JobPlan {
+        let resolved = self.view.resolved;
+        let first_version = resolved.map_or(since_version, |it| it.version.number);
         let last_version = self.view.latest.version.number;
         let step = (last_version - first_version).div_ceil(MAX_HISTORY_TASK_COUNT);
         let step = step.max(MIN_TASK_VERSION_COUNT);
         let mut plan = JobPlan::new_without_rows(&self.schema, HISTORY_STAGE, HISTORY_MEMORY_BYTES);
-        plan.is_catch_up = self.view.resolved.is_some();
+        plan.is_catch_up = resolved.is_some();
         let tasks = &mut Arc::make_mut(&mut plan.graph).tasks;
         let create_task = |first_version| TaskSpec {
             parameters: codec::encode(&HistoryParameters {
                 if_greater: self.if_greater.into(),
+                since_version,
                 first_version,
                 last_version: last_version.min(first_version + step),
             }),
@@ -236,11 +207,9 @@ impl<'a> ResolutionPlanner<'a> {
             None => 0,
         };
         let stored = resolved.fragments.iterate_range(first_id..FragmentId::MAX);
-        let stored = Vec::from_iter(stored.map(|it| extend_columns(it, &self.schema)));
         let mut targets = self.list_reopened_fragments(resolved, &pending)?;
-        targets.extend_from_slice(&stored);
-        let mut plans = self.plan_comparison(&targets, &pending, previous.is_none())?;
-        plans.extend(self.plan_write_search(stored)?);
+        targets.extend(stored.map(|it| extend_columns(it, &self.schema)));
+        let plans = self.plan_comparison(&targets, &pending, previous.is_none())?;
         let mut plans = link_to_fragments(logged, plans);
         for plan in &mut plans {
             (plan.first_new_ordinal, plan.is_catch_up) = (None, previous.is_some());
@@ -266,15 +235,12 @@ impl<'a> ResolutionPlanner<'a> {
             return Ok(Vec::new());
         }
         let logged = self.view.logged;
-        let (rows, new) = (
+        let (rows, written) = (
             collect_resolved_rows(logged)?,
-            NewFragments::from_log(logged)?,
+            collect_written_rows(logged)?,
         );
-        let may_keep_rows = |id: &&FragmentId| {
-            new.written.contains_key(id)
-                || new.compacted_ids.contains(**id)
-                || rows.greater.0.contains_key(id)
-        };
+        let may_keep_rows =
+            |id: &&FragmentId| written.contains_key(id) || rows.greater.0.contains_key(id);
         let ids = rows.replaced.0.keys().filter(may_keep_rows);
         let fragments = ids.filter_map(|&id| resolved.find_fragment(id));
         Ok(Vec::from_iter(
@@ -308,33 +274,6 @@ impl<'a> ResolutionPlanner<'a> {
                     source: group.fragments.to_vec(),
                     deleted_rows: deleted.select_fragments(group.fragments),
                     delete_files: delete_files.clone(),
-                })
-            }));
-        }
-        Ok(plans)
-    }
-
-    /// Returns the jobs that find the written rows among `stored`, if a compaction added one of these.
-    fn plan_write_search(&self, mut stored: Vec<Arc<Fragment>>) -> Result<Vec<JobPlan>> {
-        let new = NewFragments::from_log(self.view.logged)?;
-        if !stored.iter().any(|it| new.compacted_ids.contains(it.id)) {
-            return Ok(Vec::new());
-        }
-        // The written fragments show whether a moved row only equals a write that is still in place.
-        stored.retain(|it| new.compacted_ids.contains(it.id) || new.written.contains_key(&it.id));
-        let written = Vec::from_iter(
-            new.written
-                .values()
-                .map(|it| extend_columns(it, &self.schema)),
-        );
-        let mut planner = JoinPlanner::new(&self.schema, Some(self.if_greater))?;
-        let mut plans = Vec::new();
-        for group in planner.split_groups(&written) {
-            let plan = planner.plan_scan(WRITE_SEARCH_STAGE, &group, &stored)?;
-            plans.extend(plan.map(|plan| {
-                plan.with_parameters(&WriteSearchParameters {
-                    if_greater: self.if_greater.into(),
-                    written_fragments: group.fragments.to_vec(),
                 })
             }));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Fragment, FragmentId, Key, Schema};
-use stagedex_table::VersionRecord;
+use stagedex_table::{RowMove, VersionRecord};
 
 use crate::RowSet;
 
@@ -12,13 +12,12 @@ use crate::RowSet;
 pub const HISTORY_STAGE: &str = "history";
 /// A task applies deletes to one group of the source's fragments, and compares it with its slices.
 pub const RESOLUTION_STAGE: &str = "resolve";
-/// A task finds the rows of its slices that have the key and the value of a row of some written fragments.
-pub const WRITE_SEARCH_STAGE: &str = "find_writes";
 
 /// The `parameters` of a task of [`HISTORY_STAGE`].
 #[derive(Serialize, Deserialize)]
 pub struct HistoryParameters {
     pub if_greater: String,
+    pub since_version: u64,
     /// The task reads the writes after this version.
     pub first_version: u64,
     pub last_version: u64,
@@ -30,10 +29,10 @@ pub struct HistoryOutput {
     pub last_version: VersionRecord,
     /// That of `last_version`.
     pub next_fragment_id: FragmentId,
-    /// As their writes committed them.
-    pub written_fragments: Vec<Arc<Fragment>>,
-    /// The fragments that compactions added.
-    pub compacted_ids: Vec<FragmentId>,
+    /// The id and the number of rows of each fragment that a write added.
+    pub written_fragments: Vec<(FragmentId, u32)>,
+    /// The compactions, oldest first, of the fragments that were added after `since_version`.
+    pub row_moves: Vec<RowMove>,
     /// Whether one of the files has [`Deletes::filters`].
     pub has_filters: bool,
 }
@@ -69,24 +68,6 @@ pub struct ResolvedRows {
     pub greater: RowSet,
     /// Of the table: those for which the source has an equal or greater row that is not deleted.
     pub replaced: RowSet,
-}
-
-/// The `parameters` of a graph of [`WRITE_SEARCH_STAGE`].
-#[derive(Serialize, Deserialize)]
-pub struct WriteSearchParameters {
-    pub if_greater: String,
-    pub written_fragments: Vec<Arc<Fragment>>,
-}
-
-/// The `metadata` of the output of a task of [`WRITE_SEARCH_STAGE`].
-#[derive(Default, Serialize, Deserialize)]
-pub struct FoundWrites {
-    /// Of the slices.
-    pub stored: RowSet,
-    /// Of the written fragments: those that one of `stored` equals.
-    pub written: RowSet,
-    /// The number of equal pairs. It exceeds the size of `written` if a write equals several rows.
-    pub pair_count: u64,
 }
 
 /// Returns `fragment`, which is of an earlier version, with the columns that `schema` has gained since.

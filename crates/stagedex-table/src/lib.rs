@@ -36,6 +36,7 @@ mod protocol;
 mod publisher;
 mod reader;
 mod rewrite;
+mod row_move;
 mod segment_client;
 mod settings;
 
@@ -59,5 +60,6 @@ pub use reader::{
     VersionLease,
 };
 pub use rewrite::{DeletionReader, Rewrite};
+pub use row_move::{RowMove, RowRanges};
 pub use segment_client::{BuiltSegments, IndexedRows, SegmentClient, SegmentRequest};
 pub use settings::Settings;

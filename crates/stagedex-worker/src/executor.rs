@@ -6,7 +6,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use stagedex_build::{
     AttemptControl, COLUMN_CHECK_STAGE, HISTORY_STAGE, Lease, RESOLUTION_STAGE, ROW_MATCH_STAGE,
-    TaskExecutor, WRITE_SEARCH_STAGE, WorkerCapacity, run_file_check,
+    TaskExecutor, WorkerCapacity, run_file_check,
 };
 use stagedex_core::timing::get_thread_cpu_time;
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
@@ -26,7 +26,7 @@ use crate::index_types::{get_index_type, get_overhead_bytes};
 use crate::key_lookup::run_key_lookup_task;
 use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
 use crate::row_match::run_row_match;
-use crate::row_resolution::{run_resolution_task, run_write_search};
+use crate::row_resolution::run_resolution_task;
 use crate::shared_files::SharedFiles;
 use crate::verification::run_verify_task;
 use crate::write_history::run_history_task;
@@ -206,8 +206,6 @@ impl Executor {
                     run_history_task(lease, &files, &manifests)
                 } else if lease.stage == RESOLUTION_STAGE {
                     run_resolution_task(lease, &files)
-                } else if lease.stage == WRITE_SEARCH_STAGE {
-                    run_write_search(lease, &files)
                 } else if lease.is_verification() {
                     run_verify_task(lease, &files, &manifests)
                 } else if lease.is_import() {

@@ -3,9 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::iter::successors;
 
-use stagedex_build::{
-    Deletes, FoundWrites, Lease, ResolutionParameters, ResolvedRows, RowSet, WriteSearchParameters,
-};
+use stagedex_build::{Deletes, Lease, ResolutionParameters, ResolvedRows, RowSet};
 use stagedex_core::{FileRef, FileSource, Key, Result, RowAddress, RowChecksum, TaskOutput, codec};
 use stagedex_index::{RowBatch, RowSource};
 use stagedex_scalar::{Filter, select_rows};
@@ -74,46 +72,6 @@ pub(crate) fn run_resolution_task(lease: &Lease, files: &AttemptFiles) -> Result
     rows.deleted = deleted;
     Ok(TaskOutput {
         metadata: codec::encode(&rows),
-        rows: scanned_rows,
-        ..TaskOutput::default()
-    })
-}
-
-pub(crate) fn run_write_search(lease: &Lease, files: &AttemptFiles) -> Result<TaskOutput> {
-    let (assignment, schema) = (&lease.assignment, &lease.assignment.schema);
-    let parameters: WriteSearchParameters = codec::decode(&assignment.graph_parameters)?;
-    let (fragment_files, columns) = (FragmentFiles(files), [&*schema.key, &parameters.if_greater]);
-    let reader = fragment_files.create_reader(schema.clone());
-    let (mut found, mut scanned_rows) = (FoundWrites::default(), RowChecksum::default());
-    let mut match_chunk = |batches: Vec<RowBatch>| {
-        let values = concat_order_values(&batches, &parameters.if_greater)?;
-        let chunk = KeyedRows::new(batches)?;
-        scanned_rows = RowChecksum::default();
-        reader.scan_rows(&assignment.slices, &columns, &mut |batch| {
-            let keys = read_keys(&batch)?;
-            let compare = compare_order_values(&values, &batch.columns[1])?;
-            for (row, &stored) in batch.addresses.iter().enumerate() {
-                for (index, address) in chunk.iterate_rows(&keys.get_key(row)) {
-                    if compare(index, row).is_eq() {
-                        found.stored.insert(stored);
-                        found.written.insert(address);
-                        found.pair_count += 1;
-                    }
-                }
-            }
-            scanned_rows += batch.addresses.into_iter().collect();
-            Ok(())
-        })
-    };
-    scan_chunks(
-        files,
-        &reader,
-        &parameters.written_fragments,
-        &columns,
-        &mut match_chunk,
-    )?;
-    Ok(TaskOutput {
-        metadata: codec::encode(&found),
         rows: scanned_rows,
         ..TaskOutput::default()
     })

@@ -1,5 +1,6 @@
 //! Reads the writes of consecutive versions, for a replacement with `if_greater`.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use stagedex_core::{
 use stagedex_index::RowSource;
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    FragmentChange, Manifest, ManifestLoader, Operation, WriteDetails, read_write_history,
+    FragmentChange, Manifest, ManifestLoader, Operation, RowMove, WriteDetails, read_write_history,
 };
 use stagedex_writer::{check_order_values, compare_order_values, find_order_column, parse_filter};
 
@@ -47,7 +48,14 @@ pub(crate) fn run_history_task(
         delete_files: Vec::new(),
         has_filters: false,
     };
-    let (mut written_fragments, mut compacted_ids) = (Vec::new(), Vec::new());
+    let read_first_new_id = || {
+        let numbers = parameters.since_version..=parameters.since_version;
+        let versions = files.wait_for_read(read_write_history(&files.store, table, numbers))?;
+        let manifest = files.wait_for_read(loader.load_manifest(table, &versions[0].0))?;
+        Result::Ok(manifest.next_fragment_id)
+    };
+    let first_new_id = LazyCell::new(read_first_new_id);
+    let (mut written_fragments, mut row_moves) = (Vec::new(), Vec::new());
     let mut previous = load_manifest(&versions[0].0)?;
     for (version, details) in &versions[1..] {
         let manifest = load_manifest(version)?;
@@ -58,14 +66,17 @@ pub(crate) fn run_history_task(
             .flat_map(|it| it.new);
         match version.operation {
             _ if manifest.row_version < version.id.number => {}
-            Operation::Build | Operation::AutoIndex => compacted_ids.extend(added.map(|it| it.id)),
+            Operation::Build | Operation::AutoIndex => {
+                let first_id = first_new_id.clone()?;
+                let read = RowMove::read(&files.store, &previous, &manifest, details, first_id);
+                row_moves.push(files.wait_for_read(read)?.ok_or_else(|| {
+                    create_conflict(&manifest, "is a compaction by a release before 0.5.0")
+                })?);
+            }
             operation => {
                 let added = Vec::from_iter(added.map(|it| extend_columns(it, schema)));
                 history.read_write(operation, &manifest, details, &changes, &added)?;
-                written_fragments.extend(added.into_iter().map(|mut fragment| {
-                    Arc::make_mut(&mut fragment).derived_files.clear();
-                    fragment
-                }));
+                written_fragments.extend(added.iter().map(|it| (it.id, it.row_count)));
             }
         }
         if history.deletes.keys.len() >= FILE_KEY_COUNT {
@@ -79,12 +90,20 @@ pub(crate) fn run_history_task(
             last_version: versions[versions.len() - 1].0,
             next_fragment_id: previous.next_fragment_id,
             written_fragments,
-            compacted_ids,
+            row_moves,
             has_filters: history.has_filters,
         }),
         files: history.delete_files,
         ..TaskOutput::default()
     })
+}
+
+fn create_conflict(manifest: &Manifest, cause: &str) -> Error {
+    Error::conflict(format!(
+        "version {} {cause}, so if_greater cannot resolve it; import a source that reflects it, with \
+         that or a later since_version",
+        manifest.version.number
+    ))
 }
 
 /// The rows that one version has replaced or deleted.
@@ -119,13 +138,7 @@ impl History<'_> {
         changes: &[FragmentChange<'_>],
         added: &[Arc<Fragment>],
     ) -> Result<()> {
-        let create_conflict = |cause: &str| {
-            Error::conflict(format!(
-                "version {} {cause}, so if_greater cannot resolve it; import a source that reflects \
-                 it, with that or a later since_version",
-                manifest.version.number
-            ))
-        };
+        let create_conflict = |cause: &str| create_conflict(manifest, cause);
         let name = self.if_greater;
         let create_unraised_error =
             || create_conflict(&format!("wrote a row without raising column {name:?}"));

@@ -152,14 +152,54 @@ def test_compaction_revives_no_row_of_a_repeated_key(table, write_source, compac
     if compacts:
         table.rebuild_indexes(purge=True).wait()
     source = write_source(create_rows([1], 1))
-    job = table.import_parquet(source, since_version=since_version, **OPTIONS)
-    if compacts and revision == 0:
-        with pytest.raises(BuildError, match="cannot be identified") as failure:
-            job.wait()
-        assert failure.value.status["state"] == "conflict"
-    else:
-        job.wait()
-        assert_revisions(table, {1: 1, 2: revision})
+    table.import_parquet(source, since_version=since_version, **OPTIONS).wait()
+    assert_revisions(table, {1: 1, 2: revision})
+
+
+def test_replacement_drops_the_older_copy_of_a_deleted_write(testbed, node):
+    table = node.create_table(create_rows([1, 2, 3], 0), TextIndex("title"))
+    copy = create_rows([2], 0).set_column(1, "title", [["copy"]])
+    since_version = table.add(copy)["version"] - 1
+    table.delete("title = 'copy' OR id = 3")
+    table.rebuild_indexes(purge=True).wait()
+    write_source_object(testbed, create_rows([1], 1))
+    table.import_parquet(IMPORT_PREFIX, since_version=since_version, **OPTIONS).wait()
+    assert read_revisions(table.search().consistency("strong")) == [(1, 1)]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_compactions_do_not_change_the_rows_that_a_replacement_keeps(table, write_source, seed):
+    """All rows have one of few keys and the same revision, so only a title identifies a write."""
+    generator, serials = random.Random(seed), itertools.count()
+
+    def append_rows():
+        titles = [f"row{next(serials)}" for _ in range(20)]
+        rows = create_rows(generator.choices(range(5), k=20), 0).set_column(1, "title", [titles])
+        return table.add(rows)["version"], titles
+
+    since_version, live_titles = append_rows()
+    old_titles = set(live_titles)
+    table.create_index(TextIndex("title")).wait()
+
+    def write_rows():
+        for _ in range(2):
+            live_titles.extend(append_rows()[1])
+            titles = [live_titles.pop(generator.randrange(len(live_titles))) for _ in range(4)]
+            table.delete(f"title IN {tuple(titles)}")
+
+    for _ in range(3):
+        write_rows()
+        table.rebuild_indexes(purge=True).wait()
+    options = {"since_version": since_version, "publish": "manual", **OPTIONS}
+    job = table.import_parquet(write_source(create_rows([100], 1)), **options)
+    job.wait()
+    write_rows()
+    job.publish()
+    rows = (
+        table.search().where("id < 100").select("title").consistency("strong").limit(999).to_list()
+    )
+    assert sorted(row["title"] for row in rows) == sorted(set(live_titles) - old_titles)
+    assert table.verify()["ok"]
 
 
 def test_invalid_column_or_value_fails_the_import(table, write_source):

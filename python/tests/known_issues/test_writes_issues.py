@@ -3,9 +3,7 @@
 import random
 
 import pytest
-from harness import IMPORT_PREFIX, create_products
-from inputs.test_import_modes import create_rows, read_revisions
-from inputs.test_replace_if_greater import OPTIONS, write_source_object
+from harness import create_products
 from stagedex import TextIndex
 
 from . import mark_known_issue
@@ -25,15 +23,3 @@ def test_large_update_commits_under_small_updates_on_a_slow_store(testbed):
     )
     response = node.send_post("update", titles, timeout=100)
     assert response.status == 200, response
-
-
-@mark_known_issue("A61: a moved row counts as written if a deleted write equals it", strict=True)
-def test_replacement_drops_the_older_copy_of_a_deleted_write(testbed, node):
-    table = node.create_table(create_rows([1, 2, 3], 0), TextIndex("title"))
-    copy = create_rows([2], 0).set_column(1, "title", [["copy"]])
-    since_version = table.add(copy)["version"] - 1
-    table.delete("title = 'copy' OR id = 3")
-    table.rebuild_indexes(purge=True).wait()
-    write_source_object(testbed, create_rows([1], 1))
-    table.import_parquet(IMPORT_PREFIX, since_version=since_version, **OPTIONS).wait()
-    assert read_revisions(table.search().consistency("strong")) == [(1, 1)]

@@ -326,12 +326,16 @@ impl<'a> Batch<'a> {
                     || !outcome.writes.is_empty()
                     || outcome.transaction.operation.is_listed_build()
             });
+            let mut details = (*request.details).clone();
+            if let Change::Compact(compaction, _) = &request.change {
+                details.compacted_ids = compaction.sources.iter().map(|&(id, _)| id).collect();
+            }
             let commit = CommitRecord {
                 version: *self.head.get_latest()?,
                 parent,
                 transaction: Some(request.transaction),
                 outcome: outcome.cloned(),
-                details: (*request.details).clone(),
+                details,
             };
             let stored = StoredManifest::encode(commit, manifest, predecessor, &mut self.objects);
             self.latest = Some(Arc::new(stored));

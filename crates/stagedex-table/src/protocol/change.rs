@@ -129,7 +129,8 @@ pub struct IndexRestore {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Compaction {
     /// Each replaced fragment, and its number of live rows in the version that `deletions` were
-    /// computed from. If one has changed since, the response is [`CommitResponse::Stale`].
+    /// computed from. If one has changed since, the response is [`CommitResponse::Stale`]. They are
+    /// in the order in which `rows` has their rows.
     pub sources: Vec<(FragmentId, u64)>,
     /// It has no segments, and no empty fragment.
     pub rows: NewRows,

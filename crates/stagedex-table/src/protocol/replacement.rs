@@ -47,6 +47,9 @@ pub struct WriteDetails {
     pub delete_filters: Vec<String>,
     /// The columns that some write did not raise when it replaced a row of its own group.
     pub unraised_columns: Vec<String>,
+    /// The sources of a compaction, in the order of their rows. The leader sets it.
+    #[serde(default)]
+    pub compacted_ids: Vec<FragmentId>,
 }
 
 impl Replacement {

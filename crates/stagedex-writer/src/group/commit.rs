@@ -88,6 +88,7 @@ impl<'a> GroupCommit<'a> {
             let evaluation_time = environment.now();
             let filters = group.members.iter().flat_map(|it| it.write.filter.clone());
             let details = WriteDetails {
+                compacted_ids: Vec::new(),
                 delete_filters: filters.collect(),
                 unraised_columns: std::mem::take(&mut effect.unraised_columns),
             };

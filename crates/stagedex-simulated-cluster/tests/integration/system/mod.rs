@@ -13,6 +13,7 @@ mod index_restore;
 mod marks;
 mod model;
 mod readers;
+mod row_moves;
 mod rows;
 mod staging;
 mod world;

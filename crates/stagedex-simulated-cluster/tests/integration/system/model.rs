@@ -4,6 +4,7 @@
 //! the clients asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_build::AttemptId;
@@ -17,6 +18,7 @@ use stagedex_table::{
 };
 
 use crate::system::build_logs::BuildLogs;
+use crate::system::row_moves::check_row_move;
 use crate::system::rows::Intent;
 use crate::system::world::TABLE;
 
@@ -51,6 +53,8 @@ pub struct Model {
     pub head: Head,
     /// Indexed by serial.
     pub versions: Vec<Version>,
+    /// That of the last of `versions`, unless it is invisible.
+    latest_manifest: Option<Arc<Manifest>>,
     /// The last time at which the table did not exist, or `None` if it does not exist now.
     pub created_at: Option<Duration>,
     intents: BTreeMap<Fingerprint, Intent>,
@@ -73,6 +77,7 @@ impl Model {
             layout: TableLayout::new(TABLE),
             head: Head::new(TABLE),
             versions: Vec::new(),
+            latest_manifest: None,
             created_at: None,
             intents: BTreeMap::new(),
             results: BTreeMap::new(),
@@ -171,6 +176,9 @@ impl Model {
     }
 
     fn observe_head(&mut self, head: Head) {
+        if head.is_unwritten() {
+            return assert!(self.head.is_unwritten(), "a placeholder replaced the head");
+        }
         let previous = std::mem::replace(&mut self.head, head.clone());
         assert_eq!(head.sequence, previous.sequence + 1);
         for &id in head.transactions.keys() {
@@ -461,8 +469,8 @@ impl Model {
         // A version that was archived and dropped by the swap that made it is invisible.
         let record = records.iter().find(|record| record.id == id);
         let mut stored_rows = Vec::new();
-        let ((), paths) = self.simulation.inspect_store(async |store| {
-            let Some(record) = record else { return };
+        let (manifest, paths) = self.simulation.inspect_store(async |store| {
+            let record = record?;
             let loader = ManifestLoader::new(store.clone());
             let manifest = loader
                 .load_manifest(TABLE, record)
@@ -494,12 +502,16 @@ impl Model {
                 .await
                 .expect("promises 1 and 3");
             self.check_publication(&manifest, operation);
-            self.record_compaction(&manifest, operation);
             for fragment in &manifest.fragments {
                 let content = store.read_file(&fragment.file).await.unwrap();
                 stored_rows.extend(codec::decode::<Vec<Row>>(&content).unwrap());
             }
+            Some(manifest)
         });
+        if let Some(manifest) = &manifest {
+            self.check_compaction(manifest, operation);
+        }
+        self.latest_manifest = manifest;
         self.versions.push(Version {
             id,
             content,
@@ -526,9 +538,15 @@ impl Model {
         self.simulation.add_mark("purge committed");
     }
 
-    fn record_compaction(&self, manifest: &Manifest, operation: Operation) {
+    fn check_compaction(&self, manifest: &Manifest, operation: Operation) {
         if !operation.is_scheduled() || manifest.row_version != manifest.version.number {
             return;
+        }
+        // The same swap may have dropped the table.
+        let has_table = self.head.get_incarnation() == Some(manifest.version.incarnation);
+        if let Some(previous) = self.latest_manifest.as_ref().filter(|_| has_table) {
+            (self.simulation)
+                .inspect_store(async |store| check_row_move(store, previous, manifest).await);
         }
         let mut segments = manifest.indexes.iter().flat_map(|index| &index.segments);
         let mut deletions = manifest.fragments.iter().flat_map(|f| &f.deletions);
