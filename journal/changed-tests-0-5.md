@@ -21,8 +21,8 @@ No change hides a lost row or a wrong answer. Two accept a cost of the new vecto
 | `copies_of_one_vector_are_compared_once` | Under 22,000 rows in all partitions, for under 2,000 at the defaults | As strict about copies: 20,000 rows are distinct. |
 | `catch_up_of_short_lists_is_not_calibrated_and_uses_the_whole_fleet` | No held-out rows, also under `dot` | On purpose: the bounds are not calibrated. |
 | `appended_families_measure_their_tail_error_and_inherit_the_calibration` | Deleted | The statistic is gone. Its assertion that an inherited calibration reports no recall is now in `calibration.rs`. |
-| `heavy_partition_is_spread_over_its_share_of_buckets` | Deleted | **Lost needlessly.** `BucketMap` only moved to `buckets.rs`. |
-| Nine other unit tests of kernels, codes, block packing, record reads and routes | Deleted | They tested format 2. Three new tests cover the new kernels. |
+| `heavy_partition_is_spread_over_its_share_of_buckets` | Deleted | **Lost needlessly,** and restored. `BucketMap` only moved to `buckets.rs`. |
+| Nine other unit tests of kernels, codes, block packing, record reads and routes | Deleted | They tested format 2. Three new tests cover the new kernels, and [three more](#a-second-review) the old ones. |
 | H46 for an earlier release; the last part of `dot_finds_small_topics_outside_the_subspace_of_the_clusters` | Deleted | They imitated an old segment by clearing statistics, which a new one lacks. That case of H46 is open, and has no test. |
 | Truncated files, K23, M10, A43, the expected failures of the recall gate | More files, or no expected failure | Stricter. |
 | `count_gate/limits.txt` | Generated again | No recall limit fell. At 768 dimensions, a plain query of a fresh table may scan 2.8 times the rows and read 1.5 times the bytes. A write with vectors has one more read and write of the store. Rare filters and cold vector queries have lower limits. Four limits of cold text queries rose by about 2.4 reads, for no known reason. |
@@ -66,3 +66,20 @@ Tests cannot write format 2 any more, so only small stored fixtures reach the 5,
 | Routed and unrouted results | Compared without their profiles | As strict about hits. |
 | BM25 oracles | Only rows with a token count | On purpose, in the changelog. No tolerance changed. |
 | Partitions; 14 tests of the pandas index | Typed values; tests of the `index` argument | On purpose, in the changelog. |
+
+## A second review
+
+Another model that wrote none of these changes compared them with `f681eeb`, line by line.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `limit_depends_on_route_and_body_size` (`feab545c`) | It finishes each admitted upload, which would otherwise lose its permit after a second | As strict. That commit changed no count. |
+| `known_issues/harness.py` | Split into the modules of `harness` | As strict. Every limit, default and the watchdog are equal, and a pause now waits until the process has stopped. Its later option of a session for each process weakened the tests that used it, and [is removed](thread-priority.md). |
+| `test_pandas_index.py` | A frame's unnamed index now needs the argument `index` | Stricter: L41 is no longer an expected failure, and each case runs for three operations. **Lost needlessly** were row numbers as `float32`, as categories of floats and as categories of nulls. They are restored. |
+| `differential/texts.py` | The oracle follows tokenizer version 4 | As strict: no tolerance is in this file, and it has six more special words. Two words that started with `a` were replaced, because no word may start with a unit. So the oracle does not cover quantities. |
+| The kernel tests of format 2 | Deleted with their encoders | **Looser.** The scan, the extension and the sub-centroids still search old indexes, and the stored fixtures run only on the CPU's best instruction set. `legacy/kernels/tests.rs` now checks all three on each set, against their documented layouts. |
+| `build/tests.rs` | Deleted | Its two tests compared the errors of format 2's encoder with their predictions, and that encoder is gone. **Format 3 has no such test** on a built segment; `error_bounds.rs` checks only the recall that results. |
+| `tests/build.rs` of the vector index | It truncates every file, and requires both a search and a listing to fail | Stricter. |
+| `target_recall_sets_the_recall_and_the_work` | 80,000 rows instead of 30,000 | **Loosened needlessly:** the original passes. It now has both sizes. |
+| `stagedex-search/tests/limits.rs` | A slack of 3 MiB instead of 1, and no bound on a request's memory | **Loosened needlessly.** The largest excess is 0.56 MiB, so the slack is 1 MiB again. The estimates that bounded each request are gone, so each has a fixed limit: its measured peak, plus at least a quarter. |
+| `two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports` | A range of 1,024 inputs of the task's own shard, instead of 64 | **Looser,** by design: a shard's last tasks read its reports, at most 863. The limit of 1,024 now applies to the sum of a task's ranges, which had none. |

@@ -30,7 +30,7 @@ static ALLOCATOR: CountingAllocator<PeakAlloc> = CountingAllocator(PeakAlloc);
 static ALLOCATOR_LOCK: Mutex<()> = Mutex::new(());
 
 /// What a task may allocate between two checks. A node keeps far more than this outside its pool.
-const SLACK_BYTES: u64 = 3 << 20;
+const SLACK_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 struct CheckLog {
@@ -49,7 +49,8 @@ impl CheckLog {
     }
 }
 
-fn list_requests() -> Vec<(&'static str, Value)> {
+/// Returns the name of each request, the MiB that it may use, and the request.
+fn list_requests() -> Vec<(&'static str, u64, Value)> {
     let join_terms = |count, separator, format_term: fn(u32) -> String| {
         (1..=count)
             .map(format_term)
@@ -72,26 +73,35 @@ fn list_requests() -> Vec<(&'static str, Value)> {
     vec![
         (
             "vector",
+            1,
             json!({"vector": vector, "filter": "category = 3", "columns": ["title"]}),
         ),
-        ("1,300 keys", json!({"vector": vector, "filter": keys})),
+        ("1,300 keys", 2, json!({"vector": vector, "filter": keys})),
         (
             "500 conjunctions",
+            18,
             json!({"text": "w1", "filter": pairs, "limit": 1000}),
         ),
         (
             "300 patterns",
+            9,
             json!({"vector": vector, "filter": patterns}),
         ),
-        ("paragraph", json!({"text": paragraph})),
-        ("frequent phrase", json!({"phrase": "w1 w1"})),
-        ("many vectors", json!({"vector": vector, "limit": 20_000})),
+        ("paragraph", 5, json!({"text": paragraph})),
+        ("frequent phrase", 3, json!({"phrase": "w1 w1"})),
+        (
+            "many vectors",
+            18,
+            json!({"vector": vector, "limit": 20_000}),
+        ),
         (
             "many texts",
+            18,
             json!({"text": "w1 w2", "limit": 20_000, "columns": ["title"]}),
         ),
         (
             "many keys",
+            3,
             json!({"filter": "price < 50", "limit": 20_000}),
         ),
     ]
@@ -248,9 +258,12 @@ fn expensive_tasks_stay_within_their_memory_and_stop_when_cancelled() {
         TestNode::create_warm(&fixture.table),
         TestNode::create_cold(&fixture.table, 0),
     ] {
-        for (name, request) in list_requests() {
+        for (name, max_mib, request) in list_requests() {
             let check_count = count_checks(&mut node, name, &request);
-            measure_limited_peak(&node, name, &request);
+            assert!(
+                measure_limited_peak(&node, name, &request) <= max_mib << 20,
+                "{name}"
+            );
             check_cancellation(&mut node, name, &request, check_count);
         }
     }

@@ -58,8 +58,8 @@ fn queries_unlike_the_rows_keep_recall() {
 
 #[test]
 fn target_recall_sets_the_recall_and_the_work() {
-    for dimension in [48, 600] {
-        let vectors = generate_vectors(QUERY_COUNT + 80_000, dimension, 3);
+    for (row_count, dimension) in [(30_000, 48), (30_000, 600), (80_000, 48), (80_000, 600)] {
+        let vectors = generate_vectors(QUERY_COUNT + row_count, dimension, 3);
         let (queries, rows) = vectors.split_at(QUERY_COUNT);
         let row_counts = [0.8, 0.99, 1.0].map(|target| {
             let options = BuildOptions {

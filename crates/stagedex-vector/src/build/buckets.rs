@@ -113,3 +113,25 @@ impl Buckets {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_partition_is_spread_over_its_share_of_buckets() {
+        let map = BucketMap::new(&[1.0, 1.0, 1.0, 1.0, 8.0, 1.0, 1.0, 1.0, 1.0], 8);
+        let expected = [
+            (0, 1),
+            (0, 1),
+            (1, 1),
+            (1, 1),
+            (2, 4),
+            (6, 1),
+            (6, 1),
+            (7, 1),
+            (7, 1),
+        ];
+        assert_eq!(map.spans, expected);
+    }
+}

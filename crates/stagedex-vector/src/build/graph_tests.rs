@@ -101,9 +101,10 @@ fn two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports() {
             assert!(task.memory_bytes <= TASK_MEMORY_BYTES);
             let get_stage_name = |stage| graph.stages[usize::from(stage)].name.as_str();
             if get_stage_name(task.stage) == "calibrate" {
+                let input_count: usize = task.dependencies.iter().map(|it| it.len()).sum();
+                assert!(input_count <= 1024, "{input_count} inputs");
                 for inputs in task.dependencies.iter().filter(|inputs| inputs.len() > 64) {
                     // Such a task reads the shuffle or the partition tasks of its own shard.
-                    assert!(inputs.len() <= 1024, "{} inputs", inputs.len());
                     for input in inputs.clone().map(|index| &graph.tasks[index as usize]) {
                         assert!(["shuffle", "partition"].contains(&get_stage_name(input.stage)));
                         assert_eq!(input.range_index, task.range_index);

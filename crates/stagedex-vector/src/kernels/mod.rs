@@ -10,7 +10,7 @@ mod quantized_rows;
 mod row_tiles;
 mod scalar_code;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tile_format;
 mod tile_scan;
 

@@ -9,14 +9,14 @@ use crate::shape::{Band, CodeShape};
 use crate::simd::Kernels;
 use crate::transform::ZEROS;
 
-const PADDED_DIMENSIONS: [usize; 5] = [16, 64, 96, 768, 4096];
+pub(crate) const PADDED_DIMENSIONS: [usize; 5] = [16, 64, 96, 768, 4096];
 
-fn draw_values(count: usize, seed: u64) -> Vec<f32> {
+pub(crate) fn draw_values(count: usize, seed: u64) -> Vec<f32> {
     let mut random = SmallRng::seed_from_u64(seed);
     (0..count).map(|_| random.random_range(-1.0..1.0)).collect()
 }
 
-fn compute_dot(a: &[f32], b: &[f32]) -> f32 {
+pub(crate) fn compute_dot(a: &[f32], b: &[f32]) -> f32 {
     a.iter().zip(b).map(|(a, b)| a * b).sum()
 }
 
@@ -25,14 +25,14 @@ fn compute_distance(a: &[f32], b: &[f32]) -> f32 {
 }
 
 #[track_caller]
-fn assert_near(actual: f32, expected: f32, tolerance: f32) {
+pub(crate) fn assert_near(actual: f32, expected: f32, tolerance: f32) {
     assert!(
         (actual - expected).abs() <= tolerance,
         "{actual} is not within {tolerance} of {expected}"
     );
 }
 
-fn check_each_case(dimensions: &[usize], check: impl Fn(Kernels, usize)) {
+pub(crate) fn check_each_case(dimensions: &[usize], check: impl Fn(Kernels, usize)) {
     for kernels in Kernels::list_supported() {
         for &dimension in dimensions {
             println!("{kernels:?}, dimension {dimension}");

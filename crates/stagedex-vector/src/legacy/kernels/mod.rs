@@ -5,6 +5,8 @@ mod fast_scan;
 mod grid_code;
 mod product_code;
 mod sub_centroid;
+#[cfg(test)]
+mod tests;
 
 pub use extension_code::{
     EXTENSION_DEVIATION, ExtensionFactors, ExtensionQuery, SIGN_SUBSPACE_DIMENSION,
