@@ -96,7 +96,8 @@ impl S3 for Api {
         if request.input.part_number.is_some() {
             return Err(s3_error!(NotImplemented, "partNumber is not supported"));
         }
-        let output = read_object(&self.bucket, request.input.into()).await?;
+        let connection = request.extensions.get().cloned();
+        let output = read_object(&self.bucket, request.input.into(), connection).await?;
         Ok(S3Response::new(output))
     }
 

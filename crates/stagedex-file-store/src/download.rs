@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use hyper::header::{ETAG, HeaderMap};
 use s3s::dto::{self, ETagCondition, GetObjectInput, GetObjectOutput, StreamingBlob, Timestamp};
 use s3s::{S3Result, s3_error};
@@ -15,6 +15,7 @@ use s3s::{S3Result, s3_error};
 use crate::bucket::{Bucket, matches_etag};
 use crate::error::convert_io_error;
 use crate::object::Object;
+use crate::send_window::WindowedConnection;
 
 /// Small enough to stay in the CPU's cache between the read and the send.
 const READ_SIZE: u64 = 256 << 10;
@@ -135,6 +136,7 @@ fn check_length(file: &File, end: u64) -> S3Result<()> {
 pub(crate) async fn read_object(
     bucket: &Arc<Bucket>,
     request: ReadRequest,
+    connection: Option<Arc<WindowedConnection>>,
 ) -> S3Result<GetObjectOutput> {
     let mut object = bucket.get_object(&request.key)?;
     let mut range = request.resolve_range(&object)?;
@@ -165,7 +167,7 @@ pub(crate) async fn read_object(
     output.body = Some(if range.is_empty() {
         s3s::Body::from(first_chunk).into()
     } else {
-        stream_file(bucket.clone(), file, first_chunk, range)
+        stream_file(bucket.clone(), file, first_chunk, range, connection)
     });
     Ok(output)
 }
@@ -175,6 +177,7 @@ fn stream_file(
     file: File,
     first_chunk: Bytes,
     remaining_range: Range<u64>,
+    connection: Option<Arc<WindowedConnection>>,
 ) -> StreamingBlob {
     let (file, end) = (Arc::new(file), remaining_range.end);
     let chunks = stream::iter(remaining_range.step_by(READ_SIZE as usize)).then(move |offset| {
@@ -182,5 +185,19 @@ fn stream_file(
         let read_chunk = prepare_chunk_read(offset..end);
         async move { bucket.run_io(move |_| read_chunk(&file)).await }
     });
-    StreamingBlob::wrap(stream::iter([Ok(first_chunk)]).chain(chunks))
+    let chunks = stream::iter([Ok(first_chunk)]).chain(chunks);
+    let Some(connection) = connection else {
+        return StreamingBlob::wrap(chunks);
+    };
+    let mut end_offset = connection.get_response_offset();
+    StreamingBlob::wrap(chunks.and_then(move |chunk| {
+        end_offset += chunk.len() as u64;
+        let connection = connection.clone();
+        async move {
+            if !chunk.is_empty() {
+                connection.wait_for_turn(end_offset).await;
+            }
+            Ok(chunk)
+        }
+    }))
 }

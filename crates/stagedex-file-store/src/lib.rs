@@ -13,6 +13,7 @@ mod key_locks;
 mod listing;
 mod multipart;
 mod object;
+mod send_window;
 mod server;
 mod throttle;
 mod upload;

@@ -25,6 +25,7 @@ use crate::anonymous::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_
 use crate::api::{AccessCheck, Api};
 use crate::bucket::Bucket;
 use crate::multipart::Uploads;
+use crate::send_window::SendWindow;
 use crate::throttle::Throttle;
 use crate::upload::discard_body;
 
@@ -87,6 +88,7 @@ pub struct FileStoreCounters {
 struct Shared {
     service: S3Service,
     uploads: Arc<Uploads>,
+    send_window: Arc<SendWindow>,
     throttle: Option<Throttle>,
     options: FileStoreOptions,
     counters: Mutex<FileStoreCounters>,
@@ -124,6 +126,7 @@ impl FileStore {
         Ok(Self(Arc::new(Shared {
             service: builder.build(),
             uploads,
+            send_window: SendWindow::new(),
             throttle: options
                 .throttle
                 .then(|| Throttle::new(options.throttle_prefix_depth)),
@@ -176,10 +179,14 @@ impl FileStore {
         Ok(())
     }
 
-    async fn serve_connection(self, socket: TcpStream, permit: Arc<ConnectionPermit>) {
+    async fn serve_connection(self, mut socket: TcpStream, permit: Arc<ConnectionPermit>) {
         // This fails only on a connection that is already closed.
         _ = socket.set_nodelay(true);
+        let windowed_connection = self.0.send_window.add_connection(&socket);
         let service = service_fn(|mut request: Request<Incoming>| {
+            if let Some(connection) = &windowed_connection {
+                request.extensions_mut().insert(connection.clone());
+            }
             request.extensions_mut().insert(permit.clone());
             self.handle_request(request)
         });
@@ -187,7 +194,7 @@ impl FileStore {
             .timer(TokioTimer::new())
             .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
             .max_header_size(MAX_REQUEST_HEAD_BYTES)
-            .serve_connection(TokioIo::new(socket), service);
+            .serve_connection(TokioIo::new(&mut socket), service);
         let serve = async {
             if let Err(error) = connection.await {
                 tracing::debug!(%error, "a connection ended");
