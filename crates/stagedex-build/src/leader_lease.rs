@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::{ObjectVersion, Record, Store, WriteOutcome};
 use stagedex_table::Settings;
+
+use crate::endpoint_loss::{EndpointComparison, watch_endpoints};
 
 const LEASE_PATH: &str = "cluster/leader";
 
@@ -26,6 +29,9 @@ pub struct LeaderRecord {
     pub settings: Settings,
     /// Whether the leader stopped cleanly or resigned, so that a standby need not wait.
     pub is_released: bool,
+    /// The one of `--store-endpoints` that the leader cannot reach.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lost_endpoint_index: Option<usize>,
     /// Random, and specific to the leader's process.
     holder_id: u64,
 }
@@ -56,6 +62,7 @@ impl From<Format1Record> for LeaderRecord {
             release: None,
             settings,
             is_released: record.is_released,
+            lost_endpoint_index: None,
             holder_id: record.holder_id,
         }
     }
@@ -92,6 +99,7 @@ pub(crate) struct Candidate {
     record: LeaderRecord,
     /// The version of `record` in the store, while this candidate holds the lease.
     version: Option<ObjectVersion>,
+    comparison: EndpointComparison,
 }
 
 impl Candidate {
@@ -102,12 +110,14 @@ impl Candidate {
             release: Some(stagedex_core::RELEASE.into()),
             settings,
             is_released: false,
+            lost_endpoint_index: None,
             holder_id: store.environment().generate_random(),
         };
         Self {
             store: store.with_retry_timeout(get_poll_interval(&settings)),
             record,
             version: None,
+            comparison: EndpointComparison::default(),
         }
     }
 
@@ -161,9 +171,19 @@ impl Candidate {
             let is_own = value.holder_id == self.record.holder_id;
             if !(value.is_released || is_expired || is_own || is_restart) {
                 on_read(value);
-                return Ok(false);
+                let loss = value.lost_endpoint_index.map(|index| (value.epoch, index));
+                let (store, timeout) = (&self.store, value.settings.lease_timeout);
+                if !self
+                    .comparison
+                    .is_standby_better(store, timeout, loss)
+                    .await
+                {
+                    return Ok(false);
+                }
+                tracing::warn!("replacing a leader that has lost one of --store-endpoints");
             }
         }
+        self.record.lost_endpoint_index = None;
         let previous_epoch = current.as_ref().map_or(0, |record| record.value.epoch);
         self.record.epoch = self.record.epoch.max(previous_epoch) + 1;
         let outcome = match &current {
@@ -185,10 +205,22 @@ impl Candidate {
 
     /// Renews the lease until it is lost, and returns the reason.
     pub async fn hold_lease(&mut self) -> Error {
+        let (store, lease_timeout) = (self.store.clone(), self.record.settings.lease_timeout);
+        let lost_endpoint_index = Mutex::new(None);
+        let on_change = |index| *lost_endpoint_index.lock() = index;
+        tokio::select! {
+            biased;
+            cause = self.run_renewals(&lost_endpoint_index) => cause,
+            never = watch_endpoints(&store, lease_timeout, on_change) => never,
+        }
+    }
+
+    async fn run_renewals(&mut self, lost_endpoint_index: &Mutex<Option<usize>>) -> Error {
         let environment = self.store.environment().clone();
         let lease_timeout = self.record.settings.lease_timeout;
         loop {
             environment.sleep(lease_timeout / 4).await;
+            self.record.lost_endpoint_index = *lost_endpoint_index.lock();
             // A leader that cannot reach the store must close its connections, or its workers
             // would never look for its successor.
             let renewal = environment.timeout(lease_timeout * 3 / 4, self.renew_lease());

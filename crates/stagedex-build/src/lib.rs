@@ -23,6 +23,7 @@ mod description;
 mod dispatcher;
 mod driver;
 mod election;
+mod endpoint_loss;
 mod fallback_worker;
 mod final_files;
 mod format_1;

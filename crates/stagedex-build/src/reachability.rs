@@ -1,4 +1,4 @@
-//! Detects a leader that keeps its lease, while few nodes reach it or it lacks part of the store.
+//! Detects a leader that keeps its lease, while few nodes reach it.
 //!
 //! A leader cannot tell a partition from a fleet that is paused or gone. So the nodes that fail to
 //! reach it say so in the store, and a leader resigns if they outnumber its workers.
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result};
+use stagedex_core::Result;
 use stagedex_storage::{Store, WriteOutcome};
 
 use crate::LeaderRecord;
@@ -115,8 +115,6 @@ pub(crate) struct IsolationDetector {
     isolation_count: u32,
     /// Since the start of the process.
     minority_count: u32,
-    /// Since all endpoints were last reachable.
-    endpoint_loss_count: u32,
 }
 
 impl IsolationDetector {
@@ -126,9 +124,6 @@ impl IsolationDetector {
             biased;
             () = wait_for_unreachability(term, &mut self.isolation_count) => {}
             () = wait_for_minority(term, &mut self.minority_count) => {}
-            error = wait_for_endpoint_loss(term, &mut self.endpoint_loss_count) => {
-                return format!("one of --store-endpoints is unreachable: {error}");
-            }
         }
         "nodes cannot reach its --advertise URL".into()
     }
@@ -181,25 +176,4 @@ async fn wait_for_minority(term: &Term, resignation_count: &mut u32) {
         }
     }
     *resignation_count += 1;
-}
-
-/// The lease proves only that its own endpoint is reachable, but commits need all.
-async fn wait_for_endpoint_loss(term: &Term, resignation_count: &mut u32) -> Error {
-    let lease_timeout = term.options.settings.lease_timeout;
-    loop {
-        term.environment.sleep(lease_timeout).await;
-        let store = term.store.with_min_attempt_timeout(lease_timeout);
-        let retry_timeout = lease_timeout.saturating_mul(2_u32.saturating_pow(*resignation_count));
-        match store
-            .with_retry_timeout(retry_timeout)
-            .check_endpoints()
-            .await
-        {
-            Ok(()) => *resignation_count = 0,
-            Err(error) => {
-                *resignation_count += 1;
-                return error;
-            }
-        }
-    }
 }

@@ -42,4 +42,6 @@ pub use network::{Connection, Listener, Network, Receiver, Sender};
 pub use node::{JoinHandle, Node, NodeId};
 pub use seeds::run_seeds;
 pub use simulation::{Simulation, SimulationHandle};
-pub use store::{Fault, Operation, Request, Rule, SimulatedStore, StoreEvent, StoreFaults};
+pub use store::{
+    Fault, Operation, Request, Rule, SimulatedStore, StoreEvent, StoreFaults, get_endpoint_index,
+};

@@ -49,24 +49,33 @@ impl Store {
         }
     }
 
-    /// Fails if one of several endpoints stays unreachable for the retry timeout.
-    pub async fn check_endpoints(&self) -> Result<()> {
-        let check_endpoint = async |index| match self.request_record(index).await? {
+    /// Fails, with its index, if one of several endpoints stays unreachable for the retry timeout.
+    pub async fn check_endpoints(&self) -> Result<(), (usize, Error)> {
+        let check = async |index| self.check_endpoint(index).await.map_err(|it| (index, it));
+        if self.shared.endpoints.len() > 1 {
+            try_join_all((0..self.shared.endpoints.len()).map(check)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the endpoint at `index` stays unreachable for the retry timeout.
+    pub async fn check_endpoint(&self, index: usize) -> Result<()> {
+        if index >= self.shared.endpoints.len() {
+            let message = format!("--store-endpoints has no index {index}");
+            return Err(Error::invalid_input(message));
+        }
+        match self.request_record(index).await? {
             Err(failure) if failure.is_transient() => {
                 Err(failure.into_error("read", &get_record_path()))
             }
             _ => Ok(()),
-        };
-        if self.shared.endpoints.len() > 1 {
-            try_join_all((0..self.shared.endpoints.len()).map(check_endpoint)).await?;
         }
-        Ok(())
     }
 
     async fn request_record(&self, endpoint_index: usize) -> Result<Result<(), Failure>> {
         let path = get_record_path();
         let (location, options) = (self.locate_on(endpoint_index, &path)?, GetOptions::new());
-        let response = self.download(&location, &options, SMALL_REQUEST_TIMEOUT);
+        let response = self.download(&location, &options, SMALL_REQUEST_TIMEOUT, None);
         Ok(response.await.map(drop))
     }
 

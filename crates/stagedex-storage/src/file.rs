@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join};
+use futures::future::{BoxFuture, OptionFuture, try_join};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use roaring::RoaringBitmap;
@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 
 use crate::checksum::check_object_size;
 use crate::confirmation::confirm_damage;
+use crate::read_window::ReadQueue;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT};
 use crate::store::MAX_LOW_LATENCY_READS;
 use crate::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, Store};
@@ -248,13 +249,24 @@ impl Store {
     async fn download_range(&self, file: &FileRef, range: Range<u64>) -> Result<AlignedBuffer> {
         let location = self.locate(&file.path)?;
         let is_partial = range != (0..file.size_bytes);
+        let length = range.end - range.start;
         let options = GetOptions::new().with_range(is_partial.then_some(range));
-        let permits = match self.read_goal {
+        let socket_permits = match self.read_goal {
             ReadGoal::Throughput => &self.shared.transfer_permits,
             ReadGoal::Latency => &self.shared.low_latency_permits,
         };
-        let _permit = permits.acquire().await;
-        let response = self.download(&location, &options, LARGE_REQUEST_TIMEOUT);
+        let windows = self
+            .shared
+            .read_windows
+            .get(self.select_endpoint(&file.path));
+        let queue = windows.map(|windows| ReadQueue {
+            windows,
+            socket_permits,
+            length,
+            environment: self.environment(),
+        });
+        let _permit = OptionFuture::from(queue.is_none().then(|| socket_permits.acquire())).await;
+        let response = self.download(&location, &options, LARGE_REQUEST_TIMEOUT, queue.as_ref());
         match response.await {
             Ok((metadata, body)) => check_object_size(file, metadata.size).map(|()| body),
             Err(failure @ (Failure::NotFound | Failure::RangeNotSatisfiable)) => {

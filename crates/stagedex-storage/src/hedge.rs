@@ -3,62 +3,95 @@
 //! A store that loses power closes no connection, so a read that was in flight waits for its whole
 //! timeout, and with it every query that needs the same bytes. See `journal/store-client.md`.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use stagedex_core::SharedEnvironment;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A saturated store stalls all reads, and each copy costs it a connection. After a power loss the
 /// copies end quickly, so a few at a time suffice.
 pub(crate) const MAX_COPY_COUNT: usize = 2;
 
-/// Counts the responses and chunks that all copies of one read have received.
+/// Counts the responses and chunks that have arrived.
 #[derive(Default)]
-pub(crate) struct ReadProgress(AtomicU64);
+pub(crate) struct ReadProgress {
+    chunk_count: AtomicU64,
+    is_queued: AtomicBool,
+    progressed: Notify,
+}
 
 impl ReadProgress {
     pub fn record_chunk(&self) {
-        self.0.fetch_add(1, Relaxed);
+        self.chunk_count.fetch_add(1, Relaxed);
+        self.progressed.notify_waiters();
     }
 
-    async fn wait_until_stalled(&self, environment: &SharedEnvironment) {
+    /// Runs `wait`, which does not count as a stall.
+    pub async fn run_queued<F: Future>(&self, wait: F) -> F::Output {
+        self.is_queued.store(true, Relaxed);
+        let output = wait.await;
+        self.chunk_count.fetch_add(1, Relaxed);
+        self.is_queued.store(false, Relaxed);
+        output
+    }
+
+    /// Returns after one to two times `duration` without progress.
+    pub async fn wait_until_stalled(&self, environment: &SharedEnvironment, duration: Duration) {
         loop {
-            let count = self.0.load(Relaxed);
-            environment.sleep(STALL_DURATION).await;
-            if self.0.load(Relaxed) == count {
+            let count = self.chunk_count.load(Relaxed);
+            environment.sleep(duration).await;
+            if !self.is_queued.load(Relaxed) && self.chunk_count.load(Relaxed) == count {
                 return;
             }
         }
     }
 }
 
-/// Returns the first result of `read`. Each stall starts a copy, which replaces the previous one
-/// and needs one of `copy_permits`. The original continues, so a store that is only slow still
-/// answers it.
-pub(crate) async fn hedge_read<F: Future>(
+/// Returns the first result of `original` or of a copy, which needs one of `copy_permits`. A stall
+/// of the original starts a copy, and a stall of that replaces it. The original continues, and ends
+/// the copy when it resumes, so a store that is only slow does not send the bytes twice. Silence
+/// that is shorter than `get_usual_duration`, that of a whole read, is no stall.
+pub(crate) async fn hedge_read<T, F: Future<Output = T>>(
     environment: &SharedEnvironment,
     copy_permits: &Semaphore,
-    progress: &ReadProgress,
-    read: impl Fn() -> F,
-) -> F::Output {
-    let copies = async {
-        progress.wait_until_stalled(environment).await;
+    get_usual_duration: impl Fn() -> Duration,
+    (original, progress): (impl Future<Output = T>, &ReadProgress),
+    (start_copy, copy_progress): (impl Fn() -> F, &ReadProgress),
+) -> T {
+    let run_copies = async || loop {
+        let _permit = copy_permits.acquire().await;
+        tokio::select! {
+            biased;
+            result = Box::pin(start_copy()) => return result,
+            () = copy_progress.wait_until_stalled(environment, STALL_DURATION) => {}
+        }
+    };
+    let hedge_stalls = async {
         loop {
-            let _permit = copy_permits.acquire().await;
+            progress
+                .wait_until_stalled(environment, STALL_DURATION)
+                .await;
+            let remaining_time = get_usual_duration().saturating_sub(STALL_DURATION);
+            let hedge_stall = async {
+                if !remaining_time.is_zero() {
+                    environment.sleep(remaining_time).await;
+                }
+                run_copies().await
+            };
             tokio::select! {
                 biased;
-                result = Box::pin(read()) => return result,
-                () = progress.wait_until_stalled(environment) => {}
+                () = progress.progressed.notified() => {}
+                result = hedge_stall => return result,
             }
         }
     };
     tokio::select! {
         biased;
-        result = read() => result,
-        result = copies => result,
+        result = original => result,
+        result = hedge_stalls => result,
     }
 }
 
@@ -88,7 +121,15 @@ mod tests {
             environment.sleep(Duration::from_millis(10)).await;
         };
         let progress = ReadProgress::default();
-        let reads = (0..READ_COUNT).map(|_| hedge_read(&environment, &permits, &progress, read));
+        let reads = (0..READ_COUNT).map(|_| {
+            hedge_read(
+                &environment,
+                &permits,
+                || Duration::ZERO,
+                (read(), &progress),
+                (read, &progress),
+            )
+        });
         let result = simulation
             .block_on(environment.timeout(Duration::from_millis(10_500), join_all(reads)));
         (request_count.get() - READ_COUNT, result.is_some())

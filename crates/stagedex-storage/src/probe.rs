@@ -14,16 +14,10 @@ const RACER_COUNT: usize = 16;
 const ABANDONED_AGE: Duration = Duration::from_secs(600);
 
 impl Store {
-    /// Races conditional writes on every endpoint and fails if any race has two winners.
+    /// Races conditional writes on one endpoint and fails if any race has two winners.
     ///
     /// A sequential check is not enough: some stores test the condition and write without a lock.
-    pub async fn probe_conditional_writes(&self) -> Result<()> {
-        let endpoint_indexes = 0..self.shared.endpoints.len();
-        try_join_all(endpoint_indexes.map(|index| self.probe_endpoint(index))).await?;
-        Ok(())
-    }
-
-    async fn probe_endpoint(&self, endpoint_index: usize) -> Result<()> {
+    pub(crate) async fn probe_endpoint(&self, endpoint_index: usize) -> Result<()> {
         let directory = format!("{RESERVED_DIRECTORY}/probe");
         let probe_id = self.environment().generate_random();
         let mut paths: Vec<_> = (0..ROUND_COUNT)

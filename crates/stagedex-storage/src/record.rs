@@ -27,7 +27,7 @@ const FIRST_BOUND_FORMAT_VERSION: u16 = 3;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectVersion {
     pub(crate) etag: Option<String>,
-    generation: Option<String>,
+    pub(crate) generation: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -223,8 +223,14 @@ impl Store {
     /// Returns the condition for replacing the object at `path`, which may be damaged, or `None` if
     /// there is none.
     pub async fn read_object_version(&self, path: &str) -> Result<Option<ObjectVersion>> {
-        let location = self.locate(path)?;
-        let metadata = confirm_absence(|| self.read_object_metadata(&location)).await?;
+        self.read_object_version_at(&self.locate(path)?).await
+    }
+
+    pub(crate) async fn read_object_version_at(
+        &self,
+        location: &Location<'_>,
+    ) -> Result<Option<ObjectVersion>> {
+        let metadata = confirm_absence(|| self.read_object_metadata(location)).await?;
         Ok(metadata.map(|metadata| ObjectVersion {
             etag: metadata.e_tag,
             generation: metadata.version,
@@ -356,7 +362,7 @@ impl Store {
         let mut options = GetOptions::new().with_if_none_match(etag);
         let response = loop {
             match self
-                .download(location, &options, SMALL_REQUEST_TIMEOUT)
+                .download(location, &options, SMALL_REQUEST_TIMEOUT, None)
                 .await
             {
                 // The ETag may have been damaged in transit, and a store may refuse a malformed one.

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use stagedex_core::{AlignedBuffer, Error, ErrorKind, Result};
 
 use crate::file::ReadGoal;
 use crate::hedge::{ReadProgress, hedge_read};
+use crate::read_window::{ReadPermit, ReadQueue};
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT};
 use crate::store::Location;
 use crate::{MAX_OBJECT_SIZE, Store};
@@ -43,49 +45,76 @@ impl Store {
         }
     }
 
-    /// Downloads an object or a range. The timeout limits each stall, not the whole transfer.
+    /// Downloads an object or a range. The timeout limits each stall, not the whole transfer. Each
+    /// attempt first waits in `queue`.
     pub(crate) async fn download(
         &self,
         location: &Location<'_>,
         options: &GetOptions,
         initial_timeout: Duration,
+        queue: Option<&ReadQueue<'_>>,
     ) -> Result<(ObjectMeta, AlignedBuffer), Failure> {
-        let progress = &ReadProgress::default();
-        let attempt = |timeout| async move {
-            let response = self.send_get(location, options.clone(), timeout).await?;
-            progress.record_chunk();
-            let metadata = response.meta.clone();
-            let length = response.range.end - response.range.start;
-            if length > MAX_OBJECT_SIZE {
-                return Err(Failure::Permanent(format!("it has {length} bytes")));
-            }
-            let mut body = AlignedBuffer::with_capacity(length as usize);
-            let mut chunks = response.into_stream();
-            while let Some(chunk) = self.await_response(timeout, chunks.try_next()).await? {
+        let (progress, copy_progress) = (&ReadProgress::default(), &ReadProgress::default());
+        let original = self.retry(initial_timeout, |timeout| async move {
+            let permit = queue.map(|queue| progress.run_queued(queue.acquire_permit(timeout)));
+            let permit = OptionFuture::from(permit).await.transpose()?;
+            let record_chunk = || {
                 progress.record_chunk();
-                self.counters.read_bytes.add(chunk.len());
-                body.extend_from_slice(&chunk);
+                permit.iter().for_each(ReadPermit::record_chunk);
+            };
+            let result = self
+                .receive_object(location, options, timeout, &record_chunk)
+                .await;
+            if let Some(permit) = permit {
+                permit.finish(result.is_ok());
             }
-            let received_length = body.len() as u64;
-            if received_length != length {
-                let message = format!("received {received_length} of {length} bytes");
-                return Err(Failure::Transient(message));
-            }
-            Ok((metadata, body))
-        };
-        let read = || self.retry(initial_timeout, attempt);
-        match self.read_goal {
-            ReadGoal::Throughput => read().await,
-            ReadGoal::Latency => {
-                hedge_read(
-                    self.environment(),
-                    &self.shared.hedge_permits,
-                    progress,
-                    read,
-                )
-                .await
-            }
+            result
+        });
+        // The box keeps the futures of all readers small, and within the compiler's limit on depth.
+        let original = Box::pin(original);
+        if matches!(self.read_goal, ReadGoal::Throughput) {
+            return original.await;
         }
+        let record_chunk = &|| copy_progress.record_chunk();
+        let attempt = |timeout| self.receive_object(location, options, timeout, record_chunk);
+        hedge_read(
+            self.environment(),
+            &self.shared.hedge_permits,
+            || queue.map_or(Duration::ZERO, ReadQueue::get_read_duration),
+            (original, progress),
+            (|| self.retry(initial_timeout, attempt), copy_progress),
+        )
+        .await
+    }
+
+    /// Sends one GET and receives its body. Calls `record_chunk` whenever something arrives.
+    async fn receive_object(
+        &self,
+        location: &Location<'_>,
+        options: &GetOptions,
+        timeout: Duration,
+        record_chunk: &(dyn Fn() + Sync),
+    ) -> Result<(ObjectMeta, AlignedBuffer), Failure> {
+        let response = self.send_get(location, options.clone(), timeout).await?;
+        record_chunk();
+        let metadata = response.meta.clone();
+        let length = response.range.end - response.range.start;
+        if length > MAX_OBJECT_SIZE {
+            return Err(Failure::Permanent(format!("it has {length} bytes")));
+        }
+        let mut body = AlignedBuffer::with_capacity(length as usize);
+        let mut chunks = response.into_stream();
+        while let Some(chunk) = self.await_response(timeout, chunks.try_next()).await? {
+            record_chunk();
+            self.counters.read_bytes.add(chunk.len());
+            body.extend_from_slice(&chunk);
+        }
+        let received_length = body.len() as u64;
+        if received_length != length {
+            let message = format!("received {received_length} of {length} bytes");
+            return Err(Failure::Transient(message));
+        }
+        Ok((metadata, body))
     }
 
     /// Sends one PUT.

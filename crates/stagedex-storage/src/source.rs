@@ -250,7 +250,7 @@ impl SourceBucket {
         let location = self.store.locate(&object.key)?;
         match self
             .store
-            .download(&location, &options, LARGE_REQUEST_TIMEOUT)
+            .download(&location, &options, LARGE_REQUEST_TIMEOUT, None)
             .await
         {
             // The comparison covers a store that ignores `If-Match`.

@@ -19,6 +19,7 @@ use crate::counters::{AtomicCounters, StoreCounters};
 use crate::file::ReadGoal;
 use crate::hedge::MAX_COPY_COUNT;
 use crate::options::{CloudProvider, StoreOptions};
+use crate::read_window::ReadWindows;
 use crate::table_cache::TableCache;
 
 /// The limit of a single PUT on Azure, which is lower than those of S3 and GCS. Nothing is uploaded
@@ -48,6 +49,9 @@ pub(crate) struct Shared {
     /// The label of a new store is empty.
     counters_by_label: Mutex<BTreeMap<String, Arc<AtomicCounters>>>,
     pub tables: TableCache,
+    /// Those of each endpoint. A single endpoint has none, since a cloud store needs all of the
+    /// reads in flight that the permits allow, however long each takes.
+    pub read_windows: Vec<ReadWindows>,
     pub transfer_permits: Semaphore,
     pub low_latency_permits: Semaphore,
     pub hedge_permits: Semaphore,
@@ -86,7 +90,15 @@ impl Store {
 
     /// Wraps `client`, which should not retry writes by itself.
     pub fn new(client: Arc<dyn ObjectStore>, environment: SharedEnvironment) -> Self {
-        let clients = Clients::from_clients([client]);
+        Self::new_with_endpoints(vec![client], environment)
+    }
+
+    /// Like [`Self::new`], with one of `clients`, which must not be empty, for each endpoint.
+    pub fn new_with_endpoints(
+        clients: Vec<Arc<dyn ObjectStore>>,
+        environment: SharedEnvironment,
+    ) -> Self {
+        let clients = Clients::from_clients(clients);
         Self::from_clients(None, clients, String::new(), environment)
     }
 
@@ -102,7 +114,12 @@ impl Store {
         environment: SharedEnvironment,
     ) -> Self {
         let counters = Arc::<AtomicCounters>::default();
+        let read_windows = match clients.endpoints.len() {
+            1 => Vec::new(),
+            count => (0..count).map(|_| ReadWindows::new()).collect(),
+        };
         let shared = Shared {
+            read_windows,
             cloud_provider,
             endpoints: clients.endpoints,
             record_refusal: clients.record_refusal,
@@ -202,7 +219,12 @@ impl Store {
             .map_err(|error| Error::invalid_input(format!("invalid store path {path:?}: {error}")))
     }
 
-    pub(crate) fn select_endpoint(&self, path: &str) -> usize {
+    pub fn count_endpoints(&self) -> usize {
+        self.shared.endpoints.len()
+    }
+
+    /// Returns the index of the endpoint that holds `path`.
+    pub fn select_endpoint(&self, path: &str) -> usize {
         (XxHash3_64::oneshot(path.as_bytes()) % self.shared.endpoints.len() as u64) as usize
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{pending, ready};
+use futures::future::pending;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::path::Path;
@@ -240,8 +240,9 @@ impl ObjectStore for StoreClient {
             None => 0..metadata.size,
         };
         let body = body.slice(range.start as usize..range.end as usize);
+        let chunks = self.get_store().stream_body(location.as_ref(), body);
         Ok(GetResult {
-            payload: GetResultPayload::Stream(stream::once(ready(Ok(body))).boxed()),
+            payload: GetResultPayload::Stream(chunks.map(Ok).boxed()),
             meta: metadata,
             range,
             attributes: Default::default(),

@@ -1,6 +1,7 @@
 //! The simulated object store: its objects, its observers and its faults.
 
 mod client;
+mod endpoints;
 mod faults;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ use stagedex_storage::decode_record;
 use twox_hash::XxHash3_64;
 
 pub(crate) use self::client::StoreClient;
+use self::endpoints::Uplink;
+pub use self::endpoints::get_endpoint_index;
 pub use self::faults::{Fault, Operation, Request, Rule, StoreFaults};
 use crate::NodeId;
 use crate::executor::Executor;
@@ -49,6 +52,8 @@ struct State {
     clock_offset: Duration,
     accepts_update_of_missing_key: bool,
     rules: Vec<Rule>,
+    /// By the index of the endpoint.
+    uplinks: BTreeMap<usize, Uplink>,
 }
 
 /// The store's side of the simulation. Its methods act at once and bypass faults and observers.
@@ -68,6 +73,7 @@ impl SimulatedStore {
             clock_offset: Duration::ZERO,
             accepts_update_of_missing_key: false,
             rules: Vec::new(),
+            uplinks: BTreeMap::new(),
         };
         Self {
             executor,

@@ -6,6 +6,7 @@ mod catch_up;
 mod compaction;
 mod damage;
 mod definitions;
+mod endpoints;
 mod failover;
 mod fixture;
 mod imports;
