@@ -9,7 +9,7 @@ use stagedex_cache::{Cache, Medium, Pin};
 use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Cancellation, FileRef, Result};
 use stagedex_search::{Job, Resource, ResourceKind, Searcher, ShardResult, ShardTask, Snapshot};
-use stagedex_storage::verify_object;
+use stagedex_storage::{Store, verify_object};
 use stagedex_table::Manifest;
 use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement};
 use tokio::sync::Semaphore;
@@ -21,6 +21,8 @@ pub(crate) struct SearchBackend {
     pub searcher: Searcher,
     pub pools: Arc<ThreadPools>,
     pub memory: MemoryPool,
+    /// The store that `cache` reads.
+    store: Store,
     /// The further threads over which expensive jobs may spread their scans.
     scan_threads: Arc<Semaphore>,
 }
@@ -28,6 +30,7 @@ pub(crate) struct SearchBackend {
 impl SearchBackend {
     pub fn new(
         cache: Cache,
+        store: Store,
         pools: ThreadPools,
         scan_thread_count: usize,
         memory: MemoryPool,
@@ -36,6 +39,7 @@ impl SearchBackend {
             searcher: Searcher::new(cache.clone()),
             memory,
             cache,
+            store,
             pools: Arc::new(pools),
             scan_threads: Arc::new(Semaphore::new(scan_thread_count)),
         }
@@ -113,6 +117,15 @@ impl Backend for SearchBackend {
         })
     }
 
+    fn count_endpoints(&self) -> usize {
+        self.store.count_endpoints()
+    }
+
+    fn find_endpoint(&self, resource: &Resource) -> Option<usize> {
+        let file = resource.find_source_file()?;
+        Some(self.store.select_endpoint(&file.path))
+    }
+
     fn load_resource(
         &self,
         resource: &Resource,
@@ -154,8 +167,9 @@ impl Backend for SearchBackend {
         self.pools.load_cores.record_query_load(job_count);
     }
 
+    /// It counts each chunk, since a slow endpoint may take longer for one step than a stall lasts.
     fn count_read_bytes(&self) -> u64 {
-        self.cache.get_statistics().store_read_bytes
+        self.store.get_counters().read_bytes
     }
 
     fn measure_load_cpu_time(&self) -> Duration {

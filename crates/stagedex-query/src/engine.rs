@@ -59,7 +59,13 @@ impl QueryEngine {
         let threads_per_core = if options.cache.disk.is_some() { 2 } else { 1 };
         let pools = ThreadPools::new(threads_per_core * thread_count)?;
         let memory = options.memory.clone();
-        let backend = Arc::new(SearchBackend::new(cache, pools, thread_count - 1, memory));
+        let backend = Arc::new(SearchBackend::new(
+            cache,
+            file_store.clone(),
+            pools,
+            thread_count - 1,
+            memory,
+        ));
         let weak_backend = Arc::downgrade(&backend);
         options.memory.add_reclaimer(move |missing_bytes| {
             if let Some(backend) = weak_backend.upgrade() {

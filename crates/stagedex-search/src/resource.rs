@@ -93,6 +93,16 @@ impl Resource {
         }
     }
 
+    /// Returns the one file that it reads, or `None` if it may read other resources.
+    pub fn find_source_file(&self) -> Option<&FileRef> {
+        match &self.content {
+            Content::OpenFile(_, file) | Content::WholeFile(file) => Some(file),
+            Content::Fragment(fragment, _) => Some(&fragment.file),
+            Content::Deletions(deletions) => deletions.file.as_ref(),
+            _ => None,
+        }
+    }
+
     /// Whether it is computed from other resources, and only speeds up queries.
     pub fn is_derived(&self) -> bool {
         matches!(

@@ -97,6 +97,16 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Returns the number of the store's endpoints.
+    fn count_endpoints(&self) -> usize {
+        1
+    }
+
+    /// Returns the endpoint that holds a resource, or `None` if it may be made from other resources.
+    fn find_endpoint(&self, _source: &Self::Source) -> Option<usize> {
+        None
+    }
+
     /// Also returns the memory that the resource holds. Dropping the future stops the work.
     fn load_resource(
         &self,

@@ -29,6 +29,7 @@ mod hedging;
 mod invalidation;
 mod load_limit;
 mod load_plan;
+mod load_queue;
 mod loader;
 mod metrics;
 mod node;

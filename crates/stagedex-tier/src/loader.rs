@@ -1,6 +1,6 @@
 //! Loads what the node's shards need, and unloads the rest. Nothing else loads ahead of queries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +16,7 @@ use crate::backend::{Backend, Placement, Resource, ResourceKind};
 use crate::catalog::Resources;
 use crate::load_limit::{DemandClass, count_allowed_loads};
 use crate::load_plan::{Demand, DemandKey, Footprint, LoadPlan, ResourceMap};
+use crate::load_queue::{Load, LoadQueue};
 use crate::protocol::{Capacity, ShardKey};
 use crate::usage::StallDetector;
 
@@ -144,10 +145,7 @@ struct State<B: Backend> {
     demand_indexes: BTreeMap<DemandKey, usize>,
     progress: Vec<DemandProgress>,
     entries: ResourceMap<Entry<B>>,
-    queue: VecDeque<(u128, DemandClass)>,
-    /// Whether each running load is large.
-    running_loads: BTreeMap<u128, bool>,
-    max_large_count: usize,
+    queue: LoadQueue,
     utilization: f64,
     replan_time: Option<Duration>,
     /// See [`MAX_UNPLANNED_BYTES`].
@@ -157,10 +155,6 @@ struct State<B: Backend> {
 }
 
 impl<B: Backend> State<B> {
-    fn count_large_loads(&self) -> usize {
-        self.running_loads.values().filter(|&&it| it).count()
-    }
-
     fn has_demands(&self, demands: &[Demand<B::Source>]) -> bool {
         let get_identity = |demand: &Demand<_>| {
             let resources = Arc::as_ptr(&demand.resources).addr();
@@ -213,7 +207,7 @@ impl<B: Backend> State<B> {
             let (started_placement, footprint) = entry.footprint.unzip();
             if entry.placement != started_placement {
                 (entry.load, entry.start_time) = (None, None);
-                self.running_loads.remove(id);
+                self.queue.running.remove(id);
             }
             let is_demanded = !entry.demand_indexes.is_empty();
             if is_demanded && entry.placement.is_none() {
@@ -226,7 +220,7 @@ impl<B: Backend> State<B> {
         });
     }
 
-    fn rebuild_queue(&mut self, now: Duration) {
+    fn rebuild_queue(&mut self, backend: &B, now: Duration) {
         self.progress = vec![DemandProgress::default(); self.demands.len()];
         for entry in self.entries.values() {
             entry.add_to_progress(&mut self.progress);
@@ -251,11 +245,16 @@ impl<B: Backend> State<B> {
         };
         let mut queue = Vec::from_iter(self.entries.iter().filter(|(_, it)| it.needs_load(now)));
         queue.sort_by_cached_key(|(_, entry)| get_priority(entry));
-        let describe_entry = |(&id, entry)| {
+        let describe_entry = |(&id, entry): (_, &Entry<B>)| {
             let ((demand_class, ..), ..) = get_priority(entry);
-            (id, demand_class)
+            Load {
+                id,
+                demand_class,
+                is_large: entry.is_large(),
+                endpoint_index: backend.find_endpoint(&entry.resource().source),
+            }
         };
-        self.queue = queue.into_iter().map(describe_entry).collect();
+        self.queue.pending = queue.into_iter().map(describe_entry).collect();
     }
 }
 
@@ -271,6 +270,7 @@ pub(crate) struct Loader<B: Backend> {
 
 impl<B: Backend> Loader<B> {
     pub fn new(backend: Arc<B>, environment: SharedEnvironment, capacity: Capacity) -> Self {
+        let queue = LoadQueue::new(backend.count_endpoints());
         Self {
             progressed: Notify::new(),
             backend,
@@ -282,9 +282,7 @@ impl<B: Backend> Loader<B> {
                 demand_indexes: BTreeMap::new(),
                 progress: Vec::new(),
                 entries: ResourceMap::default(),
-                queue: VecDeque::new(),
-                running_loads: BTreeMap::new(),
-                max_large_count: MAX_LARGE_LOAD_COUNT,
+                queue,
                 utilization: 0.0,
                 replan_time: None,
                 unplanned_bytes: 0,
@@ -322,7 +320,7 @@ impl<B: Backend> Loader<B> {
         let plan = LoadPlan::new(&state.demands, self.capacity, &find_current);
         state.apply_plan(&plan, now);
         state.unload_resources(plan.free, now);
-        state.rebuild_queue(now);
+        state.rebuild_queue(&self.backend, now);
         let has_timer = |it: &Entry<B>| it.demand_indexes.is_empty() || it.failure.is_some();
         let has_timers = state.entries.values().any(has_timer);
         state.replan_time = has_timers.then_some(now + REPLAN_INTERVAL);
@@ -361,9 +359,9 @@ impl<B: Backend> Loader<B> {
     /// Returns the number of large loads that are running.
     pub fn limit_large_loads(self: &Arc<Self>, max_count: usize) -> usize {
         let mut state = self.state.lock();
-        state.max_large_count = max_count;
+        state.queue.max_large_count = max_count;
         self.start_loads(&mut state);
-        state.count_large_loads()
+        state.queue.count_large_loads()
     }
 
     /// Loads outlast an outage of the store. On a healthy store, they fail after their retries.
@@ -388,7 +386,7 @@ impl<B: Backend> Loader<B> {
     pub fn is_stalled(&self, interval: Duration) -> bool {
         let loaded_bytes = self.count_loaded_bytes();
         let (state, now) = (&mut *self.state.lock(), self.environment.now());
-        let running = state.running_loads.keys();
+        let running = state.queue.running.keys();
         let start_time = running
             .filter_map(|id| state.entries.get(id)?.start_time)
             .min();
@@ -400,16 +398,11 @@ impl<B: Backend> Loader<B> {
 
     fn start_loads(self: &Arc<Self>, state: &mut State<B>) -> Option<()> {
         loop {
-            let (id, demand_class) = *state.queue.front()?;
-            let max_count =
-                count_allowed_loads(self.capacity.thread_count, state.utilization, demand_class);
-            let large_count = state.count_large_loads();
-            let entry = state.entries.get_mut(&id)?;
-            if state.running_loads.len() >= max_count
-                || (entry.is_large() && large_count >= state.max_large_count)
-            {
-                return Some(());
-            }
+            let (thread_count, utilization) = (self.capacity.thread_count, state.utilization);
+            let count_slots = |class| count_allowed_loads(thread_count, utilization, class);
+            let index = state.queue.find_next(count_slots)?;
+            let load = state.queue.pending[index];
+            let entry = state.entries.get_mut(&load.id)?;
             let placement = entry.placement?;
             if entry.footprint.is_none_or(|(last, _)| last != placement) {
                 let footprint = Footprint::estimate(entry.resource(), placement)?;
@@ -417,8 +410,8 @@ impl<B: Backend> Loader<B> {
             }
             entry.start_time.get_or_insert(self.environment.now());
             entry.load = Some(self.spawn_load(entry, placement));
-            state.running_loads.insert(id, entry.is_large());
-            state.queue.pop_front();
+            state.queue.running.insert(load.id, load);
+            state.queue.pending.remove(index);
         }
     }
 
@@ -475,7 +468,7 @@ impl<B: Backend> Loader<B> {
             footprint.record_memory(memory_bytes);
         }
         entry.load = None;
-        state.running_loads.remove(&id);
+        state.queue.running.remove(&id);
         self.update_plan(state, self.environment.now());
     }
 
@@ -532,7 +525,7 @@ impl<B: Backend> Loader<B> {
             self.progressed.notify_waiters();
         }
         entry.load = None;
-        state.running_loads.remove(&id);
+        state.queue.running.remove(&id);
         if state.unplanned_bytes > MAX_UNPLANNED_BYTES {
             return self.update_plan(state, now);
         }
