@@ -109,3 +109,18 @@ Query nodes saturate stores too, when many load at once. Every read then stalls,
 a second, which [collapsed a store](fleet-eighth.md#the-second-attempt). A process now has at most two copies in flight.
 After a power loss, copies end within a round trip, so the others follow quickly. On a fleet the limit kept the store within its descriptors, but
 [its reads still timed out](fleet-eighth.md#the-third-attempt).
+
+They now wait in [a window for each endpoint](slow-endpoint.md), which also changed when a copy starts and ends.
+
+## Sharing the start-up probe
+
+A probe costs an endpoint 96 writes, about 90 read-backs and 48 connections. Every coordinator probed every endpoint, so 106 of them [took a minute](fleet-eighth.md#the-scripts) to start on 54 stores.
+
+| Option | Assessment |
+| --- | --- |
+| Later coordinators probe a sample (`6e979b2a`) | They act on endpoints that nobody has tested since a server was replaced. |
+| A permanent mark on each endpoint that has passed | The same: the mark outlives the server, and a copy of the data has it too. |
+| Probe only before leading | It adds the probe to every failover. |
+| Accept another coordinator's race if it began after one's own start (chosen) | The evidence is as recent as before. A coordinator that starts alone saves nothing, but then no endpoint has more than one probe to serve. |
+
+Another coordinator's race does not test this one's network path. So each still races on one random endpoint, which also checks its permissions, and sends two writes that must be refused to each of the others. Only a proxy that evaluates conditions without a lock, for just one coordinator and some of its endpoints, could now pass unnoticed. A single endpoint is probed as before.

@@ -6,8 +6,10 @@ Found by an independent test by a model.
 
 **Cause.** The leader's term depended only on the endpoint that holds its lease, and failed swaps of a head never ended it.
 
-**Fix.** With several endpoints, the leader reads a small record from each once in a lease timeout. It resigns if one stays unreachable for another. That wait doubles with each resignation, since the endpoint may be down for all coordinators.
+**Fix.** With several endpoints, the leader reads a small record from each once in a lease timeout. If one stays unreachable for another, the leader names it in its lease. A standby takes over once that endpoint has answered each of its checks for a lease timeout, and all others answer too. The leader repeats the same check and clears the field within 5/8 of a lease timeout, so an endpoint that recovers for all changes no leader.
 
-**Test.** `test_standby_replaces_a_leader_that_lost_one_store_endpoint`.
+At first the leader resigned by itself, after a wait that doubled each time. On a fleet, [one slow endpoint](../slow-endpoint.md) then caused seven changes of leader, none of which helped.
 
-**Cost.** One GET for each endpoint in a lease timeout, and none with a single endpoint. An endpoint that is down for all nodes causes a few changes of leader.
+**Test.** `test_standby_replaces_a_leader_that_lost_one_store_endpoint`, and `builds::endpoints` in the simulation.
+
+**Cost.** One GET for each endpoint in a lease timeout, and none with a single endpoint. The takeover comes a lease timeout later than the resignation did.
