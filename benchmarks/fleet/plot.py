@@ -16,7 +16,7 @@ BANDS = {
     "sample, train": ["sample", "train"],
     "shuffle": ["shuffle"],
     "merge": ["merge"],
-    "partition": ["partition", "calibrate"],
+    "partition": ["partition", "copies", "calibrate"],
     "scalar": ["scalar", "scalar_merge", "scalar_finish"],
     "text": ["text"],
     "text_merge": ["text_merge", "text_collect"],

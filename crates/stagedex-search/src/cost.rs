@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use stagedex_core::{Result, RowAddress};
+use stagedex_index::Hit;
 use stagedex_text::{estimate_sum_cost, estimate_text_cost};
-use stagedex_vector::{estimate_exact_nanoseconds, estimate_search_cost};
+use stagedex_vector::{HitCode, estimate_exact_nanoseconds, estimate_search_cost};
 
 use crate::boost::Signal;
 use crate::plan::{Plan, VectorPlan};
@@ -24,6 +25,8 @@ const MATCHED_FRACTION: f64 = 1.0 / 32.0;
 const BOOST_NANOSECONDS: f64 = 15.0;
 /// The time to look up one key, or the alternatives of one term, in a cached vocabulary.
 const LOOKUP_NANOSECONDS: f64 = 200_000.0;
+/// The time to compare a hit with the lists of one partition.
+const COPY_LOOKUP_NANOSECONDS: f64 = 5000.0;
 const POINT_READ_NANOSECONDS: f64 = 2000.0;
 /// A returned value is held as read, assembled, and encoded as JSON, which is longer.
 const COLUMN_COPY_COUNT: u64 = 6;
@@ -86,6 +89,17 @@ impl Cost {
             column_bytes.min(MAX_COLUMN_BYTES),
         );
         Ok(cost)
+    }
+
+    /// Returns the cost of finding the copies of `hits` in the largest shard.
+    pub(crate) fn for_copies(snapshot: &Snapshot, plan: &Plan, hits: &[(Hit, HitCode)]) -> Self {
+        let (mut cost, view) = (Self::default(), snapshot.get_largest_view());
+        cost.add_rows(hits.len() as u64, COPY_LOOKUP_NANOSECONDS);
+        cost.result_bytes = plan.source.candidate_count as u64 * HIT_BYTES;
+        for text in &plan.source.text_matches {
+            cost.add_text_search(view, text);
+        }
+        cost
     }
 
     /// Returns the cost of `lookup_count` lookups that precede a search, each for `entry_count` results.

@@ -22,7 +22,7 @@ use crate::plan::Plan;
 use crate::preparation::{Preparation, Prepared};
 use crate::profile::{PlanProfile, SharedProfile, StepProfile};
 use crate::projection::{ProjectedRows, Projection};
-use crate::ranking::Ranking;
+use crate::ranking::{Ranking, RepeatedRequest};
 use crate::result_limit::check_column_bytes;
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
@@ -329,8 +329,11 @@ impl Query {
     }
 
     fn create_search_step(&self, plan: Arc<Plan>) -> Result<Step> {
-        let cost = Cost::for_search(&self.snapshot, &plan)?;
         let repeated_request = self.ranking.repeated_request.as_ref();
+        let cost = match repeated_request {
+            Some(RepeatedRequest::Copies(hits)) => Cost::for_copies(&self.snapshot, &plan, hits),
+            _ => Cost::for_search(&self.snapshot, &plan)?,
+        };
         let shard_indexes = match repeated_request.and_then(|it| it.get_shards()) {
             Some(indexes) => indexes.to_vec(),
             None => (0..self.snapshot.shard_count()).collect(),

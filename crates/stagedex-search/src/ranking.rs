@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Metric, Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_text::TextRequest;
-use stagedex_vector::{RepeatOptions, ShardEstimates};
+use stagedex_vector::{HitCode, RepeatOptions, ShardEstimates};
 
 use crate::collector::Collected;
 use crate::hit_list::{keep_lowest_hits, list_sorted_addresses};
@@ -23,6 +23,8 @@ pub(crate) struct Candidates {
     pub hits: Vec<Hit>,
     /// With the index of each shard, if a vector index was searched.
     pub estimates: Vec<(u32, ShardEstimates)>,
+    /// Those of `hits` that may have a copy which a shard missed.
+    pub hit_codes: Vec<(RowAddress, HitCode)>,
     pub text: TextCandidates,
     pub collected: Collected,
     /// The boosts of the hits of both rankings, if the query has a vector.
@@ -33,6 +35,8 @@ pub(crate) struct Candidates {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RepeatedRequest {
     Vector(RepeatOptions),
+    /// Finds the rows that tie with these ascending hits.
+    Copies(Vec<(Hit, HitCode)>),
     /// The request of each source, with exact statistics.
     Text(Vec<TextRequest>),
     /// The collectors of a query with a vector need its nearest rows, here in ascending order.
@@ -44,7 +48,7 @@ impl RepeatedRequest {
     pub fn get_shards(&self) -> Option<&[u32]> {
         match self {
             Self::Vector(options) => options.get_repeated_shards(),
-            Self::Text(_) | Self::Collect(_) => None,
+            Self::Copies(_) | Self::Text(_) | Self::Collect(_) => None,
         }
     }
 }
@@ -55,6 +59,8 @@ pub(crate) struct Ranking {
     text: TextCandidates,
     text_hits: Option<Vec<Hit>>,
     factors: HashMap<RowAddress, f32>,
+    /// Those of the hits whose copies were not looked up yet.
+    hit_codes: HashMap<RowAddress, HitCode>,
     vector_options: RepeatOptions,
     /// Those of the shards that a repeated vector search omits.
     kept_estimates: Vec<(u32, ShardEstimates)>,
@@ -69,7 +75,7 @@ impl Ranking {
     pub fn merge_candidates(
         &mut self,
         plan: &Plan,
-        shards: Vec<Candidates>,
+        mut shards: Vec<Candidates>,
     ) -> Result<Option<Vec<Hit>>> {
         let mut estimates = std::mem::take(&mut self.kept_estimates);
         if !estimates.is_empty() {
@@ -77,8 +83,15 @@ impl Ranking {
                 BTreeSet::from_iter(shards.iter().flat_map(|it| &it.hits).map(|it| it.address));
             self.hits.retain(|hit| !found.contains(&hit.address));
         }
+        if matches!(self.repeated_request, Some(RepeatedRequest::Copies(_))) {
+            let known = BTreeSet::from_iter(self.hits.iter().map(|hit| hit.address));
+            for candidates in &mut shards {
+                candidates.hits.retain(|hit| !known.contains(&hit.address));
+            }
+        }
         for candidates in shards {
             self.hits.extend(candidates.hits);
+            self.hit_codes.extend(candidates.hit_codes);
             self.factors.extend(candidates.factors);
             estimates.extend(candidates.estimates);
             self.collected.add_results(candidates.collected);
@@ -115,6 +128,11 @@ impl Ranking {
             self.hits
                 .retain(|hit| get_distance(vector.metric, hit) <= max_distance);
         }
+        let coded_hits = self.take_coded_hits();
+        if !coded_hits.is_empty() {
+            self.repeated_request = Some(RepeatedRequest::Copies(coded_hits));
+            return Ok(None);
+        }
         if plan.source.vector.is_some()
             && !plan.collectors.is_empty()
             && !matches!(self.repeated_request, Some(RepeatedRequest::Collect(_)))
@@ -124,6 +142,20 @@ impl Ranking {
             return Ok(None);
         }
         self.finish_ranking(plan).map(Some)
+    }
+
+    /// Returns the hits whose copies must be looked up. A hit that ties with one of those is included, so
+    /// that no shard returns it again.
+    fn take_coded_hits(&mut self) -> Vec<(Hit, HitCode)> {
+        let (codes, mut coded_hits) = (std::mem::take(&mut self.hit_codes), Vec::new());
+        let get_code = |hit: &Hit| codes.get(&hit.address).copied();
+        for ties in self.hits.chunk_by(|a, b| a.value == b.value) {
+            if let Some(first_code) = ties.iter().find_map(get_code) {
+                let add_code = |hit: &Hit| (hit.clone(), get_code(hit).unwrap_or(first_code));
+                coded_hits.extend(ties.iter().map(add_code));
+            }
+        }
+        coded_hits
     }
 
     fn finish_ranking(&mut self, plan: &Plan) -> Result<Vec<Hit>> {

@@ -30,6 +30,9 @@ impl ShardTask {
             Operation::ReadColumns { .. } | Operation::ReadValues { .. } => return 0,
             Operation::ReadVectors(_) => return 1,
             Operation::CountAlternatives(..) => return 2,
+            Operation::Repeat(_, request) if matches!(**request, RepeatedRequest::Copies(_)) => {
+                return 3;
+            }
             Operation::Search(plan) => (1, plan),
             Operation::Repeat(plan, _) => (2, plan),
         };

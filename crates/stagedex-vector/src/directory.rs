@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, pod_collect_to_vec};
 use bytes::Bytes;
+use roaring::RoaringBitmap;
 use stagedex_core::{Error, FileRef, FileSource, Result, Segment, codec};
 
 use crate::list::List;
@@ -19,6 +20,8 @@ pub struct Directory {
     pub lists: Vec<List>,
     pub rows: RowMap,
     pub addresses: AddressMap,
+    /// See [`crate::SegmentMetadata::marked_row_count`].
+    pub marked_rows: RoaringBitmap,
     pub leaf_count: u64,
     /// The first list of each bucket of centroids, followed by the list count.
     bucket_starts: Vec<u32>,
@@ -27,9 +30,11 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Returns the content of a directory file. `lists` are sorted by centroid.
-    pub fn encode(rows: &RowMap, lists: &[List]) -> Bytes {
-        codec::encode(&(rows, Bytes::copy_from_slice(cast_slice(lists))))
+    /// Returns the chunks of a directory file. `lists` are sorted by centroid.
+    pub fn encode(rows: &RowMap, lists: &[List], marked_rows: &RoaringBitmap) -> Vec<Bytes> {
+        let lists = codec::encode(&(rows, Bytes::copy_from_slice(cast_slice(lists))));
+        let marks = (!marked_rows.is_empty()).then(|| codec::encode(marked_rows));
+        [lists].into_iter().chain(marks).collect()
     }
 
     /// Returns the directory with its size in memory.
@@ -40,12 +45,17 @@ impl Directory {
         let size_bytes = size_of_val(&directory.lists[..])
             + size_of_val(&directory.bucket_starts[..])
             + size_of_val(&directory.rows.spans[..])
+            + directory.marked_rows.serialized_size()
             + directory.rows.heap_bytes();
         Ok((directory, size_bytes as u64))
     }
 
     fn parse(content: &[u8]) -> Option<Self> {
-        let (rows, lists): (RowMap, Bytes) = codec::decode(content).ok()?;
+        let ((rows, lists), marks): ((RowMap, Bytes), _) = codec::decode_prefix(content).ok()?;
+        let marked_rows = match marks {
+            [] => RoaringBitmap::new(),
+            marks => codec::decode(marks).ok()?,
+        };
         let lists: Vec<List> = pod_collect_to_vec(&lists);
         if !lists.is_sorted_by_key(|list| list.centroid)
             || lists.iter().any(|list| list.row_count == 0)
@@ -70,6 +80,7 @@ impl Directory {
             addresses: AddressMap::new(rows.spans.clone()),
             lists,
             rows,
+            marked_rows,
             bucket_starts,
             bucket_shift,
         })

@@ -85,15 +85,50 @@ impl ListFormat {
         get_offset(rows.start)..get_offset(rows.end) + TILE_PADDING_BYTES as u64
     }
 
-    /// Returns the row numbers, with their [`EXTRA_COPY_BIT`], in a range from [`Self::locate_rows`].
-    pub fn iterate_row_words<'a>(&self, content: &'a [u8]) -> impl Iterator<Item = u32> + use<'a> {
+    /// Returns the tiles in a range from [`Self::locate_rows`].
+    #[inline]
+    pub fn iterate_row_tiles<'a>(
+        &self,
+        content: &'a [u8],
+    ) -> impl Iterator<Item = RowTile<'a>> + use<'a> {
         let record_bytes = self.rows.record_bytes;
         let tiles = content[..content.len() - TILE_PADDING_BYTES].chunks(LANE_COUNT * record_bytes);
-        tiles.flat_map(move |tile| {
-            let words = tile.as_chunks().0;
-            words[words.len() - tile.len() / record_bytes..]
-                .iter()
-                .map(|&word| u32::from_le_bytes(word))
+        tiles.map(move |tile| {
+            let (words, row_count) = (tile.as_chunks().0, tile.len() / record_bytes);
+            let (factors, rows) = words[words.len() - 2 * row_count..].split_at(row_count);
+            RowTile {
+                first_words: &words[..row_count],
+                factors,
+                rows,
+            }
+        })
+    }
+
+    /// Returns the row numbers, with their [`EXTRA_COPY_BIT`], in a range from [`Self::locate_rows`].
+    pub fn iterate_row_words<'a>(&self, content: &'a [u8]) -> impl Iterator<Item = u32> + use<'a> {
+        let words = self.iterate_row_tiles(content).flat_map(|tile| tile.rows);
+        words.map(|&word| u32::from_le_bytes(word))
+    }
+}
+
+/// Three words of each entry of a tile.
+#[derive(Clone, Copy)]
+pub struct RowTile<'a> {
+    first_words: &'a [[u8; 4]],
+    pub factors: &'a [[u8; 4]],
+    /// With their [`EXTRA_COPY_BIT`].
+    pub rows: &'a [[u8; 4]],
+}
+
+impl RowTile<'_> {
+    /// Returns the first word and the factors of each entry, and its row word.
+    pub fn iterate_entries(self) -> impl Iterator<Item = ([u32; 2], u32)> {
+        (0..self.rows.len()).map(move |lane| {
+            let words = [self.first_words[lane], self.factors[lane]];
+            (
+                words.map(u32::from_le_bytes),
+                u32::from_le_bytes(self.rows[lane]),
+            )
         })
     }
 }

@@ -29,6 +29,10 @@ pub struct SegmentMetadata {
     pub row_count: u64,
     /// The number of scan codes in all lists.
     pub copy_count: u64,
+    /// The number of rows that may have a copy in any segment of the same build. Only the build that
+    /// trained the model marks them, so it is `None` for other segments.
+    #[serde(default)]
+    pub marked_row_count: Option<u64>,
     pub calibration: Calibration,
     #[serde(skip)]
     pub(crate) legacy: Option<legacy::SegmentMetadata>,
@@ -49,6 +53,11 @@ impl SegmentMetadata {
     /// Returns whether the segment has storage format 1 or 2.
     pub fn is_legacy(&self) -> bool {
         self.legacy.is_some()
+    }
+
+    /// Returns whether the segment may have copies of other segments' rows that no build has marked.
+    pub fn has_unmarked_rows(&self) -> bool {
+        self.marked_row_count.is_none() && self.row_count > 0 && !self.is_legacy()
     }
 
     /// Returns whether ordinary queries may be ranked by the table's own vectors.

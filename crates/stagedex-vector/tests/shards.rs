@@ -5,10 +5,12 @@ mod common;
 use std::ops::Range;
 
 use common::recording::RecordingIndex;
-use common::{BuildOptions, FRAGMENT_ROW_COUNT, create_table, generate_vectors, get_row_number};
+use common::{
+    BuildOptions, FRAGMENT_ROW_COUNT, TestIndex, create_table, generate_vectors, get_row_number,
+};
 use stagedex_core::{MemoryFiles, Metric, PlanRequest, RowAddress, Segment, TaskGraph};
 use stagedex_index::{IndexType, LayeredFiles, build_segment_locally};
-use stagedex_vector::VectorIndex;
+use stagedex_vector::{SegmentMetadata, VectorIndex};
 
 const FRAGMENT: u64 = FRAGMENT_ROW_COUNT as u64;
 const SHARDS: [Range<u64>; 3] = [0..FRAGMENT, FRAGMENT..FRAGMENT, FRAGMENT..3 * FRAGMENT];
@@ -75,4 +77,48 @@ fn output_of_the_model_task_is_a_base_segment() {
     let (graph, outputs) = run_graph(&files, Some(model));
     assert_eq!(graph.model_task, None);
     check_segments(&outputs, model, &files);
+}
+
+#[test]
+fn build_marks_the_copies_in_all_shards_with_any_number_of_tasks() {
+    let shard_row_count = 4 * FRAGMENT_ROW_COUNT;
+    let mut vectors = generate_vectors(3 * shard_row_count, 16, 1);
+    // The first shard has 100 vectors twice, and shares 300 others with the last.
+    for (source, destination, count) in [(0, 100, 100), (200, 2 * shard_row_count, 300)] {
+        for index in 0..count {
+            vectors[destination + index] = vectors[source + index].clone();
+        }
+    }
+    // The tasks of the second case are so many that their marks are merged. Each partition of the third
+    // has several buckets, so that no task can tell which of its rows are unique.
+    for (task_memory_bytes, partition_count, expected) in [
+        (1 << 30, 400, [500, 0, 300]),
+        (96 << 10, 400, [500, 0, 300]),
+        (96 << 10, 1, [shard_row_count as u64; 3]),
+    ] {
+        let options = BuildOptions {
+            shard_count: 3,
+            task_memory_bytes,
+            partition_count: Some(partition_count),
+            ..BuildOptions::new(Metric::L2)
+        };
+        let table = create_table(&vectors, 16);
+        let graph = options.with_request(&table, |it| VectorIndex.plan_segment(it).unwrap());
+        let tasks = graph.tasks.iter();
+        let task_count = tasks
+            .filter(|it| graph.stages[it.stage as usize].name == "copies")
+            .count();
+        assert_eq!(task_count > 48, task_memory_bytes < 1 << 20, "{task_count}");
+        let index = TestIndex::build(table, options);
+        let count_marks = |it| {
+            SegmentMetadata::decode(it)
+                .unwrap()
+                .marked_row_count
+                .unwrap()
+        };
+        assert_eq!(
+            Vec::from_iter(index.segments.iter().map(count_marks)),
+            expected
+        );
+    }
 }

@@ -145,12 +145,17 @@ fn find_candidates(
             plan.source.vector.is_none().then_some(&[][..]),
         ),
         Some(RepeatedRequest::Vector(options)) => (Some(options), None),
+        Some(RepeatedRequest::Copies(hits)) => {
+            return vector::search_copies(context, shards, &plan.source, hits);
+        }
         Some(RepeatedRequest::Text(_)) => (None, None),
         Some(RepeatedRequest::Collect(rows)) => (None, Some(&rows[..])),
     };
     let mut candidates = Candidates::default();
     if let Some((vector, options)) = plan.source.vector.as_ref().zip(vector_options) {
-        candidates = vector::search_vectors(context, shards, vector, options)?;
+        // Fusion and boosts give copies different scores.
+        let needs_ties = plan.source.text.is_none() && plan.source.boosts.is_empty();
+        candidates = vector::search_vectors(context, shards, vector, options, needs_ties)?;
     }
     if let Some(nearest_rows) = nearest_rows.filter(|_| !plan.collectors.is_empty()) {
         candidates.collected = matches::collect_matches(context, shards, plan, nearest_rows)?;

@@ -1,25 +1,27 @@
 //! Vector search through an index's segments, and an exact scan of the rows that they do not cover.
 
-use stagedex_core::{FragmentSlice, Result};
+use stagedex_core::{FragmentSlice, Result, RowAddress};
 use stagedex_index::{Hit, RowFilter, RowSource, scan_in_parallel};
 use stagedex_vector::{
-    ExactSearch, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
-    estimate_exact_nanoseconds, search_segments,
+    ExactSearch, HitCode, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
+    estimate_exact_nanoseconds, find_copies, list_hit_codes, search_segments,
 };
 
 use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
 use crate::hit_list::keep_lowest_hits;
-use crate::plan::VectorPlan;
+use crate::plan::{SourcePlan, VectorPlan};
 use crate::ranking::Candidates;
 use crate::row_slices::cover_matches;
 
+/// With `needs_ties`, the result has the codes of the hits that may have copies.
 pub(super) fn search_vectors<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
     plan: &VectorPlan,
     options: &RepeatOptions,
+    needs_ties: bool,
 ) -> Result<Candidates> {
     let mut candidates = Candidates::default();
     let is_searched = |shard: &&ShardSelection<'_>| {
@@ -31,10 +33,11 @@ pub(super) fn search_vectors<'a>(
         let mut hits = scan_uncovered_rows(context, shard, plan)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
         if let Some(position) = plan.index_position {
-            let (index_hits, mut estimates) =
-                search_index(context, shard, plan, position, options)?;
+            let (index_hits, mut estimates, codes) =
+                search_index(context, shard, plan, position, options, needs_ties)?;
             estimates.add_scanned_hits(&hits);
             candidates.estimates.push((shard.shard_index, estimates));
+            candidates.hit_codes.extend(codes);
             hits.extend(index_hits);
         }
         candidates.hits.extend(hits);
@@ -42,6 +45,57 @@ pub(super) fn search_vectors<'a>(
     }
     Ok(candidates)
 }
+
+/// Returns the rows that tie with one of `hits`, and have a smaller key.
+pub(super) fn search_copies<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &SourcePlan,
+    hits: &[(Hit, HitCode)],
+) -> Result<Candidates> {
+    let mut candidates = Candidates::default();
+    let Some(plan) = &source.vector else {
+        return Ok(candidates);
+    };
+    if let Some(position) = plan.index_position {
+        let step = context.start_step();
+        let filters = SegmentFilter::create_all(context, shards, position)?;
+        let segments = &list_segments(&filters)?;
+        let scope = create_scope(context, plan, segments)?;
+        candidates.hits = find_copies(&plan.query, hits, &scope, &context.cache)?;
+        context.finish_step(step, "vector_copies", || {
+            StepCounts::from_rows(candidates.hits.len())
+        });
+    }
+    Ok(candidates)
+}
+
+fn list_segments<'a>(filters: &'a [SegmentFilter<'_>]) -> Result<Vec<SearchedSegment<'a>>> {
+    let segments = filters.iter().map(|filter| {
+        Ok(SearchedSegment {
+            segment: &filter.view.segment,
+            metadata: filter.view.get_vector_metadata()?,
+            rows: filter,
+        })
+    });
+    segments.collect()
+}
+
+fn create_scope<'a>(
+    context: &TaskContext<'_>,
+    plan: &'a VectorPlan,
+    segments: &'a [SearchedSegment<'a>],
+) -> Result<SearchScope<'a>> {
+    Ok(SearchScope {
+        segments,
+        column_id: context.snapshot.schema().find_column(&plan.column)?.1.id,
+        row_fraction: 1.0,
+        exact_ranking_bound: None,
+        route: plan.route.as_ref(),
+    })
+}
+
+type IndexResult = (Vec<Hit>, ShardEstimates, Vec<(RowAddress, HitCode)>);
 
 /// The search is approximate, so it must not use the hits of other shards. Its result would then depend
 /// on which shards share a task, and so on the node that received the query.
@@ -51,30 +105,28 @@ fn search_index<'a>(
     plan: &VectorPlan,
     index_position: usize,
     options: &RepeatOptions,
-) -> Result<(Vec<Hit>, ShardEstimates)> {
+    needs_ties: bool,
+) -> Result<IndexResult> {
     let step = context.start_step();
     shard.use_repeatable_estimate()?;
     let filters = SegmentFilter::create_all(context, std::slice::from_ref(shard), index_position)?;
-    let segments = filters.iter().map(|filter| {
-        Ok(SearchedSegment {
-            segment: &filter.view.segment,
-            metadata: filter.view.get_vector_metadata()?,
-            rows: filter,
-        })
-    });
+    let segments = &list_segments(&filters)?;
     let row_fraction = if options.concentrated_shards.contains(&shard.shard_index) {
         1.0
     } else {
         shard.view.live_row_count as f64 / context.snapshot.count_live_rows().max(1) as f64
     };
     let scope = SearchScope {
-        segments: &segments.collect::<Result<Vec<_>>>()?,
-        column_id: context.snapshot.schema().find_column(&plan.column)?.1.id,
         row_fraction,
         exact_ranking_bound: options.exact_ranking_bound,
-        route: plan.route.as_ref(),
+        ..create_scope(context, plan, segments)?
     };
     let result = search_segments(&plan.query, &scope, &context.cache)?;
+    let mut codes = Vec::new();
+    if needs_ties {
+        let min_key = context.snapshot.get_min_unmarked_key(index_position);
+        codes = list_hit_codes(&result, &scope, min_key, &context.cache)?;
+    }
     context.finish_step(step, "vector_index", || StepCounts {
         row_count: result.hits.len(),
         scanned_row_count: result.statistics.scanned_row_count,
@@ -85,7 +137,7 @@ fn search_index<'a>(
         address: filters[index].get_table_address(hit.address),
         ..hit
     });
-    Ok((hits.collect(), result.estimates))
+    Ok((hits.collect(), result.estimates, codes))
 }
 
 fn scan_uncovered_rows(

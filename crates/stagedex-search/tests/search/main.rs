@@ -15,4 +15,6 @@ mod results;
 mod routing;
 mod text_scoring;
 mod text_sources;
+mod vector_copies;
+mod vector_fixture;
 mod vector_recall;

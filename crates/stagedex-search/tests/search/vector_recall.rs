@@ -2,16 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
-use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
-use arrow_schema::{DataType, Field};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use stagedex_core::{ColumnType, ErrorKind, Metric, Schema};
-use stagedex_rows::create_arrow_schema;
+use stagedex_core::{ErrorKind, Metric};
 
 use crate::common::*;
+use crate::vector_fixture::*;
 
 const MIN_RECALL: f64 = 0.95;
 const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
@@ -22,58 +20,6 @@ const QUERY_COUNT: usize = 300;
 /// If this many queries have `CLEAR_RECALL`, the others do not run.
 const FIRST_QUERY_COUNT: usize = 25;
 const CLEAR_RECALL: f64 = 0.98;
-
-type Vector = Vec<f32>;
-
-fn draw_normal(random: &mut StdRng) -> f32 {
-    let radius = (-2.0 * (1.0 - random.random::<f32>()).ln()).sqrt();
-    radius * (std::f32::consts::TAU * random.random::<f32>()).cos()
-}
-
-fn draw_vectors(random: &mut StdRng, count: usize, dimension: usize) -> Vec<Vector> {
-    let draw_vector = |_| (0..dimension).map(|_| draw_normal(random)).collect();
-    (0..count).map(draw_vector).collect()
-}
-
-/// Returns `first + factor * second`.
-fn add_scaled(first: &[f32], factor: f32, second: &[f32]) -> Vector {
-    let pairs = first.iter().zip(second);
-    pairs.map(|(a, b)| a + factor * b).collect()
-}
-
-fn scale_vector(vector: &[f32], factor: f32) -> Vector {
-    vector.iter().map(|value| value * factor).collect()
-}
-
-/// Clusters in a random subspace, with a little noise outside it.
-struct Distribution {
-    basis: Vec<Vector>,
-    centers: Vec<Vector>,
-}
-
-impl Distribution {
-    fn new(random: &mut StdRng, dimension: usize) -> Self {
-        let rank = dimension.min(24);
-        Self {
-            basis: draw_vectors(random, rank, dimension),
-            centers: draw_vectors(random, 40, rank),
-        }
-    }
-
-    fn draw_row(&self, random: &mut StdRng) -> Vector {
-        let noise = draw_vectors(random, 1, self.basis[0].len()).remove(0);
-        let (mut row, center) = (scale_vector(&noise, 0.03), self.centers.choose(random));
-        for (axis, weight) in self.basis.iter().zip(center.unwrap()) {
-            let weight = (weight + 0.7 * draw_normal(random)) / (self.basis.len() as f32).sqrt();
-            row = add_scaled(&row, weight, axis);
-        }
-        row
-    }
-
-    fn draw_rows(&self, random: &mut StdRng, count: usize) -> Vec<Vector> {
-        (0..count).map(|_| self.draw_row(random)).collect()
-    }
-}
 
 /// How appended rows differ from those that the model was trained for.
 #[derive(Clone, Copy, Debug)]
@@ -92,9 +38,9 @@ enum Append {
 
 impl Append {
     /// Returns `row_count` rows, and `QUERY_COUNT` further ones.
-    fn draw_rows(self, random: &mut StdRng, base: &Distribution, row_count: usize) -> Vec<Vector> {
+    fn draw_rows(self, random: &mut StdRng, base: &Clusters, row_count: usize) -> Vec<Vector> {
         let dimension = base.basis[0].len();
-        let other = Distribution::new(random, dimension);
+        let other = Clusters::new(random, dimension);
         let centers = base.draw_rows(random, row_count);
         let draw_row = |index: usize| match self {
             Self::Drifted { scale } => scale_vector(&other.draw_row(random), scale),
@@ -121,57 +67,6 @@ impl Append {
     }
 }
 
-fn create_table(dimension: usize) -> TestTable {
-    let integer_type = ColumnType::Arrow("Int64".into());
-    let mut table = TestTable::new(Schema::new("id").with_columns([
-        ("id", integer_type.clone()),
-        ("embedding", ColumnType::new_vector(dimension as u32)),
-        ("category", integer_type),
-    ]));
-    table.task_row_count = None;
-    table
-}
-
-/// Appends one fragment. A row's key is its position in the table.
-fn append_vectors(table: &mut TestTable, vectors: &[Vector]) {
-    let fragments = table.manifest.fragments.iter();
-    let first_id: i64 = fragments.map(|it| i64::from(it.row_count)).sum();
-    let ids = first_id..first_id + vectors.len() as i64;
-    let columns: Vec<ArrayRef> = vec![
-        Arc::new(Int64Array::from_iter_values(ids.clone())),
-        Arc::new(FixedSizeListArray::new(
-            Arc::new(Field::new_list_field(DataType::Float32, false)),
-            vectors[0].len() as i32,
-            Arc::new(Float32Array::from(vectors.concat())),
-            None,
-        )),
-        Arc::new(Int64Array::from_iter_values(ids.map(|id| id % 7))),
-    ];
-    let schema = create_arrow_schema(&table.manifest.schema).unwrap();
-    table.append_batch(&RecordBatch::try_new(schema, columns).unwrap());
-}
-
-fn build_index(table: &mut TestTable, metric: Metric, shard_count: usize) {
-    let spec = create_vector_spec("vectors", "embedding", metric);
-    table.build_indexes(&[spec], shard_count);
-}
-
-fn create_node(table: &TestTable) -> TestNode {
-    let mut node = TestNode::create_warm(table);
-    (node.may_read_store, node.group_length) = (true, 1);
-    node
-}
-
-/// Returns the key and the distance of each hit.
-fn find_hits(node: &TestNode, request: &Value) -> Vec<(i64, f64)> {
-    let rows: Vec<Value> = serde_json::from_str(node.run_query(request).rows.get()).unwrap();
-    let decode_row = |row: &Value| {
-        let distance = row["_distance"].as_f64().unwrap_or(f64::INFINITY);
-        (row["id"].as_i64().unwrap(), distance)
-    };
-    rows.iter().map(decode_row).collect()
-}
-
 /// Returns the mean recall of `request` with each of `queries`.
 fn measure_recall(node: &TestNode, queries: &[Vector], mut request: Value) -> f64 {
     let (mut found_count, mut expected_count) = (0, 0);
@@ -194,10 +89,7 @@ fn find_failures(append: Append, metric: Metric, dimension: usize, seed: u64) ->
     let random = &mut StdRng::seed_from_u64(seed);
     let shard_count = *[1, 4].choose(random).unwrap();
     let row_count = *[400, 3000, 6000].choose(random).unwrap();
-    let (base, mut table) = (
-        Distribution::new(random, dimension),
-        create_table(dimension),
-    );
+    let (base, mut table) = (Clusters::new(random, dimension), create_table(dimension));
     for _ in 0..4 {
         append_vectors(&mut table, &base.draw_rows(random, BASE_ROW_COUNT / 4));
     }
@@ -359,10 +251,7 @@ fn shard_with_all_hits_in_many_fragments_keeps_recall() {
 fn row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards() {
     for (metric, dimension) in [(Metric::L2, 64), (Metric::Cosine, 384)] {
         let random = &mut StdRng::seed_from_u64(1);
-        let (base, mut table) = (
-            Distribution::new(random, dimension),
-            create_table(dimension),
-        );
+        let (base, mut table) = (Clusters::new(random, dimension), create_table(dimension));
         let originals = base.draw_rows(random, BASE_ROW_COUNT);
         let perturb_row = |row: &Vector| add_scaled(row, 1e-5, &base.draw_row(random));
         let variants: Vec<_> = originals[..50].iter().map(perturb_row).collect();
@@ -399,7 +288,7 @@ fn copy_in_an_appended_segment_does_not_displace_its_original() {
 fn only_row_far_from_the_model_has_its_distance() {
     let random = &mut StdRng::seed_from_u64(1);
     let mut table = create_table(64);
-    let base = Distribution::new(random, 64);
+    let base = Clusters::new(random, 64);
     append_vectors(&mut table, &base.draw_rows(random, BASE_ROW_COUNT));
     build_index(&mut table, Metric::L2, 1);
     let mut row = scale_vector(&draw_vectors(random, 1, 64)[0], 1e5);
@@ -436,7 +325,7 @@ fn more_undecided_rows_than_a_search_holds_are_all_ranked() {
 #[test]
 fn projected_cosine_index_has_a_subnormal_vector() {
     let random = &mut StdRng::seed_from_u64(1);
-    let mut rows = Distribution::new(random, 384).draw_rows(random, BASE_ROW_COUNT);
+    let mut rows = Clusters::new(random, 384).draw_rows(random, BASE_ROW_COUNT);
     let mut query = vec![0.0; 384];
     query[0] = 1.0;
     rows[7] = scale_vector(&query, f32::from_bits(2));
@@ -453,7 +342,7 @@ fn projected_cosine_index_has_a_subnormal_vector() {
 fn tight_cluster_is_assigned_to_its_own_centroids() {
     for seed in 0..4 {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (base, mut table) = (Distribution::new(random, 16), create_table(16));
+        let (base, mut table) = (Clusters::new(random, 16), create_table(16));
         let mut rows = Append::Scaled { scale: 1e-3 }.draw_rows(random, &base, BASE_ROW_COUNT);
         let queries = rows.split_off(BASE_ROW_COUNT);
         append_vectors(&mut table, &base.draw_rows(random, BASE_ROW_COUNT));
@@ -507,10 +396,7 @@ fn queries_near_small_remote_topics_keep_recall() {
     let mut failures = Vec::new();
     for (dimension, topic_count, scale) in [(384, 30, 1.0), (384, 30, 0.85), (768, 100, 1.0)] {
         let random = &mut StdRng::seed_from_u64(1);
-        let (base, mut table) = (
-            Distribution::new(random, dimension),
-            create_table(dimension),
-        );
+        let (base, mut table) = (Clusters::new(random, dimension), create_table(dimension));
         append_vectors(&mut table, &base.draw_rows(random, 20_000));
         build_index(&mut table, Metric::L2, 1);
         let topics = draw_vectors(random, topic_count, dimension);
@@ -576,10 +462,7 @@ fn tiny_inner_products_that_tie_are_in_key_order() {
 fn loaded_node_ranks_duplicates_without_the_store() {
     for (dimension, group_size, spread) in [(64, 2, 0.0), (64, 100, 0.0), (384, 10, 1e-4)] {
         let random = &mut StdRng::seed_from_u64(1);
-        let (base, mut table) = (
-            Distribution::new(random, dimension),
-            create_table(dimension),
-        );
+        let (base, mut table) = (Clusters::new(random, dimension), create_table(dimension));
         let rows =
             Append::Duplicated { group_size, spread }.draw_rows(random, &base, BASE_ROW_COUNT);
         rows.chunks(rows.len() / 2)
@@ -632,7 +515,7 @@ fn node_loads_no_vectors_that_the_codes_rank() {
     let mut table = create_table(64);
     append_vectors(
         &mut table,
-        &Distribution::new(random, 64).draw_rows(random, BASE_ROW_COUNT),
+        &Clusters::new(random, 64).draw_rows(random, BASE_ROW_COUNT),
     );
     build_index(&mut table, Metric::L2, 1);
     let node = TestNode::create_warm(&table);

@@ -7,14 +7,14 @@ use super::exchange::Sections;
 use super::record::{Chunk, RowLabels};
 
 /// Divides the partitions, in order, into buckets of about equal weight in the sample.
-struct BucketMap {
+pub struct BucketMap {
     /// The first bucket of each partition, and the number of buckets over which it is spread.
     /// It is empty if there is one bucket, so that a small build does not pay for a large model.
     spans: Vec<(u32, u32)>,
 }
 
 impl BucketMap {
-    fn new(weights: &[f32], bucket_count: u32) -> Self {
+    pub fn new(weights: &[f32], bucket_count: u32) -> Self {
         if bucket_count == 1 {
             return Self { spans: Vec::new() };
         }
@@ -30,6 +30,12 @@ impl BucketMap {
         Self {
             spans: weights.iter().map(get_span).collect(),
         }
+    }
+
+    #[inline]
+    pub fn has_several_buckets(&self, partition: u32) -> bool {
+        let span = self.spans.get(partition as usize);
+        span.is_some_and(|&(_, count)| count > 1)
     }
 
     #[inline]

@@ -139,7 +139,18 @@ pub fn read_sections(
     visit: impl FnMut(Sections) -> Result<()>,
 ) -> Result<()> {
     let files: Vec<_> = step.inputs.iter().flat_map(|input| &input.files).collect();
-    let parts = read_offsets(step, &files, &sections)?;
+    read_file_sections(step, &files, sections, batch_bytes, visit)
+}
+
+/// Like [`read_sections`], for `files`.
+pub fn read_file_sections(
+    step: Step<'_>,
+    files: &[&FileRef],
+    sections: Range<u32>,
+    batch_bytes: u64,
+    visit: impl FnMut(Sections) -> Result<()>,
+) -> Result<()> {
+    let parts = read_offsets(step, files, &sections)?;
     visit_parts(step, parts, sections, batch_bytes, visit)
 }
 

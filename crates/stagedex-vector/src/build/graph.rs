@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
 
+use super::copy_marks::{count_hash_sections, estimate_hash_bytes};
 use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_TASK_BYTES, Plan, fit_task_memory, get_input_bytes, select_shard_rows};
 use super::principal_axes::get_axis_training_bytes;
@@ -16,12 +17,13 @@ use crate::refine_file::has_refine_files;
 
 /// The name and the priority of each stage. A shard's partition tasks precede the shuffle tasks of
 /// others, so that query nodes can load its final files early.
-const STAGES: [(&str, u8); 6] = [
+const STAGES: [(&str, u8); 7] = [
     ("sample", 6),
     ("train", 6),
     ("shuffle", 3),
     ("merge", 4),
     ("partition", 5),
+    ("copies", 6),
     ("calibrate", 6),
 ];
 /// Limits the sample's exchange, which has no merge round, unless memory requires more tasks.
@@ -92,7 +94,7 @@ fn get_fixed_bytes(plan: &Plan, kind: &TaskKind) -> u64 {
     let window_bytes = plan.window_bytes.min(4 * plan.total_bytes);
     let is_projected = plan.expects_projection;
     let scratch_bytes = match kind {
-        TaskKind::Partition { .. } => window_bytes,
+        TaskKind::Partition { .. } => window_bytes + estimate_hash_bytes(plan),
         TaskKind::Shuffle | TaskKind::GroupSample if is_projected => {
             (1 + PREFETCHED_WINDOW_COUNT as u64) * window_bytes
         }
@@ -191,7 +193,8 @@ impl GraphBuilder<'_> {
             TaskKind::Shuffle => 2,
             TaskKind::Merge { .. } => 3,
             TaskKind::Partition { .. } | TaskKind::Single => 4,
-            TaskKind::MergeReports | TaskKind::CollectRows | TaskKind::Calibrate => 5,
+            TaskKind::MarkCopies { .. } | TaskKind::MergeMarks => 5,
+            TaskKind::MergeReports | TaskKind::CollectRows | TaskKind::Calibrate => 6,
         };
         let has_inputs = !inputs.is_empty();
         // Training may exceed the memory that the request gives a task.
@@ -251,6 +254,7 @@ impl GraphBuilder<'_> {
                 model_bytes + query_bytes + plan.batch_bytes * 5 / 2
             }
             TaskKind::Merge { .. } => 2 * plan.batch_bytes,
+            TaskKind::MarkCopies { .. } | TaskKind::MergeMarks => 2 * plan.task_bytes,
             TaskKind::MergeReports | TaskKind::CollectRows => {
                 model_bytes + query_bytes + FIXED_MEMORY_BYTES
             }
@@ -371,7 +375,7 @@ impl GraphBuilder<'_> {
         let get_collection = |shard: u32| collections.start + shard..collections.start + shard + 1;
         let is_calibrated = self.plan.held_out_row_count > 0;
         let mut partition_tasks = Vec::new();
-        let mut reports = self.visit_shards(|graph, _| {
+        let reports = self.visit_shards(|graph, _| {
             let first_task = graph.tasks.len() as u32;
             for exchange in &shuffles[graph.range_index as usize].1 {
                 for section in 0..exchange.section_count {
@@ -385,13 +389,9 @@ impl GraphBuilder<'_> {
             }
             partition_tasks.push(first_task..graph.tasks.len() as u32);
         });
-        let report_count = reports.len() as u64;
-        if report_count > MAX_DIRECT_REPORT_COUNT {
-            let parts = split_range(reports.clone(), report_count.isqrt());
-            reports = self.add_tasks(parts, |graph, reports| {
-                graph.add_task(TaskKind::MergeReports, reports, None, 0..0)
-            });
-        }
+        let marks = self.add_copy_marking(&partition_tasks);
+        let marks = self.add_report_merges(marks, &TaskKind::MergeMarks);
+        let reports = self.add_report_merges(reports, &TaskKind::MergeReports);
         self.visit_shards(|graph, _| {
             let task = graph.add_task(TaskKind::Calibrate, reports.clone(), model, 0..0);
             let own = get_collection(graph.range_index);
@@ -404,7 +404,39 @@ impl GraphBuilder<'_> {
                 },
             );
             graph.add_side_inputs(task, partition_tasks[graph.range_index as usize].clone());
+            if !partition_tasks[graph.range_index as usize].is_empty() {
+                graph.add_side_inputs(task, marks.clone());
+            }
         });
+    }
+
+    /// Returns `reports` or, if they are too many for the last tasks, new tasks of `kind` that merge them.
+    fn add_report_merges(&mut self, reports: Range<u32>, kind: &TaskKind) -> Range<u32> {
+        let report_count = reports.len() as u64;
+        if report_count <= MAX_DIRECT_REPORT_COUNT {
+            return reports;
+        }
+        self.add_tasks(split_range(reports, report_count.isqrt()), |graph, part| {
+            graph.add_task(kind.clone(), part, None, 0..0)
+        })
+    }
+
+    /// Adds the tasks that compare each bucket across the shards, each of which has `partition_tasks`.
+    fn add_copy_marking(&mut self, partition_tasks: &[Range<u32>]) -> Range<u32> {
+        let bucket_count = partition_tasks.iter().map(Range::len).fold(0, usize::max);
+        let sections = 0..count_hash_sections(self.plan);
+        let parts =
+            (0..bucket_count).flat_map(|bucket| sections.clone().map(move |it| (bucket, it)));
+        self.add_tasks(parts, |graph, (bucket, section)| {
+            let task = graph.add_task(TaskKind::MarkCopies { section }, 0..0, None, 0..0);
+            for input in partition_tasks
+                .iter()
+                .filter_map(|it| it.clone().nth(bucket))
+            {
+                graph.add_side_inputs(task, input..input + 1);
+            }
+            task
+        })
     }
 
     fn add_side_inputs(&mut self, task: u32, inputs: Range<u32>) {

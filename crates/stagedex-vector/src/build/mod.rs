@@ -1,9 +1,10 @@
-//! Builds a segment: `sample -> train -> shuffle -> merge -> partition -> calibrate`.
+//! Builds a segment: `sample -> train -> shuffle -> merge -> partition -> copies -> calibrate`.
 
 mod assign;
 mod balanced_clusters;
 mod buckets;
 mod calibrate;
+mod copy_marks;
 mod exchange;
 mod graph;
 #[cfg(test)]
@@ -40,7 +41,7 @@ use stagedex_index::TaskContext;
 
 use self::plan::Plan;
 pub use self::plan_sizes::{PlanSizes, estimate_query_bytes};
-use self::step::{Step, TaskParameters};
+use self::step::{Step, TaskKind, TaskParameters};
 
 pub fn plan_graph(request: &PlanRequest<'_>) -> Result<TaskGraph> {
     Ok(graph::create_graph(&Plan::new(request)?, request))
@@ -53,7 +54,12 @@ pub fn run_task(task: &TaskAssignment, context: &dyn TaskContext) -> Result<Task
         has_inputs,
         has_trained,
     } = codec::decode(&task.task.parameters)?;
-    let (inputs, rest) = task.inputs.split_at(usize::from(has_inputs));
+    let input_range_count = match kind {
+        // It has one input in each shard.
+        TaskKind::MarkCopies { .. } => task.inputs.len(),
+        _ => usize::from(has_inputs),
+    };
+    let (inputs, rest) = task.inputs.split_at(input_range_count);
     let (trained, side_inputs) = rest.split_at(usize::from(has_trained));
     let TaskSpec {
         rows, memory_bytes, ..
@@ -73,10 +79,11 @@ pub fn run_task(task: &TaskAssignment, context: &dyn TaskContext) -> Result<Task
         slices: &task.slices,
         first_row: task.task.rows.start,
         range_index: task.task.range_index,
-        inputs: inputs.first().map_or(&[], Vec::as_slice),
+        inputs: &inputs.concat(),
         trained: trained.first().map(|outputs| &*outputs[0]),
         side_inputs: side_inputs.first().map_or(&[], Vec::as_slice),
         partition_outputs: side_inputs.get(1).map_or(&[], Vec::as_slice),
+        mark_outputs: side_inputs.get(2).map_or(&[], Vec::as_slice),
     };
     step.run(kind)
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use stagedex_core::{Metric, Result, TaskOutput};
 
+use super::copy_marks::CodeHashes;
 use super::exchange::read_row_sections;
 use super::leaves::LeafWriter;
 use super::report::{PartitionFiles, Report};
@@ -15,7 +16,7 @@ use crate::segment_files::PARTITION_FILE_PREFIX;
 
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 
-/// The output's first files are a [`Report`] and the [`PartitionFiles`].
+/// The output's first files are a [`Report`], the [`PartitionFiles`] and any file of [`CodeHashes`].
 pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
     let model = &step.open_model()?;
     let (surveyor, format) = (
@@ -23,12 +24,15 @@ pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
         &ListFormat::new(model.shape, model.metric() == Metric::Dot),
     );
     let (mut output, mut report) = (TaskOutput::default(), Report::default());
-    let mut written = PartitionFiles::default();
+    let (mut written, mut hashes) = (PartitionFiles::default(), CodeHashes::new(step, model));
     // A bucket far above its expected size arrives in several batches. Its partitions then have one
     // list in each, which keeps memory bounded whatever the skew.
     read_row_sections(step, section..section + 1, |mut sections| {
         let (rows, mut positions) =
             ShuffledRows::parse(sections.swap_remove(0), model.shape, format.rows)?;
+        if let Some(hashes) = &mut hashes {
+            hashes.add_rows(&positions);
+        }
         let file_count = (positions.len() * format.rows.record_bytes).div_ceil(MAX_FILE_BYTES);
         let file_row_count = positions.len().div_ceil(file_count);
         for positions in positions.chunks_mut(file_row_count) {
@@ -62,12 +66,18 @@ pub fn write_partitions(step: Step<'_>, section: u32) -> Result<TaskOutput> {
             written.append(PartitionFiles {
                 files: vec![file],
                 lists,
+                ..PartitionFiles::default()
             });
         }
         Ok(())
     })?;
+    let mut hash_file = None;
+    if let Some(hashes) = hashes {
+        (written.marked_rows, hash_file) = hashes.finish(step)?;
+    }
     output.files.push(report.write(step)?);
     output.files.push(step.write_value("lists", &written)?);
+    output.files.extend(hash_file);
     output.files.extend(written.files);
     Ok(output)
 }

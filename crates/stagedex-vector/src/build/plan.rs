@@ -279,9 +279,14 @@ impl Plan {
         )
     }
 
-    /// Returns the number of partition tasks of a shard.
+    /// Returns the number of partition tasks of a shard. A build that marks copies gives all shards with
+    /// rows the same buckets.
     pub fn count_buckets(&self, range_index: u32) -> u32 {
-        self.shard_bytes[range_index as usize].div_ceil(self.task_bytes) as u32
+        let mut shard_bytes = self.shard_bytes[range_index as usize];
+        if shard_bytes > 0 && self.base.is_none() {
+            shard_bytes = self.shard_bytes.iter().copied().fold(0, u64::max);
+        }
+        shard_bytes.div_ceil(self.task_bytes) as u32
     }
 
     pub fn padded_dimension(&self) -> usize {

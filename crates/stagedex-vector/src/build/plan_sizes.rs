@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use stagedex_core::{Fragment, IndexSpec, QueryBytes, Result, Schema, TaskGraph};
 
+use super::copy_marks::{HASH_BYTES, count_hash_sections};
 use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_PROJECTED_ROW_COUNT, Plan, find_dimension, get_key_bytes};
 
@@ -37,6 +38,8 @@ pub struct PlanSizes {
     pub record_bytes: u64,
     /// The size of all partition files.
     pub partition_bytes: u64,
+    /// The size of the hashes by which the copies in different shards are marked.
+    pub hash_bytes: u64,
     pub model_bytes: u64,
     pub partition_count: u64,
     /// The number of tasks that write partitions.
@@ -70,6 +73,7 @@ impl PlanSizes {
             encoded_bytes,
             record_bytes: plan.row_count * get_record_bytes(shape) as u64 + key_bytes,
             partition_bytes: estimate_partition_bytes(plan.row_count, shape),
+            hash_bytes: u64::from(count_hash_sections(&plan) > 0) * plan.row_count * HASH_BYTES,
             model_bytes: (plan.partition_count * get_centroid_bytes(shape)) as u64,
             partition_count: plan.partition_count as u64,
             bucket_count: bucket_counts.clone().map(u64::from).sum(),

@@ -1,6 +1,7 @@
 //! What shuffle and partition tasks tell the last tasks about their files.
 
 use foldhash::HashSet;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Result};
 
@@ -24,12 +25,15 @@ pub struct ShuffleReport {
 pub struct PartitionFiles {
     pub files: Vec<FileRef>,
     pub lists: Vec<List>,
+    /// The rows that may have a copy in the same shard.
+    pub marked_rows: RoaringBitmap,
 }
 
 impl PartitionFiles {
     pub fn append(&mut self, other: Self) {
         let offset = self.files.len() as u32;
         self.files.extend(other.files);
+        self.marked_rows |= other.marked_rows;
         self.lists.extend(other.lists.into_iter().map(|list| List {
             file: list.file + offset,
             ..list

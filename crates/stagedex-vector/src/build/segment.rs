@@ -6,6 +6,7 @@
 use stagedex_core::{Result, TaskOutput, codec};
 
 use super::calibrate::calibrate_segment;
+use super::copy_marks::read_marks;
 use super::neighbors::Neighbors;
 use super::plan::Plan;
 use super::report::{PartitionFiles, Report, ShuffleReport};
@@ -28,6 +29,7 @@ pub fn create_metadata(plan: &Plan, model: Option<&VectorModel>) -> SegmentMetad
         centroid_distance: model.map_or(0.0, VectorModel::typical_squared_radius),
         row_count: 0,
         copy_count: 0,
+        marked_row_count: None,
         calibration: Calibration::create_unmeasured(plan.target_recall),
         legacy: None,
     }
@@ -132,15 +134,24 @@ pub fn finish_segment(step: Step<'_>) -> Result<TaskOutput> {
     let PartitionFiles {
         files: partition_files,
         lists,
+        mut marked_rows,
     } = merge_partition_files(step)?;
+    read_marks(
+        step,
+        step.mark_outputs,
+        step.range_index,
+        std::slice::from_mut(&mut marked_rows),
+    )?;
     let metadata = SegmentMetadata {
         row_count: rows.count_vectors(),
         copy_count: lists.iter().map(|list| u64::from(list.row_count)).sum(),
+        marked_row_count: step.plan.base.is_none().then(|| marked_rows.len()),
         ..create_shared_metadata(step, &report, &neighbors, collected)?
     };
-    let directory = step
-        .context
-        .write_file(DIRECTORY_FILE_NAME, vec![Directory::encode(&rows, &lists)])?;
+    let directory = step.context.write_file(
+        DIRECTORY_FILE_NAME,
+        Directory::encode(&rows, &lists, &marked_rows),
+    )?;
     Ok(TaskOutput {
         files: [
             vec![step.get_model_file()?.clone(), directory],

@@ -21,7 +21,7 @@ pub struct RowPosition {
     pub partition: u32,
     pub radius: f32,
     pub row_word: u32,
-    code_hash: u32,
+    pub code_hash: u32,
     chunk: u32,
     row: u32,
 }

@@ -13,7 +13,9 @@ use stagedex_index::TaskContext;
 
 use super::plan::Plan;
 use super::sample::HeldOutRows;
-use super::{exchange, partition, report, sample, segment, shuffle, single_task, train};
+use super::{
+    copy_marks, exchange, partition, report, sample, segment, shuffle, single_task, train,
+};
 use crate::model::VectorModel;
 
 /// The most stored input that a task holds while it decodes values. Its fixed memory covers that.
@@ -44,6 +46,11 @@ pub enum TaskKind {
     Calibrate,
     /// Draws the calibration queries of a segment that reuses a model.
     SampleQueries,
+    /// Compares a section of one bucket's rows across the shards.
+    MarkCopies {
+        section: u32,
+    },
+    MergeMarks,
 }
 
 /// A task's dependencies are its inputs, if it has any, the task that trained what it uses, and
@@ -72,6 +79,8 @@ pub struct Step<'a> {
     pub side_inputs: &'a [Arc<TaskOutput>],
     /// For [`TaskKind::Calibrate`], the outputs of its shard's partition tasks.
     pub partition_outputs: &'a [Arc<TaskOutput>],
+    /// For [`TaskKind::Calibrate`], the outputs of [`TaskKind::MarkCopies`] or of their merges.
+    pub mark_outputs: &'a [Arc<TaskOutput>],
 }
 
 impl Step<'_> {
@@ -88,6 +97,8 @@ impl Step<'_> {
             TaskKind::Shuffle => shuffle::shuffle_rows(self),
             TaskKind::Merge { sections } => exchange::merge_sections(self, sections),
             TaskKind::Partition { section } => partition::write_partitions(self, section),
+            TaskKind::MarkCopies { section } => copy_marks::mark_copies(self, section),
+            TaskKind::MergeMarks => copy_marks::merge_marks(self),
             TaskKind::MergeReports => report::Report::merge_inputs(self)?
                 .write(self)
                 .map(create_output),

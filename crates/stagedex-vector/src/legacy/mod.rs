@@ -45,6 +45,7 @@ pub fn decode_metadata(segment: &Segment) -> Result<crate::SegmentMetadata> {
         centroid_distance: calibration.centroid_distance,
         row_count: search::cost::count_rows(segment, &legacy),
         copy_count: search::cost::count_rows(segment, &legacy),
+        marked_row_count: None,
         calibration: crate::Calibration {
             sampled_queries: None,
             target_recall: parameters.target_recall,

@@ -6,6 +6,7 @@
 
 mod anchors;
 mod band_model;
+pub mod copies;
 pub mod cost;
 pub mod exact;
 pub mod keys;

@@ -335,7 +335,7 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
 
 /// Returns the distance of a row from the 8-bit code in its record.
 #[inline]
-fn score_residual(query: &PreparedQuery<'_>, record: &[u8]) -> Estimate {
+pub fn score_residual(query: &PreparedQuery<'_>, record: &[u8]) -> Estimate {
     let (model, partition) = (query.model, read_partition(record) as usize);
     let (factors, code) = split_record::<CodeFactors>(record);
     let (code, step, centroid) = (

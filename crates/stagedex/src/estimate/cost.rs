@@ -262,9 +262,14 @@ impl CostModel {
             "partition" => {
                 let bytes = sizes.encoded_bytes / sizes.bucket_count.max(1) * level.task_count;
                 cost.add_indexed_exchange(level, bytes);
-                cost.traffic.written_bytes =
-                    sizes.partition_bytes / sizes.bucket_count.max(1) * level.task_count;
+                cost.traffic.written_bytes = (sizes.partition_bytes + sizes.hash_bytes)
+                    / sizes.bucket_count.max(1)
+                    * level.task_count;
                 cost.add_computation(bytes, PARTITION_NANOSECONDS);
+            }
+            // A later level merges only their marks.
+            "copies" if level.input_count >= sizes.bucket_count => {
+                cost.add_exchange(level, sizes.hash_bytes, 0)
             }
             _ => cost.add_exchange(level, model_bytes, 0),
         }

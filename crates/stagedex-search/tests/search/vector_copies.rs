@@ -1,0 +1,194 @@
+//! A hit never precedes or displaces its copy with a smaller key (A4).
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use serde_json::{Value, json};
+use stagedex_core::{IndexKind, Metric, RowAddress};
+
+use crate::common::*;
+use crate::vector_fixture::*;
+
+const ROW_COUNT: usize = 30_000;
+const ORIGINAL_COUNT: usize = 15_000;
+/// A search for this target misses many rows.
+const LOW_RECALL: f64 = 0.7;
+const QUERY_COUNT: usize = 60;
+
+type KeyFilter = fn(i64) -> bool;
+
+struct CopyTable {
+    table: TestTable,
+    random: StdRng,
+    clusters: Clusters,
+    originals: Vec<Vector>,
+    /// The index of the original of each live copy, by key.
+    copies: BTreeMap<i64, usize>,
+}
+
+impl CopyTable {
+    fn new(dimension: usize) -> Self {
+        let mut random = StdRng::seed_from_u64(dimension as u64);
+        let mut clusters = Clusters::new(&mut random, dimension);
+        // In a single cluster, a search misses more rows.
+        clusters.centers.truncate(1);
+        Self {
+            table: create_table(dimension),
+            originals: clusters.draw_rows(&mut random, ORIGINAL_COUNT),
+            random,
+            clusters,
+            copies: BTreeMap::new(),
+        }
+    }
+
+    /// Appends a copy of each of `originals`, and then `other_count` new vectors.
+    fn append_rows(&mut self, first_id: i64, originals: &[usize], other_count: usize) {
+        let mut vectors = Vec::from_iter(originals.iter().map(|&it| self.originals[it].clone()));
+        vectors.extend(self.clusters.draw_rows(&mut self.random, other_count));
+        append_vectors_from(&mut self.table, first_id, &vectors);
+        self.copies
+            .extend((first_id..).zip(originals.iter().copied()));
+    }
+
+    /// Appends one fragment for each of three shards. Each has a copy of all originals if `has_copies`, and
+    /// otherwise of a third of them.
+    fn append_shards(&mut self, has_copies: bool) {
+        for shard in 0..3 {
+            let originals = (0..ORIGINAL_COUNT).filter(|it| has_copies || it % 3 == shard);
+            let originals = Vec::from_iter(originals);
+            let first_id = (shard * ROW_COUNT) as i64;
+            self.append_rows(first_id, &originals, ROW_COUNT - originals.len());
+        }
+    }
+
+    fn build_index(&mut self, metric: Metric, shard_count: usize, recall: f64) {
+        let mut spec = create_vector_spec("vectors", "embedding", metric);
+        if let IndexKind::Vector { target_recall, .. } = &mut spec.kind {
+            *target_recall = Some(recall.try_into().unwrap());
+        }
+        self.table.build_indexes(&[spec], shard_count);
+    }
+
+    /// Returns the numbers of the queries that looked up copies, and of the copies that those found.
+    fn check_queries(&mut self, mut request: Value, is_match: KeyFilter) -> (usize, u64) {
+        let mut cold_node = TestNode::create_cold(&self.table, 64 << 20);
+        cold_node.group_length = usize::MAX;
+        let (node, mut groups) = (create_node(&self.table), BTreeMap::<_, Vec<_>>::new());
+        for (&key, &original) in self.copies.iter().filter(|it| is_match(*it.0)) {
+            groups.entry(original).or_default().push(key);
+        }
+        let (mut lookup_count, mut found_count) = (0, 0);
+        request["profile"] = true.into();
+        for query in self.clusters.draw_rows(&mut self.random, QUERY_COUNT) {
+            request["vector"] = json!(query);
+            let hits = find_hits(&node, &request);
+            assert_eq!(hits, find_hits(&cold_node, &request));
+            assert_eq!(hits.len() as u64, request["limit"].as_u64().unwrap());
+            let mut returned = BTreeMap::<_, Vec<_>>::new();
+            for (key, _) in &hits {
+                assert!(is_match(*key), "key {key}");
+                if let Some(original) = self.copies.get(key) {
+                    returned.entry(original).or_default().push(*key);
+                }
+            }
+            for (original, keys) in returned {
+                let mut expected = groups[original].iter();
+                let is_subsequence = keys.iter().all(|key| expected.any(|it| it == key));
+                let preceding_count = groups[original].len() - expected.len();
+                assert!(
+                    is_subsequence && preceding_count == keys.len(),
+                    "the hits {keys:?} are not the first of {:?}",
+                    groups[original]
+                );
+            }
+            let steps = node.run_query(&request).profile.unwrap().steps;
+            let lookups = steps.iter().filter(|step| step.name == "vector_copies");
+            lookup_count += lookups.clone().count().min(1);
+            found_count += lookups.map(|step| step.row_count).sum::<u64>();
+        }
+        (lookup_count, found_count)
+    }
+
+    fn assert_missed_copies_are_found(&mut self) {
+        let requests: [(_, KeyFilter); 3] = [
+            (json!({"limit": 10}), |_| true),
+            (json!({"limit": 400}), |_| true),
+            (json!({"limit": 50, "filter": "category > 2"}), |key| {
+                key % 7 > 2
+            }),
+        ];
+        let counts = requests.map(|(request, is_match)| self.check_queries(request, is_match).1);
+        assert!(counts.iter().sum::<u64>() > 0, "no search missed a copy");
+    }
+}
+
+#[test]
+fn copies_in_other_shards_are_found() {
+    for (dimension, metric) in [(64, Metric::L2), (64, Metric::Dot), (384, Metric::Cosine)] {
+        let mut table = CopyTable::new(dimension);
+        // Each shard then has several buckets of the last table.
+        table.table.parallelism = 8;
+        table.append_shards(true);
+        table.build_index(metric, 3, LOW_RECALL);
+        let deleted = (0..ORIGINAL_COUNT as u32).step_by(5);
+        table
+            .table
+            .delete_rows(deleted.clone().map(|it| RowAddress::new(0, it)));
+        deleted.for_each(|key| _ = table.copies.remove(&key.into()));
+        table.assert_missed_copies_are_found();
+    }
+}
+
+#[test]
+fn copies_in_one_segment_are_found() {
+    let mut table = CopyTable::new(64);
+    let originals = Vec::from_iter((0..ORIGINAL_COUNT).cycle().take(5 * ORIGINAL_COUNT));
+    table.append_rows(0, &originals, 2 * ROW_COUNT);
+    table.build_index(Metric::L2, 1, LOW_RECALL);
+    table.assert_missed_copies_are_found();
+}
+
+#[test]
+fn appended_copies_are_found_with_larger_and_with_smaller_keys() {
+    for (dimension, first_id) in [(64, 100_000), (64, -100_000), (384, -100_000)] {
+        let mut table = CopyTable::new(dimension);
+        table.append_shards(false);
+        table.build_index(Metric::L2, 3, LOW_RECALL);
+        table.append_rows(first_id, &Vec::from_iter(0..ORIGINAL_COUNT), 0);
+        table.table.index_last_fragment(1);
+        table.assert_missed_copies_are_found();
+    }
+}
+
+#[test]
+fn copies_in_uniform_lists_and_of_exactly_ranked_hits_are_found() {
+    // Above the default target, the original vectors rank all hits.
+    for (copy_count, target_recall) in [(40, LOW_RECALL), (40, 0.951), (1, 0.951)] {
+        let mut table = CopyTable::new(64);
+        let originals = Vec::from_iter((0..500).cycle().take(copy_count * 500));
+        table.append_rows(0, &originals, ROW_COUNT);
+        table.append_rows(200_000, &originals[..500], 0);
+        table.build_index(Metric::L2, 2, target_recall);
+        // One partition fills the limit in the first shard, and the second must probe many.
+        let request = json!({"limit": 50, "nprobes": 1});
+        assert!(table.check_queries(request, |_| true).1 > 0);
+    }
+}
+
+#[test]
+fn only_hits_that_may_have_a_copy_are_looked_up() {
+    let mut table = CopyTable::new(64);
+    table.append_shards(false);
+    table.build_index(Metric::L2, 3, LOW_RECALL);
+    assert_eq!(table.check_queries(json!({"limit": 100}), |_| true), (0, 0));
+
+    // About a tenth of the queries have one of these rows among their hits.
+    table.append_rows(100_000, &[], 900);
+    table.table.index_last_fragment(0);
+    let (lookup_count, found_count) = table.check_queries(json!({"limit": 10}), |_| true);
+    assert!(
+        (1..QUERY_COUNT / 3).contains(&lookup_count),
+        "{lookup_count}"
+    );
+    assert_eq!(found_count, 0);
+}
