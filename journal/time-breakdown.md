@@ -58,3 +58,16 @@ The last four rows are medians of each second's figure. A shard's search takes a
 ## Question for a small cluster
 
 Written before it started. **What do the median and the slowest 1% of the queries consist of, when idle, during appends, and around the last task and the commit?** One machine has neither the virtual disks, nor the network, nor the hosts of the fleet. So this has the conditions of each of its nodes, on a tenth of its cores: 2 shards of 23 million rows on 6 query nodes, 10 workers and 16 stores. The limit is 60 core-hours.
+
+It took 21 core-hours, and its records are `two-shards.jsonl.xz`. The rebuild of `b7d5d9a6` committed after 173 s, at 2,500 queries a second. Their p50 was 14 ms and their p99 52, so the plateaus of over 100 ms did not recur. The extra CPU time of those periods did.
+
+| Period | CPU a shard request, ms | The slowest 1%, largest parts in ms | What the profiles add, cores a node |
+| --- | --: | --- | --- |
+| Idle | 2.8 | Transit 17, compute 11, descheduled 6 | |
+| Appends | 3.2 | Compute 12, transit 11, descheduled 10 | Further segments: `score_tiles`, `open_lists` and `find_lists`, 0.2 |
+| Last task to commit, 21 s | 3.2 | Descheduled 18, queue 17, entry queue 16 | Filter codes, 0.6 |
+| After the commit | 3.8 | Compute 19, descheduled 14, transit 5 | `RowMap::find_record`, 0.3 |
+
+- **The typical query spent 5 ms in transit and 3 computing.** A ping between query nodes took 3 ms, with a p99 of 12 to 25 ms, and of 30 to 90 while they loaded.
+- One node of six was `slow` nearly throughout: its host took 1.8 cores although it was idle. Its shard's other two nodes used up to 6.2 cores, against 4.1 in the other shard.
+- Disk reads rose from 400 to 7,000 a second as the page cache shrank, which cost a request only 0.25 ms.
