@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement, Resource, 
 use twox_hash::XxHash3_64;
 
 use crate::cluster::{SECOND, THREAD_COUNT};
+use crate::host::Host;
 
 pub const LOAD_BYTES_PER_SECOND: f64 = 100e6;
 /// A derived resource computes for this long without reading, on a twentieth of a core.
@@ -45,6 +46,8 @@ pub struct FakeBackend {
     /// Added to the duration of every task.
     pub task_delay: Arc<Mutex<Duration>>,
     pub hardware: Arc<Mutex<Hardware>>,
+    /// If set, tasks compute on it.
+    pub host: Arc<OnceLock<Arc<Host>>>,
     threads: Arc<tokio::sync::Semaphore>,
 }
 
@@ -60,6 +63,7 @@ impl FakeBackend {
             shard_task_count: Arc::default(),
             task_delay: Arc::default(),
             hardware: Arc::default(),
+            host: Arc::default(),
             threads: Arc::new(tokio::sync::Semaphore::new(THREAD_COUNT)),
         }
     }
@@ -240,7 +244,9 @@ impl Backend for FakeBackend {
             if hardware.fails_tasks {
                 return Err(Error::internal("injected failure"));
             }
-            if let Some(slowdown) = hardware.slowdown {
+            if let Some(host) = backend.host.get() {
+                permit.record_thread_times(host.run_search(cpu_time).await);
+            } else if let Some(slowdown) = hardware.slowdown {
                 let _thread = backend.threads.acquire().await;
                 environment.sleep(cpu_time * slowdown).await;
             } else {

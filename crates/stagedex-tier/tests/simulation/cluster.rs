@@ -8,12 +8,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stagedex_core::timing::TimeParts;
 use stagedex_core::{Error, Result};
 use stagedex_simulation::{Network, NetworkFaults, Node, SimulationHandle};
 use stagedex_table::{ReadTarget, TableReader};
 use stagedex_tier::{Capacity, Cost, DEFAULT_TIER_DIRECTORY, Tier, TierOptions, Transport};
 
 use crate::backend::FakeBackend;
+use crate::host::HostTransport;
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -46,9 +48,21 @@ impl QueryNode {
         estimate: Duration,
         cpu_time: Duration,
     ) -> Option<Result<()>> {
+        let query = self.run_planned_query(table, Duration::ZERO, estimate, cpu_time);
+        Some(query.await?.map(drop))
+    }
+
+    /// Like [`Self::run_query`]. A node with a host first computes for `plan_time`.
+    pub async fn run_planned_query(
+        &self,
+        table: &str,
+        plan_time: Duration,
+        estimate: Duration,
+        cpu_time: Duration,
+    ) -> Option<Result<TimeParts>> {
         let (
             Self {
-                node, tier, reader, ..
+                node, tier, reader, backend
             },
             table,
         ) = (self.clone(), table.to_owned());
@@ -59,6 +73,10 @@ impl QueryNode {
                 .await?;
             let session = tier.start_session(&table, &lease, environment.now() + QUERY_TIMEOUT);
             session.record_query();
+            if let Some(host) = backend.host.get() {
+                let plan = async |_permit| Ok(host.run_search(plan_time).await);
+                session.run_job(Cost::default(), plan).await?;
+            }
             let shard_indexes = Vec::from_iter(0..session.snapshot().len() as u32);
             let cost = Cost {
                 cpu_time: estimate,
@@ -72,7 +90,7 @@ impl QueryNode {
             ids.sort_unstable();
             let expected = lease.manifest().fragments.iter().map(|it| it.id);
             assert_eq!(ids, Vec::from_iter(expected));
-            Ok(())
+            Ok(session.get_times().parts)
         };
         self.node.spawn(query).await
     }
@@ -85,6 +103,7 @@ pub struct Cluster {
     pub cold_task_count: Arc<AtomicU64>,
     /// Nodes are put in the zones in turn. With 0 they have none.
     pub zone_count: usize,
+    pub thread_count: usize,
     nodes: Arc<Mutex<BTreeMap<usize, QueryNode>>>,
 }
 
@@ -99,6 +118,7 @@ impl Cluster {
             network: Network::default(),
             cold_task_count: Arc::default(),
             zone_count: 0,
+            thread_count: THREAD_COUNT,
             nodes: Arc::default(),
         }
     }
@@ -120,11 +140,15 @@ impl Cluster {
             zone: index
                 .checked_rem(self.zone_count)
                 .map(|it| format!("zone-{it}").into()),
-            transport: Arc::new(SimulatedTransport(self.network.clone(), node.clone())),
+            transport: Arc::new(HostTransport {
+                own_index: index,
+                nodes: Arc::downgrade(&self.nodes),
+                fallback: SimulatedTransport(self.network.clone(), node.clone()),
+            }),
             capacity: Capacity {
                 memory_bytes,
                 disk_bytes: 0,
-                thread_count: THREAD_COUNT,
+                thread_count: self.thread_count,
             },
             memory: Default::default(),
         };
