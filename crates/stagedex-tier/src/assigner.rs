@@ -151,7 +151,7 @@ pub(crate) async fn run_assigner<B: Backend>(node: Arc<Node<B>>) {
 
 #[derive(Default)]
 struct Assigner {
-    /// The stored record; `version` is `None` if there is none.
+    /// The stored record, with the latest sizes; `version` is `None` if there is none.
     record: Arc<Assignment>,
     version: Option<ObjectVersion>,
     /// When this node first saw `version`, and last read the record.
@@ -206,10 +206,13 @@ impl Assigner {
             }
         } else if !may_write {
             self.listed_tables = None;
-        } else if let Some(next) = self.compute_assignment(node).await?
-            && (next != *self.record || now >= self.change_time + lease_timeout / 3)
-        {
-            self.write_record(node, next).await?;
+        } else if let Some(next) = self.compute_assignment(node).await? {
+            if next != *self.record || now >= self.change_time + lease_timeout / 3 {
+                self.write_record(node, next).await?;
+            } else {
+                // Only sizes may differ, which the steps until the next measurement need.
+                self.record = Arc::new(next);
+            }
         }
         Ok(())
     }
