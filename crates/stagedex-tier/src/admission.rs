@@ -18,7 +18,7 @@ use stagedex_core::timing::TimeParts;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
 use crate::metrics::{TierMetrics, create_labels};
-use crate::usage::{JobTimes, LatencyMeter, UsageMeter, compute_cost_range};
+use crate::usage::{ClassLoad, JobTimes, UsageMeter, compute_cost_range, compute_load_weight};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
@@ -33,20 +33,41 @@ pub(crate) fn compute_flow_key(table: &Arc<str>, cost: Cost) -> FlowKey {
     (table.clone(), compute_cost_range(cost.cpu_time))
 }
 
-/// How long a new job would wait for a thread: a cheap one, and an expensive one.
-pub(crate) type QueueDelays = [Duration; 2];
+/// What a node tells others of its load, in each response: that of cheap jobs, and of expensive ones.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct LoadReport([ClassLoad; 2]);
 
-/// What a node tells others of its load, in each response.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct LoadReport {
-    pub queue_delays: QueueDelays,
-    /// Of cheap jobs; see [`LatencyMeter`].
-    pub mean_latency: Duration,
-}
+impl LoadReport {
+    /// `cpu_time` is the estimate of a job.
+    fn get_class_index(cpu_time: Duration) -> usize {
+        usize::from(cpu_time > MAX_CHEAP_CPU_TIME)
+    }
 
-/// Returns the index in [`QueueDelays`] of a job with the estimate `cpu_time`.
-pub(crate) fn get_queue_index(cpu_time: Duration) -> usize {
-    usize::from(cpu_time > MAX_CHEAP_CPU_TIME)
+    pub fn get_wait(&self, cpu_time: Duration) -> Duration {
+        self.0[Self::get_class_index(cpu_time)].wait
+    }
+
+    pub fn raise_wait(&mut self, cpu_time: Duration, min_wait: Duration) {
+        self.0[Self::get_class_index(cpu_time)].wait = self.get_wait(cpu_time).max(min_wait);
+    }
+
+    /// Returns the time from the arrival of a typical job of the class of `cpu_time` to its end.
+    /// Cheap jobs count for both classes, since they have priority.
+    pub fn predict_latency(&self, cpu_time: Duration) -> Duration {
+        let classes = &self.0[..=Self::get_class_index(cpu_time)];
+        classes.iter().map(|it| it.job_time + it.wait).sum()
+    }
+
+    /// Returns the load to expect when the report has the given `age`. Other nodes keep sending
+    /// tasks, so a queue does not simply drain.
+    pub fn extrapolate_load(mut self, age: Duration) -> Self {
+        for class in &mut self.0 {
+            if !class.wait.is_zero() {
+                class.wait = class.wait.mul_f64(compute_load_weight(age));
+            }
+        }
+        self
+    }
 }
 
 /// An estimate of what one job needs.
@@ -155,7 +176,6 @@ struct State {
     running_count: usize,
     virtual_time: Duration,
     meter: UsageMeter,
-    latency: LatencyMeter,
 }
 
 struct Queue {
@@ -277,9 +297,6 @@ impl Queue {
         meter
             .job_times
             .record_job(&job.table, job.cost.kind, time, job.estimate_time());
-        state
-            .latency
-            .record_latency(now.saturating_sub(job.arrival_time), now);
         match state.running_counts.get_mut(&job.table) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(state.running_counts.remove(&job.table)),
@@ -389,23 +406,15 @@ impl Admission {
         job_times
     }
 
-    pub(crate) fn predict_queue_delays(&self) -> QueueDelays {
-        let now = self.cheap.environment.now();
-        [&self.cheap, &self.expensive].map(|queue| {
-            let state = queue.state.lock();
-            let waiting_count: usize = state.flows.values().map(|flow| flow.waiters.len()).sum();
-            let job_count = (state.running_count + waiting_count) / queue.thread_count;
-            state.meter.predict_wait(job_count, now)
-        })
-    }
-
     pub(crate) fn report_load(&self) -> LoadReport {
-        let now = self.cheap.environment.now();
-        let mean_latency = self.cheap.state.lock().latency.measure_mean(now);
-        LoadReport {
-            queue_delays: self.predict_queue_delays(),
-            mean_latency,
-        }
+        LoadReport([&self.cheap, &self.expensive].map(|queue| {
+            let mut state = queue.state.lock();
+            let waiting_count: usize = state.flows.values().map(|flow| flow.waiters.len()).sum();
+            let job_count = state.running_count + waiting_count + 1;
+            let excess_share = job_count as f64 / queue.thread_count as f64 - 1.0;
+            let now = queue.environment.now();
+            state.meter.measure_load(excess_share, now)
+        }))
     }
 
     /// Runs a job in the class that fits `cost`, and again in another if that was too optimistic.

@@ -154,7 +154,6 @@ impl<B: Backend> Node<B> {
             tracing::info!("the query node is ready");
             self.update_status(|status| status.is_ready = true);
         }
-        self.own_peer.record_load(self.admission.report_load());
         self.export_progress(&progress);
         self.query_samples.expire_vectors(now);
         let thread_count = self.get_status().capacity.thread_count as f64;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment, codec, memory};
 
-use crate::admission::{LoadReport, QueueDelays};
+use crate::admission::LoadReport;
 use crate::health::{Health, Impairment};
 use crate::protocol::{NodeAddress, NodeKey, NodeStatus, Request};
 use crate::usage::JobTimes;
@@ -47,12 +47,12 @@ struct State {
     is_replaced: bool,
     /// The result of the last probe since the last response.
     is_vacant: bool,
-    /// A moving average.
+    /// A moving average over pings and tasks, and the time of its last sample.
     round_trip_time: Duration,
+    round_trip_sample_time: Duration,
     min_round_trip_time: Option<Duration>,
-    /// When the node will have run the jobs that it last reported.
-    queue_end_times: QueueDelays,
-    mean_job_latency: Duration,
+    load: LoadReport,
+    load_time: Duration,
     job_times: JobTimes,
 }
 
@@ -161,32 +161,36 @@ impl Peer {
         self.state.lock().round_trip_time
     }
 
-    /// Returns how long a cheap task on the node has recently taken, with its round trip.
-    pub fn estimate_task_latency(&self) -> Duration {
-        let state = self.state.lock();
-        state.round_trip_time + state.mean_job_latency
+    /// `duration` excludes the time of the request's job. A sample after a long pause counts more,
+    /// so that a node which tasks avoid recovers with a few pings.
+    pub fn record_round_trip(&self, duration: Duration) {
+        let (mut state, now) = (self.state.lock(), self.environment.now());
+        let age = now.saturating_sub(std::mem::replace(&mut state.round_trip_sample_time, now));
+        let weight = age.div_duration_f64(age + PROBE_TIMEOUT).max(1.0 / 8.0);
+        state.round_trip_time = state.round_trip_time.mul_f64(1.0 - weight)
+            + duration.min(SUSPICION_TIMEOUT).mul_f64(weight);
     }
 
     pub fn has_round_trip_time(&self) -> bool {
         self.state.lock().min_round_trip_time.is_some()
     }
 
-    /// The delays fall with time, so a node that queries avoid gets a task again.
-    pub fn predict_queue_delays(&self) -> QueueDelays {
-        let (end_times, now) = (self.state.lock().queue_end_times, self.environment.now());
-        end_times.map(|time| time.saturating_sub(now))
+    pub fn predict_load(&self) -> LoadReport {
+        let (state, now) = (self.state.lock(), self.environment.now());
+        state.load.extrapolate_load(now - state.load_time)
     }
 
     pub fn record_load(&self, load: LoadReport) {
-        let (mut state, now) = (self.state.lock(), self.environment.now());
-        state.queue_end_times = load.queue_delays.map(|delay| now + delay);
-        state.mean_job_latency = load.mean_latency;
+        let mut state = self.state.lock();
+        (state.load, state.load_time) = (load, self.environment.now());
     }
 
-    /// Assumes a delay of at least `delay` in the queue `queue_index`, until the node's next report.
-    pub fn raise_queue_delay(&self, queue_index: usize, delay: Duration) {
-        let end_time = &mut self.state.lock().queue_end_times[queue_index];
-        *end_time = (self.environment.now() + delay).max(*end_time);
+    /// Assumes that tasks like one of `cpu_time` wait at least `min_wait`, until the node's next report.
+    pub fn raise_wait(&self, cpu_time: Duration, min_wait: Duration) {
+        let (mut state, now) = (self.state.lock(), self.environment.now());
+        state.load = state.load.extrapolate_load(now - state.load_time);
+        state.load.raise_wait(cpu_time, min_wait);
+        state.load_time = now;
     }
 
     /// Returns the node's last sample of jobs.
@@ -282,8 +286,9 @@ impl Peer {
             .await?
             .ok()?;
         self.record_load(load);
-        let (duration, mut state) = (self.environment.now() - start_time, self.state.lock());
-        state.round_trip_time = (state.round_trip_time * 7 + duration) / 8;
+        let duration = self.environment.now() - start_time;
+        self.record_round_trip(duration);
+        let mut state = self.state.lock();
         let least = state.min_round_trip_time.get_or_insert(duration);
         *least = duration.min(*least);
         Some(duration - *least)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::admission::{QueueDelays, get_queue_index};
+use crate::admission::LoadReport;
 use crate::backend::Backend;
 use crate::health::Health;
 use crate::hedging::MIN_DELAY;
@@ -75,12 +75,12 @@ impl<B: Backend> Node<B> {
         request: &RoutingRequest<'_>,
     ) -> Option<Vec<(Attempt, Vec<ShardKey>)>> {
         let own_status = self.get_status();
-        // No other replica can then have a lower `predict_delay`.
+        // No other replica can then be worth a message.
         let is_best_replica = request.earlier_attempts.is_empty()
             && own_status.diagnosis.impairments.is_empty()
-            && request.cpu_time.is_none_or(|it| {
-                self.admission.predict_queue_delays()[get_queue_index(it)] < MIN_DELAY
-            });
+            && request
+                .cpu_time
+                .is_none_or(|it| self.admission.report_load().get_wait(it) < MIN_DELAY);
         let mut groups = Vec::<(Attempt, Vec<ShardKey>)>::new();
         let mut replicas = None;
         for (position, shard) in shards.iter().enumerate() {
@@ -111,37 +111,35 @@ impl<B: Backend> Node<B> {
         Some(groups)
     }
 
-    /// Returns how long a task would wait for a thread of `peer`, which may be this node.
-    pub fn predict_queue_delays(&self, peer: &Arc<Peer>) -> QueueDelays {
+    /// Returns the load of `peer`, which may be this node.
+    pub fn predict_load(&self, peer: &Arc<Peer>) -> LoadReport {
         if Arc::ptr_eq(peer, &self.own_peer) {
-            self.admission.predict_queue_delays()
+            self.admission.report_load()
         } else {
-            peer.predict_queue_delays()
+            peer.predict_load()
         }
     }
 
-    /// Returns the time that a task would lose on `candidate`, compared with an idle local thread.
-    fn predict_delay(&self, candidate: &Candidate, cpu_time: Option<Duration>) -> Duration {
-        let peer = &candidate.peer;
-        let mut delay = Duration::ZERO;
-        if let Some(cpu_time) = cpu_time {
-            delay = self.predict_queue_delays(peer)[get_queue_index(cpu_time)];
-            if !candidate.is_healthy {
-                delay += MIN_DELAY + cpu_time + peer.estimate_task_latency();
-            }
-        }
-        if Arc::ptr_eq(peer, &self.own_peer) {
-            return delay;
-        }
-        // A message costs both nodes CPU time, so similar queues must not exchange their tasks.
-        delay + delay / 2 + MIN_DELAY
+    /// Returns how long a task with the estimate `cpu_time` would take on `peer`, with its round trip.
+    pub fn predict_latency(&self, peer: &Arc<Peer>, cpu_time: Duration) -> Duration {
+        peer.get_round_trip_time() + self.predict_load(peer).predict_latency(cpu_time)
     }
 
-    /// Draws from an exponential distribution. Each peer then has the least with a probability inverse
-    /// to its latency, which makes replicas of different speeds equally busy.
-    fn draw_latency(&self, peer: &Peer) -> Duration {
+    /// Like [`Self::predict_latency`], with a penalty for a fault that latency does not show.
+    fn compute_score(&self, candidate: &Candidate, cpu_time: Duration) -> Duration {
+        let latency = self.predict_latency(&candidate.peer, cpu_time);
+        if candidate.is_healthy || candidate.status.diagnosis.is_only_slow() {
+            return latency;
+        }
+        2 * latency + cpu_time + MIN_DELAY
+    }
+
+    /// With this factor on their scores, nodes are the least with a probability inverse to the cube
+    /// of their score. A query waits for its slowest shard, so slow nodes must get few tasks while
+    /// fast ones have room. Always choosing the least would send all entry nodes' tasks to one node.
+    fn draw_score_factor(&self) -> f64 {
         let random = (self.environment().generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
-        peer.estimate_task_latency().mul_f64(-(-random).ln_1p())
+        (-(-random).ln_1p()).cbrt()
     }
 
     fn create_candidate(&self, peer: &Arc<Peer>) -> Option<Candidate> {
@@ -193,8 +191,7 @@ impl<B: Backend> Node<B> {
             let has_zone_replica = attempts
                 .clone()
                 .any(|(it, _)| it.is_in_own_zone && it.is_healthy);
-            let get_order = |(candidate, attempt): &(&Candidate, Attempt),
-                             get_latency: &dyn Fn(&Peer) -> Duration| {
+            let get_rank = |(candidate, attempt): &(&Candidate, Attempt)| {
                 // Most tasks read no column, and would overload the first replica that has them all.
                 let route = match attempt.route {
                     Route::Replica(ShardState::LoadingColumns) if earlier_attempts.is_empty() => {
@@ -202,24 +199,38 @@ impl<B: Backend> Node<B> {
                     }
                     route => route,
                 };
-                // A whole replica comes first even while it is suspected, which lasts only briefly.
-                let kind = (attempt.is_partly_loaded(), candidate.is_suspected, route);
                 let leaves_zone = has_zone_replica && !candidate.is_in_own_zone;
-                let is_preferred = is_preferred(&attempt.peer);
-                let mut delay = self.predict_delay(candidate, request.cpu_time);
-                if !is_preferred {
-                    delay += get_latency(&attempt.peer);
-                }
-                (kind, leaves_zone, delay, !is_preferred)
+                // A whole replica comes first even while it is suspected, which lasts only briefly.
+                (
+                    attempt.is_partly_loaded(),
+                    candidate.is_suspected,
+                    route,
+                    leaves_zone,
+                )
             };
-            // Chance decides only among other nodes, since it must not move a task off this one.
-            let is_own = |(it, _): &(&Candidate, _)| Arc::ptr_eq(&it.peer, &self.own_peer);
-            let others = attempts.clone().filter(|it| !is_own(it));
-            let best_other = others.min_by_key(|it| get_order(it, &|peer| self.draw_latency(peer)));
-            let finalists = attempts.filter(is_own).chain(best_other);
-            finalists
-                .min_by_key(|it| get_order(it, &Peer::get_round_trip_time))
-                .map(|(_, attempt)| attempt)
+            let get_score = |it| self.compute_score(it, request.cpu_time.unwrap_or_default());
+            let is_in_use = |(it, _): &(&Candidate, _)| {
+                Arc::ptr_eq(&it.peer, &self.own_peer) || is_preferred(&it.peer)
+            };
+            // Chance decides only among the nodes that would get a further message.
+            let unused = attempts.clone().filter(|it| !is_in_use(it));
+            let best_unused = unused.min_by_key(|it| {
+                (
+                    get_rank(it),
+                    get_score(it.0).mul_f64(self.draw_score_factor()),
+                )
+            });
+            let finalists = attempts.filter(is_in_use).chain(best_unused);
+            let best = finalists.min_by_key(|it| {
+                // A message costs both nodes CPU time, so similar queues must not exchange their tasks.
+                let score = match request.cpu_time {
+                    _ if !is_in_use(it) => get_score(it.0) * 3 / 2 + MIN_DELAY,
+                    Some(_) => get_score(it.0),
+                    None => Duration::ZERO,
+                };
+                (get_rank(it), score)
+            });
+            best.map(|(_, attempt)| attempt)
         };
         let was_forced = earlier_attempts.iter().any(Attempt::is_forced);
         let may_try_replica = !was_forced && earlier_attempts.len() < MAX_WARM_ATTEMPT_COUNT;

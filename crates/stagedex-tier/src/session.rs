@@ -14,7 +14,7 @@ use stagedex_core::{Error, ErrorKind, Result, codec};
 use stagedex_table::{StagedBuild, VersionRecord};
 use tokio::sync::OnceCell;
 
-use crate::admission::{Cost, Permit, compute_flow_key, get_queue_index};
+use crate::admission::{Cost, Permit, compute_flow_key};
 use crate::backend::Backend;
 use crate::catalog::{PUSHED_REVISION, Table, View};
 use crate::failover::run_with_fallback;
@@ -343,7 +343,6 @@ impl<B: Backend> Session<B> {
             .hedge_policy
             .get_delay(task)
             .filter(|_| !call.has_large_result())?;
-        let (peer, queue_index) = (&late_attempt.peer, get_queue_index(task.cpu_time));
         let (mut elapsed, mut interval) = (Duration::ZERO, delay);
         // A replica that is busy at the first check may be free at a later one.
         let groups = loop {
@@ -354,16 +353,15 @@ impl<B: Backend> Session<B> {
                 continue;
             }
             // If the hedge wins, the peer reports nothing.
-            peer.raise_queue_delay(queue_index, 2 * delay);
+            late_attempt.peer.raise_wait(task.cpu_time, delay);
             let groups = self.route_shards(call, shards, attempts)?;
             // A partly loaded replica would read the store, and a busy one would only lose capacity.
-            // Its mean latency shows that even if its last report of its queue is old.
             let max_latency = (delay / 2).max(elapsed / 4);
             let can_help = groups.iter().all(|(attempt, _)| {
                 !attempt.is_forced()
                     && !attempt.is_partly_loaded()
-                    && node.predict_queue_delays(&attempt.peer)[queue_index] <= delay / 4
-                    && attempt.peer.estimate_task_latency() <= max_latency
+                    && node.predict_load(&attempt.peer).get_wait(task.cpu_time) <= delay / 4
+                    && node.predict_latency(&attempt.peer, task.cpu_time) <= max_latency
             });
             if can_help && node.hedge_policy.try_start_hedges(task, groups.len()) {
                 break groups;
@@ -396,6 +394,10 @@ impl<B: Backend> Session<B> {
         self.node.hedge_policy.record_latency(task, latency);
         call.latencies.record_latency(latency, shards.len());
         times.add_remainder(TimePart::Transit, latency);
+        if !self.is_local(attempt) && !call.has_large_result() {
+            let transit_time = times.get_time(TimePart::Transit);
+            attempt.peer.record_round_trip(transit_time);
+        }
         self.node.peers.metrics.record_task_times(&times);
         times.add_time(TimePart::HedgeDelay, start_time - call.start_time);
         *call.last_answer.lock() = Some((attempt.peer.clone(), times));

@@ -1,7 +1,6 @@
 //! Measures how busy and how fast a node is, and whether its loads progress.
 
 use std::collections::BTreeMap;
-use std::ops::Sub;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,31 +8,17 @@ use twox_hash::XxHash3_64;
 
 /// Slower loading counts as none.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
-/// About the age of what other nodes know, so that their reactions do not oscillate.
-const LATENCY_TIME_CONSTANT: Duration = Duration::from_millis(500);
+/// Of the mean time of jobs, and of the trust in a reported queue. See `journal/query-time.md`.
+const LOAD_TIME_CONSTANT: Duration = Duration::from_millis(200);
+
+/// Returns the weight of a measurement of load that has the given `age`.
+pub(crate) fn compute_load_weight(age: Duration) -> f64 {
+    (-age.div_duration_f64(LOAD_TIME_CONSTANT)).exp()
+}
 
 /// Returns the logarithm to base 4 of the milliseconds in `cpu_time`.
 pub(crate) fn compute_cost_range(cpu_time: Duration) -> u32 {
     cpu_time.as_millis().max(1).ilog(4)
-}
-
-/// Totals of a node's jobs.
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    /// The time for which threads had a job. Unlike latency, it does not grow with the queue.
-    busy_time: Duration,
-    job_count: u64,
-}
-
-impl Sub for Usage {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self {
-            busy_time: self.busy_time - other.busy_time,
-            job_count: self.job_count - other.job_count,
-        }
-    }
 }
 
 /// The thread time and the estimated time of jobs, by a hash of their table and kind, and their range
@@ -91,10 +76,17 @@ impl JobTimes {
     }
 }
 
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ClassLoad {
+    /// The recent mean time for which a job had a thread. Unlike latency, it does not grow with the queue.
+    pub job_time: Duration,
+    /// How long a new job would wait for a thread. It grows while no job ends.
+    pub wait: Duration,
+}
+
 /// The usage of one class of jobs.
 #[derive(Default)]
 pub(crate) struct UsageMeter {
-    total: Usage,
     pub job_times: JobTimes,
     /// The thread time of a job that has always been running, if running jobs share the threads equally.
     pub service_time: Duration,
@@ -103,11 +95,13 @@ pub(crate) struct UsageMeter {
     update_time: Duration,
     /// When a job last ended, or a thread became busy.
     progress_time: Duration,
-    /// When the current interval began, and the total then.
-    interval_start: (Duration, Usage),
-    /// Means of the last interval.
+    /// When the current interval began, and the time for which threads have had a job since.
+    interval: (Duration, Duration),
+    /// Of the last interval.
     mean_thread_count: f64,
-    mean_job_time: Duration,
+    /// The time for which threads had a job, and the jobs that ended, with [`compute_load_weight`].
+    recent_busy_seconds: f64,
+    recent_job_count: f64,
 }
 
 impl UsageMeter {
@@ -121,7 +115,7 @@ impl UsageMeter {
     }
 
     pub fn record_job(&mut self, now: Duration) {
-        self.total.job_count += 1;
+        self.recent_job_count += 1.0;
         self.progress_time = now;
     }
 
@@ -131,56 +125,34 @@ impl UsageMeter {
         self.mean_thread_count
     }
 
-    /// Returns the wait behind `job_count` jobs on each thread. It grows while no job ends.
-    pub fn predict_wait(&self, job_count: usize, now: Duration) -> Duration {
-        if job_count == 0 {
-            return Duration::ZERO;
-        }
-        (self.mean_job_time * job_count as u32).max(now.saturating_sub(self.progress_time))
-    }
-
-    fn advance_time(&mut self, now: Duration) {
-        let busy_time = now.saturating_sub(self.update_time) * self.busy_thread_count;
-        self.total.busy_time += busy_time;
-        self.service_time += busy_time / self.running_count.max(1);
-        self.update_time = now;
-        let (start_time, start_usage) = self.interval_start;
-        if now >= start_time + Duration::from_secs(1) {
-            let usage = self.total - start_usage;
-            self.mean_thread_count = usage.busy_time.div_duration_f64(now - start_time);
-            self.mean_job_time = usage.busy_time / usage.job_count.max(1) as u32;
-            self.interval_start = (now, self.total);
-        }
-    }
-}
-
-/// The recent mean time from a job's arrival to its end. It falls to zero without jobs, so that a node
-/// which queries avoid gets tasks again.
-#[derive(Default)]
-pub(crate) struct LatencyMeter {
-    /// Both decay with [`LATENCY_TIME_CONSTANT`].
-    total_seconds: f64,
-    job_count: f64,
-    update_time: Duration,
-}
-
-impl LatencyMeter {
-    pub fn record_latency(&mut self, latency: Duration, now: Duration) {
+    /// `excess_share` is the jobs that have no thread, counting a new one, for each thread.
+    pub fn measure_load(&mut self, excess_share: f64, now: Duration) -> ClassLoad {
         self.advance_time(now);
-        self.total_seconds += latency.as_secs_f64();
-        self.job_count += 1.0;
-    }
-
-    pub fn measure_mean(&mut self, now: Duration) -> Duration {
-        self.advance_time(now);
-        Duration::from_secs_f64(self.total_seconds / (self.job_count + 1.0))
+        // It falls to zero without jobs, so that a node which queries avoid gets tasks again.
+        let seconds = self.recent_busy_seconds / (self.recent_job_count + 1.0);
+        let (job_time, mut wait) = (Duration::from_secs_f64(seconds), Duration::ZERO);
+        if excess_share > 0.0 {
+            let stall_duration = now.saturating_sub(self.progress_time);
+            wait = job_time.mul_f64(excess_share).max(stall_duration);
+        }
+        ClassLoad { job_time, wait }
     }
 
     fn advance_time(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.update_time, now));
-        let factor = (-elapsed.div_duration_f64(LATENCY_TIME_CONSTANT)).exp();
-        self.total_seconds *= factor;
-        self.job_count *= factor;
+        let (busy_time, weight) = (
+            elapsed * self.busy_thread_count,
+            compute_load_weight(elapsed),
+        );
+        self.service_time += busy_time / self.running_count.max(1);
+        self.recent_busy_seconds = weight * self.recent_busy_seconds + busy_time.as_secs_f64();
+        self.recent_job_count *= weight;
+        let (start_time, interval_busy_time) = &mut self.interval;
+        *interval_busy_time += busy_time;
+        if now >= *start_time + Duration::from_secs(1) {
+            self.mean_thread_count = interval_busy_time.div_duration_f64(now - *start_time);
+            self.interval = (now, Duration::ZERO);
+        }
     }
 }
 

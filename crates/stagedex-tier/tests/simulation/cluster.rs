@@ -62,7 +62,10 @@ impl QueryNode {
     ) -> Option<Result<TimeParts>> {
         let (
             Self {
-                node, tier, reader, backend
+                node,
+                tier,
+                reader,
+                backend,
             },
             table,
         ) = (self.clone(), table.to_owned());

@@ -14,7 +14,7 @@ use stagedex_simulation::SimulationHandle;
 use stagedex_tier::Transport;
 use tokio::sync::Semaphore;
 
-use crate::cluster::{MILLISECOND, QueryNode, SimulatedTransport};
+use crate::cluster::{QueryNode, SimulatedTransport};
 
 pub const CORE_COUNT: usize = 8;
 /// Threads that share a core take turns after this time.
@@ -149,7 +149,11 @@ impl HostTransport {
         let nodes = nodes.lock();
         let sender = nodes.get(&self.own_index)?.backend.host.get()?;
         let node = nodes.get(&url.strip_prefix("query-")?.parse().ok()?)?;
-        Some((sender.clone(), node.backend.host.get()?.clone(), node.clone()))
+        Some((
+            sender.clone(),
+            node.backend.host.get()?.clone(),
+            node.clone(),
+        ))
     }
 }
 

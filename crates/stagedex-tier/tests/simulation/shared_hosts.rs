@@ -68,7 +68,9 @@ fn get_host(node: &QueryNode) -> Arc<Host> {
 async fn run_omniscient_query(entry: Arc<Host>, shards: &[Vec<Arc<Host>>], cpu_time: Duration) {
     entry.run_search(PLAN_TIME).await;
     let run_task = async |replicas: &Vec<Arc<Host>>| {
-        let host = replicas.iter().min_by_key(|it| it.predict_latency(cpu_time));
+        let host = replicas
+            .iter()
+            .min_by_key(|it| it.predict_latency(cpu_time));
         let host = host.unwrap();
         let reservation = host.reserve_thread();
         entry.send_message(host).await;
@@ -147,7 +149,9 @@ async fn run_queries(
     let query_count = queries.len();
     let mut times = Vec::from_iter(join_all(queries).await.into_iter().flatten().flatten());
     times.sort_by_key(TimeParts::get_total);
-    let task_counts = nodes.iter().map(|it| it.backend.shard_task_count.load(Relaxed));
+    let task_counts = nodes
+        .iter()
+        .map(|it| it.backend.shard_task_count.load(Relaxed));
     let needed_count = times.len() as f64 * f64::from(scenario.shard_count);
     let busy_time: Duration = nodes.iter().map(|it| *get_host(it).busy_time.lock()).sum();
     Report {
@@ -172,7 +176,7 @@ fn run_scenario(seed: u64, scenario: Scenario, duration: Duration) -> Report {
             .await;
         let node_count = scenario.shard_count * scenario.replica_count;
         cluster.start_nodes(0..node_count as usize).await;
-        cluster.simulation.sleep(30 * SECOND).await;
+        cluster.simulation.sleep(5 * SECOND).await;
         // The hosts have a generator of their own, so that every program meets the same ones.
         let mut shards = BTreeMap::<_, Vec<_>>::new();
         for description in writer.publisher.0.describe_nodes().await.unwrap() {
@@ -187,7 +191,10 @@ fn run_scenario(seed: u64, scenario: Scenario, duration: Duration) -> Report {
         );
         let mut random = SmallRng::seed_from_u64(seed);
         let mut start_host = |node: &QueryNode| {
-            let host = Arc::new(Host::new(cluster.simulation.clone(), scenario.occupied_core_count));
+            let host = Arc::new(Host::new(
+                cluster.simulation.clone(),
+                scenario.occupied_core_count,
+            ));
             let random = SmallRng::seed_from_u64(random.random());
             let variation = vary_conditions(cluster.simulation.clone(), host.clone(), random);
             cluster.simulation.spawn(variation);
@@ -219,17 +226,34 @@ const FLEET_IN_REBUILD: Scenario = Scenario {
 #[ignore = "a benchmark of several minutes; see journal/query-time.md"]
 fn report_latency_of_the_fleet() {
     let selection = std::env::var("STAGEDEX_SCENARIOS").unwrap_or_default();
-    let three = Scenario { replica_count: 3, queries_per_second: 2800, ..FLEET };
-    for (name, scenario) in [("steady", FLEET), ("rebuild", FLEET_IN_REBUILD), ("three", three)] {
+    let three = Scenario {
+        replica_count: 3,
+        queries_per_second: 2800,
+        ..FLEET
+    };
+    for (name, scenario) in [
+        ("steady", FLEET),
+        ("rebuild", FLEET_IN_REBUILD),
+        ("three", three),
+    ] {
         for (name, is_omniscient) in [(name.into(), false), (format!("{name}-limit"), true)] {
             if !selection.is_empty() && !selection.split(',').any(|it| it == name) {
                 continue;
             }
-            let scenario = Scenario { is_omniscient, ..scenario };
+            let scenario = Scenario {
+                is_omniscient,
+                ..scenario
+            };
             run_seeds(0..3, |seed| {
                 let report = run_scenario(seed, scenario, 4 * SECOND);
                 let [p50, p99] = [50.0, 99.0].map(|it| report.get_percentile(it).as_millis());
-                let Report { error_count, repeated_share, busy_share, ready_count, .. } = report;
+                let Report {
+                    error_count,
+                    repeated_share,
+                    busy_share,
+                    ready_count,
+                    ..
+                } = report;
                 println!(
                     "{name} {seed}: p50 {p50} ms, p99 {p99} ms, {error_count} errors, \
                      {repeated_share:.3} repeated, {busy_share:.2} busy, {ready_count} ready\n  \
