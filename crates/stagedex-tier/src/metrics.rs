@@ -75,7 +75,6 @@ pub struct TierMetrics {
     pub(crate) slow_jobs: Family<Labels, Counter>,
     pub(crate) failovers: Counter,
     pub(crate) hedges: Counter,
-    pub(crate) redirects: Counter,
     pub(crate) share_bytes: Family<Labels, Gauge>,
     pub(crate) publish_wait_seconds: Family<Labels, Histogram>,
     pub(crate) waiting_commits: Family<Labels, Gauge>,
@@ -96,7 +95,6 @@ impl Default for TierMetrics {
             slow_jobs: Family::default(),
             failovers: Counter::default(),
             hedges: Counter::default(),
-            redirects: Counter::default(),
             share_bytes: Family::default(),
             publish_wait_seconds: Family::new_with_constructor(create_histogram),
             waiting_commits: Family::default(),
@@ -130,10 +128,6 @@ impl TierMetrics {
         self.failovers.get()
     }
 
-    pub fn count_redirects(&self) -> u64 {
-        self.redirects.get()
-    }
-
     pub fn count_repeated_requests(&self) -> u64 {
         self.failovers.get() + self.hedges.get()
     }
@@ -165,9 +159,6 @@ impl TierMetrics {
         registry.register("query_failovers", help, metrics.failovers);
         let help = "Cheap tasks that were repeated on a second replica, because the first was slow";
         registry.register("query_hedges", help, metrics.hedges);
-        let help =
-            "Tasks that went to a second replica, because the first was too busy to start them";
-        registry.register("query_redirects", help, metrics.redirects);
         let help = "This node's share of a table: loaded, loading, announced or missing";
         registry.register("share_bytes", help, metrics.share_bytes);
         let help = "The waits of commits for the query tier, by the reason for their end";

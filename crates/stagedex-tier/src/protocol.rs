@@ -236,8 +236,6 @@ pub(crate) struct TaskRequest {
     pub timeout: Duration,
     /// Otherwise a node that is still loading fails with `NotCached`, since another may be warm.
     pub is_forced: bool,
-    /// See [`TaskResponse::Busy`].
-    pub max_wait: Option<Duration>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -248,8 +246,6 @@ pub(crate) enum TaskResponse<T> {
         times: TimeParts,
         load: LoadReport,
     },
-    /// The task did not start, because it would have waited for over `max_wait`.
-    Busy(LoadReport),
     /// Names a manifest that the node has.
     MissingManifest(Option<ObjectId>),
 }

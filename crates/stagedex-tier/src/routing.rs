@@ -31,19 +31,9 @@ pub(crate) enum Route {
 pub(crate) struct Attempt {
     pub peer: Arc<Peer>,
     pub route: Route,
-    /// The node declines the task if it would wait longer, since another replica is then faster.
-    pub max_wait: Option<Duration>,
 }
 
 impl Attempt {
-    pub fn new(peer: &Arc<Peer>, route: Route) -> Self {
-        Self {
-            peer: peer.clone(),
-            route,
-            max_wait: None,
-        }
-    }
-
     pub fn is_forced(&self) -> bool {
         self.route >= Route::Owner
     }
@@ -97,7 +87,10 @@ impl<B: Backend> Node<B> {
             let attempt = if is_best_replica
                 && own_status.served_shards.get(shard) == Some(&ShardState::Loaded)
             {
-                Attempt::new(&self.own_peer, Route::Replica(ShardState::Loaded))
+                Attempt {
+                    peer: self.own_peer.clone(),
+                    route: Route::Replica(ShardState::Loaded),
+                }
             } else {
                 let replicas = replicas.get_or_insert_with(|| self.list_replicas(shards));
                 let is_preferred = |peer: &Arc<Peer>| {
@@ -111,11 +104,7 @@ impl<B: Backend> Node<B> {
             };
             let group = groups.iter_mut().find(|it| it.0.is_same_request(&attempt));
             match group {
-                Some((shared, shards)) => {
-                    let max_waits = shared.max_wait.zip(attempt.max_wait);
-                    shared.max_wait = max_waits.map(|(left, right)| left + right);
-                    shards.push(shard.clone());
-                }
+                Some((_, shards)) => shards.push(shard.clone()),
                 None => groups.push((attempt, vec![shard.clone()])),
             }
         }
@@ -196,8 +185,8 @@ impl<B: Backend> Node<B> {
         let choose = |candidates: &[Candidate],
                       find_route: &dyn Fn(&Candidate) -> Option<Route>| {
             let attempts = candidates.iter().filter_map(|candidate| {
-                let attempt = Attempt::new(&candidate.peer, find_route(candidate)?);
-                is_new(&attempt).then_some((candidate, attempt))
+                let (route, peer) = (find_route(candidate)?, candidate.peer.clone());
+                Some((candidate, Some(Attempt { peer, route }).filter(is_new)?))
             });
             let has_zone_replica = attempts
                 .clone()
@@ -231,7 +220,7 @@ impl<B: Backend> Node<B> {
                     get_score(it.0).mul_f64(self.draw_score_factor()),
                 )
             });
-            let finalists = attempts.clone().filter(is_in_use).chain(best_unused);
+            let finalists = attempts.filter(is_in_use).chain(best_unused);
             let best = finalists.min_by_key(|it| {
                 // A message costs both nodes CPU time, so similar queues must not exchange their tasks.
                 let score = match request.cpu_time {
@@ -240,14 +229,8 @@ impl<B: Backend> Node<B> {
                     None => Duration::ZERO,
                 };
                 (get_rank(it), score)
-            })?;
-            let is_alternative = |it: &(&Candidate, _)| {
-                !Arc::ptr_eq(&it.0.peer, &best.0.peer) && get_rank(it) == get_rank(&best)
-            };
-            let may_decline = earlier_attempts.is_empty() && request.cpu_time.is_some();
-            let alternatives = attempts.filter(|it| may_decline && is_alternative(it));
-            let max_wait = alternatives.map(|it| get_score(it.0) + MIN_DELAY).min();
-            Some(Attempt { max_wait, ..best.1 })
+            });
+            best.map(|(_, attempt)| attempt)
         };
         let was_forced = earlier_attempts.iter().any(Attempt::is_forced);
         let may_try_replica = !was_forced && earlier_attempts.len() < MAX_WARM_ATTEMPT_COUNT;
@@ -275,7 +258,10 @@ impl<B: Backend> Node<B> {
                 (!was_forced && is_owner(candidate.peer.key)).then_some(Route::Owner)
             })
         };
-        let choose_local = || Some(Attempt::new(&self.own_peer, Route::Local)).filter(is_new);
+        let choose_local = || {
+            let (peer, route) = (self.own_peer.clone(), Route::Local);
+            Some(Attempt { peer, route }).filter(is_new)
+        };
         choose(replicas, &choose_replica)
             .or_else(choose_owner)
             .or_else(choose_local)

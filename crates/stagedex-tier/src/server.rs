@@ -217,13 +217,6 @@ impl<B: Backend> Node<B> {
         self: &Arc<Self>,
         request: &TaskRequest,
     ) -> Result<TaskResponse<B::TaskResult>> {
-        if let Some(max_wait) = request.max_wait {
-            let load = self.admission.report_load();
-            let cpu_time = request.cost.cpu_time * request.shard_indexes.len() as u32;
-            if load.get_wait(cpu_time) > max_wait {
-                return Ok(TaskResponse::Busy(load));
-            }
-        }
         let (name, version) = (&*request.table, request.version);
         let (loader, table) = (self.catalog.reader.loader(), self.catalog.get_table(name));
         let view = table.find_view(&version).or_else(|| {

@@ -297,8 +297,8 @@ impl<B: Backend> Session<B> {
         let run = pin!(async {
             tokio::select! {
                 biased;
-                result = self.run_attempt(call, &attempt, &shards) => Ok(result?.map(|it| vec![it])),
-                Some(results) = self.run_hedge(call, &shards, &attempts) => Ok(Some(results)),
+                result = self.run_attempt(call, &attempt, &shards) => Ok(vec![result?]),
+                Some(results) = self.run_hedge(call, &shards, &attempts) => Ok(results),
             }
         });
         let timeout = pin!(async {
@@ -316,27 +316,18 @@ impl<B: Backend> Session<B> {
             let delay = self.get_remaining_time() / FAILOVER_TIMEOUT_DIVISOR;
             self.node.environment().timeout(delay, pin!(failure)).await;
         });
-        let results = run_with_fallback(run, timeout, |error| {
+        run_with_fallback(run, timeout, |error| {
             let groups = self.route_shards(call, &shards, &attempts)?;
             // One more replica may have room. Reading from the store would deepen an overload.
             let is_refused = error.is_some_and(|error| error.kind == ErrorKind::Overloaded);
             (!is_refused || (earlier_attempts.is_empty() && is_warm(&groups, &attempt))).then(
                 || {
                     self.node.peers.metrics.failovers.inc();
-                    self.run_groups(call, groups, &attempts).map_ok(Some)
+                    self.run_groups(call, groups, &attempts)
                 },
             )
-        });
-        if let Some(results) = results.await? {
-            return Ok(results);
-        }
-        self.node.peers.metrics.redirects.inc();
-        let groups = self.route_shards(call, &shards, &attempts);
-        let groups = groups.filter(|it| is_warm(it, &attempt));
-        let repeat = || vec![(Attempt::new(&attempt.peer, attempt.route), shards.clone())];
-        // The busy node is no failed attempt, so it can still take a hedge or a failover.
-        self.run_groups(call, groups.unwrap_or_else(repeat), earlier_attempts)
-            .await
+        })
+        .await
     }
 
     /// Repeats the last of `attempts` on other replicas once it is late. A hedge never fails over.
@@ -379,24 +370,21 @@ impl<B: Backend> Session<B> {
         node.peers.metrics.hedges.inc();
         let hedges = groups.iter();
         let hedges = hedges.map(|(attempt, shards)| self.run_attempt(call, attempt, shards));
-        try_join_all(hedges).await.ok()?.into_iter().collect()
+        try_join_all(hedges).await.ok()
     }
 
-    /// Returns `None` if the node is too busy for [`Attempt::max_wait`].
     async fn run_attempt(
         &self,
         call: &Call<B>,
         attempt: &Attempt,
         shards: &[ShardKey],
-    ) -> Result<Option<B::TaskResult>> {
+    ) -> Result<B::TaskResult> {
         let indexes = Vec::from_iter(shards.iter().map(|shard| shard.index));
         let start_time = self.node.environment().now();
         let (result, mut times) = if self.is_local(attempt) {
             Box::pin(self.run_locally(&call.task, &indexes, call.cost, attempt.is_forced())).await?
-        } else if let Some(answer) = self.run_remotely(call, attempt, &indexes).await? {
-            answer
         } else {
-            return Ok(None);
+            self.run_remotely(call, attempt, &indexes).await?
         };
         if let Some(permit) = self.permit.get() {
             permit.record_task_wait(times.get_time(TimePart::Queue));
@@ -413,7 +401,7 @@ impl<B: Backend> Session<B> {
         self.node.peers.metrics.record_task_times(&times);
         times.add_time(TimePart::HedgeDelay, start_time - call.start_time);
         *call.last_answer.lock() = Some((attempt.peer.clone(), times));
-        Ok(Some(result))
+        Ok(result)
     }
 
     async fn run_remotely(
@@ -421,7 +409,7 @@ impl<B: Backend> Session<B> {
         call: &Call<B>,
         attempt: &Attempt,
         shard_indexes: &[u32],
-    ) -> Result<Option<(B::TaskResult, TimeParts)>> {
+    ) -> Result<(B::TaskResult, TimeParts)> {
         let peer = &attempt.peer;
         let task = call.encoded_task.get_or_init(|| codec::encode(&*call.task));
         let mut manifest = None;
@@ -437,7 +425,6 @@ impl<B: Backend> Session<B> {
                 cost: call.cost,
                 timeout: self.get_remaining_time(),
                 is_forced: attempt.is_forced(),
-                max_wait: attempt.max_wait,
             });
             let is_large = call.has_large_result();
             match peer.send_request(&request, is_large).await? {
@@ -448,11 +435,7 @@ impl<B: Backend> Session<B> {
                 } => {
                     peer.record_load(load);
                     self.answering_peers.lock().push(peer.clone());
-                    return Ok(Some((result, times)));
-                }
-                TaskResponse::Busy(load) => {
-                    peer.record_load(load);
-                    return Ok(None);
+                    return Ok((result, times));
                 }
                 TaskResponse::MissingManifest(base) => {
                     let (loader, base) = (

@@ -87,7 +87,6 @@ struct Report {
     error_count: usize,
     /// The tasks that started beyond those needed, as a share of them.
     repeated_share: f64,
-    redirected_share: f64,
     busy_share: f64,
     ready_count: usize,
 }
@@ -122,13 +121,6 @@ async fn run_queries(
         node.backend.shard_task_count.store(0, Relaxed);
         *get_host(node).busy_time.lock() = Duration::ZERO;
     }
-    let count_redirects = || -> u64 {
-        nodes
-            .iter()
-            .map(|it| it.tier.peers().metrics().count_redirects())
-            .sum()
-    };
-    let start_redirect_count = count_redirects();
     let is_ready = |node: &QueryNode| match scenario.is_omniscient {
         true => *get_host(node).stolen_share.lock() < 0.35,
         false => node.tier.is_ready(),
@@ -165,7 +157,6 @@ async fn run_queries(
     Report {
         error_count: query_count - times.len(),
         repeated_share: task_counts.sum::<u64>() as f64 / needed_count - 1.0,
-        redirected_share: (count_redirects() - start_redirect_count) as f64 / needed_count,
         busy_share: busy_time.div_duration_f64(duration) / (nodes.len() * CORE_COUNT) as f64,
         ready_count: nodes.iter().filter(|it| is_ready(it)).count(),
         times,
@@ -259,14 +250,13 @@ fn report_latency_of_the_fleet() {
                 let Report {
                     error_count,
                     repeated_share,
-                    redirected_share,
                     busy_share,
                     ready_count,
                     ..
                 } = report;
                 println!(
                     "{name} {seed}: p50 {p50} ms, p99 {p99} ms, {error_count} errors, \
-                     {repeated_share:.3} repeated, {redirected_share:.3} redirected, {busy_share:.2} busy, {ready_count} ready\n  \
+                     {repeated_share:.3} repeated, {busy_share:.2} busy, {ready_count} ready\n  \
                      typical: {}\n  slowest 1%: {}",
                     report.describe_parts(45, 55),
                     report.describe_parts(99, 100)
