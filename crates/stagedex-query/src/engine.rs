@@ -377,7 +377,7 @@ impl QueryEngine {
                         cpu_time: cost.cpu_time,
                         kind: task.compute_kind(),
                         result_bytes: cost.result_bytes,
-                        holds_input: false,
+                        ..Cost::default()
                     };
                     let results = session.run_task(task, &shard_indexes, task_cost).await?;
                     state.lock().1 = results;

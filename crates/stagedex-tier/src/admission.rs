@@ -76,6 +76,9 @@ pub struct Cost {
     pub cpu_time: Duration,
     /// Equal for jobs that run the same code, so that their `cpu_time` has a similar error.
     pub kind: u8,
+    /// The shards that the job searches, if it is a task. They share a fixed cost that `cpu_time` omits.
+    #[serde(skip)]
+    pub shard_count: u32,
     /// The size of the result, which decides the connection that carries it.
     pub result_bytes: u64,
     /// Whether the job's input takes memory while it waits. Such a job is first in its queue.
@@ -296,7 +299,7 @@ impl Queue {
         let time = meter.service_time - start_service_time;
         meter
             .job_times
-            .record_job(&job.table, job.cost.kind, time, job.estimate_time());
+            .record_job(&job.table, job.cost, time, job.estimate_time());
         match state.running_counts.get_mut(&job.table) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(state.running_counts.remove(&job.table)),

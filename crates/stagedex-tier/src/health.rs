@@ -19,8 +19,7 @@ use crate::usage::JobTimes;
 pub(crate) const MAX_IO_DELAY: Duration = Duration::from_secs(3);
 /// A sample is slow if its jobs took this many times as long as those of most other replicas.
 const MAX_SLOWDOWN: f64 = 2.0;
-/// Routing gives a slow node few jobs, so more would delay its diagnosis.
-const MIN_SAMPLE_JOB_COUNT: u64 = 12;
+const MIN_SAMPLE_JOB_COUNT: u64 = 16;
 /// This many more bad than good samples start an impairment, so that one stall does not.
 const BAD_SAMPLE_COUNT: u32 = 4;
 

@@ -175,8 +175,10 @@ impl<B: Backend> Session<B> {
     ) -> Result<(B::TaskResult, TimeParts)> {
         let may_read_store =
             || is_forced || (!self.table.is_stale() && self.has_loaded(shard_indexes));
+        let shard_count = shard_indexes.len() as u32;
         let cost = Cost {
-            cpu_time: cost.cpu_time * shard_indexes.len() as u32,
+            cpu_time: cost.cpu_time * shard_count,
+            shard_count,
             ..cost
         };
         let (node, table) = (&self.node, &self.table.name);

@@ -6,6 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::admission::Cost;
+
 /// Slower loading counts as none.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
 /// Of the mean time of jobs, and of the trust in a reported queue. See `journal/query-time.md`.
@@ -21,8 +23,9 @@ pub(crate) fn compute_cost_range(cpu_time: Duration) -> u32 {
     cpu_time.as_millis().max(1).ilog(4)
 }
 
-/// The thread time and the estimated time of jobs, by a hash of their table and kind, and their range
-/// of cost. The error of an estimate depends on these, so only equal keys show how fast a node is.
+/// The thread time and the estimated time of jobs, by a hash of their table, kind and shard count, and
+/// their range of cost. The error of an estimate depends on these, so only equal keys show how fast a
+/// node is.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct JobTimes(BTreeMap<(u8, u8), JobTotals>);
 
@@ -35,8 +38,9 @@ struct JobTotals {
 }
 
 impl JobTimes {
-    pub fn record_job(&mut self, table: &str, kind: u8, time: Duration, estimate: Duration) {
-        let hash = XxHash3_64::oneshot(table.as_bytes()) as u8 ^ kind;
+    pub fn record_job(&mut self, table: &str, cost: Cost, time: Duration, estimate: Duration) {
+        let seed = cost.shard_count.into();
+        let hash = XxHash3_64::oneshot_with_seed(seed, table.as_bytes()) as u8 ^ cost.kind;
         let totals = JobTotals {
             estimated_seconds: estimate.as_secs_f32(),
             seconds: time.as_secs_f32(),
