@@ -30,7 +30,7 @@ pub use index::{
     FragmentIdMap, IndexKind, IndexSpec, Metric, QuantizerKind, QueryBytes, Segment,
     TOKENIZER_VERSION, TargetRecall,
 };
-pub use prefetch::{prefetch_offset, prefetch_value};
+pub use prefetch::{prefetch_offset, prefetch_pages, prefetch_value};
 pub use row::{Key, RowAddress, RowChecksum};
 pub use schema::{
     Column, ColumnType, MAX_COLUMN_COUNT, MAX_LEAF_COUNT, Schema, VectorElementType, WideningLimits,

@@ -6,6 +6,15 @@ pub fn prefetch_value<T>(value: &T) {
     prefetch_offset(std::slice::from_ref(value), 0);
 }
 
+/// Starts to load the first cache line of each of `ranges`, and so to translate its address. On a virtual
+/// machine that takes longer than the load, and translations overlap only if their instructions are adjacent.
+#[inline(always)]
+pub fn prefetch_pages<'a, T: 'a>(ranges: impl IntoIterator<Item = &'a [T]>) {
+    ranges
+        .into_iter()
+        .for_each(|values| prefetch_offset(values, 0));
+}
+
 /// Starts to load the value at `offset` of `values`. `offset` may be out of bounds.
 #[inline(always)]
 pub fn prefetch_offset<T>(values: &[T], offset: usize) {

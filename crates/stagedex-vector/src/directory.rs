@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::{cast_slice, pod_collect_to_vec};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use stagedex_core::{Error, FileRef, FileSource, Result, Segment, codec};
+use stagedex_core::{Error, FileRef, FileSource, Result, Segment, codec, prefetch_offset};
 
 use crate::list::List;
 use crate::row_map::{AddressMap, RowMap};
@@ -86,18 +86,27 @@ impl Directory {
         })
     }
 
+    /// Passes the lists of each of `centroids` to `visit`. It goes over them three times, so that their
+    /// cache misses overlap.
     #[inline]
-    pub fn find_lists(&self, centroid: u32) -> impl Iterator<Item = &List> {
-        let bucket = match self
-            .bucket_starts
-            .get((centroid >> self.bucket_shift) as usize..)
-        {
+    pub fn visit_lists<'a>(&'a self, centroids: &[u32], mut visit: impl FnMut(&'a List)) {
+        let get_bucket = |centroid: u32| (centroid >> self.bucket_shift) as usize;
+        let find_range = |centroid: u32| match self.bucket_starts.get(get_bucket(centroid)..) {
             Some(&[start, end, ..]) => start as usize..end as usize,
             _ => 0..0,
         };
-        self.lists[bucket]
-            .iter()
-            .filter(move |list| self.bucket_shift == 0 || list.centroid == centroid)
+        for &centroid in centroids {
+            prefetch_offset(&self.bucket_starts, get_bucket(centroid));
+        }
+        for &centroid in centroids {
+            prefetch_offset(&self.lists, find_range(centroid).start);
+        }
+        for &centroid in centroids {
+            let lists = self.lists[find_range(centroid)].iter();
+            lists
+                .filter(|list| list.centroid == centroid)
+                .for_each(&mut visit);
+        }
     }
 
     /// Returns the lists of outliers, for a model with `partition_count` partitions.
@@ -126,6 +135,7 @@ impl Directory {
     }
 }
 
+#[cold]
 pub fn create_directory_error(segment: &Segment) -> Error {
     Error::damaged_file(
         &segment.files[DIRECTORY_FILE_INDEX].path,
@@ -133,6 +143,7 @@ pub fn create_directory_error(segment: &Segment) -> Error {
     )
 }
 
+#[cold]
 pub fn create_file_error(file: &FileRef) -> Error {
     Error::damaged_file(&file.path, "it does not fit its segment")
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::RowAddress;
+use stagedex_core::{RowAddress, prefetch_offset};
 
 /// Consecutive rows of one fragment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,8 +44,19 @@ impl FileRows {
         }
     }
 
+    /// Starts to load what [`Self::find_record`] reads.
     #[inline]
-    fn find_record(&self, row: u32) -> Option<u32> {
+    pub fn prefetch_row(&self, row: u32) {
+        if !self.presence.is_empty() {
+            prefetch_offset(
+                &self.presence,
+                (row.wrapping_sub(self.first_row) / u32::BITS) as usize,
+            );
+        }
+    }
+
+    #[inline]
+    pub fn find_record(&self, row: u32) -> Option<u32> {
         let mut index = row.checked_sub(self.first_row)?;
         if !self.presence.is_empty() {
             let (earlier_count, bits) = self.presence.get((index / u32::BITS) as usize)?;
@@ -88,10 +99,16 @@ impl RowMap {
         Some(RowAddress(span.first_address.0.wrapping_add(index.into())))
     }
 
+    /// Returns the number of the only record file that may have `row`.
+    #[inline(always)]
+    pub fn find_file(&self, row: u32) -> Option<usize> {
+        find_last_start(&self.files, row.into(), |it| it.first_row.into())
+    }
+
     /// Returns the number of the record file of `row`, and the index of its record.
     #[inline]
     pub fn find_record(&self, row: u32) -> Option<(usize, u32)> {
-        let file = find_last_start(&self.files, row.into(), |it| it.first_row.into())?;
+        let file = self.find_file(row)?;
         Some((file, self.files[file].find_record(row)?))
     }
 
@@ -124,7 +141,7 @@ impl RowMap {
 
 /// Returns the index of the last of `items` that starts at or before `value`. Their starts ascend in
 /// similar steps, so an interpolation usually finds it without the cache misses of a binary search.
-#[inline]
+#[inline(always)]
 fn find_last_start<T>(items: &[T], value: u64, get_start: impl Fn(&T) -> u64) -> Option<usize> {
     let (last_index, is_before) = (items.len().checked_sub(1)?, |item: &T| {
         get_start(item) <= value

@@ -4,12 +4,10 @@
 //! belongs to value `32 * w + 4 * g + j`, so that a shift and a mask give four consecutive values as
 //! bytes.
 
-use bytemuck::{cast, pod_read_unaligned};
+use bytemuck::cast;
 
 use crate::shape::Band;
-use crate::simd::{
-    LANE_COUNT, Lanes, ROUNDING_OFFSET, Simd, as_lanes, as_lanes_mut, define_kernel,
-};
+use crate::simd::{Lanes, ROUNDING_OFFSET, Simd, as_lanes, define_kernel};
 
 /// The lowest bit of each byte.
 pub(super) const LOW_BITS: u32 = 0x0101_0101;
@@ -131,57 +129,5 @@ define_kernel! {
             3 => encode_planes::<S, 3>(simd, band, pair, words),
             _ => encode_planes::<S, 4>(simd, band, pair, words),
         }
-    }
-}
-
-define_kernel! {
-    /// Returns the inner product of `query` with the levels of each of `bands`, whose planes are
-    /// consecutive in `code`. Their lengths are multiples of 64.
-    fn multiply_bands(simd, bands: &[Band; 3], query: &[i8], code: &[u8]) -> [f32; 3] {
-        let (mut pairs, mut products) = (code.as_chunks::<8>().0, [0.0; 3]);
-        for (band, product) in bands.iter().zip(&mut products) {
-            let (query, mut sums) = (query[band.values()].as_chunks::<{ 4 * LANE_COUNT }>().0, simd.splat_integer(0));
-            for plane in 0..band.bit_count {
-                let mut plane_sums = simd.splat_integer(0);
-                for (&query, pair) in query.iter().zip(pairs) {
-                    let bits = simd.and_integers(simd.spread_words(pod_read_unaligned(pair)), simd.splat_integer(LOW_BITS as i32));
-                    plane_sums = simd.dot_bytes(plane_sums, bits, cast(query));
-                }
-                pairs = &pairs[query.len()..];
-                sums = simd.add_integers(sums, simd.shift_left(plane_sums, plane as i32));
-            }
-            *product = simd.reduce_sum(simd.convert_to_floats(sums));
-        }
-        products
-    }
-}
-
-/// One band of a query's residual, whose code is its values divided by `step`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct QueryBand {
-    pub step: f32,
-    /// That of the code.
-    pub sum: f32,
-    pub squared_norm: f32,
-}
-
-define_kernel! {
-    /// Encodes `vector - origin` with the values that [`crate::simd::Simd::dot_bytes`] accepts.
-    fn quantize_query(simd, vector: &[f32], origin: &[f32], code: &mut [i8]) -> QueryBand {
-        let (mut squares, mut sums, mut maxima) = (simd.splat(0.0), simd.splat(0.0), simd.splat(1e-30));
-        let pairs = as_lanes(vector).iter().zip(as_lanes(origin));
-        for (&vector, &origin) in pairs.clone() {
-            let difference = simd.subtract(cast(vector), cast(origin));
-            squares = simd.multiply_add(difference, difference, squares);
-            maxima = simd.maximum(simd.absolute(difference), maxima);
-        }
-        let step = simd.reduce_maximum(maxima) * (1.0 / 63.0);
-        let (inverse_step, rounding) = (simd.splat(step.recip()), simd.splat(ROUNDING_OFFSET));
-        for ((&vector, &origin), code) in pairs.zip(as_lanes_mut(code)) {
-            let difference = simd.subtract(cast(vector), cast(origin));
-            let levels = simd.subtract(simd.multiply_add(difference, inverse_step, rounding), rounding);
-            (*code, sums) = (simd.round_to_bytes(levels), simd.add(sums, levels));
-        }
-        QueryBand { step, sum: simd.reduce_sum(sums), squared_norm: simd.reduce_sum(squares) }
     }
 }

@@ -7,6 +7,8 @@ mod centroid_matrix;
 mod distance;
 mod hadamard;
 mod quantized_rows;
+mod query_code;
+mod record_scan;
 mod row_tiles;
 mod scalar_code;
 #[cfg(test)]
@@ -14,9 +16,11 @@ pub(crate) mod tests;
 mod tile_format;
 mod tile_scan;
 
-pub use band_code::{BandTerms, QueryBand};
+pub use band_code::BandTerms;
 pub use centroid_matrix::{CentroidMatrix, DistanceScratch};
 pub use quantized_rows::QuantizedRows;
+pub use query_code::{CentroidValues, QueryBand, Residual};
+pub use record_scan::{RecordQueries, RecordTerms};
 pub use row_tiles::{MAX_TILED_CENTROID_COUNT, RowTiles, TiledCentroid};
 pub use scalar_code::quantize;
 pub use tile_format::{RecordFactors, TILE_PADDING_BYTES, TileFormat};

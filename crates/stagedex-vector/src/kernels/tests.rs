@@ -5,6 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::matrix::Matrix;
+use crate::row_record::{BandFactors, PARTITION_BYTES};
 use crate::shape::{Band, CodeShape};
 use crate::simd::Kernels;
 use crate::transform::ZEROS;
@@ -283,22 +284,81 @@ fn band_code_has_the_nearest_levels_and_is_exact_for_a_parallel_query() {
 }
 
 #[test]
-fn rescore_bands_multiply_as_their_levels_do() {
+fn records_give_the_scores_of_their_definition() {
     check_each_case(&[320, 768, 4096], |kernels, dimension| {
-        let shape = CodeShape::new(dimension, true);
+        let bands = CodeShape::new(dimension, true).get_rescore_bands();
         let (values, (code, query)) =
             (draw_values(dimension * 2, 1), draw_query_code(dimension, 2));
-        let mut words = Vec::new();
-        let expected = shape.get_rescore_bands().map(|band| {
+        // Powers of two keep the arithmetic exact, so one wrong bit changes the score.
+        let (scales, factors) = ([1.0, 4.0, 0.5], [1.0, 0.5, 16.0]);
+        let (mut words, mut expected) = (Vec::new(), 3.0 + 0.5 * 8.0);
+        for (index, band) in bands.into_iter().enumerate() {
             let start = words.len();
             kernels.encode_band(band, &values, &ZEROS, &mut words);
-            compute_dot(&unpack_levels(band, &words[start..]), &query[band.values()])
-        });
-        let (code, words) = (bytemuck::cast_slice(&code), bytemuck::cast_slice(&words));
-        assert_eq!(
-            kernels.multiply_bands(&shape.get_rescore_bands(), code, words),
-            expected
+            let product = compute_dot(&unpack_levels(band, &words[start..]), &query[band.values()]);
+            expected -= scales[index] * (factors[index] * product + 2.0);
+        }
+        let record = [
+            &[0; PARTITION_BYTES],
+            bytemuck::bytes_of(&BandFactors::new(8.0, scales)),
+            bytemuck::cast_slice(&words),
+        ]
+        .concat();
+        let terms = RecordTerms {
+            base: 3.0,
+            bias_weight: 0.5,
+            base_deviation: 10.0,
+            bands: factors.map(|factor| BandTerms {
+                factor,
+                offset: 2.0,
+                variance: 4.0,
+            }),
+        };
+        let queries = RecordQueries {
+            bands,
+            terms: &[RecordTerms::default(), terms],
+            codes: &[&vec![0; query.len()], bytemuck::cast_slice(&code)].concat(),
+            code_length: query.len(),
+        };
+        let mut scores = Vec::new();
+        kernels.score_records(&queries, &[&record[..]; 2], &[1, 0], &mut scores);
+        assert_eq!(scores, [[expected, 13.0], [0.0, 0.0]]);
+    });
+}
+
+#[test]
+fn query_code_has_the_nearest_levels_of_the_residual() {
+    check_each_case(&PADDED_DIMENSIONS, |kernels, dimension| {
+        let [query, origin] = [1, 2].map(|seed| draw_values(dimension, seed));
+        let (bytes, floats) = draw_query_code(dimension, 3);
+        let expected = Vec::from_iter(
+            (0..dimension).map(|it| query[it] + 0.3 * origin[it] - 0.01 * floats[it]),
         );
+        for centroid in [
+            CentroidValues::Bytes(&bytemuck::cast_slice(&bytes)[..dimension]),
+            CentroidValues::Floats(&floats[..dimension]),
+        ] {
+            let residual = Residual {
+                query: &query,
+                origin: &origin,
+                origin_factor: 0.3,
+                centroid,
+                centroid_factor: 0.01,
+            };
+            assert_eq!(residual.compute_values(), expected);
+            let mut code = vec![0; dimension];
+            let band = kernels.quantize_query(&residual, &mut code);
+            for (&level, value) in code.iter().zip(&expected) {
+                assert_near(level.into(), value / band.step, 0.501);
+            }
+            assert_eq!(code.iter().map(|it| it.abs()).max(), Some(63));
+            assert_eq!(band.sum, code.iter().map(|&it| f32::from(it)).sum::<f32>());
+            assert_near(
+                band.squared_norm / compute_dot(&expected, &expected),
+                1.0,
+                1e-4,
+            );
+        }
     });
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::{cast, pod_read_unaligned};
-use stagedex_core::prefetch_value;
+use stagedex_core::{prefetch_pages, prefetch_value};
 
 use super::band_code::{BandTerms, LOW_BITS};
 use super::tile_format::{Field, TILE_PADDING_BYTES, TileFormat};
@@ -12,6 +12,8 @@ use crate::simd::{LANE_COUNT, Lanes, Simd, define_kernel};
 
 /// How far the loads are ahead of the scan.
 const PREFETCH_BYTES: usize = 6000;
+/// The number of tiles whose addresses are translated together.
+const TRANSLATED_TILE_COUNT: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
 const EVEN_BITS: u32 = 0x5555_5555;
 /// A 16-bit sum takes four products for each word. Those of two planes are at most 3 * 63, and those of
@@ -236,6 +238,17 @@ fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [
 /// prefetcher.
 #[inline(always)]
 fn prefetch_tiles(tiles: &[Tile<'_>], index: usize, distance: usize, record_bytes: usize) {
+    if index.is_multiple_of(TRANSLATED_TILE_COUNT) {
+        let start = if index == 0 {
+            0
+        } else {
+            index + distance + TRANSLATED_TILE_COUNT
+        };
+        let end = tiles
+            .len()
+            .min(index + distance + 2 * TRANSLATED_TILE_COUNT);
+        prefetch_pages(tiles[start.min(end)..end].iter().map(|tile| tile.content));
+    }
     let start = if index == 0 { 0 } else { index + distance };
     for tile in &tiles[start.min(tiles.len())..tiles.len().min(index + distance + 1)] {
         let (length, mut offset) = (usize::from(tile.record_count) * record_bytes, 0);

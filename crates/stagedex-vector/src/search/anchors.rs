@@ -14,11 +14,14 @@ use super::prepared_query::PreparedQuery;
 use super::query_vector::{Estimate, REFINE_ERROR};
 use crate::compact_centroid::CompactCentroid;
 use crate::item::Item;
-use crate::kernels::{BandTerms, QueryBand, Tile, TileQueries, TileTerms};
+use crate::kernels::{
+    BandTerms, CentroidValues, QueryBand, RecordQueries, RecordTerms, Residual, Tile, TileQueries,
+    TileTerms,
+};
 use crate::list::{List, ListFormat};
 use crate::matrix::Matrix;
 use crate::outlier_test::get_whitened_dimension;
-use crate::row_record::{BandFactors, split_record};
+use crate::row_record::read_partition;
 use crate::shape::{Band, WORD_VALUE_COUNT};
 use crate::simd::LANE_COUNT;
 use crate::transform::ZEROS;
@@ -46,8 +49,8 @@ pub struct Anchor {
     head: QueryBand,
     /// The standard deviation that codes inherit from the vectors that they encode.
     input_deviation: f32,
-    /// Most anchors rescore no row, so these and their codes are computed on first use.
-    rescore_terms: Option<[BandTerms; 3]>,
+    /// Many anchors rescore no row, so their [`RecordTerms`] and further codes are computed on first use.
+    has_record_terms: bool,
 }
 
 /// A cache of anchors. An index is valid until [`Self::limit_memory`].
@@ -61,12 +64,14 @@ pub struct Anchors<'a> {
     /// A row's score is its estimate less this many standard deviations.
     deviation_count: f32,
     indexes: HashMap<u32, u32>,
+    /// A buffer of [`Self::find_indexes`].
+    missing: Vec<u32>,
     anchors: Vec<Anchor>,
     row_terms: Vec<TileTerms>,
     leaf_terms: Vec<TileTerms>,
+    record_terms: Vec<RecordTerms>,
     codes: Vec<i32>,
     code_length: usize,
-    buffer: Vec<f32>,
     pub created_count: usize,
 }
 
@@ -91,12 +96,13 @@ impl<'a> Anchors<'a> {
             rounding_variances: format.rows.get_rounding_variances(),
             deviation_count,
             indexes: HashMap::with_capacity_and_hasher(capacity, Default::default()),
+            missing: Vec::new(),
             anchors: Vec::with_capacity(capacity),
             row_terms: Vec::with_capacity(capacity),
             leaf_terms: Vec::with_capacity(capacity),
+            record_terms: Vec::with_capacity(capacity),
             codes: Vec::with_capacity(capacity * code_length),
             code_length,
-            buffer: Vec::new(),
             created_count: 0,
         }
     }
@@ -107,21 +113,24 @@ impl<'a> Anchors<'a> {
             self.anchors.clear();
             self.row_terms.clear();
             self.leaf_terms.clear();
+            self.record_terms.clear();
             self.codes.clear();
         }
     }
 
     /// Returns the index of the anchor of each of `centroids`.
     pub fn find_indexes(&mut self, centroids: impl Iterator<Item = u32>) -> Vec<u32> {
-        let (mut missing, first_index) = (Vec::new(), self.anchors.len());
-        let mut previous = (u32::MAX, 0);
+        let (model, first_index) = (self.query.model, self.anchors.len());
+        let (mut missing, mut previous) = (std::mem::take(&mut self.missing), (u32::MAX, 0));
         let find_index = |centroid| {
             if centroid != previous.0 {
-                let index = self.indexes.entry(centroid).or_insert_with(|| {
+                let index = self.indexes.get(&centroid).copied().unwrap_or_else(|| {
+                    let index = (first_index + missing.len()) as u32;
                     missing.push(centroid);
-                    (first_index + missing.len() - 1) as u32
+                    self.indexes.insert(centroid, index);
+                    index
                 });
-                previous = (centroid, *index);
+                previous = (centroid, index);
             }
             previous.1
         };
@@ -129,21 +138,18 @@ impl<'a> Anchors<'a> {
         let mut upcoming = missing.iter();
         for (index, &centroid) in missing.iter().enumerate() {
             for &upcoming in upcoming.by_ref().take(if index == 0 { 3 } else { 1 }) {
-                self.query.model.prefetch_centroid(upcoming as usize);
+                model.prefetch_centroid(upcoming as usize);
             }
             self.push_anchor(centroid);
         }
+        missing.clear();
+        self.missing = missing;
         indexes
     }
 
     #[inline]
     pub fn get_anchor(&self, index: u32) -> &Anchor {
         &self.anchors[index as usize]
-    }
-
-    #[inline]
-    fn get_code(&self, index: u32) -> &[i8] {
-        cast_slice(&self.codes[index as usize * self.code_length..][..self.code_length])
     }
 
     pub fn get_row_queries(&self) -> TileQueries<'_> {
@@ -186,37 +192,31 @@ impl<'a> Anchors<'a> {
         });
     }
 
-    /// Estimates the distance of a row from its record. The model must have a projection.
-    #[inline]
-    pub fn score_record(&mut self, index: u32, record: &[u8]) -> Estimate {
-        let terms = self
-            .get_anchor(index)
-            .rescore_terms
-            .unwrap_or_else(|| self.encode_rescore_bands(index as usize));
-        let (anchor, (factors, code)) =
-            (self.get_anchor(index), split_record::<BandFactors>(record));
-        let (bands, _) = self
-            .rescore_bands
-            .as_ref()
-            .expect("the model has a projection");
-        let sums = self
-            .query
+    /// Estimates the distances of rows from their records. The model must have a projection.
+    pub fn score_records(&mut self, records: &[&[u8]]) -> Vec<Estimate> {
+        self.limit_memory();
+        let (bands, models) = self.rescore_bands.expect("the model has a projection");
+        let indexes = self.find_indexes(records.iter().map(|record| read_partition(record)));
+        for &index in &indexes {
+            if !self.get_anchor(index).has_record_terms {
+                self.compute_record_terms(index as usize, &models);
+            }
+        }
+        let queries = RecordQueries {
+            bands,
+            terms: &self.record_terms,
+            codes: cast_slice(&self.codes),
+            code_length: self.code_length * size_of::<i32>(),
+        };
+        let mut scores = Vec::with_capacity(records.len());
+        self.query
             .model
             .kernels
-            .multiply_bands(bands, self.get_code(index), code);
-        let bias_weight = if self.query.is_dot {
-            -anchor.cosine
-        } else {
-            1.0
-        };
-        let mut distance = anchor.distance + bias_weight * factors.bias;
-        // The product of two squared distances can exceed the range of `f32`.
-        let mut variance = f64::from(anchor.input_deviation).powi(2);
-        for ((terms, scale), sum) in terms.iter().zip(factors.get_scales()).zip(sums) {
-            distance -= scale * (terms.factor * sum + terms.offset);
-            variance += f64::from(scale * scale) * f64::from(terms.variance);
-        }
-        Estimate::new(distance, variance.sqrt() as f32)
+            .score_records(&queries, records, &indexes, &mut scores);
+        scores
+            .into_iter()
+            .map(|[distance, deviation]| Estimate::new(distance, deviation))
+            .collect()
     }
 
     /// Returns whether the query fails the outlier test as a row of the partition of an anchor.
@@ -225,15 +225,8 @@ impl<'a> Anchors<'a> {
         let Some(test) = &model.outlier_test else {
             return false;
         };
-        let (range, mut buffer) = (0..get_whitened_dimension(model.shape), Vec::new());
-        let origin = get_residual_origin(self.query, anchor, range, &mut buffer);
-        let values = Vec::from_iter(
-            self.query
-                .code_vector
-                .iter()
-                .zip(origin)
-                .map(|(a, b)| a - b),
-        );
+        let values = create_residual(self.query, anchor, 0..get_whitened_dimension(model.shape))
+            .compute_values();
         let score =
             test.score_residuals(Matrix::new(&values, values.len()), &[anchor.squared_norm])[0];
         let mut max_score = test.limits.query * model.get_usual_squared_radius(anchor.centroid);
@@ -252,13 +245,11 @@ impl<'a> Anchors<'a> {
     /// Writes the code of `band` of `y`, for the `anchor` at `index`.
     #[inline]
     fn encode_band(&mut self, index: usize, anchor: &Anchor, band: Band) -> QueryBand {
-        let origin = get_residual_origin(self.query, anchor, band.values(), &mut self.buffer);
         let code = &mut cast_slice_mut(&mut self.codes[index * self.code_length..])[band.values()];
-        self.query.model.kernels.quantize_query(
-            &self.query.code_vector[band.values()],
-            origin,
-            code,
-        )
+        self.query
+            .model
+            .kernels
+            .quantize_query(&create_residual(self.query, anchor, band.values()), code)
     }
 
     /// Like [`Self::encode_band`], for a sample of what remains of `y` beside bands with `other_square`.
@@ -277,11 +268,9 @@ impl<'a> Anchors<'a> {
         })
     }
 
-    fn encode_rescore_bands(&mut self, index: usize) -> [BandTerms; 3] {
-        let (anchor, (_, models)) = (
-            self.anchors[index],
-            self.rescore_bands.expect("the model has a projection"),
-        );
+    fn compute_record_terms(&mut self, index: usize, models: &[BandModel; 3]) {
+        self.anchors[index].has_record_terms = true;
+        let anchor = self.anchors[index];
         let middle = self.encode_band(index, &anchor, models[1].band);
         let tail_terms = self.encode_tail(
             index,
@@ -289,11 +278,20 @@ impl<'a> Anchors<'a> {
             models[2],
             anchor.head.squared_norm + middle.squared_norm,
         );
-        *self.anchors[index].rescore_terms.insert([
-            models[0].create_terms(anchor.head),
-            models[1].create_terms(middle),
-            tail_terms,
-        ])
+        self.record_terms[index] = RecordTerms {
+            base: anchor.distance,
+            bias_weight: if self.query.is_dot {
+                -anchor.cosine
+            } else {
+                1.0
+            },
+            base_deviation: anchor.input_deviation,
+            bands: [
+                models[0].create_terms(anchor.head),
+                models[1].create_terms(middle),
+                tail_terms,
+            ],
+        };
     }
 
     fn push_anchor(&mut self, centroid: u32) {
@@ -322,7 +320,7 @@ impl<'a> Anchors<'a> {
             cosine,
             head: QueryBand::default(),
             input_deviation,
-            rescore_terms: None,
+            has_record_terms: false,
         };
         self.codes.resize((index + 1) * self.code_length, 0);
         let head = self.encode_band(index, &anchor, self.scan_bands[0].band);
@@ -367,42 +365,44 @@ impl<'a> Anchors<'a> {
             ..row_terms
         });
         self.row_terms.push(row_terms);
+        self.record_terms.push(RecordTerms::default());
         self.anchors.push(anchor);
         self.created_count += 1;
     }
 }
 
-/// Returns `range` of the vector of the code space that the query exceeds by `y`.
-#[inline]
-fn get_residual_origin<'a>(
-    query: &PreparedQuery<'a>,
+/// Returns `range` of `y` in the code space.
+#[inline(always)]
+fn create_residual<'a>(
+    query: &'a PreparedQuery<'_>,
     anchor: &Anchor,
     range: Range<usize>,
-    buffer: &'a mut Vec<f32>,
-) -> &'a [f32] {
-    let (model, centroid) = (query.model, anchor.centroid as usize);
-    if let Some(CompactCentroid { projected, .. }) = model.get_compact_centroid(centroid) {
-        buffer.resize(buffer.len().max(range.len()), 0.0);
-        model.kernels.decode_difference(
-            &ZEROS,
-            &projected.code[range.clone()],
+) -> Residual<'a> {
+    let (model, index) = (query.model, anchor.centroid as usize);
+    let (centroid, step) = match model.get_compact_centroid(index) {
+        Some(CompactCentroid { projected, .. }) => (
+            CentroidValues::Bytes(&projected.code[range.clone()]),
             projected.step,
-            buffer,
-        );
-    } else if query.is_dot {
-        model.get_centroid(centroid)[range.clone()].clone_into(buffer);
-    } else {
-        return &model.get_centroid(centroid)[range];
+        ),
+        None => (
+            CentroidValues::Floats(&model.get_centroid(index)[range.clone()]),
+            1.0,
+        ),
+    };
+    let (origin, factor) = match query.is_dot {
+        true => (
+            &query.code_origin[range.clone()],
+            anchor.cosine * model.get_centroid_norms(index).get_inverse_uncentered(),
+        ),
+        false => (&ZEROS[..range.len()], 1.0),
+    };
+    Residual {
+        query: &query.code_vector[range],
+        origin,
+        origin_factor: factor,
+        centroid,
+        centroid_factor: factor * step,
     }
-    let values = &mut buffer[..range.len()];
-    if query.is_dot {
-        let factor = anchor.cosine * model.get_centroid_norms(centroid).get_inverse_uncentered();
-        values
-            .iter_mut()
-            .zip(&query.code_origin[range])
-            .for_each(|(value, origin)| *value = factor * (*value - origin));
-    }
-    values
 }
 
 /// Appends the tiles of `record_count` records at the start of `content`.

@@ -15,12 +15,12 @@ use stagedex_index::{AllRows, Hit, SearchContext, get_file_key};
 
 use super::exact::ExactSearch;
 use super::keys::read_keys;
-use super::open_segment::{OpenSegment, read_contents};
+use super::open_segment::{ContentBatch, OpenSegment, read_records};
 use super::prepared_query::PreparedQuery;
 use super::request::{SearchResult, SearchScope, VectorQuery};
 use super::rescore::{MAX_BATCH_LENGTH, score_residual};
 use super::round_trips::read_in_round_trips;
-use crate::directory::{create_directory_error, create_file_error};
+use crate::directory::create_directory_error;
 use crate::list::{EXTRA_COPY_BIT, List, ListFormat, RowTile};
 use crate::refine_file::{create_refine_request, find_refine_file};
 use crate::row_record::read_partition;
@@ -326,16 +326,8 @@ fn map_records<T>(
     rows: &[u32],
     convert: impl Fn(&[u8]) -> T,
 ) -> Result<Vec<T>> {
-    let (ranges, mut buffers) = (
-        rows.iter().map(|&row| segment.locate_record(row)),
-        Vec::new(),
-    );
-    let ranges = ranges.collect::<Result<Vec<_>>>()?;
-    let records = read_contents(&ranges, segment.context.files(), &mut buffers)?;
-    let is_valid = |it: &&[u8]| (read_partition(it) as usize) < segment.model.partition_count();
-    if let Some(index) = records.iter().position(|record| !is_valid(record)) {
-        return Err(create_file_error(ranges[index].0.file));
-    }
+    let mut buffers = Vec::new();
+    let (records, _) = read_records(rows.iter().map(|&row| (segment, row)), &mut buffers)?;
     Ok(records.into_iter().map(convert).collect())
 }
 
@@ -356,21 +348,21 @@ fn visit_lists(
         };
         start..list.row_count.min(start.saturating_add(length))
     };
-    let lists = partitions
-        .iter()
-        .flat_map(|&partition| segment.directory.find_lists(partition));
-    let mut queue = VecDeque::from_iter(lists.map(|list| (list, get_range(list, 0))));
+    let mut queue = VecDeque::new();
+    segment.directory.visit_lists(partitions, |list| {
+        queue.push_back((list, get_range(list, 0)))
+    });
     while !queue.is_empty() {
         segment.context.check_cancellation()?;
         let batch = Vec::from_iter(queue.drain(..queue.len().min(MAX_READ_LIST_COUNT)));
-        let (mut ranges, mut buffers) = (Vec::with_capacity(batch.len()), Vec::new());
+        let (mut contents, mut buffers) = (ContentBatch::with_capacity(batch.len()), Vec::new());
         for (list, rows) in &batch {
-            ranges.push((
+            contents.push_range(
                 segment.get_list_file(list)?,
                 format.locate_rows(list, rows.clone()),
-            ));
+            )?;
         }
-        let contents = read_contents(&ranges, segment.context.files(), &mut buffers)?;
+        let contents = contents.read_contents(segment.context.files(), &mut buffers)?;
         for ((list, rows), content) in batch.into_iter().zip(contents) {
             let flow = visit(list, &mut format.iterate_row_tiles(content))?;
             if flow.is_continue() && rows.end < list.row_count {

@@ -3,7 +3,7 @@
 use stagedex_core::Result;
 
 use super::anchors::push_tiles;
-use super::open_segment::{OpenFile, read_contents};
+use super::open_segment::{ContentBatch, OpenFile};
 use super::rescore::Rescorer;
 use crate::item::Item;
 use crate::list::List;
@@ -57,8 +57,8 @@ impl<'a> LeafQueue<'a> {
             context.check_cancellation()?;
             anchors.limit_memory();
             let indexes = anchors.find_indexes(lists.iter().map(|(_, list)| list.centroid));
-            let (mut ranges, mut opened, mut uniform_lists) = (
-                Vec::with_capacity(lists.len()),
+            let (mut batch, mut opened, mut uniform_lists) = (
+                ContentBatch::with_capacity(lists.len()),
                 Vec::with_capacity(lists.len()),
                 Vec::new(),
             );
@@ -74,7 +74,7 @@ impl<'a> LeafQueue<'a> {
                     continue;
                 }
                 let file = rescorer.segments[segment as usize].get_list_file(list)?;
-                ranges.push((file, anchors.format.locate_leaves(list)));
+                batch.push_range(file, anchors.format.locate_leaves(list))?;
                 opened.push((self.lists.len() as u32, anchor, list.count_leaves()));
                 self.lists.push(OpenList {
                     segment,
@@ -83,12 +83,12 @@ impl<'a> LeafQueue<'a> {
                     min_distance,
                 });
             }
-            let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(4 * ranges.len()));
+            let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(4 * opened.len()));
             let record_bytes = anchors.format.leaves.record_bytes;
-            for (content, (list, anchor, leaf_count)) in
-                read_contents(&ranges, context.files(), &mut buffers)?
-                    .into_iter()
-                    .zip(opened)
+            for (content, (list, anchor, leaf_count)) in batch
+                .read_contents(context.files(), &mut buffers)?
+                .into_iter()
+                .zip(opened)
             {
                 push_tiles(
                     content,

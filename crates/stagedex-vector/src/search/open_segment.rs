@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stagedex_core::{FileRef, FileSource, Result, RowAddress, Segment};
+use stagedex_core::{
+    FileRef, FileSource, RangeRequest, Result, RowAddress, Segment, prefetch_pages,
+};
 use stagedex_index::{Prefilter, SearchContext, StoredKeyColumn};
 
 use super::keys::KeySource;
@@ -16,10 +18,11 @@ use crate::file_check::is_model_of;
 use crate::list::{EXTRA_COPY_BIT, List, ListFormat};
 use crate::metadata::SegmentMetadata;
 use crate::model::VectorModel;
-use crate::row_record::get_record_bytes;
+use crate::row_record::{get_record_bytes, read_partition};
 use crate::segment_files::{
     DIRECTORY_FILE_INDEX, MODEL_FILE_INDEX, RECORD_HEADER_BYTES, ResidentFile,
 };
+use crate::simd::prefetch_unaligned;
 use stagedex_index::get_file_key;
 
 /// A segment that has selected rows.
@@ -45,9 +48,6 @@ pub struct OpenFile<'a> {
     pub loaded: Option<Arc<ResidentFile>>,
     pub prefilter: Option<Box<dyn Prefilter + 'a>>,
 }
-
-/// A byte range of a file.
-pub type FileRange<'a> = (&'a OpenFile<'a>, Range<u64>);
 
 impl<'a> OpenSegment<'a> {
     /// Returns `None` if the segment has no selected rows.
@@ -96,7 +96,7 @@ impl<'a> OpenSegment<'a> {
         }))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_list_file(&self, list: &List) -> Result<&OpenFile<'a>> {
         match self.partition_files.clone().nth(list.file as usize) {
             Some(file_index) => self.get_file(file_index),
@@ -104,31 +104,33 @@ impl<'a> OpenSegment<'a> {
         }
     }
 
-    /// Returns the record file of `row`, the number of its records, and the index of that of `row`.
-    #[inline]
-    fn find_record(&self, row: u32) -> Result<(&OpenFile<'a>, usize, usize)> {
+    /// Returns the number of the record file of `row`, and starts to load what finds its record.
+    #[inline(always)]
+    fn find_record_file(&self, row: u32) -> Result<usize> {
         let rows = &self.directory.rows;
-        let (file, index) = rows
+        let file = rows
+            .find_file(row)
+            .ok_or_else(|| create_directory_error(self.segment))?;
+        rows.files[file].prefetch_row(row);
+        Ok(file)
+    }
+
+    /// Returns the record file `file`, and the index of the record of `row` in it.
+    #[inline(always)]
+    fn find_record(&self, file: usize, row: u32) -> Result<(&OpenFile<'a>, usize)> {
+        let index = self.directory.rows.files[file]
             .find_record(row)
             .ok_or_else(|| create_directory_error(self.segment))?;
         Ok((
             self.get_file(self.partition_files.end + file)?,
-            rows.files[file].record_count as usize,
             index as usize,
         ))
     }
 
-    #[inline]
-    pub fn locate_record(&self, row: u32) -> Result<FileRange<'_>> {
-        let (file, _, index) = self.find_record(row)?;
-        Ok((
-            file,
-            self.get_record_offset(index)..self.get_record_offset(index + 1),
-        ))
-    }
-
     pub fn locate_key(&self, row: u32) -> Result<(KeySource<'_>, usize)> {
-        let (file, row_count, index) = self.find_record(row)?;
+        let file = self.find_record_file(row)?;
+        let row_count = self.directory.rows.files[file].record_count as usize;
+        let (file, index) = self.find_record(file, row)?;
         let source = match file.loaded.as_deref() {
             Some(ResidentFile {
                 keys: Some(keys), ..
@@ -173,21 +175,19 @@ impl<'a> OpenSegment<'a> {
         list: &List,
         positions: Range<u32>,
     ) -> Result<Vec<u32>> {
-        let (ranges, mut buffers) = (
-            [(
-                self.get_list_file(list)?,
-                format.locate_rows(list, positions),
-            )],
-            Vec::new(),
-        );
-        let contents = read_contents(&ranges, self.context.files(), &mut buffers)?;
+        let (mut batch, mut buffers) = (ContentBatch::with_capacity(1), Vec::new());
+        batch.push_range(
+            self.get_list_file(list)?,
+            format.locate_rows(list, positions),
+        )?;
+        let contents = batch.read_contents(self.context.files(), &mut buffers)?;
         Ok(format
             .iterate_row_words(contents[0])
             .map(|word| word & !EXTRA_COPY_BIT)
             .collect())
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_file(&self, file_index: usize) -> Result<&OpenFile<'a>> {
         match self.files[file_index].get() {
             Some(file) => Ok(file),
@@ -222,27 +222,87 @@ impl<'a> OpenSegment<'a> {
     }
 }
 
-/// Returns the content of each of `ranges`. Those of files that are not loaded are read together,
-/// and kept in `buffers`.
-pub fn read_contents<'a>(
-    ranges: &[FileRange<'a>],
-    files: &dyn FileSource,
-    buffers: &'a mut Vec<Bytes>,
-) -> Result<Vec<&'a [u8]>> {
-    let missing = ranges.iter().filter(|(file, _)| file.loaded.is_none());
-    *buffers = read_in_round_trips(
-        files,
-        &Vec::from_iter(missing.map(|(file, range)| (file.file, range.clone()))),
-    )?;
-    let (mut buffers, mut contents) = (buffers.iter(), Vec::with_capacity(ranges.len()));
-    for (file, range) in ranges {
-        let content = match &file.loaded {
-            Some(loaded) => loaded.content.get(range.start as usize..range.end as usize),
-            None => buffers.next().map(|buffer| &buffer[..]),
-        };
-        contents.push(content.ok_or_else(|| create_file_error(file.file))?);
+/// Collects the contents of ranges. Those of files that are not loaded are read together at the end.
+pub struct ContentBatch<'a> {
+    contents: Vec<&'a [u8]>,
+    /// For each of `requests`, its index in `contents`.
+    indexes: Vec<usize>,
+    requests: Vec<RangeRequest<'a>>,
+}
+
+impl<'a> ContentBatch<'a> {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self {
+            contents: Vec::with_capacity(capacity),
+            indexes: Vec::new(),
+            requests: Vec::new(),
+        }
     }
-    Ok(contents)
+
+    #[inline(always)]
+    pub fn push_range(&mut self, file: &'a OpenFile<'_>, range: Range<u64>) -> Result<()> {
+        let content = match &file.loaded {
+            Some(loaded) => loaded
+                .content
+                .get(range.start as usize..range.end as usize)
+                .ok_or_else(|| create_file_error(file.file))?,
+            None => {
+                self.indexes.push(self.contents.len());
+                self.requests.push((file.file, range));
+                &[]
+            }
+        };
+        self.contents.push(content);
+        Ok(())
+    }
+
+    /// Returns the content of each range, and keeps those that it reads in `buffers`.
+    pub fn read_contents(
+        mut self,
+        files: &dyn FileSource,
+        buffers: &'a mut Vec<Bytes>,
+    ) -> Result<Vec<&'a [u8]>> {
+        *buffers = read_in_round_trips(files, &self.requests)?;
+        for (index, buffer) in self.indexes.into_iter().zip(buffers) {
+            self.contents[index] = buffer;
+        }
+        Ok(self.contents)
+    }
+}
+
+/// Returns the record of each of `rows`, and whether any was in a file that is not loaded. It keeps
+/// those in `buffers`.
+pub fn read_records<'a, 'b: 'a>(
+    rows: impl ExactSizeIterator<Item = (&'a OpenSegment<'b>, u32)> + Clone,
+    buffers: &'a mut Vec<Bytes>,
+) -> Result<(Vec<&'a [u8]>, bool)> {
+    let Some((first_segment, _)) = rows.clone().next() else {
+        return Ok((Vec::new(), false));
+    };
+    let (mut files, mut batch) = (
+        Vec::with_capacity(rows.len()),
+        ContentBatch::with_capacity(rows.len()),
+    );
+    for (segment, row) in rows.clone() {
+        files.push(segment.find_record_file(row)?);
+    }
+    for ((segment, row), &file) in rows.clone().zip(&files) {
+        let (file, index) = segment.find_record(file, row)?;
+        batch.push_range(
+            file,
+            segment.get_record_offset(index)..segment.get_record_offset(index + 1),
+        )?;
+    }
+    let is_reading = !batch.requests.is_empty();
+    let records = batch.read_contents(first_segment.context.files(), buffers)?;
+    prefetch_pages(records.iter().copied());
+    records.iter().for_each(|record| prefetch_unaligned(record));
+    for (((segment, row), file), record) in rows.zip(files).zip(&records) {
+        if read_partition(record) as usize >= segment.model.partition_count() {
+            return Err(create_file_error(segment.find_record(file, row)?.0.file));
+        }
+    }
+    Ok((records, is_reading))
 }
 
 pub fn count_copies(segments: &[OpenSegment<'_>]) -> u64 {

@@ -365,9 +365,9 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 lists.extend(all_lists.map(|list| (index, list)));
                 continue;
             }
-            for &partition in &self.order.get_nearest(probe_count)[start..] {
-                lists.extend(directory.find_lists(partition).map(|list| (index, list)));
-            }
+            let partitions = &self.order.get_nearest(probe_count)[start..];
+            lists.reserve(partitions.len());
+            directory.visit_lists(partitions, |list| lists.push((index, list)));
         }
         lists
     }

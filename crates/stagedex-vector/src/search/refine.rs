@@ -1,6 +1,6 @@
 //! Computes the most precise distances that codes give, and passes the rows to the ranking.
 
-use stagedex_core::Result;
+use stagedex_core::{Result, prefetch_pages};
 
 use super::keys::read_keys;
 use super::open_segment::OpenSegment;
@@ -130,6 +130,7 @@ impl<'a, 'b> Refiner<'a, 'b> {
             ranking.statistics.refined_row_count += refined.len() as u64;
             ranking.statistics.scanned_bytes += (refined.len() * dimension) as u64;
             let records = read_in_round_trips(ranking.context.files(), &requests)?;
+            prefetch_pages(records.iter().map(|record| &record[..]));
             records
                 .iter()
                 .take(2)

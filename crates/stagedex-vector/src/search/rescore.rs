@@ -8,18 +8,17 @@ use bytes::Bytes;
 use stagedex_core::Result;
 
 use super::anchors::Anchors;
-use super::open_segment::{OpenSegment, read_contents};
+use super::open_segment::{ContentBatch, OpenSegment, read_records};
 use super::pool::{Candidate, Neighbor, Pool};
 use super::prepared_query::PreparedQuery;
 use super::query_vector::Estimate;
 use super::ranking::Ranking;
 use super::refine::Refiner;
-use crate::directory::create_file_error;
 use crate::item::Item;
 use crate::list::List;
 use crate::refine_file::CodeFactors;
 use crate::row_record::{read_partition, split_record};
-use crate::simd::{LANE_COUNT, prefetch_unaligned};
+use crate::simd::LANE_COUNT;
 
 /// The number of loaded records whose cache misses overlap. Each batch tightens the bound of the next.
 const LOADED_BATCH_LENGTH: usize = 64;
@@ -85,6 +84,7 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
 
     /// The lower bounds of `candidates` ascend.
     pub fn rescore_candidates(&mut self, mut candidates: &[Candidate]) -> Result<()> {
+        let mut admitted = Vec::new();
         loop {
             self.ranking.context.check_cancellation()?;
             let count = candidates.partition_point(|it| it.lower_bound <= self.pool.bound);
@@ -96,9 +96,11 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
             let Some(batch) = candidates.split_off(..count).filter(|it| !it.is_empty()) else {
                 return Ok(());
             };
-            let mut admitted =
-                Vec::from_iter(batch.iter().copied().zip(self.estimate_distances(batch)?));
-            admitted.retain(|(candidate, distance)| self.pool.admits(candidate, *distance));
+            let estimates = batch.iter().copied().zip(self.estimate_distances(batch)?);
+            admitted.clear();
+            admitted.extend(
+                estimates.filter(|(candidate, distance)| self.pool.admits(candidate, *distance)),
+            );
             for run in admitted.chunk_by(|a, b| a.0.segment == b.0.segment) {
                 let addresses = self.segments[run[0].0.segment as usize]
                     .select_rows(run.iter().map(|it| it.0.row))?;
@@ -140,19 +142,13 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
     where
         'a: 'd,
     {
-        let (model, mut ranges) = (self.query.model, Vec::with_capacity(candidates.len()));
-        for candidate in candidates {
-            ranges.push(self.segments[candidate.segment as usize].locate_record(candidate.row)?);
-        }
-        let records = read_contents(&ranges, self.ranking.context.files(), buffers)?;
-        records.iter().for_each(|record| prefetch_unaligned(record));
-        for ((file, _), record) in ranges.iter().zip(&records) {
-            if read_partition(record) as usize >= model.partition_count() {
-                return Err(create_file_error(file.file));
-            }
-            self.is_reading |= file.loaded.is_none();
-            self.ranking.statistics.scanned_bytes += record.len() as u64;
-        }
+        let rows = candidates
+            .iter()
+            .map(|it| (&self.segments[it.segment as usize], it.row));
+        let (records, is_reading) = read_records(rows, buffers)?;
+        self.is_reading |= is_reading;
+        self.ranking.statistics.scanned_bytes +=
+            (records.len() * records.first().map_or(0, |it| it.len())) as u64;
         Ok(records)
     }
 
@@ -197,34 +193,34 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         let (model, mut buffers) = (self.query.model, Vec::new());
         let records = self.read_records(candidates, &mut buffers)?;
         self.ranking.statistics.rescored_row_count += records.len() as u64;
-        let partitions = records.iter().map(|record| read_partition(record));
-        if !model.shape.is_projected {
-            return Ok(records
-                .iter()
-                .map(|record| score_residual(self.query, record))
-                .collect());
+        if model.shape.is_projected {
+            return Ok(self.anchors.score_records(&records));
         }
-        self.anchors.limit_memory();
-        let anchors = self.anchors.find_indexes(partitions);
-        Ok(anchors
-            .into_iter()
-            .zip(records)
-            .map(|(anchor, record)| self.anchors.score_record(anchor, record))
+        Ok(records
+            .iter()
+            .map(|record| score_residual(self.query, record))
             .collect())
     }
 
     /// Rescores the first selected rows of those uniform `lists` whose vector may be a hit. Their rows
     /// are in order of key, so no later one can be. Each list follows the index of its segment.
     pub fn rescore_uniform_lists(&mut self, lists: &[(u32, &List)]) -> Result<()> {
-        let (format, mut ranges, mut buffers) = (self.anchors.format, Vec::new(), Vec::new());
+        if lists.is_empty() {
+            return Ok(());
+        }
+        let (format, mut batch, mut buffers) = (
+            self.anchors.format,
+            ContentBatch::with_capacity(lists.len()),
+            Vec::new(),
+        );
         for &(segment, list) in lists {
             let first_tile = 0..list.row_count.min(LANE_COUNT as u32);
-            ranges.push((
+            batch.push_range(
                 self.segments[segment as usize].get_list_file(list)?,
                 format.locate_rows(list, first_tile),
-            ));
+            )?;
         }
-        let contents = read_contents(&ranges, self.ranking.context.files(), &mut buffers)?;
+        let contents = batch.read_contents(self.ranking.context.files(), &mut buffers)?;
         let first_rows = contents
             .iter()
             .filter_map(|content| format.iterate_row_words(content).next());

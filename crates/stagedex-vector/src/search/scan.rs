@@ -7,7 +7,7 @@ use bytemuck::cast_slice;
 use stagedex_core::Result;
 
 use super::leaf_queue::{LeafQueue, OpenList};
-use super::open_segment::read_contents;
+use super::open_segment::ContentBatch;
 use super::pool::Candidate;
 use super::request::SearchStatistics;
 use super::rescore::Rescorer;
@@ -151,17 +151,18 @@ fn scan_ranges<'a>(
     );
     let mut masks = Vec::new();
     let selected = apply_prefilters(list_ranges, &anchors.format, &mut masks, statistics)?;
-    let ranges = Vec::from_iter(selected.iter().map(|((list, rows), _)| {
-        (
+    let mut batch = ContentBatch::with_capacity(selected.len());
+    for ((list, rows), _) in &selected {
+        batch.push_range(
             list.file,
             anchors.format.locate_rows(list.list, rows.clone()),
-        )
-    }));
+        )?;
+    }
 
     anchors.limit_memory();
     let indexes = anchors.find_indexes(selected.iter().map(|((list, _), _)| list.list.centroid));
     let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
-    let contents = read_contents(&ranges, rescorer.ranking.context.files(), &mut buffers)?;
+    let contents = batch.read_contents(rescorer.ranking.context.files(), &mut buffers)?;
     let record_bytes = anchors.format.rows.record_bytes;
     // The segment of each leaf. A tile's tag is an index into this.
     let mut leaves = Vec::with_capacity(selected.len());

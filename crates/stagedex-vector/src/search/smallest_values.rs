@@ -27,10 +27,11 @@ impl SmallestValues {
         if value >= self.limit {
             return;
         }
-        if self.values.len() == self.count {
-            self.values.pop();
+        if self.values.len() < self.count.max(1) {
+            self.values.push(Item::new(value, 0));
+        } else if let Some(mut largest) = self.values.peek_mut() {
+            *largest = Item::new(value, 0);
         }
-        self.values.push(Item::new(value, 0));
         if self.values.len() == self.count
             && let Some(largest) = self.values.peek()
         {
