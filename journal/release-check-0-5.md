@@ -9,7 +9,7 @@ A model that wrote none of the code ran these checks, with its own clients and m
 | L86: an `upsert` import erased the stored values of an added column that only some objects lacked. A plain upsert of such an object was refused. | A scripted case | Fixed in `f3f1f21d`, and checked again |
 | L87: a delayed request of a repair brings back an older head | Two simulation seeds, [below](#l87) | [Fixed later](bugs/l87-delayed-request-of-a-repair.md) |
 | Calibration for sampled queries lowered their recall, from 0.989 to 0.954 and from 0.981 to 0.953. The wider minimum kept the stricter stopping rule from applying. | [Geometries](#vector-search) | Fixed in `7017adcb`: now 0.989 to 0.997, and 0.977 to 0.977 |
-| Recall of 0.937 for queries unlike the rows, under a 1% filter | The same | Seen once on `110f125b`. It has no stable reproduction, and so no test. |
+| Recall of 0.937 for queries unlike the rows, under a 1% filter | The same | Seen once on `110f125b`. [Those queries share their neighbors](vector-gate.md#two-low-figures-that-are-small-samples); over ten filters they have at least 0.969. |
 | H31 is more frequent. Of 1,500 `bounded` queries in a store outage, 24 failed on one geometry, against 8 in 0.4.0. On three others it was 0 or 1, against 0 to 2. | One run of each, on `b3d1cb13` | Open, as H31 |
 
 ## Histories

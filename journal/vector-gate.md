@@ -681,6 +681,39 @@ At 3,990,000 rows, `item_factors`, `descriptors`, `point_cloud` and `unscaled_co
 2 million rows and 0.980 at 4 million. The rescaled ones have at least 0.959 at 990,000 rows, and 0.985 for seeds 15
 and 16. Seed 24 still has 0.900 under one selection.
 
+### Two low figures that are small samples
+
+The check of 0.5.0 saw 0.937 for diffuse queries of a million proportions under a filter of 1%, and seed 24 gives the
+`rescaled` descriptors 0.900. More queries do not narrow either, because the queries of each kind have nearly the same
+neighbors. The printed error assumes independent queries, and is several times too small.
+
+| | `rescaled` descriptors | Diffuse proportions, 1M rows |
+| --- | --- | --- |
+| Distinct neighbors under one filter | About 10 for 250 queries | 335 for 500 queries; five of them are half of the misses |
+| Cause of the misses | One row fails its scan bound. Probing everything leaves 0.900, and twice the margin gives 1.000. | Flat rows in far partitions. Probing everything gives 0.989. |
+| One filter for each seed | 80 seeds and 7 selections: means of 0.995 to 0.999, and 4 of 560 under 0.95 | 17 seeds: mean 0.973, deviation 0.011, lowest 0.949 |
+| The worst seed under many filters | 0.999 under 20 regions | 0.969 under 10 categories |
+| Others under many filters | 0.997 | 0.974, 0.976, 0.983; at 0.3M rows 0.994; at 3M 0.984 to 0.992; at 6M 0.991 |
+
+So neither build is faulty, and recall does not fall with the size. One filter with one group of such queries is like one
+query that is repeated, and about 1 in 20 to 1 in 140 of those is below the target. `features_descriptors_128_regions` and
+`features_proportions_100_categories` now average over the filters.
+
+The stopping rule was not changed. These variants were tried on seed 13, whose single filter has 0.949:
+
+| Variant | Diffuse recall | Bytes of ordinary filtered queries |
+| --- | --: | --: |
+| Strict once an eighth of the partitions is probed | 0.958 | +8% |
+| The expected work ignores the filter | 0.958 | +8% |
+| The allowed share falls with the share of late finds | 0.958 | +3% |
+| Strict if 20% or 30% of the near rows were found late | 0.949 | 0% |
+| The outliers' lists for every query | 0.949 | +10% |
+
+The wrong guess was that these searches converge slowly. They find most neighbors in the first 6% of the partitions and
+stop at about 13%, and the rest is spread so thinly that no round shows it. The nearest centroid's distance, relative to the
+last hit's, does tell them: 0.24 to 0.32, against 0.38 to 0.64 for ordinary filtered queries. A rule on that ratio would be
+fitted to this one geometry, and was not built.
+
 ### Cost
 
 At about a million rows, these queries cost over 10 times as much as their table's unfiltered ordinary ones:

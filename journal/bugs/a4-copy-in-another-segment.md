@@ -8,8 +8,10 @@ Found by an independent test by a model.
 
 **Fix.** A shard finally scans, in each segment of the model, the lists that it skipped in the partitions of the hits.
 
-**Left.** The search is still approximate: it can miss a copy in another shard, in a skipped sublist, or by its scan code. That is an ordinary miss, within `target_recall`. In 300 queries of the expected-failure test's two shards, it missed 48 of 17,939 expected rows that have a copy (0.27%) and 158 of 54,178 that have none (0.29%); 10 of the 48 copies were returned. The rows that are returned are in key order, and only an exact result is promised to omit none. A shard cannot tell that another returned a copy of a row that it skipped, so ruling this out takes an exchange between the shards, which a search does not have.
+**Left until 0.5.0.** The search was still approximate: it can miss a copy in another shard, in a skipped sublist, or by its scan code. That is an ordinary miss, within `target_recall`. In 300 queries of the expected-failure test's two shards, it missed 48 of 17,939 expected rows that have a copy (0.27%) and 158 of 54,178 that have none (0.29%); 10 of the 48 copies were returned. The rows that are returned are in key order, and only an exact result is promised to omit none. A shard cannot tell that another returned a copy of a row that it skipped, so ruling this out takes an exchange between the shards, which a search does not have.
 
 **Test.** `copy_in_an_appended_segment_does_not_displace_its_original`.
 
 **Cost.** Only for shards with several calibrations, or several segments under `dot`; not measured.
+
+**Fixed** for indexes of format 3 by [marks and a lookup round](../vector-copies.md). The tests are `test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key`, and those of `vector_copies.rs`.

@@ -10,7 +10,7 @@ Found by an independent test by a model.
 
 Reading every row with the query's code was rejected, because each query for a stored row would need the store. A plain limit of 0.7 misranked rows read it for 0.2% of the questions on WordNet; with a test of the density it is none of 5,000.
 
-**Left.** Up to five rows with equal codes at the cut-off of a distant query still tie. So does a list of over 4,096 whose first keys are exact copies. Such rows differ by less than the error that every estimate has, so their distances are right within 1%, and five of them misrank 1.25 rows on average. Exact copies, the usual case, are then in the right order. Telling the two apart would read the original vectors whenever any hit has a copy.
+**Left.** Up to five rows with equal codes at the cut-off of a distant query still tie. So does a list of over 4,096 whose first keys are exact copies. Such rows differ by less than the error that every estimate has, so their distances are right within 1%, and five of them misrank 1.25 rows on average. Exact copies, the usual case, are then in the right order. Telling the two apart would read the original vectors whenever any hit has a copy, or need [a hash of each vector](../vector-copies.md#not-done-near-duplicates).
 
 **Test.** `duplicated_appends_keep_recall`, `row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards`, `only_row_far_from_the_model_has_its_distance`. `test_rows_with_equal_codes_are_ordered_by_distance` is expected to fail.
 

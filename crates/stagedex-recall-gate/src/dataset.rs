@@ -16,8 +16,9 @@ pub struct Dataset {
     /// By kind. `ordinary` queries are distributed like most rows, and `affected` ones are those that
     /// the data set makes difficult.
     pub queries: Vec<(String, Matrix)>,
-    /// Whether each row matches a filter that is difficult on this data set.
-    pub custom_filter: Option<Vec<bool>>,
+    /// Whether each row matches each filter that is difficult on this data set. Their results form one
+    /// mean. Queries that share their neighbors need several filters to be a large sample.
+    pub custom_filters: Vec<Vec<bool>>,
 }
 
 impl Dataset {
@@ -26,7 +27,7 @@ impl Dataset {
             rows,
             appended_row_counts: Vec::new(),
             queries: Vec::new(),
-            custom_filter: None,
+            custom_filters: Vec::new(),
         }
     }
 
@@ -81,7 +82,8 @@ impl Dataset {
 
     /// `is_match` takes a row's index.
     pub fn with_custom_filter(mut self, is_match: impl Fn(usize) -> bool) -> Self {
-        self.custom_filter = Some((0..self.rows.nrows()).map(is_match).collect());
+        self.custom_filters
+            .push((0..self.rows.nrows()).map(is_match).collect());
         self
     }
 

@@ -21,7 +21,7 @@ struct QueryResult {
     outcome: SearchOutcome,
 }
 
-/// The results of one kind of query under one selection.
+/// The results of one kind of query under the selections of one name.
 pub struct Measurement {
     pub selection_name: &'static str,
     pub query_kind: String,
@@ -96,15 +96,22 @@ pub fn measure_case(case: &Case, options: SampleOptions) -> Result<Vec<Measureme
                     outcome,
                 })
             };
-            let results: Result<_> = (0..queries.nrows())
+            let results: Result<Vec<_>> = (0..queries.nrows())
                 .into_par_iter()
                 .map(run_query)
                 .collect();
-            measurements.push(Measurement {
-                selection_name: selection.name,
-                query_kind: kind.clone(),
-                results: results.with_context(|| format!("{kind} queries, {}", selection.name))?,
-            });
+            let results = results.with_context(|| format!("{kind} queries, {}", selection.name))?;
+            let is_same = |it: &&mut Measurement| {
+                (it.selection_name, &it.query_kind) == (selection.name, kind)
+            };
+            match measurements.iter_mut().find(is_same) {
+                Some(measurement) => measurement.results.extend(results),
+                None => measurements.push(Measurement {
+                    selection_name: selection.name,
+                    query_kind: kind.clone(),
+                    results,
+                }),
+            }
         }
     }
     Ok(measurements)

@@ -20,12 +20,8 @@ pub fn create_selections(
     let select_randomly =
         |fraction| Vec::from_iter((0..rows.nrows()).map(|_| sampler.draw_fraction() < fraction));
     let mut selections = vec![("all", false, vec![true; rows.nrows()])];
-    selections.extend(
-        dataset
-            .custom_filter
-            .clone()
-            .map(|it| ("filter_custom", true, it)),
-    );
+    let custom_filters = dataset.custom_filters.iter().cloned();
+    selections.extend(custom_filters.map(|it| ("filter_custom", true, it)));
     if has_filters {
         selections.extend([
             ("filter_30%", true, select_randomly(0.3)),
@@ -54,7 +50,7 @@ pub fn create_selections(
 
 /// Selects the `fraction` of `rows` that have the largest product with a random row. This correlates
 /// with the partitions, so that many queries have no selected row nearby.
-fn select_half_space(rows: &Matrix, fraction: f64, sampler: &Sampler) -> Vec<bool> {
+pub fn select_half_space(rows: &Matrix, fraction: f64, sampler: &Sampler) -> Vec<bool> {
     let products = rows.dot(&rows.row(sampler.draw_index(rows.nrows())));
     let rank = ((1.0 - fraction) * rows.nrows() as f64) as usize;
     let min_product = *products

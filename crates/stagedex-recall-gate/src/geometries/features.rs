@@ -11,6 +11,7 @@ use super::distributions::{
 use crate::case::{ALL_METRICS, Case};
 use crate::dataset::Dataset;
 use crate::sampler::{Matrix, Sampler};
+use crate::selection::select_half_space;
 
 pub fn list_cases() -> Vec<Case> {
     let cases = [
@@ -34,14 +35,27 @@ pub fn list_cases() -> Vec<Case> {
     let large = Case::new("features_topic_weights_101_large", |it| {
         generate_topic_weights(it, 2_000_000)
     });
-    let proportions = Case::new("features_proportions_100_large", generate_proportions);
-    let large = [large, proportions].map(|case| case.expand_metrics(&[stagedex_core::Metric::L2]));
+    let proportions = Case::new("features_proportions_100_large", |it| {
+        generate_proportions(it, 3_000_000, 1)
+    });
+    // The `diffuse` and the `rescaled` queries share most neighbors, so each filter is one sample.
+    let categories = Case::new("features_proportions_100_categories", |it| {
+        generate_proportions(it, 1_000_000, 10)
+    });
+    let regions = Case::new("features_descriptors_128_regions", |it| {
+        let mut dataset = generate_descriptors(it);
+        dataset.custom_filters =
+            Vec::from_iter((0..20).map(|_| select_half_space(&dataset.rows, 0.15, it)));
+        dataset
+    });
+    let large = [large, proportions, categories, regions]
+        .map(|case| case.expand_metrics(&[stagedex_core::Metric::L2]));
     [cases, large.concat()].concat()
 }
 
 /// Rows of about a Dirichlet distribution with a concentration of 0.05. That of `diffuse` queries is 1.
-/// The filter keeps 1% of the rows.
-fn generate_proportions(sampler: &Sampler) -> Dataset {
+/// Each filter keeps another 1% of the rows.
+fn generate_proportions(sampler: &Sampler, row_count: usize, filter_count: usize) -> Dataset {
     let draw_proportions = |count, exponent| {
         let mut rows = Matrix::zeros((count, 100));
         for mut row in rows.rows_mut() {
@@ -52,9 +66,11 @@ fn generate_proportions(sampler: &Sampler) -> Dataset {
         }
         rows
     };
-    Dataset::draw(sampler, 3_000_000, &|count| draw_proportions(count, 20))
-        .with_queries("diffuse", draw_proportions(sampler.query_count, 0))
-        .with_custom_filter(|row| row % 100 == 1)
+    let dataset = Dataset::draw(sampler, row_count, &|count| draw_proportions(count, 20))
+        .with_queries("diffuse", draw_proportions(sampler.query_count, 0));
+    (1..=filter_count).fold(dataset, |it, category| {
+        it.with_custom_filter(|row| row % 100 == category)
+    })
 }
 
 /// Matrix factorization: an item's norm and its bias, in column 64, grow with its popularity. Appended

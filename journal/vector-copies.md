@@ -1,0 +1,67 @@
+# Copies of a vector search's hits
+
+## The problem
+
+"Ties are in key order, also at the cut-off." But each shard's search is approximate, and forms its own leaves, so one shard
+could return a row while another missed its exact copy with a smaller key ([A4](bugs/a4-copy-in-another-segment.md)). The
+merge cannot notice that: it sees a tie only if the copy was found. Ordinary queries were to pay at most 2%.
+
+## Options
+
+Only the last was built. The figures of the others are arithmetic for 2 billion rows in 64 shards.
+
+| Option | Why not |
+| --- | --- |
+| A second round if the hits have a tie | It passes a test with many copies, and misses a rare copy, which is the usual kind. |
+| A second round for every query | One more request to each shard, and a second tail of latency |
+| Every shard scans the same rows | Whole partitions are 4 to 8 times the work. Leaves in the model would be a new index. |
+| A response has a Bloom filter of the probed partitions | Over 100,000 rows in each response |
+| Each node has a filter of the table | 2.5 GB a node, to be loaded with each rebuild |
+| A writer looks up its rows in the build's hashes | One store read for each row, and concurrent appends still miss each other |
+| Each owner compares the appended rows of all shards with its own | Every append loads something on every node |
+| **The build marks copies, and a last round looks up the hits that may have one** | |
+
+## The design
+
+- **Marks.** A partition task already has a hash of each row's 8-bit code. It marks the rows whose hash occurs twice in a
+  partition, and writes 10 bytes for each distinct hash. All shards now have the same buckets, so a task of the stage `copies`
+  reads one section from each shard. A partition that is spread over several buckets has all its rows marked. The directory
+  stores the marks as a bitmap. At 15,000 rows a partition, a collision marks 4 rows in a million.
+- **Only the build that trains a model marks.** A segment that reuses it cannot know the other segments, so its hits are always
+  looked up. An older hit is looked up only if its key exceeds the smallest key of such a segment.
+- **The lookup** compares two words of each entry of one partition with the hit's. A match gets its value as in a search, and
+  counts only if that equals the hit's value. So the round adds nothing but ties, and no round follows it.
+- Hybrid and boosted queries skip it, since copies do not tie in their scores.
+
+At first the last tasks read every file of marks, which gave them over 1,024 inputs at 4 shards. Over 48 are now merged, as reports are.
+
+## Measurements
+
+4 million rows of 64 dimensions in 4 shards on 8 nodes, as a development build on 4 shared cores. Queries were sent one at a
+time, and divided by whether their profile has the round. Three alternating runs:
+
+| | Without the round | With it |
+| --- | --- | --- |
+| Queries, after the build | 1,000 of 1,000 | 0 |
+| After 1.5% more rows | 2,593 of 3,000 | 407 |
+| CPU ms of all nodes, idle time included | 10.0; 7.5; 9.0 | 11.7; 9.9; 11.9 |
+| Median ms | 8.0; 6.8; 7.9 | 10.0; 8.8; 10.5 |
+
+A shard's lookup takes 0.05 ms, and the rest is the request. So 1.5% of appended rows cost this small tier 2 to 4%. With
+[0.06 ms for a request](shard-request-cost.md) and 1.2 ms for a search, it would be 0.7%, which is an extrapolation. The effect on
+a fleet's p99 was not measured. The stage `copies` took 0.7, 0.9 and 1.6% of the build's task time, and ended 36 to 48 ms after the
+last partition task.
+
+**The limit of 2% is not met for every table.** If keys are random, or old keys are upserted, nearly every hit has a larger key than
+some appended row, and every vector query takes the round until the next rebuild. A task of the leader that compares appended
+segments with the build's hashes would end that.
+
+## Not done: near-duplicates
+
+Rows that differ by about 10^-5 can have equal codes. They then get one distance, which is right within the codes' error, and are in
+key order. Ranking every such tie by the original vectors takes a few lines, but exact copies look the same. Each query with a
+copy among its hits would then read the store, unless the nodes have room for the vector column.
+
+A hash of the original vector would tell them apart, and would also spare exact copies the reads of
+[H31](bugs/h31-exact-ranking-in-an-outage.md). It must be in the record and in the refine file, since a rebuild with a projection
+reads no vector. That changes both formats, and tables of near-duplicates would still read the store more often.
