@@ -64,8 +64,13 @@ impl LoadQueue {
         };
         let mut loads = self.pending.iter().enumerate();
         let (index, load) = loads.find(|(index, load)| !is_deferred(*index, load))?;
+        // A window that has shrunk must not make an append or a merge wait for a rebuild's loads.
+        let max_large_count = match load.demand_class {
+            DemandClass::Large => self.max_large_count,
+            _ => MAX_LARGE_LOAD_COUNT.min(self.max_large_count + MIN_ENDPOINT_LOAD_COUNT),
+        };
         let has_slot = self.running.len() < count_slots(load.demand_class)
-            && (!load.is_large || self.count_large_loads() < self.max_large_count);
+            && (!load.is_large || self.count_large_loads() < max_large_count);
         has_slot.then_some(index)
     }
 }
