@@ -26,11 +26,13 @@ pub const COLD_SLOT_COUNT: usize = 128;
 pub(crate) const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
 const MIN_RATE_JOBS_PER_SLOT: usize = 8;
 
-/// The table, and the logarithm of the cost.
-pub(crate) type FlowKey = (Arc<str>, u32);
+/// The table, and the logarithm of the cost. Planning has no estimate, and so a flow of its own:
+/// a query must not wait in its entry node's queue before it waits in those of its shards.
+pub(crate) type FlowKey = (Arc<str>, Option<u32>);
 
 pub(crate) fn compute_flow_key(table: &Arc<str>, cost: Cost) -> FlowKey {
-    (table.clone(), compute_cost_range(cost.cpu_time))
+    let estimate = Some(cost.cpu_time).filter(|it| !it.is_zero());
+    (table.clone(), estimate.map(compute_cost_range))
 }
 
 /// What a node tells others of its load, in each response: that of cheap jobs, and of expensive ones.

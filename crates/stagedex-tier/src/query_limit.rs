@@ -313,7 +313,7 @@ mod tests {
             &TierMetrics::default(),
             1,
         ));
-        let acquire_permit = || limiter.acquire_permit(("table".into(), 0), Duration::MAX);
+        let acquire_permit = || limiter.acquire_permit(("table".into(), Some(0)), Duration::MAX);
         simulation.block_on(async {
             acquire_permit()
                 .await

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use stagedex_core::ErrorKind;
 
@@ -73,6 +74,23 @@ fn burst_is_queued_and_an_underestimated_query_completes() {
         assert_eq!(
             send_burst(cluster, TABLE, underestimated, (10, SECOND)).await,
             0
+        );
+    });
+}
+
+#[test]
+fn planning_does_not_wait_behind_queued_tasks() {
+    run_load_scenario(async |cluster, _| {
+        let node = cluster.get_node(0);
+        let backlog = join_all((0..200).map(|_| node.run_query(TABLE, CPU_TIME / 4, CPU_TIME)));
+        let plan = async {
+            cluster.simulation.sleep(2 * CPU_TIME).await;
+            node.measure_planning_wait(TABLE).await
+        };
+        let (duration, wait) = futures::join!(cluster.measure_duration(backlog.map(drop)), plan);
+        assert!(
+            duration > 20 * CPU_TIME && wait <= CPU_TIME,
+            "{duration:?} {wait:?}"
         );
     });
 }

@@ -52,6 +52,17 @@ impl QueryNode {
         Some(query.await?.map(drop))
     }
 
+    pub async fn measure_planning_wait(&self, table: &str) -> Duration {
+        let lease = self
+            .reader
+            .resolve_version(table, ReadTarget::Bounded, QUERY_TIMEOUT);
+        let session = self
+            .tier
+            .start_session(table, &lease.await.unwrap(), Duration::MAX);
+        let job = session.run_job(Cost::default(), async |it| Ok(it.get_wait_time()));
+        job.await.unwrap()
+    }
+
     /// Like [`Self::run_query`]. A node with a host first computes for `plan_time`.
     pub async fn run_planned_query(
         &self,
