@@ -26,3 +26,12 @@ leases, backups and retries for free. The query node holds the pin. A change of 
 **Without workers.** `verify` must work with every coordinator down. When the leader does not answer or has
 no responsive worker, the query node runs tasks itself for 10 s, and then offers the rest again. A read that
 the store refuses fails the attempt, so one worker's wrong credentials cannot make a version look damaged.
+
+**A small version does not wait for slow workers.** `promises_hold_for_nulls_and_every_format` sends 1.6
+verifications a second, and under CPU load some took over its 12 s. The first guess was the low priority of the
+node's threads. The logs of a failed run showed that the requests had instead queued for up to 9 s on three workers
+of one thread, until a change of leader discarded their results, and all fell back to the nodes at once. If a node
+could finish a round within its 10 s, it now waits for the workers only as long as that would take, and at least 1 s.
+Running every small version locally was rejected: the tests of faults would no longer reach the workers' path.
+Beside 10 busy loops on three cores, in two alternating runs each, the slowest answer of a healthy node took 8.8 and
+11.5 s before, with two timeouts in the second run, and 5.6 and 8.9 s after, with none.

@@ -1,11 +1,11 @@
-//! Runs the tasks of `verify` on the workers or, while there are none, as expensive jobs of this node.
+//! Runs the tasks of `verify` on the workers or, if they are absent or slower, as expensive jobs of this node.
 
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stagedex_core::{FileRef, Result, memory};
+use stagedex_core::{Error, FileRef, Result, memory};
 use stagedex_storage::Store;
 use stagedex_table::VersionRecord;
 use stagedex_tier::{Cost, Session};
@@ -16,6 +16,9 @@ use crate::backend::SearchBackend;
 
 /// This node starts tasks itself for this long, before it offers the rest to the workers again.
 const LOCAL_WORK_DURATION: Duration = Duration::from_secs(10);
+/// What one node verifies in a second.
+const LOCAL_BYTES_PER_SECOND: f64 = 260e6;
+const MIN_WORKER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The workers of the cluster.
 #[async_trait]
@@ -46,7 +49,8 @@ impl Verifier<'_> {
         while let Some(mut tasks) = verification.plan_round() {
             while !tasks.is_empty() {
                 if let Some(workers) = self.workers {
-                    match workers.run_verify_tasks(table, version, &tasks).await {
+                    let job = workers.run_verify_tasks(table, version, &tasks);
+                    match self.wait_for_workers(&tasks, job).await {
                         Ok(outputs) => {
                             outputs
                                 .into_iter()
@@ -60,6 +64,23 @@ impl Verifier<'_> {
             }
         }
         Ok(verification.list_errors())
+    }
+
+    /// Workers may be busy, and lose their results with their leader. So if this node could soon
+    /// finish `tasks` itself, it waits for their `job` only for as long as that would take.
+    async fn wait_for_workers<T>(
+        &self,
+        tasks: &[VerifyTask],
+        job: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let cost_bytes: u64 = tasks.iter().map(|task| task.read_cost_bytes).sum();
+        let local_duration = Duration::from_secs_f64(cost_bytes as f64 / LOCAL_BYTES_PER_SECOND);
+        if local_duration > LOCAL_WORK_DURATION {
+            return job.await;
+        }
+        let timeout = local_duration.max(MIN_WORKER_TIMEOUT);
+        let result = self.store.environment().timeout(timeout, job).await;
+        result.ok_or_else(|| Error::unavailable(format!("the workers took over {timeout:.1?}")))?
     }
 
     /// Removes and runs at least one of `tasks`.

@@ -89,6 +89,8 @@ pub struct VerifyTask {
     pub(crate) grouping: Grouping,
     /// An upper estimate of the task's memory.
     pub memory_bytes: u64,
+    /// The size of the task's files, in which a small file counts as the cost of its request.
+    pub read_cost_bytes: u64,
 }
 
 /// Returns the tasks that read the files of `segments`, and the fragments at `fragment_positions`.
@@ -99,11 +101,13 @@ pub(crate) fn plan_tasks(
     grouping: &Grouping,
 ) -> Vec<VerifyTask> {
     let mut tasks = Vec::new();
-    let mut add_task = |input, file_bytes| {
+    let mut add_task = |input, files: Vec<&FileRef>, deletion_bytes| {
+        let max_file_bytes = files.iter().map(|file| file.size_bytes).max().unwrap_or(0);
         tasks.push(VerifyTask {
             input,
             grouping: grouping.clone(),
-            memory_bytes: MEMORY_PER_FILE_BYTE * file_bytes,
+            memory_bytes: MEMORY_PER_FILE_BYTE * (max_file_bytes + deletion_bytes),
+            read_cost_bytes: files.into_iter().map(estimate_read_cost).sum(),
         });
     };
     for &position in segments {
@@ -119,10 +123,10 @@ pub(crate) fn plan_tasks(
         for chunk in split_by_bytes(&file_positions, task_bytes, |&file| {
             estimate_read_cost(&files[file])
         }) {
-            let file_bytes = find_max_size(chunk.iter().map(|&file| &files[file]));
             add_task(
                 TaskInput::IndexFiles(position, chunk.to_vec()),
-                file_bytes + deletion_bytes,
+                chunk.iter().map(|&file| &files[file]).collect(),
+                deletion_bytes,
             );
         }
     }
@@ -140,7 +144,8 @@ pub(crate) fn plan_tasks(
     }) {
         add_task(
             TaskInput::Fragments(chunk.to_vec()),
-            find_max_size(chunk.iter().flat_map(|input| &input.files)),
+            chunk.iter().flat_map(|input| &input.files).collect(),
+            0,
         );
     }
     tasks
@@ -148,10 +153,6 @@ pub(crate) fn plan_tasks(
 
 fn estimate_read_cost(file: &FileRef) -> u64 {
     file.size_bytes.max(REQUEST_COST_BYTES)
-}
-
-fn find_max_size<'a>(files: impl Iterator<Item = &'a FileRef>) -> u64 {
-    files.map(|file| file.size_bytes).max().unwrap_or(0)
 }
 
 /// The live rows of one group, according to an index and according to the fragments.
