@@ -109,7 +109,7 @@ The other new formats have no target. They got random mutations against real pro
 | Numbers in CSV | `110f125b` | 1,256 | Each kept its value, or was refused |
 | Heads, manifests, chunks and the deletion log, with recomputed checksums | Earlier builds | 1,162 | Most were refused or changed no row. Forged inline offsets change the rows, and huge counts or shard indexes overflow, panic and fail the request. |
 
-The last row needs a faulty writer or a forger, against which checksums promise nothing.
+The last row needs a faulty writer or a forger, against which checksums promise nothing. Reads of manifests, chunks and the deletion log now refuse such sizes, deleted counts, offsets, log positions and shard indexes as `damaged_file`. The counters of a head are not checked, and the mutations were not run again.
 
 ## Vector search
 

@@ -3,12 +3,14 @@
 //! A write of scattered keys changes a fragment in nearly every chunk. It appends to this log instead
 //! of writing those chunks. No entry refers to a file, so cleanup need not read the log.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Fragment, FragmentId, RowChecksum};
 
 use super::metadata::{MetadataObject, NewObjects};
+use super::value_ranges::{RangeCheck, check_deletions};
 use crate::{FragmentChange, FragmentList, ObjectId};
 
 /// More entries or offsets than this move from the manifest's record to an object.
@@ -43,6 +45,12 @@ impl DeletionEntry {
             deletions.rows.hash_sum,
         );
         (entry.update_fragment(old)? == **new).then_some(entry)
+    }
+
+    pub(super) fn check_ranges(&self, fragments: &FragmentList) -> RangeCheck {
+        let Self(id, offsets, row_count, _) = self;
+        let fragment = fragments.find(*id);
+        fragment.map_or(Ok(()), |it| check_deletions(it, *row_count, offsets))
     }
 
     /// Has no effect if `fragments` lacks the fragment, or already has this entry's deletions.
@@ -93,7 +101,13 @@ pub(crate) struct DeletionLog {
 impl DeletionLog {
     /// Returns the position of the object that will hold `inline_entries`.
     pub fn get_end_position(&self) -> u64 {
-        self.first_position + self.objects.len() as u64
+        self.first_position
+            .saturating_add(self.objects.len() as u64)
+    }
+
+    /// Returns the positions that a chunk may have.
+    pub fn get_positions(&self) -> RangeInclusive<u64> {
+        self.first_position..=self.get_end_position()
     }
 
     pub fn needs_object(&self) -> bool {

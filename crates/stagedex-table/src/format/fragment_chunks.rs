@@ -127,9 +127,12 @@ impl StoredFragments {
         let chunk_reads = (record.fragment_chunks.iter())
             .filter(|id| !reused.contains_key(id))
             .map(|&id| async move { Ok((id, metadata.read_fragment_chunk(id).await?)) });
-        let log_reads = (log.objects.iter())
-            .filter(|&id| !is_applied(id))
-            .map(|&id| metadata.read_object::<Vec<DeletionEntry>>(id));
+        let log_reads =
+            (log.objects.iter())
+                .filter(|&id| !is_applied(id))
+                .map(|&id| async move {
+                    Ok((id, metadata.read_object::<Vec<DeletionEntry>>(id).await?))
+                });
         let reads = try_join(map_concurrently(chunk_reads), map_concurrently(log_reads));
         let (contents, entries) = reads.await?;
         let contents = BTreeMap::from_iter(contents);
@@ -162,8 +165,13 @@ impl StoredFragments {
             kept_ranges,
             &Vec::from_iter(read.chain(&record.inline_fragments)),
         );
-        for entry in entries.iter().flatten().chain(&log.inline_entries) {
-            entry.apply_to(&mut fragments);
+        let objects = entries.iter().map(|(id, entries)| (*id, entries));
+        for (id, entries) in objects.chain([(record_id, &log.inline_entries)]) {
+            for entry in entries {
+                let check = entry.check_ranges(&fragments);
+                check.map_err(|cause| metadata.create_damage_error(id, cause))?;
+                entry.apply_to(&mut fragments);
+            }
         }
         Ok((Self { chunks, log }, fragments))
     }

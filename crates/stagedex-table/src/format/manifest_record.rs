@@ -8,6 +8,7 @@ use stagedex_core::{Fragment, FragmentId, IndexSpec, Result, Schema, Segment};
 
 use super::MetadataStore;
 use super::deletion_log::DeletionLog;
+use super::value_ranges::{check_fragment, check_record, check_segment};
 use crate::{Manifest, ObjectId, Outcome, SegmentId, TransactionId, VersionId, VersionRecord};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,18 +93,23 @@ impl MetadataStore {
                 .iter()
                 .flat_map(|f| f.iterate_files()),
         )?;
+        check_record(&record).map_err(|cause| self.create_damage_error(id, cause))?;
         Ok(record)
     }
 
     pub async fn read_fragment_chunk(&self, id: ObjectId) -> Result<Vec<Arc<Fragment>>> {
         let fragments: Vec<Arc<Fragment>> = self.read_object(id).await?;
         self.check_file_paths(id, fragments.iter().flat_map(|f| f.iterate_files()))?;
+        for fragment in &fragments {
+            check_fragment(fragment).map_err(|cause| self.create_damage_error(id, cause))?;
+        }
         Ok(fragments)
     }
 
     pub async fn read_segment_chunk(&self, id: ObjectId) -> Result<Segment> {
         let segment: Segment = self.read_object(id).await?;
         self.check_file_paths(id, segment.files.iter())?;
+        check_segment(&segment).map_err(|cause| self.create_damage_error(id, cause))?;
         Ok(segment)
     }
 }

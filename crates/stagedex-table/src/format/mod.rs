@@ -13,6 +13,7 @@ mod manifest_record;
 mod metadata;
 mod placeholder;
 mod unbound_objects;
+mod value_ranges;
 
 pub(crate) use archive::{Archive, find_version, is_damage, list_versions};
 pub(crate) use checkpoint::{Checkpoint, list_obsolete_checkpoints};

@@ -223,6 +223,82 @@ fn chunk_that_contradicts_its_manifest_is_damaged() {
 }
 
 #[test]
+fn chunk_with_an_impossible_count_or_offset_is_damaged() {
+    fn delete_rows(fragment: &mut stagedex_core::Fragment, row_count: u64, offsets: &[u32]) {
+        let deletions = fragment.deletions.get_or_insert_default();
+        (deletions.rows.row_count, deletions.inline_offsets) = (row_count, offsets.into());
+    }
+    run_scenario(async |cluster| {
+        cluster.append_fragments(8).await;
+        cluster.build_index("index", &[0]).await;
+        let latest = cluster.get_head().latest.unwrap();
+        let record: ManifestRecord = cluster.get_metadata(latest.manifest);
+        let segment_id = record.indexes[0].segments[0].1;
+        let mut segment: stagedex_core::Segment = cluster.get_metadata(segment_id);
+        segment.shard_index = u32::MAX;
+        // Each fragment has one row.
+        for (id, content) in [
+            create_outdated_chunk(&cluster, |it| delete_rows(&mut it[0], u64::MAX, &[])),
+            create_outdated_chunk(&cluster, |it| delete_rows(&mut it[0], 1, &[1])),
+            create_outdated_chunk(&cluster, |it| delete_rows(&mut it[0], 0, &[0])),
+            create_outdated_chunk(&cluster, |it| it[0].column_bytes.fill(u64::MAX)),
+            create_outdated_chunk(&cluster, |it| it[0].file.size_bytes = u64::MAX),
+            (segment_id, Payload::encode(&segment)),
+        ] {
+            let original = cluster.replace_metadata(id, content).await;
+            let loader = ManifestLoader::new(cluster.simulation.store());
+            cluster.assert_damaged(loader.load_manifest(TABLE, &latest).await, id);
+            cluster.write_metadata(id, original).await;
+        }
+    });
+}
+
+#[test]
+fn deletion_log_with_an_impossible_count_or_position_is_damaged() {
+    #[derive(Serialize)]
+    struct DeletionLog {
+        first_position: u64,
+        objects: Vec<ObjectId>,
+        inline_entries: [(u32, [u32; 1], u64, u64); 1],
+    }
+    #[derive(Serialize)]
+    struct Record<'a> {
+        #[serde(flatten)]
+        earlier: &'a EarlierRecord,
+        deletion_log: DeletionLog,
+        log_positions: [Option<u64>; 1],
+    }
+    run_scenario(async |cluster| {
+        for _ in 0..8 {
+            cluster.append_rows(2).await;
+        }
+        let latest = cluster.get_head().latest.unwrap();
+        let earlier = &cluster.get_metadata(latest.manifest);
+        // Only the first case is valid.
+        let cases = [(1, 1, 5), (1, u64::MAX, 5), (2, 1, 5), (1, 1, 4), (1, 1, 6)];
+        for (index, (offset, deleted_count, position)) in cases.into_iter().enumerate() {
+            let record = Record {
+                earlier,
+                deletion_log: DeletionLog {
+                    first_position: 5,
+                    objects: Vec::new(),
+                    inline_entries: [(0, [offset], deleted_count, 0)],
+                },
+                log_positions: [Some(position)],
+            };
+            let content = Payload::encode(&record);
+            let original = cluster.replace_metadata(latest.manifest, content).await;
+            let loader = ManifestLoader::new(cluster.simulation.store());
+            match loader.load_manifest(TABLE, &latest).await {
+                result if index > 0 => cluster.assert_damaged(result, latest.manifest),
+                result => assert_eq!(result.unwrap().count_live_rows(), 15),
+            }
+            cluster.write_metadata(latest.manifest, original).await;
+        }
+    });
+}
+
+#[test]
 fn archive_object_with_the_content_of_its_predecessor_is_damaged() {
     run_scenario(async |cluster| {
         let get_ids = || {
