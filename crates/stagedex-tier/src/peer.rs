@@ -252,7 +252,10 @@ impl Peer {
     pub async fn ping_until(self: &Arc<Self>, predicate: fn(&Self) -> bool) {
         let mut ping_time = None;
         loop {
-            let timeout = MIN_PING_TIMEOUT.max(2 * self.state.lock().round_trip_time);
+            // On a busy network, one round trip in 100 takes ten times the mean. A failover has no
+            // budget and ignores the other replica's load, so such delays are left to hedges.
+            let timeout = 8 * self.get_round_trip_time();
+            let timeout = timeout.clamp(MIN_PING_TIMEOUT, SUSPICION_TIMEOUT);
             let start_time = self.environment.now();
             self.environment.sleep(timeout).await;
             ping_time.inspect(|&time| self.record_timeout(time));
