@@ -87,6 +87,7 @@ struct Report {
     error_count: usize,
     /// The tasks that started beyond those needed, as a share of them.
     repeated_share: f64,
+    failover_share: f64,
     busy_share: f64,
     ready_count: usize,
 }
@@ -121,6 +122,13 @@ async fn run_queries(
         node.backend.shard_task_count.store(0, Relaxed);
         *get_host(node).busy_time.lock() = Duration::ZERO;
     }
+    let count_failovers = || -> u64 {
+        nodes
+            .iter()
+            .map(|it| it.tier.peers().metrics().count_failovers())
+            .sum()
+    };
+    let start_failover_count = count_failovers();
     let is_ready = |node: &QueryNode| match scenario.is_omniscient {
         true => *get_host(node).stolen_share.lock() < 0.35,
         false => node.tier.is_ready(),
@@ -157,6 +165,7 @@ async fn run_queries(
     Report {
         error_count: query_count - times.len(),
         repeated_share: task_counts.sum::<u64>() as f64 / needed_count - 1.0,
+        failover_share: (count_failovers() - start_failover_count) as f64 / needed_count,
         busy_share: busy_time.div_duration_f64(duration) / (nodes.len() * CORE_COUNT) as f64,
         ready_count: nodes.iter().filter(|it| is_ready(it)).count(),
         times,
@@ -221,20 +230,39 @@ const FLEET_IN_REBUILD: Scenario = Scenario {
     occupied_core_count: 2,
     ..FLEET
 };
+const SMALL_FLEET: Scenario = Scenario {
+    replica_count: 3,
+    queries_per_second: 2800,
+    ..FLEET
+};
+
+#[test]
+fn stalls_cause_few_failovers_and_a_tail_near_that_of_an_omniscient_choice() {
+    run_seeds(0..2, |seed| {
+        let [report, limit] = [false, true].map(|is_omniscient| {
+            let scenario = Scenario {
+                shard_count: 4,
+                queries_per_second: 3000,
+                is_omniscient,
+                ..FLEET
+            };
+            run_scenario(seed, scenario, SECOND)
+        });
+        assert_eq!(report.error_count, 0);
+        assert!(report.failover_share < 5e-4, "{}", report.failover_share);
+        let [p99, limit] = [report, limit].map(|it| it.get_percentile(99.0));
+        assert!(p99 < limit * 5 / 4, "p99 is {p99:?}, limit {limit:?}");
+    });
+}
 
 #[test]
 #[ignore = "a benchmark of several minutes; see journal/query-time.md"]
 fn report_latency_of_the_fleet() {
     let selection = std::env::var("STAGEDEX_SCENARIOS").unwrap_or_default();
-    let three = Scenario {
-        replica_count: 3,
-        queries_per_second: 2800,
-        ..FLEET
-    };
     for (name, scenario) in [
         ("steady", FLEET),
         ("rebuild", FLEET_IN_REBUILD),
-        ("three", three),
+        ("three-replicas", SMALL_FLEET),
     ] {
         for (name, is_omniscient) in [(name.into(), false), (format!("{name}-limit"), true)] {
             if !selection.is_empty() && !selection.split(',').any(|it| it == name) {
@@ -250,13 +278,15 @@ fn report_latency_of_the_fleet() {
                 let Report {
                     error_count,
                     repeated_share,
+                    failover_share,
                     busy_share,
                     ready_count,
                     ..
                 } = report;
                 println!(
                     "{name} {seed}: p50 {p50} ms, p99 {p99} ms, {error_count} errors, \
-                     {repeated_share:.3} repeated, {busy_share:.2} busy, {ready_count} ready\n  \
+                     {repeated_share:.3} repeated, {failover_share:.4} failovers, \
+                     {busy_share:.2} busy, {ready_count} ready\n  \
                      typical: {}\n  slowest 1%: {}",
                     report.describe_parts(45, 55),
                     report.describe_parts(99, 100)
