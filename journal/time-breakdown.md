@@ -71,3 +71,7 @@ It took 21 core-hours, and its records are `two-shards.jsonl.xz`. The rebuild of
 - **The typical query spent 5 ms in transit and 3 computing.** A ping between query nodes took 3 ms, with a p99 of 12 to 25 ms, and of 30 to 90 while they loaded.
 - One node of six was `slow` nearly throughout: its host took 1.8 cores although it was idle. Its shard's other two nodes used up to 6.2 cores, against 4.1 in the other shard.
 - Disk reads rose from 400 to 7,000 a second as the page cache shrank, which cost a request only 0.25 ms.
+
+## Question for the large cluster
+
+Written before it started. **With the limits on a slow store's reads, the new choice of replicas and the cheaper search, does a whole tier load at once, and does a rebuild of 250 million rows keep a p99 of 100 ms?** Only a fan-out to 11 shards on tens of hosts has shown those faults. The tier is 11 shards with 7 replicas, since the small cluster lost one node of six to its host. If that run passes, the one with failures follows; otherwise one at a lower rate. The limit is 323 core-hours.
