@@ -55,9 +55,21 @@ def test_verify_lists_a_damaged_partition_file_behind_a_damaged_directory(testbe
     assert list_unreported_paths(table, paths) == []
 
 
-def test_query_node_verifies_while_the_workers_lack_the_store(testbed):
-    testbed.start_coordinator("--lease-timeout=3s")
-    testbed.start_query_node().create_table([{"id": 1}])
+@pytest.fixture(params=[0, 700])
+def verified_table(request, testbed):
+    """With 700 further data files, a query node waits for the workers until they stall."""
+    coordinator = testbed.start_coordinator("--lease-timeout=3s")
+    table = testbed.start_query_node().create_table(create_products(0, 1000))
+    if part_count := request.param:
+        rows = create_products(1000, part_count)
+        path = coordinator.open_append(rows.slice(0, 1))
+        for index in range(1, part_count):
+            coordinator.send_post(f"{path}/parts/{index}", rows.slice(index, 1)).require_success()
+        coordinator.send_post(f"{path}/commit", {"part_count": part_count}).require_success()
+    return table
+
+
+def test_query_node_verifies_while_the_workers_lack_the_store(testbed, verified_table):
     proxy = testbed.create_proxy(testbed.store)
     for _ in range(8):
         testbed.start_worker(thread_count=1, store_proxy=proxy)
@@ -65,11 +77,11 @@ def test_query_node_verifies_while_the_workers_lack_the_store(testbed):
     assert testbed.coordinator.send_post("verify", {}, timeout=55).require_success()["ok"]
 
 
-def test_query_node_verifies_while_a_build_occupies_a_worker_without_the_store(testbed):
-    testbed.start_coordinator("--lease-timeout=3s")
-    table = testbed.start_query_node().create_table(create_products(0, 1000))
+def test_query_node_verifies_while_a_build_occupies_a_worker_without_the_store(
+    testbed, verified_table
+):
     testbed.start_worker(thread_count=1, store_proxy=True).store_proxy.refuse_requests()
-    table.create_index(TextIndex("title"), task_row_count=10)
+    verified_table.create_index(TextIndex("title"), task_row_count=10)
     wait_for("a task", lambda: testbed.coordinator.get_body("/v1/cluster")["workers"][0]["tasks"])
     assert testbed.coordinator.send_post("verify", {}, timeout=55).require_success()["ok"]
 
