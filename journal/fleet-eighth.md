@@ -129,7 +129,7 @@ Written before its cluster started. **With the limit on hedged store reads and t
 | p99 of 100 ms | 502 ms; 64 of 401 seconds met it; 130 ms before the build | **Missed** |
 | Recall@10 of 0.95; `verify`; orphans | 0.980; clean; none | Met |
 
-1. **Loading still collapses the slowest store.** The 66 nodes loaded at 7 GB/s, and then stopped with a few percent left, for 200 s. That store had fallen from 90 to 40 MB/s under 2,200 connections, and its reads timed out. Leaders resigned seven times. Only the exhaustion of descriptors was gone. We cut the nodes off from it, and let them back in groups of 12 to 18; each group finished in 20 to 36 s. So hedges were not the only cause: a node limits its loads in total, and all of them end up waiting for one endpoint. A limit for each endpoint, which falls after a timeout, is the next thing to try. **This is open, and has no test.**
+1. **Loading still collapses the slowest store.** The 66 nodes loaded at 7 GB/s, and then stopped with a few percent left, for 200 s. That store had fallen from 90 to 40 MB/s under 2,200 connections, and its reads timed out. Leaders resigned seven times. Only the exhaustion of descriptors was gone. We cut the nodes off from it, and let them back in groups of 12 to 18; each group finished in 20 to 36 s. So hedges were not the only cause: a node limits its loads in total, and all of them end up waiting for one endpoint. A limit for each endpoint, which falls after a timeout, is the next thing to try. [That is now built](slow-endpoint.md).
 2. **One shard again set the tail.** Hosts took over 2 cores from 11 to 24 nodes at a time, and a query cost 37 ms before the build, so the tier started at 35% and not 30%. The six nodes of one shard lost 12.7 of their 48 cores, against a median of 6.7. Over half of the slow queries waited for it, while the median node had 2 to 3 idle cores. Placement gives every shard the same number of nodes, whatever their speed. Giving a saturated shard another replica would address this; it was not tried.
 3. **Appends and the last task** raised the median from 35 ms to over 100, as before. The second rise began near the last task and outlasted the commit. Its cause is unknown: both profiled nodes happened to get little CPU time.
 

@@ -255,12 +255,8 @@ impl Store {
             ReadGoal::Throughput => &self.shared.transfer_permits,
             ReadGoal::Latency => &self.shared.low_latency_permits,
         };
-        let windows = self
-            .shared
-            .read_windows
-            .get(self.select_endpoint(&file.path));
-        let queue = windows.map(|windows| ReadQueue {
-            windows,
+        let queue = self.shared.read_windows.as_ref().map(|windows| ReadQueue {
+            windows: windows.get_windows(self.select_endpoint(&file.path), &file.path),
             socket_permits,
             length,
             environment: self.environment(),

@@ -5,12 +5,16 @@
 //! the excess waits in the reader instead, where it costs the endpoint nothing and no timeout runs.
 //! See `journal/slow-endpoint.md`.
 
+use std::num::NonZeroUsize;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use lru::LruCache;
 use parking_lot::Mutex;
 use stagedex_core::SharedEnvironment;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use twox_hash::XxHash3_64;
 
 use crate::hedge::ReadProgress;
 use crate::retry::Failure;
@@ -27,7 +31,28 @@ const INITIAL_LONG_WINDOW_UNITS: usize = 4 * MIN_WINDOW_UNITS;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const MIN_BYTES_PER_SECOND: f64 = 16e6;
 
-/// The windows of one endpoint.
+/// Windows that are evicted start again at their initial size.
+const MAX_WINDOW_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+
+/// The windows by endpoint and table. A read that gets no answer holds its part of a window until
+/// it times out, which must not delay another table's.
+pub(crate) struct WindowMap(Mutex<LruCache<(usize, u64), Arc<ReadWindows>>>);
+
+impl WindowMap {
+    pub fn new() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_WINDOW_COUNT)))
+    }
+
+    /// The first two directories of `path` identify its table.
+    pub fn get_windows(&self, endpoint_index: usize, path: &str) -> Arc<ReadWindows> {
+        let end = path.match_indices('/').nth(1).map_or(0, |(index, _)| index);
+        let key = (endpoint_index, XxHash3_64::oneshot(&path.as_bytes()[..end]));
+        let create_windows = || Arc::new(ReadWindows::new());
+        self.0.lock().get_or_insert(key, create_windows).clone()
+    }
+}
+
+/// The windows of one table on one endpoint.
 pub(crate) struct ReadWindows {
     short_reads: Window,
     long_reads: Window,
@@ -36,7 +61,7 @@ pub(crate) struct ReadWindows {
 }
 
 impl ReadWindows {
-    pub fn new() -> Self {
+    fn new() -> Self {
         Self {
             short_reads: Window::new(MAX_LOW_LATENCY_READS),
             long_reads: Window::new(INITIAL_LONG_WINDOW_UNITS),
@@ -88,7 +113,7 @@ impl Window {
 
 /// What each attempt of one read waits for.
 pub(crate) struct ReadQueue<'a> {
-    pub windows: &'a ReadWindows,
+    pub windows: Arc<ReadWindows>,
     /// The limit on the sockets of the process. It comes second, so that the reads that wait for a
     /// slow endpoint leave it to the other endpoints.
     pub socket_permits: &'a Semaphore,
@@ -97,7 +122,7 @@ pub(crate) struct ReadQueue<'a> {
 }
 
 impl<'a> ReadQueue<'a> {
-    fn get_window(&self) -> &'a Window {
+    fn get_window(&self) -> &Window {
         match self.length {
             ..=UNIT_BYTES => &self.windows.short_reads,
             _ => &self.windows.long_reads,

@@ -19,7 +19,7 @@ use crate::counters::{AtomicCounters, StoreCounters};
 use crate::file::ReadGoal;
 use crate::hedge::MAX_COPY_COUNT;
 use crate::options::{CloudProvider, StoreOptions};
-use crate::read_window::ReadWindows;
+use crate::read_window::WindowMap;
 use crate::table_cache::TableCache;
 
 /// The limit of a single PUT on Azure, which is lower than those of S3 and GCS. Nothing is uploaded
@@ -49,9 +49,9 @@ pub(crate) struct Shared {
     /// The label of a new store is empty.
     counters_by_label: Mutex<BTreeMap<String, Arc<AtomicCounters>>>,
     pub tables: TableCache,
-    /// Those of each endpoint. A single endpoint has none, since a cloud store needs all of the
+    /// A single endpoint has none, since a cloud store needs all of the
     /// reads in flight that the permits allow, however long each takes.
-    pub read_windows: Vec<ReadWindows>,
+    pub read_windows: Option<WindowMap>,
     pub transfer_permits: Semaphore,
     pub low_latency_permits: Semaphore,
     pub hedge_permits: Semaphore,
@@ -114,10 +114,7 @@ impl Store {
         environment: SharedEnvironment,
     ) -> Self {
         let counters = Arc::<AtomicCounters>::default();
-        let read_windows = match clients.endpoints.len() {
-            1 => Vec::new(),
-            count => (0..count).map(|_| ReadWindows::new()).collect(),
-        };
+        let read_windows = (clients.endpoints.len() > 1).then(WindowMap::new);
         let shared = Shared {
             read_windows,
             cloud_provider,

@@ -131,6 +131,28 @@ fn waiting_reads_of_a_lost_endpoint_fail_together() {
 }
 
 #[test]
+fn unanswered_reads_of_one_table_delay_no_other_table() {
+    let simulation = Simulation::new(1);
+    let store = add_reader(&simulation, "node").with_low_latency();
+    let [stalled_file, other_file] = ["a", "b"].map(|table| {
+        // Equal ordinals select one endpoint.
+        let path = store.choose_path("file", 0, |prefix| format!("tables/{table}/{prefix}file"));
+        let write = store.write_file(&path, vec![vec![1; FILE_BYTES as usize].into()]);
+        simulation.block_on(write).unwrap()
+    });
+    let objects = simulation.object_store();
+    let _rule = objects.add_persistent_rule(Fault::DropRequest, |request| {
+        request.path().contains("tables/a/")
+    });
+    let _stalled_reads = spawn_reads(&simulation, &store, &stalled_file, 100);
+    for _ in 0..8 {
+        simulation.run_for(5 * SECOND);
+        let (result, duration) = measure_duration(&simulation, store.read_file(&other_file));
+        assert!(result.is_ok() && duration < SECOND / 10, "{duration:?}");
+    }
+}
+
+#[test]
 fn single_endpoint_gets_all_reads_at_once_however_long_they_take() {
     let simulation = Simulation::new(1);
     let store = simulation.add_node("node").store();
