@@ -97,3 +97,37 @@ test that a failed set-up is a failure. The names of the Rust test functions are
 
 Expected failures that depend on peak memory, on a race or on recall are not strict. That of M21 for
 a response that barely fits failed in one run, and passed in the other.
+
+## Each suite on its own cores
+
+That layout then failed three of four local runs, and refused a submission. Five suites and the release build ran at
+once, each with jobs for the whole machine, so 32 cores were about five times oversubscribed. The product's
+[low thread priorities](thread-priority.md) turned that into timeouts.
+
+These are single runs on three cores of the shared machine. The compilations had ten jobs on any core.
+
+| Phase | Jobs | Duration, s | CPU time, s | Its longest test, s |
+| --- | --: | --: | --: | --: |
+| The workspace's crates and tests, without the dependencies | 10 | 658 | 2,100 | |
+| Clippy, with the dependencies | 10 | 81 | 565 | |
+| 1,702 Rust tests | 4 | 972 | 2,660 | 317 |
+| 1,764 Python tests, with the known issues | 6 | 939 | 2,310 | 104 |
+| The large text build | 1 | 34 | 64 | |
+
+A Python test uses 0.41 cores on average, so 1.5 jobs for each core leave slack. Both suites ran at or above that density. One Rust test
+failed, for a [fault of `verify`](verify.md). Two Python tests failed because their source was newer than the executable.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer jobs on shared cores | Not built. A Rust test of an index starts a thread for every core, so the load of a job is not bounded. |
+| One suite at a time | It is the layout below 24 cores. Each suite ends with one long test, during which most of 32 cores would be idle. |
+| **Four lanes, each with a range of the cores** | `nproc`, nextest and Rayon follow the range, and no suite can starve another. |
+
+The release build and the embeddings have no timeouts. They run at niceness 19 on all cores, and take the time in which tests wait, also on 2 cores. The summary now has each phase's CPU time.
+
+The count gate takes 200 s on one core, so it starts first. A random fault test keeps one core busy, and reserves two.
+
+**A proxy that slowed with the machine.** The Python harness found the process of a proxied connection in `/proc/net/tcp`. That took 42 ms of CPU with 7,000
+sockets on the machine, for each attempt of a blocked process. It now asks the kernel for the one socket, in 0.2 ms. Beside 39,000 sockets and 9 or 20 busy loops on three cores,
+`test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach` took 1.3 to 2.2 s longer with the old lookup, in four pairs of runs. Its query has a timeout of 3 s, so that is the likely cause of its
+rare failures, but none of these runs failed.

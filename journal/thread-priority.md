@@ -42,3 +42,5 @@ A constant of 5 looked free, but not on a saturated node. These are the queries 
 A background job starts at niceness 5, or at 10 while cheap jobs use over a quarter of the process's cores. That share is CPU time, because other processes lengthen a job's wall time, and would cause the very starvation. The niceness is relative to the main thread, so a thread that a background thread starts does not add to it.
 
 An unprivileged thread cannot raise its priority again. That rules out aging a starved job, and a pool thread stays at 10 until it exits, after 10 s without a job. The threads of the store's sockets stay at 5. Workers under `stagedex up` [keep their niceness](worker-priority.md) of 10, since they must yield to other processes.
+
+With this rule, two later runs beside 8 busy loops took 6.2 and 5.3 s for the scan, and 2.6 s for the append. The saturated node completed 2,139, 2,792 and 2,223 queries alone, 2,425, 2,275 and 2,375 beside scans, and 2,168, 2,202 and 2,495 beside appends. These runs did not alternate with the others. Four of the five tests that had failed were then run beside 6 busy loops on three cores, and passed.
