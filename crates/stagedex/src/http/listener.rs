@@ -138,7 +138,8 @@ async fn serve_connection(
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        // Unlike a limit on the head alone, this also bounds the buffer of a refused body.
+        .max_header_size(MAX_REQUEST_HEAD_BYTES)
+        // This bounds the buffer of a refused body. One read may exceed it.
         .max_buf_size(MAX_REQUEST_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();

@@ -97,12 +97,21 @@ async fn oldest_connection_without_a_key_is_closed_for_a_new_one() {
 #[tokio::test]
 async fn oversized_request_head_is_refused() {
     let fixture = start_fixture().await;
-    let head = format!("GET / HTTP/1.1\r\nX-Padding: {}", "a".repeat(200_000));
-    for role in [Role::QueryNode, Role::Store] {
+    for role in [Role::QueryNode, Role::Coordinator, Role::Store] {
         let url = fixture.cluster.list_role(role)[0].url.clone().unwrap();
-        let line = read_status_line(&mut start_request(&url, &head).await).await;
-        // The close of a socket with unread data resets it, which may discard the response.
-        assert!(line.contains("431") || line.is_empty(), "{line}");
+        let complete = [65_000, 65_536, 70_000, 100_000].map(|bytes| (bytes, "\r\n\r\n"));
+        for (padding_bytes, end) in complete.into_iter().chain([(200_000, "")]) {
+            let padding = "a".repeat(padding_bytes);
+            let head = format!("GET / HTTP/1.1\r\nX-Padding: {padding}{end}");
+            let line = read_status_line(&mut start_request(&url, &head).await).await;
+            // The close of a socket with unread data resets it, which may discard the response.
+            let is_refused = line.contains("431") || line.is_empty();
+            assert_eq!(
+                is_refused,
+                padding_bytes > 65_000,
+                "{role:?}, {padding_bytes}: {line}"
+            );
+        }
     }
 }
 
