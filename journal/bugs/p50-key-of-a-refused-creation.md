@@ -6,10 +6,10 @@ Found by an independent test by a model.
 
 **Cause.** The route bound the key to the name, in a record under `cluster/creation-keys/`, before it tried the creation.
 
-**Fix.** It first reads the table's head, and binds nothing if the table exists: the leader then refuses the request or replays its first result. If a drop commits in between, the route binds the key after its transaction has opened, and before the commit.
+**What failed.** The first fix bound nothing if the table existed. That left a creation that loses a race for a free name, or fails with 503. Deleting the record afterwards is unsafe: a concurrent repeat that has already read it could still commit, and the key would create two tables.
 
-**Tests.** `test_creation_of_an_existing_table_leaves_its_key_free`. `test_key_of_a_creation_that_races_a_drop_creates_one_table` guards the race.
+**Fix.** The record lists transactions. A creation opens its transaction, adds it to the record by a conditional write, and then commits. A request with another name aborts the listed transactions, and replaces the record only if none has committed. An unknown outcome, or a record of an earlier release, keeps the key bound.
 
-**Cost.** One more read of the store for a creation with a key.
+**Tests.** `test_creation_keys.py`, and those of `creation_keys.rs`.
 
-**Open.** A creation that loses a race for a free name, or that fails with 503, still binds its key to that name for a day. Deleting the record is unsafe, and was not tried: a concurrent repeat that has already read it could commit afterwards, and the key would then create two tables. `test_creation_that_loses_a_race_leaves_its_key_free` is expected to fail.
+**Cost.** A creation that is refused for its key leaves a head without a table, like any aborted one.

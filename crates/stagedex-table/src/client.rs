@@ -198,22 +198,21 @@ impl TransactionClient {
         auto_index: bool,
         idempotency_key: Option<&str>,
     ) -> Result<Committed> {
-        self.create_table_after_drop(table, schema, auto_index, None, idempotency_key, async {
-            Ok(())
-        })
-        .await
+        let prepare = |_| std::future::ready(Ok(()));
+        self.create_prepared_table(table, schema, auto_index, None, idempotency_key, prepare)
+            .await
     }
 
-    /// If an earlier table had the name, `drop_confirmation` must succeed before the commit. It
-    /// starts after the last drop that can precede that commit.
-    pub async fn create_table_after_drop(
+    /// `prepare` gets the open transaction, and must succeed before the commit. It starts after the
+    /// last drop that can precede that commit. A name has had no table if the transaction's number is 0.
+    pub async fn create_prepared_table<F: Future<Output = Result<()>>>(
         &self,
         table: &str,
         schema: Schema,
         auto_index: bool,
         replica_count: Option<u32>,
         idempotency_key: Option<&str>,
-        drop_confirmation: impl Future<Output = Result<()>>,
+        prepare: impl FnOnce(TransactionId) -> F,
     ) -> Result<Committed> {
         validate_table_name(table)?;
         if schema.key.is_empty() {
@@ -222,19 +221,20 @@ impl TransactionClient {
         crate::Manifest::validate_replica_count(replica_count)?;
         let change = Change::Create { schema, auto_index };
         let prepare = async |open: OpenTransaction| {
-            if open.transaction.id.number == 0 {
-                return Ok(());
-            }
             // Version numbers restart at 1, so a node's view of a dropped table would satisfy a
             // `version` or `min_version` that is meant for its successor. No such view is fresh
             // after this delay, and another drop during it aborts the transaction.
-            let wait = join(drop_confirmation, self.environment.sleep(MAX_STALENESS));
+            let id = open.transaction.id;
+            let delay = async {
+                if id.number > 0 {
+                    self.environment.sleep(MAX_STALENESS).await;
+                }
+            };
+            let wait = join(prepare(id), delay);
             let (result, ()) = self.keep_alive_during(table, &open, wait).await;
             if result.is_err() {
-                let cause = "query nodes may still serve the dropped table";
-                let rejection = Rejection::Aborted(cause.into());
-                self.abort(table, open.transaction.id, rejection, Bytes::new())
-                    .await?;
+                let rejection = Rejection::Aborted("its request failed".into());
+                self.abort(table, id, rejection, Bytes::new()).await?;
             }
             result
         };

@@ -49,3 +49,10 @@ def test_key_of_a_creation_that_races_a_drop_creates_one_table(testbed):
     with pause_creation(testbed, "first") as creation:
         coordinator.send_request("DELETE", "/v1/tables/first").require_success()
     assert {creation.result().status, create_with_key(coordinator, "second").status} == {201, 409}
+
+
+def test_creation_that_loses_a_race_leaves_its_key_free(testbed):
+    coordinator = testbed.start_coordinator()
+    with pause_creation(testbed, "first") as creation:
+        coordinator.create_table(name="first")
+    assert [creation.result().status, create_with_key(coordinator, "second").status] == [409, 201]

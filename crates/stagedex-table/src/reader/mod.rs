@@ -143,12 +143,6 @@ impl TableReader {
         }
     }
 
-    /// Reads from the store whether `table` exists.
-    pub async fn has_table(&self, table: &str) -> Result<bool> {
-        let metadata = MetadataStore::new(self.store.clone(), table);
-        Ok(metadata.read_head(None).await?.head.latest.is_some())
-    }
-
     /// Reads from the store whether the latest version of `table` has an index. It starts no polls.
     pub async fn has_index(&self, table: &str) -> Result<bool> {
         let metadata = MetadataStore::new(self.store.clone(), table);

@@ -1,39 +1,111 @@
 //! Binds the idempotency key of `POST /tables` to a table name.
 //!
 //! A table's head records the keys of that table alone, so it cannot see that a key was first used
-//! to create another table.
+//! to create another table. A record therefore lists each transaction that may commit under the key,
+//! before its commit. Another name takes the key only once none of them can commit.
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result};
-use stagedex_storage::{ObjectInfo, Record, Store};
-use stagedex_table::Fingerprint;
+use stagedex_storage::{ObjectInfo, Payload, Store};
+use stagedex_table::{Fingerprint, Rejection, TransactionClient, TransactionId, TransactionStatus};
 
 const DIRECTORY: &str = "cluster/creation-keys";
 const RETENTION: Duration = Duration::from_hours(24);
+const MAX_ATTEMPT_COUNT: usize = 32;
 
-/// Fails with a conflict if `idempotency_key` was used for a table other than `table`.
-pub(super) async fn claim_key(store: &Store, idempotency_key: &str, table: &str) -> Result<()> {
+#[derive(Serialize, Deserialize)]
+struct Claim {
+    table: String,
+    /// Empty if an earlier release wrote the record. The key then stays bound.
+    transactions: Vec<TransactionId>,
+}
+
+impl Claim {
+    fn decode(payload: &Payload) -> Result<Self> {
+        payload.decode().or_else(|_| {
+            Ok(Self {
+                table: payload.decode_versioned::<String, String>()?,
+                transactions: Vec::new(),
+            })
+        })
+    }
+
+    /// Aborts the open transactions. Fails with a conflict if one has committed, or may have.
+    async fn release(&self, client: &TransactionClient) -> Result<()> {
+        let conflict = Error::conflict(format!(
+            "the Idempotency-Key was already used for table {:?}",
+            self.table
+        ));
+        if self.transactions.is_empty() {
+            return Err(conflict);
+        }
+        for &id in &self.transactions {
+            let outcome = match client.keep_alive(&self.table, id).await {
+                Ok(TransactionStatus::Closed(outcome)) => outcome,
+                Ok(TransactionStatus::Open(_)) => {
+                    let cause = "its Idempotency-Key was used for another table";
+                    let rejection = Rejection::Aborted(cause.into());
+                    client
+                        .abort(&self.table, id, rejection, Bytes::new())
+                        .await?
+                }
+                Err(error) if error.is_retryable() => return Err(error),
+                // Its outcome has expired, or its table has been dropped.
+                Err(_) => return Err(conflict),
+            };
+            if outcome.result.is_ok() {
+                return Err(conflict);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lets the open `transaction` of `table` commit under `idempotency_key`. Fails with a conflict if that
+/// key has created another table.
+pub(super) async fn claim_key(
+    store: &Store,
+    client: &TransactionClient,
+    idempotency_key: &str,
+    table: &str,
+    transaction: TransactionId,
+) -> Result<()> {
     let hash = u128::from_be_bytes(Fingerprint::compute(idempotency_key.as_bytes()).0);
     let path = format!("{DIRECTORY}/{hash:032x}");
-    // Whatever the outcome of the write, the record decides.
-    let _ = store.create_record(&path, table).await?;
-    let record: Option<Record<String>> = store.read_versioned_record::<String, _>(&path).await?;
-    let record = record.ok_or_else(|| Error::unavailable("cannot record the Idempotency-Key"))?;
-    if record.value != table {
-        let message = format!(
-            "the Idempotency-Key was already used for table {:?}",
-            record.value
-        );
-        return Err(Error::conflict(message));
+    let mut next = Claim {
+        table: table.into(),
+        transactions: vec![transaction],
+    };
+    // Whatever the outcome of a write, the record decides.
+    let _ = store.create_record(&path, &next).await?;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let Some(record) = store.read_payload(&path).await? else {
+            break;
+        };
+        let claim = Claim::decode(&record.value)?;
+        if claim.table != table {
+            claim.release(client).await?;
+            next.transactions = vec![transaction];
+        } else if claim.transactions.is_empty() || claim.transactions.contains(&transaction) {
+            spawn_expiry(store.clone(), path, record.modified_time);
+            return Ok(());
+        } else {
+            next.transactions = [claim.transactions, vec![transaction]].concat();
+        }
+        let _ = store.update_record(&path, &next, &record.version).await?;
     }
-    let store = store.clone();
+    Err(Error::unavailable("cannot record the Idempotency-Key"))
+}
+
+fn spawn_expiry(store: Store, path: String, claim_time: Duration) {
     tokio::spawn(async move {
-        if let Err(error) = run_expiry(&store, &path, record.modified_time).await {
+        if let Err(error) = run_expiry(&store, &path, claim_time).await {
             tracing::warn!(%error, "cannot delete expired idempotency keys");
         }
     });
-    Ok(())
 }
 
 /// `claim_time` is the timestamp of the record at `path`. No timestamp has a checksum, so a second
@@ -59,25 +131,94 @@ async fn delete_expired_keys(store: &Store, store_time: Duration) -> Result<()> 
 
 #[cfg(test)]
 mod tests {
-    use stagedex_core::ErrorKind;
+    use std::sync::Arc;
+
+    use stagedex_core::{ErrorKind, Schema};
+    use stagedex_table::{Change, CommitRequest, Leader, OpenRequest, Operation, TransactionState};
 
     use super::*;
 
+    struct Fixture {
+        store: Store,
+        client: TransactionClient,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let store = Store::new_in_memory();
+            let (leader, _) = Leader::new(store.clone(), 1, Default::default());
+            let client = TransactionClient::new(Arc::new(leader), store.environment().clone());
+            Self { store, client }
+        }
+
+        async fn open_and_claim(&self, table: &str) -> Result<TransactionId> {
+            let request = OpenRequest::new(Operation::Create, None);
+            let state = TransactionState::from(self.client.open(table, request).await?);
+            let id = state.transaction().id;
+            claim_key(&self.store, &self.client, "key", table, id).await?;
+            Ok(id)
+        }
+
+        async fn commit_creation(&self, table: &str, id: TransactionId) -> Result<()> {
+            let change = Change::Create {
+                schema: Schema::new("id"),
+                auto_index: true,
+            };
+            let request = CommitRequest::new(id, change);
+            let outcome = self.client.commit_and_close(table, request).await?;
+            outcome.to_result().map(drop)
+        }
+
+        async fn expect_bound_key(&self) {
+            let error = self.open_and_claim("other").await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+        }
+    }
+
     #[tokio::test]
     async fn key_is_bound_until_it_expires() {
-        let store = Store::new_in_memory();
-        claim_key(&store, "key", "first").await.unwrap();
+        let fixture = Fixture::new();
+        let (store, id) = (
+            &fixture.store,
+            fixture.open_and_claim("first").await.unwrap(),
+        );
+        // The transaction that commits is not the last one of the record.
+        fixture.open_and_claim("first").await.unwrap();
+        fixture.commit_creation("first", id).await.unwrap();
         let claim_time = store.list(DIRECTORY).await.unwrap()[0].modified_time;
-        delete_expired_keys(&store, claim_time + RETENTION)
+        delete_expired_keys(store, claim_time + RETENTION)
             .await
             .unwrap();
-        claim_key(&store, "key", "first").await.unwrap();
-        let error = claim_key(&store, "key", "second").await.unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Conflict);
+        fixture.expect_bound_key().await;
+        fixture.client.drop_table("first", None).await.unwrap();
+        fixture.expect_bound_key().await;
 
-        delete_expired_keys(&store, claim_time + 2 * RETENTION)
+        delete_expired_keys(store, claim_time + 2 * RETENTION)
             .await
             .unwrap();
-        claim_key(&store, "key", "second").await.unwrap();
+        fixture.open_and_claim("second").await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn name_that_takes_a_key_fences_every_attempt_of_the_earlier_one() {
+        let fixture = Fixture::new();
+        let first = fixture.open_and_claim("first").await.unwrap();
+        let repeat = fixture.open_and_claim("first").await.unwrap();
+        let second = fixture.open_and_claim("second").await.unwrap();
+        for id in [first, repeat] {
+            fixture.commit_creation("first", id).await.unwrap_err();
+        }
+        fixture.commit_creation("second", second).await.unwrap();
+        fixture.expect_bound_key().await;
+    }
+
+    #[tokio::test]
+    async fn record_of_an_earlier_release_keeps_its_key_bound() {
+        let fixture = Fixture::new();
+        fixture.open_and_claim("first").await.unwrap();
+        let path = fixture.store.list(DIRECTORY).await.unwrap().remove(0).path;
+        fixture.store.put_record(&path, "first").await.unwrap();
+        fixture.open_and_claim("first").await.unwrap();
+        fixture.expect_bound_key().await;
     }
 }

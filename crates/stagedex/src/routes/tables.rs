@@ -9,7 +9,7 @@ use serde::Deserialize;
 use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_rows::{declare_schema, parse_column_type};
 use stagedex_search::{describe_column, describe_manifest};
-use stagedex_table::{ReadTarget, VersionLease, VersionRecord, validate_table_name};
+use stagedex_table::{ReadTarget, TransactionId, VersionLease, VersionRecord, validate_table_name};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -70,32 +70,26 @@ async fn create_table(
     });
     let schema = declare_schema(&key, columns.collect::<Result<_>>()?)?;
     let columns = schema.columns.iter().map(describe_column).collect();
-    // A creation of an existing table is refused or is a repeat, so it must not claim the key. If a
-    // drop commits meanwhile, it claims the key while it confirms that drop, before its own commit.
-    let mut unclaimed_key = idempotency_key.as_deref();
-    if let Some(idempotency_key) = unclaimed_key
-        && !limit_duration(node.tables.has_table(&name)).await?
-    {
-        claim_key(&node.store, idempotency_key, &name).await?;
-        unclaimed_key = None;
-    }
     // The first wait holds no transaction open. The second covers a drop that commits meanwhile.
     // It must skip the first one's drop, whose timestamp the opening of the transaction replaces.
     let awaited_serial = wait_for_reusable_name(&node, &name, None).await?;
-    let create = node.transactions.create_table_after_drop(
-        &name,
+    let (state, table, key_text) = (&node, name.as_str(), idempotency_key.as_deref());
+    let prepare = |id: TransactionId| async move {
+        if let Some(key_text) = key_text {
+            claim_key(&state.store, &state.transactions, key_text, table, id).await?;
+        }
+        if id.number > 0 {
+            wait_for_reusable_name(state, table, awaited_serial).await?;
+        }
+        Ok(())
+    };
+    let create = (node.transactions).create_prepared_table(
+        table,
         schema,
         auto_index,
         replica_count,
-        idempotency_key.as_deref(),
-        async {
-            if let Some(idempotency_key) = unclaimed_key {
-                claim_key(&node.store, idempotency_key, &name).await?;
-            }
-            wait_for_reusable_name(&node, &name, awaited_serial)
-                .await
-                .map(drop)
-        },
+        key_text,
+        prepare,
     );
     let version = create.await?.version;
     node.tables.invalidate_table(&name);
