@@ -155,7 +155,7 @@ async fn maintain_table(
                     && cleanup.result.is_ok()
                     && has_expiry_timer(&term, &cleanup.table);
             }
-            Ok(None) => {}
+            Ok(None) => term.record_missing_head(&head_path),
             Err(error) => tracing::warn!(head_path, %error, "a cleanup pass failed"),
         }
         false

@@ -204,6 +204,12 @@ impl Term {
         registry.unloaded_tables = unloaded.collect();
     }
 
+    /// Restarts the orphan age of a listed path that has no head, as after an interrupted creation.
+    pub fn record_missing_head(&self, head_path: &str) {
+        let registry = &mut *self.registry.lock();
+        registry.unloaded_tables.remove(get_head_name(head_path));
+    }
+
     /// Returns the latest state of `table` that this term has seen.
     pub fn get_table(&self, table: &str) -> Option<TableState> {
         Some(self.registry.lock().tables.get(table)?.state.clone())

@@ -157,6 +157,21 @@ fn damaged_head_does_not_stop_the_cleanup_of_other_tables() {
 }
 
 #[test]
+fn placeholder_of_an_interrupted_creation_has_no_growing_orphan_age() {
+    run_scenario(SMALL, async |cluster| {
+        let (store, placeholder) = (cluster.simulation.store(), Head::new("other"));
+        let write = store.write_unique_record("heads/other", &placeholder, None);
+        write.await.unwrap();
+        let interval = Settings::default().cleanup_interval;
+        cluster.sleep(interval * 9 / 2).await;
+        let statistics = cluster.wait_for_leader().await.coordinator.get_statistics();
+        for table in statistics.unwrap().tables {
+            assert!(table.max_orphan_age < interval * 2, "{table:?}");
+        }
+    });
+}
+
+#[test]
 fn unreadable_table_delays_no_takeover_or_cleanup_of_another() {
     let faults = [
         (Fault::Fail, "heads/other"),
