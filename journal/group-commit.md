@@ -67,10 +67,9 @@ I expected nearly twice the rate, and got 7% on average, which is within the noi
 
 The round trips are one for stored values, two for the group's files, two for the manifest and one for the swap.
 
-- **The p99 is 1.9 s, against a goal of 1 s.** A merge that commits first makes a group stale, which adds about 450 ms, and the first groups have cold caches. Not built: reserving the table before the evaluation, and reading stored rows while a write is queued.
+- **The p99 was 1.9 s, against a goal of 1 s,** until [later changes](#the-slowest-writes). A merge that commits first makes a group stale, which adds about 450 ms, and the first groups have cold caches. Not built: reserving the table before the evaluation, and reading stored rows while a write is queued.
 - **Large upserts wait for the query nodes.** In `perf`, at least 40% of their CPU time is text code on the loading threads, which includes counting the terms of deleted rows for exact BM25 statistics. Not built: uploading the next group during that wait.
 - **Under GCS's limit** a swap backs off exponentially after each 429, instead of waiting for the second to end.
-- **A large update can still starve** if store requests take over a second: its rebase outlasts the 8 s for which others wait.
 
 ## What failed
 
@@ -85,6 +84,38 @@ The busy 4 cores had given 1,353 one-row writes a second and 5,818 rows a second
 
 - **The p99 of one-row writes is still 1.5 s.** In a run of 15 s, the first 1,000 writes are 4% of all. On the busy machine, the leader's log shows why they are slow: the first two groups are each made stale by a write that commits alone, and evaluate with cold caches, which took 434 instead of 150 ms. A longer run on the idle machine, which would show the steady p99, was not made.
 - **Tried, and not kept: counting the terms of deleted rows on several threads.** That scan is about half of the cluster's CPU time under upserts of 100 rows. Slices of a part's dictionary on up to 8 threads gave 6,110 and 6,044 rows a second, against 5,808 and 6,540, on 4 cores that had no idle time. The prototype also miscounted five terms in `term_counts_from_text_equal_those_from_lists`, probably because its slices ended with their last group, whereas lists are decoded with reads past their end.
+
+## The slowest writes
+
+The p99 of 1.5 to 1.9 s was the first write of each client, which is 3 to 4% of a run of 15 s. A group that a merge made stale took about 0.9 s. The leader's log gives the path of those first writes, in one run before and one after the changes.
+
+| Step | Before, ms | After, ms | Cause and change |
+| --- | --: | --: | --- |
+| Connections, the refusals of `OpenUncontended`, and the opening of a group | 270 | 340 | By subtraction from the latency. The refusals counted towards the 256 commands of a swap, so the group queued behind several reads of the head. They no longer count; that gain was not measured alone. |
+| A first group of one write, and three writes that commit alone | 770 | 0 | Each of the three made the others stale and took a reservation, and the group waited for all. A write that finds its table contended before its first commit now aborts and joins a group. |
+| Waiting for the rest of the burst | 0 | 190 | The first group takes the writes that arrive while it opens, and waits while a round trip adds a quarter. Meanwhile it reads their rows. |
+| Evaluation | 456 | 78 | About 600 small reads ran 32 at a time. They now use the store's mode for low latency, which also cut a warm evaluation from about 160 to 60 ms. |
+| Upload, loading and commit | 254 | 250 | Five round trips, and the query nodes |
+
+Alternating runs of development builds, on 32 cores with a load average of 38 to 54:
+
+| | Before | After, without the reads during the wait | After |
+| --- | --- | --- | --- |
+| Writes a second | 1,637; 1,627; 1,402 | 2,353; 1,820; 1,692 | 1,963; 2,055; 2,212 |
+| p50, ms | 547; 546; 633 | 395; 517; 566 | 474; 442; 408 |
+| p99, ms | 1,658; 1,720; 1,823 | 831; 912; 1,035 | 891; 901; 871 |
+| Slowest, ms | 1,665; 1,737; 1,835 | 1,237; 1,202; 1,659 | 1,156; 1,179; 1,359 |
+
+The reads during the wait save about 100 ms of the first evaluation, which is within the noise of the p99. One run of 75 s had 2,351 writes a second and a p99 of 834 ms. The others had one run each, at a load average of 47 to 64:
+
+| Load | Before | After |
+| --- | --- | --- |
+| `--rate 1200`: p50 and p99, ms | 725; 1,477 | 520; 1,103 |
+| Upserts of 100 rows: rows a second, and p99 in ms | 6,591; 3,066 | 10,225; 1,945 |
+| `--head-interval 1s`: writes a second, and p99 in ms | 261; 8,799 | 398; 7,532 |
+
+- **What failed.** With groups of 260 ms, two intervals of lingering ended before the first of 1,000 clients had answered. Groups of 2 to 50 writes then alternated with full ones, and p50 stayed at 520 to 550 ms. A group now waits for all intervals while it has under a quarter of the previous one's writes.
+- **At a fixed rate the p99 is still over 1 s** on the busy machine. Such a write waits for the running group and for its own, and either may be repeated after a merge. Not built: evaluating a group while the previous one commits, and translating a group's deletions through a merge instead of repeating it.
 
 ## Sustained writes
 

@@ -170,7 +170,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H6 | A node never becomes ready | Fixed | [1](h6-first-build.md), [2](h6-unreadable-object.md) |
 | H7 | Pins starve under commits | Fixed | [1](h7-pins-starve-under-commits.md) |
 | H8 | A burst of deletes stalls a table | Fixed | [1](h8-burst-of-deletes.md) |
-| H9 | Writes starve | Partly fixed | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md), [4](../group-commit.md) |
+| H9 | Writes starve | Fixed | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md), [4](../group-commit.md) |
 | H10 | Writes find no working leader | Fixed | [1](h10-former-leader-answers-401.md), [2](h10-leader-with-one-worker.md), [3](h10-stalled-connection-to-the-leader.md) |
 | H11 | Gaps in the failover of queries | Fixed | [1](h11-loss-of-most-nodes.md), [2](h11-node-that-the-store-denies.md), [3](h11-record-deleted-by-partitioned-process.md), [4](h11-unwritable-cache-directory.md) |
 | H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md), [3](h12-manifest-cached-by-the-leader.md), [4](h12-part-reports-missing-table.md), [5](../table-repair.md) |
@@ -265,7 +265,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
-| P50 | A refused creation keeps its idempotency key | Partly fixed | [1](p50-key-of-a-refused-creation.md) |
+| P50 | A refused creation keeps its idempotency key | Fixed | [1](p50-key-of-a-refused-creation.md) |
 | P51 | Empty lists over a sliced array are refused | Fixed | [1](p51-empty-slice-of-list-values.md) |
 | P52 | Nested views are sent once for each slice | Fixed | [1](p52-nested-views-are-sent-repeatedly.md) |
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |

@@ -45,9 +45,8 @@ pub use format::{ManifestDelta, ManifestLoader, read_write_history};
 pub use identifiers::{Fingerprint, FingerprintHasher, ObjectId, TransactionId, VersionId};
 pub use layout::{TABLE_PREFIX, TableLayout, TableObject, get_head_name, validate_table_name};
 pub use leader::{
-    BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, LeaseCheck,
-    MAX_RESERVATION_DURATION, RepairCandidate, RepairOptions, RepairReport, RepairState,
-    TableState,
+    BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, LeaseCheck, RepairCandidate,
+    RepairOptions, RepairReport, RepairState, TableState,
 };
 pub use message::{
     GroupResponse, OpenTransaction, TableClient, TableCommand, TableRequest, TableResponse,

@@ -11,7 +11,8 @@ use moka::sync::Cache;
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result, copy_aligned};
 use stagedex_storage::{CHECKSUM_BLOCK_SIZE, EncodedFile, StoreFileSource};
 
-const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
+/// Merges and rebuilds soon replace the files of a written table. See `journal/write-memory.md`.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_mins(1);
 const ENTRY_BYTES: u32 = 256;
 
 /// By path and block index. Clones share one cache.

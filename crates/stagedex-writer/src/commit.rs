@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_table::{Change, CommitRequest, CommitResponse, Manifest, Outcome, Publication};
 
 use crate::deletion_files::DeletionFiles;
@@ -15,6 +15,11 @@ const MAX_REINDEX_COUNT: u32 = 3;
 /// tier has loaded its rows by then, and lacks only deletion files.
 const REBASED_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// See [`WriteTransaction::prefers_group`].
+pub(crate) fn create_regrouping_error() -> Error {
+    Error::new(ErrorKind::Cancelled, "the write joins a group")
+}
+
 /// The attempts of one transaction to commit.
 pub(crate) struct CommitAttempts<'a> {
     transaction: &'a WriteTransaction<'a>,
@@ -22,6 +27,8 @@ pub(crate) struct CommitAttempts<'a> {
     reindex_count: u32,
     has_reservation: bool,
     deadline: Option<Duration>,
+    /// Cleared once a commit has been sent, since a delayed copy of that could still land.
+    prefers_group: bool,
 }
 
 impl CommitAttempts<'_> {
@@ -31,8 +38,14 @@ impl CommitAttempts<'_> {
         mut request: CommitRequest,
         manifest: &Manifest,
     ) -> Result<CommitResponse> {
-        self.prepare_commit(&mut request, manifest).await?;
         let WriteTransaction { writer, table, .. } = self.transaction;
+        // It would make the running group stale, or delay that group for its own rebase.
+        if std::mem::take(&mut self.prefers_group)
+            && (writer.forwarder.as_ref()).is_some_and(|it| it.is_contended(table))
+        {
+            return Err(create_regrouping_error());
+        }
+        self.prepare_commit(&mut request, manifest).await?;
         let response = writer.client.commit(table, request).await?;
         self.record_response(&response);
         Ok(response)
@@ -108,6 +121,7 @@ impl WriteTransaction<'_> {
             reindex_count: 0,
             has_reservation: false,
             deadline: None,
+            prefers_group: self.prefers_group,
         }
     }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::time::Duration;
 
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -11,7 +10,8 @@ use stagedex_core::{FileSource, Fragment, FragmentSlice, Key, Result, Schema};
 use stagedex_index::{KeyColumn, KeyColumnBuilder, RowSource};
 use stagedex_rows::RowReader;
 
-const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
+use crate::block_cache::IDLE_TIMEOUT;
+
 const ENTRY_BYTES: usize = 256;
 
 /// The keys of all rows of one fragment, deleted rows included.

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, FileRef, Result, Schema};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    MAX_RESERVATION_DURATION, Manifest, ManifestLoader, OpenRequest, OpenTransaction, Rejection,
-    TableLayout, TransactionClient, TransactionId, TransactionStatus,
+    Manifest, ManifestLoader, OpenRequest, OpenTransaction, Rejection, TableLayout,
+    TransactionClient, TransactionId, TransactionStatus,
 };
 
 use crate::Writer;
@@ -25,7 +25,10 @@ pub(crate) struct Uploads {
     pub attachable_files: Vec<EncodedFile>,
 }
 
-/// Detects a transaction whose rebases take longer than the leader delays other writers for it.
+/// Other writers wait during a rebase, so one that takes longer than this should not be repeated.
+const MAX_INDEXING_REBASE_DURATION: Duration = Duration::from_secs(8);
+
+/// Detects a transaction whose rebases exceed [`MAX_INDEXING_REBASE_DURATION`].
 #[derive(Default)]
 pub(crate) struct RebaseTimer {
     last_stale_time: Option<Duration>,
@@ -40,6 +43,9 @@ pub(crate) struct WriteTransaction<'a> {
     pub open: OpenTransaction,
     pub uploads: Mutex<Uploads>,
     pub rebase_timer: Mutex<RebaseTimer>,
+    /// Whether it ends with [`crate::commit::create_regrouping_error`], instead of sending its first
+    /// commit, if its table has become contended.
+    pub prefers_group: bool,
 }
 
 impl<'a> WriteTransaction<'a> {
@@ -51,6 +57,7 @@ impl<'a> WriteTransaction<'a> {
             open,
             uploads: Mutex::default(),
             rebase_timer: Mutex::default(),
+            prefers_group: false,
         }
     }
 
@@ -129,7 +136,7 @@ impl<'a> WriteTransaction<'a> {
         );
         let previous_time = timer.last_stale_time.replace(now);
         timer.is_starving |=
-            previous_time.is_some_and(|time| now - time > MAX_RESERVATION_DURATION);
+            previous_time.is_some_and(|time| now - time > MAX_INDEXING_REBASE_DURATION);
     }
 
     /// Cleanup removes the files of a closed transaction, and the versions that it held. So if `result`

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 
 use crate::RowBody;
 use crate::block_cache::{BlockCache, CachedFiles};
+use crate::commit::create_regrouping_error;
 use crate::edit_queues::EditQueues;
 use crate::forwarding::{Forwarder, PendingCopies};
 use crate::key_cache::KeyCache;
@@ -158,11 +159,13 @@ impl Writer {
     }
 
     pub(crate) fn create_file_source(&self) -> Box<dyn FileSource> {
-        let store = self.store.create_file_source(Handle::current());
-        match self.block_cache.clone() {
-            Some(cache) => Box::new(CachedFiles { cache, store }),
-            None => Box::new(store),
-        }
+        let Some(cache) = self.block_cache.clone() else {
+            return Box::new(self.store.create_file_source(Handle::current()));
+        };
+        // All writes of a group wait for its hundreds of small reads.
+        let store = self.store.clone().with_low_latency();
+        let store = store.create_file_source(Handle::current());
+        Box::new(CachedFiles { cache, store })
     }
 
     /// Saves later writes the reads of a new file.
@@ -336,8 +339,11 @@ impl Writer {
             let request = OpenRequest::new(operation, idempotency_key);
             match self.open_uncontended(table, request).await? {
                 Ok(status) => {
-                    let run = self.run_transaction(table, change, idempotency_key, status);
-                    return Box::pin(run).await;
+                    let run = self.run_transaction(table, change, idempotency_key, status, true);
+                    match Box::pin(run).await {
+                        Err(error) if error == create_regrouping_error() => {}
+                        result => return result,
+                    }
                 }
                 Err(fencing_token) => forwarder.record_contention(table, fencing_token),
             }
@@ -384,7 +390,7 @@ impl Writer {
         let request = OpenRequest::new(change.identify_request().0, idempotency_key);
         let status = self.open_transaction(table, request).await?;
         copies.record_fence();
-        Box::pin(self.run_transaction(table, change, idempotency_key, status)).await
+        Box::pin(self.run_transaction(table, change, idempotency_key, status, false)).await
     }
 
     async fn change_rows(
@@ -395,17 +401,19 @@ impl Writer {
     ) -> Result<WriteResult> {
         let request = OpenRequest::new(change.identify_request().0, idempotency_key);
         let status = self.open_transaction(table, request).await?;
-        self.run_transaction(table, change, idempotency_key, status)
+        self.run_transaction(table, change, idempotency_key, status, false)
             .await
     }
 
     /// `first_status` is the response to the request that opened the transaction of `change`.
+    /// See [`WriteTransaction::prefers_group`].
     async fn run_transaction(
         &self,
         table: &str,
         change: &RowChange<'_>,
         idempotency_key: Option<&str>,
         first_status: GuardedStatus,
+        prefers_group: bool,
     ) -> Result<WriteResult> {
         let (operation, fingerprint) = change.identify_request();
         let (mut first_status, mut is_first_attempt) = (Some(first_status), true);
@@ -423,7 +431,10 @@ impl Writer {
                     return Ok(first.replay_result(fingerprint)?.into());
                 }
             };
-            let transaction = WriteTransaction::new(self, table, open);
+            let transaction = WriteTransaction {
+                prefers_group,
+                ..WriteTransaction::new(self, table, open)
+            };
             let outcome = match transaction.run_change(change, fingerprint, guard).await {
                 Ok(outcome) => outcome,
                 Err(error) => break error,

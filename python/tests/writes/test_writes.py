@@ -70,6 +70,21 @@ def test_large_update_commits_under_small_upserts(testbed):
     assert node.send_post("update", rows.select(["id", "title"])).status == 200
 
 
+@pytest.mark.slow
+def test_large_update_commits_under_small_updates_on_a_slow_store(testbed):
+    node = testbed.start_cluster(store_proxy=True)
+    coordinator, generator = testbed.coordinator, random.Random(1)
+    rows = create_products(0, 50_000, 16)
+    coordinator.create_table(rows, TextIndex("title"))
+    titles = rows.select(["id", "title"])
+    node.store_proxy.delay_requests(1.2)
+    testbed.repeat_call(
+        0.1, lambda: coordinator.send_post("update", titles.slice(generator.randrange(50_000), 1))
+    )
+    response = node.send_post("update", titles, timeout=100)
+    assert response.status == 200, response
+
+
 def test_upsert_after_many_small_appends_commits_on_a_slow_store(testbed):
     coordinator, generator = testbed.start_coordinator(), random.Random(1)
     coordinator.create_table()

@@ -203,9 +203,9 @@ impl Committer {
         mut holder: Option<TransactionId>,
         mut restore_sources: BTreeMap<usize, Result<Arc<StoredManifest>>>,
     ) -> Decisions {
-        let mut decisions = Decisions::default();
+        let (mut decisions, mut batch_size) = (Decisions::default(), 0);
         for (index, pending) in self.queue.iter().enumerate() {
-            if decisions.responses.len() == MAX_BATCH_SIZE {
+            if batch_size == MAX_BATCH_SIZE {
                 break;
             }
             let response = match &pending.command {
@@ -235,6 +235,9 @@ impl Committer {
                 holder = pending.get_commit().map(|request| request.transaction);
                 decisions.stale_transaction = holder;
             }
+            // It adds nothing to the head, and the first group of a burst is queued behind it.
+            let is_contended = matches!(response, Ok(Some(TableResponse::Contended { .. })));
+            batch_size += usize::from(!is_contended);
             decisions.responses.insert(index, response);
         }
         decisions

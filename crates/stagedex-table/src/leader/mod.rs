@@ -26,7 +26,6 @@ pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
 use self::keep_alives::KeepAlives;
 pub use self::repair::{LeaseCheck, RepairCandidate, RepairOptions, RepairReport, RepairState};
-pub use self::reservation::MAX_RESERVATION_DURATION;
 use crate::format::{MetadataStore, is_damage, list_head_paths, read_listed_head};
 use crate::{
     CommitResponse, Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher,

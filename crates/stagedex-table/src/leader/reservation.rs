@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use crate::{Head, TransactionId};
 
-/// The time that a dead writer costs the others. It doubles for a writer that needed more.
+/// The time that a dead writer costs the others. It grows for a writer that needed more.
 const INITIAL_DURATION: Duration = Duration::from_secs(1);
-/// The longest time for which other writers wait for one that was stale.
-pub const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(8);
+/// The longest time for which other writers wait for one that was stale. They retry for twice as long.
+const MAX_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Reservation {
     /// The writer and its deadline.
     holder: Option<(TransactionId, Duration)>,
-    /// The length of the last reservation of each open transaction that had one.
-    durations: BTreeMap<TransactionId, Duration>,
+    /// The start and the length of the last reservation of each open transaction that had one.
+    grants: BTreeMap<TransactionId, (Duration, Duration)>,
 }
 
 impl Reservation {
@@ -29,13 +29,14 @@ impl Reservation {
         Some((id, deadline - now))
     }
 
+    /// A repeated reservation outlasts the writer's last rebase, which a slow store can make long.
     pub fn grant(&mut self, id: TransactionId, now: Duration) {
-        let duration = self
-            .durations
-            .entry(id)
-            .and_modify(|duration| *duration = MAX_RESERVATION_DURATION.min(*duration * 2))
-            .or_insert(INITIAL_DURATION);
-        self.holder = Some((id, now + *duration));
+        let duration = match self.grants.get(&id) {
+            Some(&(start, duration)) => MAX_DURATION.min((duration * 2).max((now - start) * 3 / 2)),
+            None => INITIAL_DURATION,
+        };
+        self.grants.insert(id, (now, duration));
+        self.holder = Some((id, now + duration));
     }
 
     pub fn grant_until(&mut self, id: TransactionId, deadline: Duration) {
@@ -43,7 +44,7 @@ impl Reservation {
     }
 
     pub fn release_closed(&mut self, head: &Head) {
-        self.durations.retain(|id, _| !head.is_closed(*id));
+        self.grants.retain(|id, _| !head.is_closed(*id));
         self.holder.take_if(|(id, _)| head.is_closed(*id));
     }
 }

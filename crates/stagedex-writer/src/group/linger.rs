@@ -1,4 +1,4 @@
-//! Delays a group while the clients of the previous one send their next writes.
+//! Delays a group while the clients of the previous one, or those of a burst, send their writes.
 //!
 //! Without it, clients that wait for each response form two sets that take turns, and each write waits
 //! for two groups. See `journal/group-commit.md`.
@@ -11,13 +11,21 @@ use stagedex_core::SharedEnvironment;
 const INTERVAL_DIVISOR: u32 = 12;
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INTERVAL_COUNT: usize = 6;
+/// A group waits for all intervals while it has less than this fraction of the previous one's writes.
+const MIN_GROUP_DIVISOR: usize = 4;
+/// Fewer writes in one round trip to the store are no burst.
+const MIN_BURST_WRITE_COUNT: usize = 8;
+/// A burst has ended once a round trip adds less than this fraction of its writes.
+const BURST_GROWTH_DIVISOR: usize = 4;
 const POLLS_PER_INTERVAL: u32 = 8;
 
 /// Returns once `count_arrivals` reaches the `write_count` of the previous group, which took
-/// `group_duration`, or once writes arrive no faster than that group committed them.
+/// `group_duration`, or once writes arrive no faster than that group committed them. The group already
+/// has `queued_count` writes.
 pub(super) async fn wait_for_clients(
     environment: &SharedEnvironment,
     write_count: usize,
+    queued_count: usize,
     group_duration: Duration,
     count_arrivals: impl Fn() -> usize,
 ) {
@@ -30,10 +38,37 @@ pub(super) async fn wait_for_clients(
             }
             environment.sleep(interval / POLLS_PER_INTERVAL).await;
         }
-        // In the first interval, the responses are still on their way.
-        let arrival_count = count_arrivals() - earlier_count;
-        if index > 0 && arrival_count * INTERVAL_DIVISOR as usize <= write_count {
+        // The responses are on their way in the first interval, or longer if there are many. A far
+        // smaller group would delay all those clients by its whole duration.
+        let total_count = count_arrivals();
+        if index > 0
+            && (total_count - earlier_count) * INTERVAL_DIVISOR as usize <= write_count
+            && (queued_count + total_count) * MIN_GROUP_DIVISOR >= write_count
+        {
             return;
         }
+    }
+}
+
+/// Whether a burst continues if a round trip to the store has raised `earlier_count` writes to `count`.
+pub(super) fn is_burst(earlier_count: usize, count: usize) -> bool {
+    count >= earlier_count + MIN_BURST_WRITE_COUNT.max(count / BURST_GROWTH_DIVISOR)
+}
+
+/// Returns once a burst of writes to an idle table has ended. `count_arrivals` counts the writes since
+/// its first group began to open, which took `round_trip`.
+pub(super) async fn wait_for_burst(
+    environment: &SharedEnvironment,
+    round_trip: Duration,
+    count_arrivals: impl Fn() -> usize,
+) {
+    let mut earlier_count = 0;
+    for _ in 0..MAX_INTERVAL_COUNT {
+        let count = count_arrivals();
+        if !is_burst(earlier_count, count) {
+            return;
+        }
+        earlier_count = count;
+        environment.sleep(MAX_INTERVAL.min(round_trip)).await;
     }
 }

@@ -1,12 +1,15 @@
 //! The writes of one group, and the replies to those that have left it.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use stagedex_table::{ExcludedWrites, GroupedWrite};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::decoding::DecodedWrite;
+use super::decoding::{Action, DecodedWrite, MAX_GROUP_BYTES};
 use crate::small_write::GroupOutcome;
+
+const MAX_GROUP_WRITE_COUNT: usize = 2048;
 
 /// The result of evaluating one write of a group.
 #[derive(Clone, Copy)]
@@ -34,6 +37,27 @@ pub(super) struct Group {
 }
 
 impl Group {
+    /// Adds the oldest writes of `queue` until the group is full. It defers one that repeats a key.
+    pub fn take_members(&mut self, queue: &mut VecDeque<Member>) {
+        queue.retain(|member| !member.sender.is_closed());
+        let mut key_hashes =
+            BTreeSet::from_iter(self.members.iter().map(|it| it.identity.key_hash));
+        let mut size_bytes: u64 = self.members.iter().map(|it| it.write.size_bytes).sum();
+        while size_bytes < MAX_GROUP_BYTES
+            && self.members.len() < MAX_GROUP_WRITE_COUNT
+            && let Some(member) = queue.pop_front()
+        {
+            if key_hashes.insert(member.identity.key_hash) {
+                size_bytes += member.write.size_bytes;
+                self.members.push(member);
+            } else {
+                self.deferred.push(member);
+            }
+        }
+        self.members
+            .sort_by_key(|it| !matches!(it.write.action, Action::DeleteMatches(_)));
+    }
+
     pub fn list_identities(&self) -> Vec<GroupedWrite> {
         self.members.iter().map(|member| member.identity).collect()
     }
@@ -73,10 +97,13 @@ impl Group {
         }
     }
 
-    pub fn send_replies(&mut self) {
+    /// Returns their number.
+    pub fn send_replies(&mut self) -> usize {
+        let reply_count = self.replies.len();
         for (member, reply) in self.replies.drain(..) {
             // The sender may have given up.
             member.sender.send(reply).ok();
         }
+        reply_count
     }
 }

@@ -1,8 +1,9 @@
 //! The queue of each table's small writes, and the task that commits them group by group.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
@@ -12,16 +13,16 @@ use stagedex_table::{Leader, Manifest, OpenTransaction, Rejection, TableCommand}
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::commit::{GroupCommit, GroupEnd, send_group_command};
-use super::decoding::{Action, MAX_GROUP_BYTES, decode_write};
-use super::linger::wait_for_clients;
+use super::decoding::{Action, decode_write};
+use super::linger::{is_burst, wait_for_burst, wait_for_clients};
 use super::member::{Group, Member};
+use super::stored_rows::StoredRows;
 use crate::Writer;
 use crate::block_cache::BlockCache;
 use crate::key_cache::KeyCache;
 use crate::small_write::{GroupClient, GroupOutcome, GroupReply, SmallWrite};
 use crate::transaction::{AbortOnDrop, WriteTransaction};
 
-const MAX_GROUP_WRITE_COUNT: usize = 2048;
 /// For the bodies and the decoded rows of all tables.
 const QUEUE_BYTES: usize = 512 << 20;
 /// The memory of a queued write apart from its rows.
@@ -155,7 +156,7 @@ impl OwnerState {
         let (mut open, mut deferred) = (None, Vec::new());
         let environment = self.writer.store.environment();
         while let Some(mut group) = self.take_group(&table, deferred) {
-            let (start_time, write_count) = (environment.now(), group.members.len());
+            let start_time = environment.now();
             // A panic must not leave the table with a queue and no task.
             let run = AssertUnwindSafe(self.run_group(&table, &mut group, open.take()));
             let result = run.catch_unwind().await;
@@ -176,12 +177,12 @@ impl OwnerState {
             };
             group.remove_members(|_, _| Some(reply.clone()));
             let queued_count = self.count_queued_writes(&table);
-            group.send_replies();
+            let write_count = group.send_replies();
             deferred = group.deferred;
             if open.is_some() && deferred.is_empty() {
                 let arrivals = || self.count_queued_writes(&table) - queued_count;
                 let duration = environment.now() - start_time;
-                wait_for_clients(environment, write_count, duration, arrivals).await;
+                wait_for_clients(environment, write_count, queued_count, duration, arrivals).await;
             }
         }
         if let Some(open) = open {
@@ -201,27 +202,47 @@ impl OwnerState {
             .into_iter()
             .rev()
             .for_each(|it| queue.push_front(it));
-        queue.retain(|member| !member.sender.is_closed());
-        let (mut group, mut key_hashes, mut size_bytes) = (Group::default(), BTreeSet::new(), 0);
-        while size_bytes < MAX_GROUP_BYTES
-            && group.members.len() < MAX_GROUP_WRITE_COUNT
-            && let Some(member) = queue.pop_front()
-        {
-            if key_hashes.insert(member.identity.key_hash) {
-                size_bytes += member.write.size_bytes;
-                group.members.push(member);
-            } else {
-                group.deferred.push(member);
-            }
-        }
+        let mut group = Group::default();
+        group.take_members(queue);
         if group.members.is_empty() {
             queues.remove(table);
             return None;
         }
-        group
-            .members
-            .sort_by_key(|it| !matches!(it.write.action, Action::DeleteMatches(_)));
         Some(group)
+    }
+
+    /// Adds the writes that have arrived during the `opening` of `transaction`, and the rest of their burst.
+    async fn admit_burst(
+        &self,
+        transaction: &WriteTransaction<'_>,
+        group: &mut Group,
+        opening: Duration,
+    ) {
+        let (table, environment) = (transaction.table, self.writer.store.environment());
+        let start_time = environment.now();
+        let take_members = |group: &mut Group| {
+            if let Some(queue) = self.queues.lock().get_mut(table) {
+                group.take_members(queue);
+            }
+        };
+        let earlier_count = group.members.len();
+        take_members(group);
+        let taken_count = group.members.len() - earlier_count;
+        if !is_burst(0, taken_count) || !group.deferred.is_empty() {
+            return;
+        }
+        // An idle table's keys and footers are not cached. The evaluation reports any error.
+        let prefetch = async {
+            let (manifest, mut writes) =
+                (transaction.load_base_manifest().await?, group.list_writes());
+            writes.retain(|write| write.schema == manifest.schema);
+            StoredRows::read_rows(transaction, &manifest, writes).await
+        };
+        let arrivals = || taken_count + self.count_queued_writes(table);
+        _ = tokio::join!(prefetch, wait_for_burst(environment, opening, arrivals));
+        take_members(group);
+        let lingering = environment.now() - start_time;
+        tracing::debug!(table, ?opening, ?lingering, "admitted a burst of writes");
     }
 
     /// Commits `group` in the transaction `open`, or else in a new one. Returns that of the next group.
@@ -231,20 +252,27 @@ impl OwnerState {
         group: &mut Group,
         mut open: Option<OpenTransaction>,
     ) -> Result<Option<OpenTransaction>> {
+        let environment = self.writer.store.environment();
+        let mut opening = None;
         if open.is_none() {
+            let start_time = environment.now();
             let command = TableCommand::OpenGroup {
-                request_id: self.writer.store.environment().generate_random(),
+                request_id: environment.generate_random(),
                 writes: group.list_identities(),
             };
             let response = send_group_command(&self.leader, table, command).await?;
             group.remove_excluded(response.excluded);
             open = response.open;
+            opening = Some(environment.now() - start_time);
         }
         let Some(open) = open else {
             return Ok(None);
         };
         let guard = AbortOnDrop::new(&self.writer, table, open.transaction.id);
         let transaction = WriteTransaction::new(&self.writer, table, open);
+        if let Some(opening) = opening.filter(|_| group.deferred.is_empty()) {
+            self.admit_burst(&transaction, group, opening).await;
+        }
         let is_shared = group.members.len() > 1;
         let has_next_group = || is_shared || self.count_queued_writes(table) > 0;
         let commit =

@@ -436,3 +436,54 @@ async fn a_refusal_that_fences_no_delayed_copy_is_an_unknown_outcome() {
         );
     }
 }
+
+/// Holds the response to the first request that opens a transaction.
+struct HeldOpen {
+    leader: Leader,
+    arrival: Mutex<Option<oneshot::Sender<oneshot::Sender<()>>>>,
+}
+
+#[async_trait]
+impl TableClient for HeldOpen {
+    async fn send_request(&self, request: TableRequest) -> Result<TableResponse> {
+        let response = self.leader.send_request(request).await;
+        let arrival = self.arrival.lock().unwrap().take();
+        if let Some(arrival) = arrival {
+            let (release, released) = oneshot::channel();
+            arrival.send(release).unwrap();
+            released.await.unwrap();
+        }
+        response
+    }
+}
+
+#[tokio::test]
+async fn write_that_began_alone_joins_a_group_once_its_table_is_contended() {
+    let (cluster, (sender, arrival)) = (create_cluster().await, oneshot::channel());
+    let client = Arc::new(HeldOpen {
+        leader: cluster.leader.clone(),
+        arrival: Mutex::new(Some(sender)),
+    });
+    let owner = GroupOwner::new(&cluster.create_writer(), cluster.leader.clone());
+    let writer = Writer::new(cluster.store.clone(), client, Default::default());
+    let writer = writer.with_group_client(Arc::new(owner));
+    let upsert = || writer.upsert(TABLE, create_body(json!([[2, 7]])), Some("key"));
+    let contend = async {
+        let release = arrival.await.unwrap();
+        for _ in 0..2 {
+            let request = OpenRequest::new(Operation::Append, None);
+            cluster.client.open(TABLE, request).await.unwrap();
+        }
+        writer.delete(TABLE, "id = 1", None).await.unwrap();
+        release.send(()).unwrap();
+    };
+    let (result, ()) = tokio::join!(upsert(), contend);
+    assert_eq!(upsert().await, result);
+    assert_eq!(cluster.read_rows(Strong).await, json!([[3, 0], [2, 7]]));
+    let head = cluster.leader.fence_table(TABLE).await.unwrap().head;
+    let latest = head.latest.unwrap();
+    assert_eq!(latest.id.number, result.unwrap().version);
+    let mut outcomes = head.recent_outcomes.iter();
+    let alone = outcomes.find(|it| it.transaction.operation == Operation::Upsert);
+    assert!(matches!(alone.unwrap().result, Err(Rejection::Aborted(_))));
+}
