@@ -38,6 +38,8 @@ A search of a rebuilt index also prefetches the bits that say which rows were om
 | Prefetching each record as it is located, to overlap the two | The prefetches took 44 ns a record instead of 20, which led to the change above |
 | The same loop of first lines for centroids and filter codes; prefetching the route's matrices | No gain; the route became 10% slower |
 | Scanning whole lists of fewer partitions, since opening a list of a small shard costs more than scanning it | It seemed to save 40%, but those runs were on different cores. On one core: 9.87 against 10.02 ms with 10 leaves a list, and 13.2 against 12.1 with 28. |
+| Joining adjacent leaves into one range; a hash set instead of a bitmap for the rows that were found | No change; 3% less, 2% less and 3% more |
+| For a limit of 100, a stopping rule that follows twice the shard's hits instead of the limit | 17 to 22% less time in 11 shards, but recall fell from 0.980 to 0.967, and in 72 shards to 0.932 |
 | Profiles of a build with `lto = "off"` | Iterators are not inlined, and fill the profile |
 
 ## What remains
