@@ -52,10 +52,16 @@ impl SelectedRows {
         for ((addresses, opened), segment) in lists.iter().zip(segments).zip(0..) {
             for addresses in addresses.chunks(MAX_BATCH_LENGTH) {
                 opened.context.check_cancellation()?;
+                let (directory, map) = (&opened.directory, &opened.directory.rows);
                 let rows = addresses
                     .iter()
-                    .filter_map(|&address| opened.directory.addresses.find_row(address));
-                let rows = rows.filter(|&row| opened.directory.rows.find_record(row).is_some());
+                    .filter_map(|&it| directory.addresses.find_row(it));
+                let rows = Vec::from_iter(rows.filter_map(|row| Some((map.find_file(row)?, row))));
+                rows.iter()
+                    .for_each(|&(file, row)| map.files[file].prefetch_row(row));
+                let rows = rows
+                    .into_iter()
+                    .filter_map(|(file, row)| map.files[file].find_record(row).and(Some(row)));
                 candidates.extend(rows.map(|row| Candidate::without_bound(segment, row)));
             }
         }
