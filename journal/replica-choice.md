@@ -1,5 +1,7 @@
 # Choosing and hedging replicas at a wide fan-out
 
+[A later entry](query-time.md) replaced the shares and the penalty of slow nodes.
+
 ## Problem
 
 On [36 nodes with 9 shards](fleet-eighth.md), p99 was 109 ms without any build, at a median of 25. The logs and
