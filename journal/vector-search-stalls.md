@@ -31,6 +31,19 @@ The second change is the larger one. We infer that a prefetch waits for its addr
 
 A search of a rebuilt index also prefetches the bits that say which rows were omitted. They took 7% of a fleet's node. These tables omit no row, so that gain is not in the figures.
 
+## A saturated machine gains nothing
+
+`feab545c` and `9b4bdad1` ran the [one-machine jobs](../docs/build-performance.md) alternately, both at 5,000 queries a second, on an idle AMD EPYC without AVX-512. No query failed.
+
+| Job | Commit, s | p99, ms | The node's CPU a query, ms |
+| --- | --- | --- | --- |
+| 20M x 64, before | 20.2; 21.7; 19.3 | 19; 20; 21 | 2.45; 2.53; 2.52 |
+| After | 18.1; 22.9; 19.5 | 20; 23; 22 | 2.43; 2.55; 2.55 |
+| 8M x 768, before | 28.6; 31.9; 31.6 | 63; 46; 71 | 3.70; 3.92; 3.87 |
+| After | 32.2; 29.1; 29.9 | 34; 36; 43 | 3.88; 3.77; 3.77 |
+
+The later program also has other thread priorities and routing, which may explain its p99. Its CPU time is the same. One search of the same bytes took 1.2 ms on a quiet core of our own machine, and 2.3 ms when that machine was busy, with or without a server around it. So we infer that two threads share a physical core, and already hide each other's stalls. Only fewer instructions or fewer rows would help then. We did not separate that from the other processor.
+
 ## What failed
 
 | Attempt | Result |
