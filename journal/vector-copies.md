@@ -31,6 +31,12 @@ Only the last was built. The figures of the others are arithmetic for 2 billion 
   looked up. An older hit is looked up only if its key exceeds the smallest key of such a segment.
 - **The lookup** compares two words of each entry of one partition with the hit's. A match gets its value as in a search, and
   counts only if that equals the hit's value. So the round adds nothing but ties, and no round follows it.
+- **Code filters.** The first version asked all shards. With random keys, or after one upsert, nearly every hit has a larger key than
+  some appended row, so an independent review by a model saw the round in 300 of 300 queries after 20 appended rows. A lookup now
+  returns a hash table of each small segment's codes, and the receiving node caches it. A replicated file was rejected, because every
+  node would load something for every write, also of a table that never needs it. A Bloom filter of 2 bytes a row was rejected, because
+  a query tests 10 hits against hundreds of segments.
+- A shard first looks up without the query's filter, and evaluates that only if it finds a copy.
 - Hybrid and boosted queries skip it, since copies do not tie in their scores.
 
 At first the last tasks read every file of marks, which gave them over 1,024 inputs at 4 shards. Over 48 are now merged, as reports are.
@@ -52,9 +58,24 @@ A shard's lookup takes 0.05 ms, and the rest is the request. So 1.5% of appended
 a fleet's p99 was not measured. The stage `copies` took 0.7, 0.9 and 1.6% of the build's task time, and ended 36 to 48 ms after the
 last partition task.
 
-**The limit of 2% is not met for every table.** If keys are random, or old keys are upserted, nearly every hit has a larger key than
-some appended row, and every vector query takes the round until the next rebuild. A task of the leader that compares appended
-segments with the build's hashes would end that.
+Those figures have ascending keys, for which filters change nothing. The next have 160,000 rows with random text keys in 4 shards on 2
+nodes. Each cell has the queries with a round, and the CPU ms of two runs, which include the search of the appended segments. The
+first version's figures are the review's.
+
+| | After the build | 20 more rows, first version | 20 more rows | 1.5% more |
+| --- | --- | --- | --- | --- |
+| Limit 10 | 0 of 300; 3.3, 3.2 | 300 of 300 | 1 and 0; 3.5, 3.4 | 42 and 41; 3.9, 3.9 |
+| `LIKE` without an index | 0 of 30; 21.0, 20.7 | 43, 51 | 0; 22.7, 22.3 | 4; 22.7, 25.3 |
+| Limit 1,000 | 0 of 20; 8.5, 7.5 | | 20; 11.0, 11.5 | 20; 13.5, 14.5 |
+
+**The limit of 2% is met only until rows are written.** A hit that was written since the build must be compared with the built
+segments, whose filters are too large to replicate, so ten times the written share of the queries take the round. A task of the leader
+that compares later segments with the build's hashes would end that.
+
+## Not done: scanned rows
+
+A row that no segment covers gets its exact distance, and its indexed copy an estimate, so the two do not tie. The scan would have to
+encode its hits with the index's model, and the copy would need its original vector.
 
 ## Not done: near-duplicates
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use stagedex_core::{Result, RowAddress};
-use stagedex_index::Hit;
 use stagedex_text::{estimate_sum_cost, estimate_text_cost};
-use stagedex_vector::{HitCode, estimate_exact_nanoseconds, estimate_search_cost};
+use stagedex_vector::{CodeFilter, estimate_exact_nanoseconds, estimate_search_cost};
 
 use crate::boost::Signal;
+use crate::copy_lookup::CopyLookup;
 use crate::plan::{Plan, VectorPlan};
 use crate::result_limit::{MAX_COLUMN_BYTES, check_column_bytes};
 use crate::snapshot::{ShardView, Snapshot, sum_column_bytes};
@@ -27,6 +27,8 @@ const BOOST_NANOSECONDS: f64 = 15.0;
 const LOOKUP_NANOSECONDS: f64 = 200_000.0;
 /// The time to compare a hit with the lists of one partition.
 const COPY_LOOKUP_NANOSECONDS: f64 = 5000.0;
+/// The time to add a row to a code filter.
+const CODE_FILTER_NANOSECONDS: f64 = 20.0;
 const POINT_READ_NANOSECONDS: f64 = 2000.0;
 /// A returned value is held as read, assembled, and encoded as JSON, which is longer.
 const COLUMN_COPY_COUNT: u64 = 6;
@@ -91,11 +93,13 @@ impl Cost {
         Ok(cost)
     }
 
-    /// Returns the cost of finding the copies of `hits` in the largest shard.
-    pub(crate) fn for_copies(snapshot: &Snapshot, plan: &Plan, hits: &[(Hit, HitCode)]) -> Self {
+    /// Returns the cost of finding the copies of some hits in the largest shard.
+    pub(crate) fn for_copies(snapshot: &Snapshot, plan: &Plan, lookup: &CopyLookup) -> Self {
         let (mut cost, view) = (Self::default(), snapshot.get_largest_view());
-        cost.add_rows(hits.len() as u64, COPY_LOOKUP_NANOSECONDS);
-        cost.result_bytes = plan.source.candidate_count as u64 * HIT_BYTES;
+        cost.add_rows(lookup.hits.len() as u64, COPY_LOOKUP_NANOSECONDS);
+        cost.add_rows(lookup.filter_row_count, CODE_FILTER_NANOSECONDS);
+        cost.result_bytes = plan.source.candidate_count as u64 * HIT_BYTES
+            + CodeFilter::estimate_bytes(lookup.filter_row_count);
         for text in &plan.source.text_matches {
             cost.add_text_search(view, text);
         }

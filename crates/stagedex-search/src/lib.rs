@@ -18,6 +18,7 @@ mod collapse;
 mod collector;
 mod collector_api;
 mod context;
+mod copy_lookup;
 mod cost;
 mod deleted_terms;
 mod describe;

@@ -14,6 +14,7 @@ use stagedex_text::{AlternativeCounts, TermExpansion};
 use crate::api::{FacetCount, QueryRequest};
 use crate::collapse::CollapseWindows;
 use crate::collector::{Collected, RowValues, create_empty_facet};
+use crate::copy_lookup::cache_filters;
 use crate::cost::Cost;
 use crate::hit_list::list_sorted_addresses;
 use crate::output::{OutputFormat, QueryOutput, ResponseRows, Summary};
@@ -22,7 +23,7 @@ use crate::plan::Plan;
 use crate::preparation::{Preparation, Prepared};
 use crate::profile::{PlanProfile, SharedProfile, StepProfile};
 use crate::projection::{ProjectedRows, Projection};
-use crate::ranking::{Ranking, RepeatedRequest};
+use crate::ranking::{Candidates, Ranking, RepeatedRequest};
 use crate::result_limit::check_column_bytes;
 use crate::routing::{add_route, is_routing_cheap};
 use crate::snapshot::Snapshot;
@@ -209,7 +210,7 @@ impl Query {
             }
         }
         if matches!(self.stage, Stage::Search(_)) && complete.is_none() {
-            let hits = self.ranking.merge_candidates(&plan, candidates)?;
+            let hits = self.merge_candidates(&plan, candidates)?;
             self.record_step("merge", hits.as_ref().map_or(0, Vec::len));
             let Some(hits) = hits else {
                 return self.create_search_step(plan);
@@ -237,6 +238,28 @@ impl Query {
             return self.finish_query(&plan, &page, parts);
         }
         self.create_column_step(page)
+    }
+
+    /// Like [`Ranking::merge_candidates`], but it omits a lookup of copies that needs no shard.
+    fn merge_candidates(
+        &mut self,
+        plan: &Plan,
+        mut shards: Vec<Candidates>,
+    ) -> Result<Option<Vec<Hit>>> {
+        for candidates in shards.iter_mut().filter(|it| !it.code_filters.is_empty()) {
+            cache_filters(&self.cache, std::mem::take(&mut candidates.code_filters));
+        }
+        let hits = self.ranking.merge_candidates(plan, shards)?;
+        if hits.is_none()
+            && let Some(RepeatedRequest::Copies(lookup)) = &mut self.ranking.repeated_request
+            && let Some(position) = plan.source.vector.as_ref().and_then(|it| it.index_position)
+        {
+            lookup.choose_shards(&self.snapshot, position, &self.cache);
+            if lookup.shard_indexes.is_empty() {
+                return self.ranking.merge_candidates(plan, Vec::new());
+            }
+        }
+        Ok(hits)
     }
 
     /// Keeps the totals of the first search.
@@ -331,7 +354,9 @@ impl Query {
     fn create_search_step(&self, plan: Arc<Plan>) -> Result<Step> {
         let repeated_request = self.ranking.repeated_request.as_ref();
         let cost = match repeated_request {
-            Some(RepeatedRequest::Copies(hits)) => Cost::for_copies(&self.snapshot, &plan, hits),
+            Some(RepeatedRequest::Copies(lookup)) => {
+                Cost::for_copies(&self.snapshot, &plan, lookup)
+            }
             _ => Cost::for_search(&self.snapshot, &plan)?,
         };
         let shard_indexes = match repeated_request.and_then(|it| it.get_shards()) {

@@ -1,15 +1,17 @@
 //! Merges the shards' candidates into the rows of a response.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Metric, Result, RowAddress};
 use stagedex_index::Hit;
 use stagedex_text::TextRequest;
-use stagedex_vector::{HitCode, RepeatOptions, ShardEstimates};
+use stagedex_vector::{CodeFilter, HitCode, RepeatOptions, ShardEstimates};
 
 use crate::collector::Collected;
+use crate::copy_lookup::CopyLookup;
 use crate::hit_list::{keep_lowest_hits, list_sorted_addresses};
 use crate::plan::Plan;
 use crate::text_ranking::{TextCandidates, TextRanking};
@@ -25,6 +27,8 @@ pub(crate) struct Candidates {
     pub estimates: Vec<(u32, ShardEstimates)>,
     /// Those of `hits` that may have a copy which a shard missed.
     pub hit_codes: Vec<(RowAddress, HitCode)>,
+    /// Some of those of [`CopyLookup::filter_keys`].
+    pub code_filters: Vec<(u128, Arc<CodeFilter>)>,
     pub text: TextCandidates,
     pub collected: Collected,
     /// The boosts of the hits of both rankings, if the query has a vector.
@@ -35,8 +39,7 @@ pub(crate) struct Candidates {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RepeatedRequest {
     Vector(RepeatOptions),
-    /// Finds the rows that tie with these ascending hits.
-    Copies(Vec<(Hit, HitCode)>),
+    Copies(CopyLookup),
     /// The request of each source, with exact statistics.
     Text(Vec<TextRequest>),
     /// The collectors of a query with a vector need its nearest rows, here in ascending order.
@@ -48,7 +51,8 @@ impl RepeatedRequest {
     pub fn get_shards(&self) -> Option<&[u32]> {
         match self {
             Self::Vector(options) => options.get_repeated_shards(),
-            Self::Copies(_) | Self::Text(_) | Self::Collect(_) => None,
+            Self::Copies(lookup) => Some(&lookup.shard_indexes),
+            Self::Text(_) | Self::Collect(_) => None,
         }
     }
 }
@@ -130,7 +134,10 @@ impl Ranking {
         }
         let coded_hits = self.take_coded_hits();
         if !coded_hits.is_empty() {
-            self.repeated_request = Some(RepeatedRequest::Copies(coded_hits));
+            self.repeated_request = Some(RepeatedRequest::Copies(CopyLookup {
+                hits: coded_hits,
+                ..CopyLookup::default()
+            }));
             return Ok(None);
         }
         if plan.source.vector.is_some()

@@ -5,9 +5,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use foldhash::HashMap;
 use roaring::{MultiOps, RoaringBitmap};
-use stagedex_core::{
-    FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Key, Result, Schema, Segment,
-};
+use stagedex_core::{FileRef, Fragment, FragmentId, IndexKind, IndexSpec, Result, Schema, Segment};
 use stagedex_index::{
     Coverage, FileAccess, FragmentSet, IndexType, compute_object_key, get_file_key,
 };
@@ -16,6 +14,7 @@ use stagedex_table::{Index, IndexSegment, Manifest, SegmentId, Shard, ShardLayou
 use stagedex_text::TextIndex;
 use stagedex_vector::{SegmentMetadata, VectorIndex};
 
+use crate::copy_lookup::CopyScope;
 use crate::deleted_terms::SegmentFragments;
 
 /// One version of a table, or a preview of one.
@@ -38,10 +37,7 @@ pub struct Snapshot {
     pub(crate) first_shards: HashMap<SegmentId, u32>,
     /// Whether a segment covers fragments of several shards.
     has_shared_segments: bool,
-    /// The results of [`find_min_unmarked_key`], by shard and index.
-    shard_unmarked_keys: Vec<Arc<[OnceLock<Option<Key>>]>>,
-    /// The smallest of those for each index.
-    unmarked_keys: Vec<OnceLock<Option<Key>>>,
+    pub(crate) copy_scope: CopyScope,
 }
 
 type LazyShardView = LazyLock<ShardView, Box<dyn FnOnce() -> ShardView + Send>>;
@@ -93,19 +89,12 @@ impl Snapshot {
         let layout = manifest.compute_layout();
         let (mut views, mut first_shards) = (Vec::new(), HashMap::default());
         let (mut shard_replicated_files, mut has_shared_segments) = (Vec::new(), false);
-        let mut shard_unmarked_keys = Vec::new();
-        let create_cells = || manifest.indexes.iter().map(|_| OnceLock::new());
         for (index, shard) in layout.shards().iter().enumerate() {
             let find_related = |is_match: &dyn Fn(&Arc<Shard>) -> bool| {
                 let mut snapshots = related.iter();
                 snapshots.find(|it| it.shards().get(index).is_some_and(is_match))
             };
-            let unchanged = find_related(&|it| it == shard);
-            shard_unmarked_keys.push(match unchanged {
-                Some(other) => other.shard_unmarked_keys[index].clone(),
-                None => create_cells().collect(),
-            });
-            views.push(match unchanged {
+            views.push(match find_related(&|it| it == shard) {
                 Some(other) => other.views[index].clone(),
                 None => ShardView::create_lazily(&manifest, shard.clone()),
             });
@@ -145,8 +134,11 @@ impl Snapshot {
             replicated_files: (0..manifest.indexes.len())
                 .map(unite_replicated_files)
                 .collect(),
-            unmarked_keys: create_cells().collect(),
-            shard_unmarked_keys,
+            copy_scope: CopyScope::new(
+                layout.shards(),
+                manifest.indexes.len(),
+                &Vec::from_iter(related.iter().map(|it| &it.copy_scope)),
+            ),
             manifest,
             layout,
             shard_replicated_files,
@@ -212,40 +204,9 @@ impl Snapshot {
         fragments.map(|fragment| fragment.count_live_rows()).sum()
     }
 
-    /// Returns a lower bound on the keys of the rows whose copies the vector index at `index_position` has
-    /// not marked, or `None` if it has no such row.
-    pub(crate) fn get_min_unmarked_key(&self, index_position: usize) -> Option<&Key> {
-        let find_key = || {
-            let shards = self.shards().iter().zip(&self.shard_unmarked_keys);
-            let keys = shards.filter_map(|(shard, keys)| {
-                let find_key = || find_min_unmarked_key(shard, index_position);
-                keys[index_position].get_or_init(find_key).as_ref()
-            });
-            keys.min().cloned()
-        };
-        self.unmarked_keys[index_position]
-            .get_or_init(find_key)
-            .as_ref()
-    }
-
     pub(crate) fn find_shard_index(&self, id: FragmentId) -> Option<u32> {
         self.layout.find_shard_index(id)
     }
-}
-
-/// Like [`Snapshot::get_min_unmarked_key`], for one shard.
-fn find_min_unmarked_key(shard: &Shard, index_position: usize) -> Option<Key> {
-    let segments = shard.segments[index_position].iter().map(|it| &it.segment);
-    // The searches report damaged metadata.
-    let unmarked =
-        segments.filter(|it| SegmentMetadata::decode(it).is_ok_and(|it| it.has_unmarked_rows()));
-    let ids = unmarked.flat_map(|segment| segment.fragment_ids.iter());
-    let ranges = ids.filter_map(|id| Some(shard.fragments.find(id)?.key_range.as_ref()));
-    let min_key = ranges
-        .map(|range| range.map(|(min_key, _)| min_key))
-        .min()?;
-    // A fragment without a range may have any key, and this one precedes those of all types.
-    Some(min_key.cloned().unwrap_or(Key::Signed(i64::MIN)))
 }
 
 /// Returns the files of `shard` that every shard needs, for each index.

@@ -40,7 +40,8 @@ pub use legacy::RowPositions;
 pub use metadata::SegmentMetadata;
 pub use refine_file::RefineEncoder;
 pub use route::Route;
-pub use search::copies::{HitCode, find_copies, list_hit_codes};
+pub use search::code_filter::CodeFilter;
+pub use search::copies::{HitCode, find_copies, get_code_filter, list_hit_codes};
 pub use search::cost::{estimate_exact_nanoseconds, estimate_search_cost};
 pub use search::exact::ExactSearch;
 pub use search::request::{

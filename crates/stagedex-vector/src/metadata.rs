@@ -55,11 +55,6 @@ impl SegmentMetadata {
         self.legacy.is_some()
     }
 
-    /// Returns whether the segment may have copies of other segments' rows that no build has marked.
-    pub fn has_unmarked_rows(&self) -> bool {
-        self.marked_row_count.is_none() && self.row_count > 0 && !self.is_legacy()
-    }
-
     /// Returns whether ordinary queries may be ranked by the table's own vectors.
     pub fn needs_original_vectors(&self) -> bool {
         self.calibration.has_undecided_queries

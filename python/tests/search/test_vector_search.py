@@ -224,11 +224,16 @@ def test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key(no
     row_count, table = 20_000, node.create_table()
     for first_key in (0, row_count):
         vectors = create_correlated_vectors(row_count, 1)
-        # The second shard has 5,000 copies among shorter vectors, so it is searched differently.
+        # The second shard has 500 copies among distant vectors, so it needs more partitions.
         if first_key:
-            vectors[5000:] = create_correlated_vectors(row_count - 5000, 2) / 2
+            vectors[500:] = 1000 + create_correlated_vectors(row_count - 500, 2)
         table.add(create_rows(first_key, vectors))
-    table.create_index(VectorIndex("embedding", metric="dot"), shard_count=2).wait()
-    for vector in create_correlated_vectors(1000, 3):
-        keys = set(list_hits(table, vector, 300))
-        assert {key - row_count for key in keys if 0 <= key - row_count < 5000} <= keys
+    table.create_index(VectorIndex("embedding", metric="l2"), shard_count=2).wait()
+    copy_count = 0
+    for vector in create_correlated_vectors(100, 3):
+        response = node.send_query(vector=vector.tolist(), limit=50, nprobes=1)
+        keys = [row["id"] for row in response.require_success()["rows"]]
+        for index, key in enumerate(keys):
+            assert key < row_count or key - row_count in keys[:index], keys
+            copy_count += key >= row_count
+    assert copy_count > 100

@@ -125,7 +125,17 @@ fn find_candidates(
     plan: &Plan,
     repeated_request: Option<&RepeatedRequest>,
 ) -> Result<Candidates> {
-    let all_rows = Filter::default();
+    let (all_rows, mut candidates) = (Filter::default(), Candidates::default());
+    if let Some(RepeatedRequest::Copies(lookup)) = repeated_request {
+        // Usually no row is a copy, and the filter need not be evaluated.
+        let no_rows = vec![Vec::new(); context.shard_indexes.len()];
+        let shards = &select_rows(context, None, &all_rows, &no_rows)?;
+        candidates.hits = vector::search_copies(context, shards, &plan.source, lookup)?;
+        candidates.code_filters = vector::list_code_filters(context, shards, &plan.source, lookup)?;
+        if candidates.hits.is_empty() || plan.source.filter.is_none() {
+            return Ok(candidates);
+        }
+    }
     let find_rows = |&index: &u32| text_match::find_listed_rows(context, index, &plan.source);
     let text_match_rows: Vec<_> = context
         .shard_indexes
@@ -145,13 +155,13 @@ fn find_candidates(
             plan.source.vector.is_none().then_some(&[][..]),
         ),
         Some(RepeatedRequest::Vector(options)) => (Some(options), None),
-        Some(RepeatedRequest::Copies(hits)) => {
-            return vector::search_copies(context, shards, &plan.source, hits);
+        Some(RepeatedRequest::Copies(lookup)) => {
+            candidates.hits = vector::search_copies(context, shards, &plan.source, lookup)?;
+            return Ok(candidates);
         }
         Some(RepeatedRequest::Text(_)) => (None, None),
         Some(RepeatedRequest::Collect(rows)) => (None, Some(&rows[..])),
     };
-    let mut candidates = Candidates::default();
     if let Some((vector, options)) = plan.source.vector.as_ref().zip(vector_options) {
         // Fusion and boosts give copies different scores.
         let needs_ties = plan.source.text.is_none() && plan.source.boosts.is_empty();

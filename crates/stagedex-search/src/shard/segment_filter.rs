@@ -54,9 +54,20 @@ impl<'a> SegmentFilter<'a> {
         shards: &'a [ShardSelection<'a>],
         index_position: usize,
     ) -> Result<Vec<Self>> {
-        let (mut filters, mut filter_indexes) = (Vec::new(), HashMap::default());
         for selection in shards {
             selection.matcher.refine_estimate()?;
+        }
+        Ok(Self::create_unrefined(context, shards, index_position))
+    }
+
+    /// Like [`Self::create_all`], for a caller that tests a few rows and needs no precise estimate.
+    pub fn create_unrefined(
+        context: &'a TaskContext<'a>,
+        shards: &'a [ShardSelection<'a>],
+        index_position: usize,
+    ) -> Vec<Self> {
+        let (mut filters, mut filter_indexes) = (Vec::new(), HashMap::default());
+        for selection in shards {
             let index = &selection.view.indexes[index_position];
             for (segment_index, view) in index.segments.iter().enumerate() {
                 let filter_index = *filter_indexes.entry(view.id).or_insert(filters.len());
@@ -78,7 +89,7 @@ impl<'a> SegmentFilter<'a> {
                 });
             }
         }
-        Ok(filters)
+        filters
     }
 
     fn find_segment_address(&self, address: RowAddress) -> Option<RowAddress> {

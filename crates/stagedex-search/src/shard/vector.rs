@@ -1,15 +1,18 @@
 //! Vector search through an index's segments, and an exact scan of the rows that they do not cover.
 
+use std::sync::Arc;
+
 use stagedex_core::{FragmentSlice, Result, RowAddress};
 use stagedex_index::{Hit, RowFilter, RowSource, scan_in_parallel};
 use stagedex_vector::{
-    ExactSearch, HitCode, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
-    estimate_exact_nanoseconds, find_copies, list_hit_codes, search_segments,
+    CodeFilter, ExactSearch, HitCode, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
+    estimate_exact_nanoseconds, find_copies, get_code_filter, list_hit_codes, search_segments,
 };
 
 use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
+use crate::copy_lookup::CopyLookup;
 use crate::hit_list::keep_lowest_hits;
 use crate::plan::{SourcePlan, VectorPlan};
 use crate::ranking::Candidates;
@@ -46,28 +49,51 @@ pub(super) fn search_vectors<'a>(
     Ok(candidates)
 }
 
-/// Returns the rows that tie with one of `hits`, and have a smaller key.
+/// Returns the rows that tie with a hit of `lookup`, and have a smaller key.
 pub(super) fn search_copies<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
     source: &SourcePlan,
-    hits: &[(Hit, HitCode)],
-) -> Result<Candidates> {
-    let mut candidates = Candidates::default();
-    let Some(plan) = &source.vector else {
-        return Ok(candidates);
+    lookup: &CopyLookup,
+) -> Result<Vec<Hit>> {
+    let Some((plan, position)) = source
+        .vector
+        .as_ref()
+        .and_then(|it| Some((it, it.index_position?)))
+    else {
+        return Ok(Vec::new());
     };
-    if let Some(position) = plan.index_position {
-        let step = context.start_step();
-        let filters = SegmentFilter::create_all(context, shards, position)?;
-        let segments = &list_segments(&filters)?;
-        let scope = create_scope(context, plan, segments)?;
-        candidates.hits = find_copies(&plan.query, hits, &scope, &context.cache)?;
-        context.finish_step(step, "vector_copies", || {
-            StepCounts::from_rows(candidates.hits.len())
-        });
+    let step = context.start_step();
+    let filters = SegmentFilter::create_unrefined(context, shards, position);
+    let segments = &list_segments(&filters)?;
+    let scope = create_scope(context, plan, segments)?;
+    let copies = find_copies(&plan.query, &lookup.hits, &scope, &context.cache)?;
+    context.finish_step(step, "vector_copies", || {
+        StepCounts::from_rows(copies.len())
+    });
+    Ok(copies)
+}
+
+/// Returns those of the filters that `lookup` asks for whose segments are loaded, each after its key.
+pub(super) fn list_code_filters<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &SourcePlan,
+    lookup: &CopyLookup,
+) -> Result<Vec<(u128, Arc<CodeFilter>)>> {
+    let (position, mut filters) = (
+        source.vector.as_ref().and_then(|it| it.index_position),
+        Vec::new(),
+    );
+    if let Some(position) = position.filter(|_| !lookup.filter_keys.is_empty()) {
+        for segment in list_segments(&SegmentFilter::create_unrefined(context, shards, position))? {
+            let key = CodeFilter::compute_key(segment.segment);
+            if lookup.filter_keys.contains(&key) {
+                filters.extend(get_code_filter(&segment, &context.cache)?.map(|it| (key, it)));
+            }
+        }
     }
-    Ok(candidates)
+    Ok(filters)
 }
 
 fn list_segments<'a>(filters: &'a [SegmentFilter<'_>]) -> Result<Vec<SearchedSegment<'a>>> {
@@ -124,7 +150,10 @@ fn search_index<'a>(
     let result = search_segments(&plan.query, &scope, &context.cache)?;
     let mut codes = Vec::new();
     if needs_ties {
-        let min_key = context.snapshot.get_min_unmarked_key(index_position);
+        let min_key = context
+            .snapshot
+            .copy_scope
+            .get_min_unmarked_key(index_position);
         codes = list_hit_codes(&result, &scope, min_key, &context.cache)?;
     }
     context.finish_step(step, "vector_index", || StepCounts {

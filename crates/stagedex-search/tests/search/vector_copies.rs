@@ -1,10 +1,12 @@
 //! A hit never precedes or displaces its copy with a smaller key (A4).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rand::prelude::*;
 use serde_json::{Value, json};
 use stagedex_core::{IndexKind, Metric, RowAddress};
+use stagedex_search::Snapshot;
 
 use crate::common::*;
 use crate::vector_fixture::*;
@@ -73,6 +75,10 @@ impl CopyTable {
     fn check_queries(&mut self, mut request: Value, is_match: KeyFilter) -> (usize, u64) {
         let mut cold_node = TestNode::create_cold(&self.table, 64 << 20);
         cold_node.group_length = usize::MAX;
+        // The first node has no room for code filters, and the second caches them.
+        let mut caching_node = TestNode::create_cold(&self.table, 256 << 20);
+        caching_node.load_snapshot(caching_node.snapshot.clone());
+        caching_node.group_length = 1;
         let (node, mut groups) = (create_node(&self.table), BTreeMap::<_, Vec<_>>::new());
         for (&key, &original) in self.copies.iter().filter(|it| is_match(*it.0)) {
             groups.entry(original).or_default().push(key);
@@ -83,6 +89,7 @@ impl CopyTable {
             request["vector"] = json!(query);
             let hits = find_hits(&node, &request);
             assert_eq!(hits, find_hits(&cold_node, &request));
+            assert_eq!(hits, find_hits(&caching_node, &request));
             assert_eq!(hits.len() as u64, request["limit"].as_u64().unwrap());
             let mut returned = BTreeMap::<_, Vec<_>>::new();
             for (key, _) in &hits {
@@ -191,4 +198,60 @@ fn only_hits_that_may_have_a_copy_are_looked_up() {
         "{lookup_count}"
     );
     assert_eq!(found_count, 0);
+}
+
+#[test]
+fn cached_code_filters_spare_the_lookup_after_an_append_of_smaller_keys() {
+    let mut table = CopyTable::new(64);
+    table.append_shards(false);
+    table.build_index(Metric::L2, 3, LOW_RECALL);
+    let mut node = TestNode::create_cold(&table.table, 256 << 20);
+    node.group_length = 1;
+    for shard_index in 0..3 {
+        let first_key = -100 * (1 + i64::from(shard_index));
+        table.append_rows(first_key, &[shard_index as usize], 20);
+        table.table.index_last_fragment(shard_index);
+        let manifest = Arc::new(table.table.manifest.clone());
+        node.load_snapshot(Arc::new(Snapshot::new(
+            "products",
+            manifest,
+            &[&node.snapshot],
+        )));
+        node.may_read_store = false;
+        let list_lookup_shards = |vector: &Vector| {
+            let response = node.run_query(&json!({"vector": vector, "limit": 1, "profile": true}));
+            let steps = response.profile.unwrap().steps.into_iter();
+            Vec::from_iter(
+                steps
+                    .filter(|it| it.name == "vector_copies")
+                    .flat_map(|it| it.shards),
+            )
+        };
+        // Only the first query asks for the new segment.
+        assert_eq!(list_lookup_shards(&table.originals[10]), [shard_index]);
+        for vector in &table.originals[10..60] {
+            assert_eq!(list_lookup_shards(vector), [0u32; 0]);
+        }
+        // The original vectors rank two rows that have the query's code.
+        node.may_read_store = true;
+        let request = json!({"vector": table.originals[shard_index as usize], "limit": 1});
+        assert_eq!(find_hits(&node, &request)[0].0, first_key);
+    }
+}
+
+#[test]
+fn lookup_without_a_match_does_not_evaluate_the_filter() {
+    let mut table = CopyTable::new(64);
+    table.append_shards(false);
+    table.build_index(Metric::L2, 3, LOW_RECALL);
+    table.append_rows(-100, &[], 20);
+    table.table.index_last_fragment(0);
+    let request = json!({"vector": table.originals[9], "filter": "category > 2", "profile": true});
+    let profile = create_node(&table.table)
+        .run_query(&request)
+        .profile
+        .unwrap();
+    let names = Vec::from_iter(profile.steps.iter().map(|it| it.name.as_str()));
+    let last_round = names.rsplit(|&it| it == "wait_for_shards").next().unwrap();
+    assert_eq!(last_round, ["vector_copies", "merge"]);
 }

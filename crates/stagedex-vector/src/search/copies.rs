@@ -1,23 +1,26 @@
 //! Finds the copies of a query's hits that the approximate search missed, so that ties are in key order.
 //!
 //! Copies have equal entries in the lists of their nearest partition, in every segment of a model. A
-//! shard returns the [`HitCode`] of each hit that may have one, and all shards then look up those of the
+//! shard returns the [`HitCode`] of each hit that may have one, and the shards then look up those of the
 //! final hits. The build of a model marks its rows that have copies, so most hits need no lookup.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Key, Metric, Result, RowAddress};
 use stagedex_index::{AllRows, Hit, SearchContext, get_file_key};
+use twox_hash::XxHash3_64;
 
+use super::code_filter::CodeFilter;
 use super::exact::ExactSearch;
 use super::keys::read_keys;
 use super::open_segment::{ContentBatch, OpenSegment, read_records};
 use super::prepared_query::PreparedQuery;
-use super::request::{SearchResult, SearchScope, VectorQuery};
+use super::request::{SearchResult, SearchScope, SearchedSegment, VectorQuery};
 use super::rescore::{MAX_BATCH_LENGTH, score_residual};
 use super::round_trips::read_in_round_trips;
 use crate::directory::create_directory_error;
@@ -44,6 +47,57 @@ pub struct HitCode {
     is_unique_in_build: bool,
     /// Whether the hit's value is from its original vector.
     is_exact: bool,
+}
+
+impl HitCode {
+    /// Returns whether a segment of the hit's model may have a copy, given whether it has marks.
+    pub fn may_have_copy(&self, has_marks: bool) -> bool {
+        !(has_marks && self.is_unique_in_build)
+    }
+
+    pub fn compute_hash(&self) -> u64 {
+        hash_entry(self.partition, self.words)
+    }
+}
+
+fn hash_entry(partition: u32, words: EntryWords) -> u64 {
+    XxHash3_64::oneshot(
+        [partition, words[0], words[1]]
+            .map(u32::to_le_bytes)
+            .as_flattened(),
+    )
+}
+
+/// Returns the filter of the codes of `searched`, unless that would have to read its lists.
+pub fn get_code_filter(
+    searched: &SearchedSegment<'_>,
+    context: &dyn SearchContext,
+) -> Result<Option<Arc<CodeFilter>>> {
+    let key = CodeFilter::compute_key(searched.segment);
+    if let Some(filter) = context.find_typed_object(key) {
+        return Ok(Some(filter));
+    }
+    let Some(segment) = &OpenSegment::open(0, searched, context)? else {
+        return Ok(None);
+    };
+    let mut partitions = Vec::new();
+    for list in &segment.directory.lists {
+        if segment.get_list_file(list)?.loaded.is_none() {
+            return Ok(None);
+        }
+        partitions.push(list.centroid);
+    }
+    partitions.dedup();
+    let mut hashes = Vec::new();
+    visit_lists(segment, &partitions, |list, tiles| {
+        let entries = tiles.flat_map(RowTile::iterate_entries);
+        let first_copies = entries.filter(|(_, row)| row & EXTRA_COPY_BIT == 0);
+        hashes.extend(first_copies.map(|(words, _)| hash_entry(list.centroid, words)));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let filter = Arc::new(CodeFilter::new(&hashes));
+    context.insert_object(key, filter.clone(), filter.count_bytes());
+    Ok(Some(filter))
 }
 
 /// Returns the table address and the code of each hit of `result` that may have a copy with a smaller
@@ -143,7 +197,7 @@ pub fn find_copies(
         let has_marks = searched.metadata.marked_row_count.is_some();
         let hits = hits
             .iter()
-            .filter(|(_, code)| !(has_marks && code.is_unique_in_build));
+            .filter(|(_, code)| code.may_have_copy(has_marks));
         if searched.metadata.is_legacy() || hits.clone().next().is_none() {
             continue;
         }

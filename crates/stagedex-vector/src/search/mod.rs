@@ -6,6 +6,7 @@
 
 mod anchors;
 mod band_model;
+pub mod code_filter;
 pub mod copies;
 pub mod cost;
 pub mod exact;
