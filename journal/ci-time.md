@@ -125,7 +125,9 @@ failed, for a [fault of `verify`](verify.md). Two Python tests failed because th
 
 The release build and the embeddings have no timeouts. They run at niceness 19 on all cores, and take the time in which tests wait, also on 2 cores. The summary now has each phase's CPU time.
 
-The count gate takes 200 s on one core, so it starts first. A random fault test keeps one core busy, and reserves two.
+The count gate takes 200 s on one core, so it starts first. The random fault tests briefly reserved two of nextest's slots, after the failure of `verify`. That lowered the load on a fault test, and was removed: with the fix, all three passed together beside a busy loop on three cores.
+
+The 693 Python tests of the query tier, storage, writes, tools, the client and the known issues also ran in 6 processes beside 3 busy loops on three cores. None timed out.
 
 **A proxy that slowed with the machine.** The Python harness found the process of a proxied connection in `/proc/net/tcp`. That took 42 ms of CPU with 7,000
 sockets on the machine, for each attempt of a blocked process. It now asks the kernel for the one socket, in 0.2 ms. Beside 39,000 sockets and 9 or 20 busy loops on three cores,
