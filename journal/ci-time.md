@@ -133,3 +133,21 @@ The 693 Python tests of the query tier, storage, writes, tools, the client and t
 sockets on the machine, for each attempt of a blocked process. It now asks the kernel for the one socket, in 0.2 ms. Beside 39,000 sockets and 9 or 20 busy loops on three cores,
 `test_new_coordinator_finds_a_node_that_a_partitioned_one_cannot_reach` took 1.3 to 2.2 s longer with the old lookup, in four pairs of runs. Its query has a timeout of 3 s, so that is the likely cause of its
 rare failures, but none of these runs failed.
+
+### The first whole run
+
+It passed in 705 s on 32 cores, while other work was using the machine too.
+
+| Phase | Start, s | Duration, s | CPU time, s |
+| --- | --: | --: | --: |
+| `executable` | 0 | 268 | 4,998 |
+| `release-executable`, at niceness 19 | 0 | 554 | 3,765 |
+| `lint` | 268 | 94 | 552 |
+| `test-rust`: 1,752 tests on 14 cores | 362 | 323 | 2,755 |
+| `test-python`: 1,759 tests on 12 cores | 268 | 286 | 2,696 |
+| The eleven others | | at most 111 | 587 |
+
+The critical path is the compilation, Clippy and the Rust tests.
+
+**Open: 2 cores.** The sum is 15,353 core-seconds, which extrapolates to 128 minutes there, against a limit of 90. That was not run. Compilation is 61% of it, so
+cheaper tests cannot suffice: they would have to lose three quarters of their time. Neither `lto = "off"` in the dev profile, nor a less optimized build for `test-install`, nor a target directory that outlives the checkout has been tried.
