@@ -68,6 +68,24 @@ The new shares exposed two older faults. The assigner placed substitutes by size
 | 10 or 12 jobs at once instead of 16 | 264, 101; 241, 96 | None |
 | Ejection at a slowdown of 1.6 | 256, 100 | None |
 
+## Three real nodes
+
+[The events](../docs/query-performance.md#through-events) ran alternately with thin LTO, on 8 cores at a load average of 15 to 25. The later program, `13f6f06f`, also has other changes to searches.
+Each run measures its own highest rate, which varied from 1,060 to 1,490 a second.
+
+| Event | Before | After |
+| --- | --- | --- |
+| A spike to 150%: p99, ms | 119, 118, 121 | 109, 117, 108 |
+| Its goodput | 74%, 85%, 91% | 113%, 97%, 111% |
+| A rebuild with appends at 70%: p99, ms | 184, 107, 52 | 61, **744 with 7% refused**, 66 |
+| Its rate | 831, 828, 744 | 851, 920, 901 |
+
+These runs show no gain beyond their noise: goodput above 100% means that the highest rate was measured too low. The busy rebuild still misses its target.
+So does a rebuild beside a slow node at 60%: 1,053, 1,122 and 2,030 ms before, and 118, 829 and 2,154 with a debug build after. Its slowest queries wait for admission, with 20 ms of queue on the shards, so the tier lacks capacity.
+
+The spike with a p99 of 2 s [remains possible](query-admission.md#a-spike-whose-p99-is-2-s); it occurred in 1 of 6 runs before and in none of 6 after. We guessed that the multiplicative growth of the entry nodes' limits keeps their shares unequal.
+Additive growth changed nothing in 32 simulated seeds. A mild overload of about 113% had a p99 of over 250 ms in all of them, with a median of 2.2 s.
+
 ## What remains
 
 - **Placement by chance is now the tail.** With the same hosts dealt evenly over the shards, p99 in a rebuild is 63, 72 and 65. A node's speed is known only under load, and a move then unloads a serving replica for minutes, which [once caused an overload](fleet-eighth.md#bottlenecks). It is not built. A node that joins does go to the shard with the fewest owners that are not ejected.
