@@ -86,20 +86,23 @@ Another model that wrote none of these changes compared them with `f681eeb`, lin
 
 ## A third review
 
-A third model that wrote none of these changes compared every test, harness and checker that lost a line after `feab545c`. No seed changed, and no limit or timeout rose. One change lowers the load on a fault test.
+A third model that wrote none of these changes compared every test, harness and checker that lost a line from `feab545c` to `51c788de`. No seed changed, and no limit or timeout rose. One change lowered the load on a fault test, and is reverted.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `random_faults` | Each test takes two slots of nextest | **Its load is lower.** Its faults, seeds and assertions are unchanged. |
+| `random_faults` | Each test took two slots of nextest, after a failure of `verify` | **Its load was lower.** The fault is fixed, and the test has one slot again. |
 | The lanes of `.ci/run` | Each suite has its own cores, and the Python tests have more processes for each core | Every suite still runs, and no test is skipped for its number of cores. One suite no longer loads another, which no test had relied on. |
 | `isolate_scheduling`, in `test_memory.py` and `test_table_isolation.py` | Removed | Stricter: their processes compete with those of the other tests. |
 | `TcpConnection.is_from_process` | It asks the kernel for one socket | As strict. If it matched nothing, a test would block nothing, so it was run: it matches the connected process, and not another. |
 | L87's expected failure | Replaced by two tests | As strict: the original also passes unchanged. Both new tests fail on `feab545c`, except for the case of a damaged head, which only `delayed_heads.rs` guards. |
 | `repair_faults.rs`; the model's `observe_head` | They skip a placeholder | As strict: both assert that it replaced no head. The first keeps its 100 seeds. |
 | `test_compaction_revives_no_row_of_a_repeated_key`; A61's expected failure | The import must commit, where it could be a conflict; moved unchanged | Stricter. The second fails on `feab545c`. |
-| A4's expected failure of a copy in another shard | Moved unchanged | As strict, but it passed 6 of 6 runs on `feab545c`, so it does not guard the fix. `vector_copies.rs` does, and asserts that a search missed a copy. |
+| A4's expected failure of a copy in another shard | Moved, and then given other vectors, `l2` and one partition | Stricter: it now checks the order too. The original passed 6 of 6 runs on `feab545c`, and so guarded nothing. The new one fails there in every run. |
 | `rescore_bands_multiply_as_their_levels_do` | Replaced, with its kernel | As strict: exact equality, at the same dimensions and on each instruction set. |
 | The two tests of a verification without workers | Each also runs with 700 data files | Stricter. A small table no longer waits for the workers, so only the new case reaches the fallback. |
+| The expected failures of H9 and P50 | Moved unchanged | As strict. The creation of P50 now loses its race before it claims its key, so only the unit tests of `creation_keys.rs` release a claim. |
+| `key_is_bound_until_it_expires` | It claims the key for real transactions | Stricter: the key must also stay bound after a drop. |
+| `oversized_request_head_is_refused` | Four more sizes, and the coordinator | Stricter, and it keeps the original case. |
 | The recall gate | The results of several custom filters form one mean | No existing case has several, and no limit changed. |
 | `limits.rs`, `graph_tests.rs`, `calibration.rs` | The corrections of the second review | Stricter. |
 | `vector_recall.rs`; the simulated store, network and backend; `scheduler.rs`; the unit tests of `hedge.rs` and `query_limit.rs` | Moved helpers, new arguments, and options that are off by default | As strict. |
