@@ -13,3 +13,5 @@ Found by an independent test by a model.
 **Cost.** One listing for the first creation of a name.
 
 **The advice.** Found by a further independent test by a model: the error and the manual advised putting back a backup's head, which loses later commits ([L37](l37-older-head-put-back.md)), and a discard that a running leader refuses. Both now advise a whole backup in an empty prefix, or a discard with all nodes stopped. `test_table_without_a_head_is_recovered_from_a_backup_and_discarded` runs both.
+
+**Exact versions.** Found by a further independent test by a model: a node that had served the table took the missing head for an empty one when it pinned a version, and answered 410 and then 404. It now gives `damaged_file`, like its other queries. The test is `version_is_neither_expired_nor_absent_while_its_head_is_missing`.

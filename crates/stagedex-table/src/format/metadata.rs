@@ -184,6 +184,14 @@ impl MetadataStore {
         }
     }
 
+    /// Fails if `stored` is unwritten. Call it for a table that is known to have had a head.
+    pub fn require_head(&self, stored: &StoredHead) -> Result<()> {
+        if stored.head.is_unwritten() {
+            return Err(create_missing_error(&self.layout.get_head_path()));
+        }
+        Ok(())
+    }
+
     pub async fn read_head_or_placeholder(
         &self,
         previous: Option<&StoredHead>,

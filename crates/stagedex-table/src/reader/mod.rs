@@ -108,6 +108,7 @@ impl TableReader {
                     if matches!(error.kind, ErrorKind::DamagedFile { .. }) =>
                 {
                     let stored = watcher.pins.metadata.read_head(None).await?;
+                    watcher.pins.metadata.require_head(&stored)?;
                     self.pin_version(&watcher, &stored.head, number).await
                 }
                 (result, _) => result,

@@ -203,6 +203,7 @@ impl Pins {
     pub async fn pin_build(&self, id: TransactionId) -> Result<()> {
         let metadata = self.create_timed_metadata();
         let stored = metadata.read_head(None).await?;
+        metadata.require_head(&stored)?;
         let mut next = stored.head.create_successor();
         if !next.pin_build(id)?
             || matches!(
@@ -311,6 +312,7 @@ impl Pins {
         version: VersionId,
         known_records: &[VersionRecord],
     ) -> Result<(StoredHead, Vec<VersionRecord>)> {
+        self.metadata.require_head(&stored)?;
         let mut others = self.waiting_versions.lock().clone();
         others.retain(|&other| other != version && !self.has_recent_lease(other));
         let find_record = async |id: VersionId| {

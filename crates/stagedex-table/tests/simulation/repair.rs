@@ -495,3 +495,23 @@ fn archive_chunk_of_a_failed_swap_hides_no_commit_of_the_previous_one() {
         });
     }
 }
+
+#[test]
+fn version_is_neither_expired_nor_absent_while_its_head_is_missing() {
+    run_scenario(async |cluster| {
+        cluster.append_keys(0..3).await;
+        let (reader, path) = (cluster.start_reader().1, cluster.layout.get_head_path());
+        let resolve = |target| reader.resolve_version(TABLE, target, MINUTE);
+        resolve(ReadTarget::Strong).await.unwrap();
+        cluster.simulation.object_store().remove_object(&path);
+        // The first request still has a fresh view of the lost head.
+        for _ in 0..3 {
+            let expected = ErrorKind::DamagedFile { path: path.clone() };
+            let result = resolve(ReadTarget::Exact(2)).await;
+            assert_eq!(get_error_kind(result), expected);
+            cluster.simulation.sleep(SECOND * 2).await;
+        }
+        cluster.repair_table(None).await;
+        resolve(ReadTarget::Exact(2)).await.unwrap();
+    });
+}
