@@ -22,3 +22,21 @@
 | The rest, which is most of the resident growth | The allocator: the live heap of a query node had the same peaks throughout. With `MIMALLOC_ALLOW_THP=0`, minutes 15 to 20 had 915 instead of 1,116 MiB, and the leader 544 instead of 604. | None. Huge pages speed up queries, and a query node returns freed memory near its limit. |
 
 After the change, resident sizes were level from minute 25 to 45. The run before it still rose when it was stopped at minute 34, so it does not show whether it would have levelled too.
+
+## The leader in the soak test
+
+**Problem.** The leader had 499 MiB in minutes 30 to 40 of the [soak test](soak.md), and 549 in the last ten. Before group commit it had 176.
+
+**Method.** The test ran with a twentieth of its queries and a cache of 256 MiB on the query nodes, in development builds on 4 shared cores. Before the change, an allocator that is not committed sampled the stack of one allocation in each 64 KiB. Each row is one run, in mean MiB.
+
+| Minutes | 5 to 10 | 20 to 25 | 35 to 40 | 45 to 50 | 65 to 70 |
+| --- | --: | --: | --: | --: | --: |
+| Live heap before | 26 | 231 | 238 | 242 | 247 |
+| Anonymous resident memory before | 138 | 499 | 523 | 538 | 544 |
+| The same, after | 143 | 250 | 252 | 259 | Not run |
+
+- **The step at minute 10.** The third abandoned append makes the table contended, so every later write goes through the leader. Its caches of blocks and keys then held 190 MiB, mostly of files that a rebuild had long replaced. They now drop what was not used for one minute, instead of ten.
+- **The live heap grew by 0.4 MiB a minute,** and no site grew without a bound. Half of that is buffers of whole-file reads, by their size the model of each build, which the writer keeps for an hour. The rest is outcomes, which stay for two, the lists of cleanup, and connections. I had suspected the models alone.
+- **The remaining growth was the allocator's,** and ended at minute 50. Resident memory was twice the live heap, also without huge pages.
+
+The run before the change failed the test's limit for one query node, whose means in the seven windows were 795, 947, 848, 783, 772, 783 and 950 MiB. That was not examined.
