@@ -11,7 +11,7 @@ No acknowledged write was lost, no returned row differed from the model, and no 
 | Finding | Reproduction | State |
 | --- | --- | --- |
 | While a head is missing, a query with `version` gets 410 `expired` for about a second, also if it was just pinned, and then 404. Other queries get `damaged_file`. After the repair the version answers again. | With `--pin-ttl 6s`, query an old version, send `bounded` queries for 4 s, delete `heads/TABLE`, and query that version. It happened 19 times in the histories, and `feab545c` does the same. | Fixed in `ff905c07`. The reproduction and a further history, with 5 repairs and 3,820 queries, then passed. |
-| While a head is missing, `GET /tables/{t}/versions` gets 404 instead of `damaged_file`. | Delete `heads/TABLE`, and list the versions. `feab545c` does the same. | Open on `ff905c07` |
+| While a head is missing, `GET /tables/{t}/versions` gets 404 instead of `damaged_file`. | Delete `heads/TABLE`, and list the versions. `feab545c` does the same. | Documented. Like a cold node, this request [has no earlier head](bugs/l9-table-without-a-head.md). |
 | The manual said that the leader stays while an endpoint fails for all coordinators. Nobody leads if that endpoint has the lease. | Kill each endpoint in turn. | Corrected in `6d3efc8b` |
 
 ## Promises
