@@ -72,7 +72,7 @@ With the leader killed at 61 s, a query node at a third of its speed from 101 to
 | The tail of `shuffle`, 40 s from 50% to the last | A task takes 28 s. The last six took 38 to 59, and waited 13 to 26 s for reads. Six stores then had at most 26% of their core idle, and the median one 52%. | Smaller last tasks; backups cannot avoid a slow store |
 | 24 s from the last task to the commit | At 300 s all query nodes had something left to load. In those seconds their load threads used 0.6 cores a node, most for [filter codes](#question-for-a-small-cluster). | Let the workers compute them |
 | The typical query spends 9 ms in transit and 4 computing | A ping between query nodes takes 3 to 5 ms, with a p99 of 20 to 60, and a query waits for the slowest of 11 shards. | Fewer shards, on larger machines |
-| **Planning sometimes waits for over a second on a node with idle cores** | `entry_queue` is 18 ms of the slowest 1%, and 64 with faults. Three nodes had over half of the logged ones, with 3 to 4 idle cores each; all three were `slow` at times. The cause is unknown. | Trace that queue on a slowed node |
+| **Planning sometimes waits for over a second on a node with idle cores** | `entry_queue` is 18 ms of the slowest 1%, and 64 with faults. All 22 logged waits of over a second were in three stalls of a cache disk, with 60 to 180 pending reads; two followed writes of 200 MB/s. We infer that searches blocked every query thread. Other replicas take over their tasks, but not that node's planning. The shorter waits were not traced, and it has no test. | Plan on threads that never read the disk |
 | A query costs 34 to 48 ms of CPU, against a goal of 20 | The profile is flat: the largest function, `scan_tiles`, has a tenth of a node's CPU time. Appended segments double `score_tiles`. | Fewer shards; merges that leave one appended segment |
 
 ## Against the third attempt
