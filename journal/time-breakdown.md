@@ -75,6 +75,33 @@ With the leader killed at 61 s, a query node at a third of its speed from 101 to
 | **Planning sometimes waits for over a second on a node with idle cores** | `entry_queue` is 18 ms of the slowest 1%, and 64 with faults. All 22 logged waits of over a second were in three stalls of a cache disk, with 60 to 180 pending reads; two followed writes of 200 MB/s. We infer that searches blocked every query thread. Other replicas take over their tasks, but not that node's planning. The shorter waits were not traced, and it has no test. | Plan on threads that never read the disk |
 | A query costs 34 to 48 ms of CPU, against a goal of 20 | The profile is flat: the largest function, `scan_tiles`, has a tenth of a node's CPU time. Appended segments double `score_tiles`. | Fewer shards; merges that leave one appended segment |
 
+## One machine
+
+`feab545c` and `8bb0fe29` ran the [jobs of one machine](../docs/build-performance.md#the-main-job-on-one-machine) alternately, on 32 cores of an AMD EPYC without AVX-512. In the three rounds the cores waited 3, 106 and 4 s for the host with the first, and 21, 67 and 56 s with the second.
+
+| Job | Revision | Commit, s | p99, ms | Failed queries |
+| --- | --- | --- | --- | --- |
+| 20M x 64, 5,000 a second | `feab545c` | 19.6; 32.3; 25.2 | 21; 53; 23 | 0 |
+| | `8bb0fe29` | 15.7; 19.2; 17.5 | 20; 22; 20 | 0 |
+| 8M x 768, 2,000 a second | `feab545c` | 14.8; 14.5; 15.5 | 27; 27; 27 | 0 |
+| | `8bb0fe29` | 12.9; 22.3; 13.5 | 25; 45; 26 | 0 |
+| 8M x 768, 5,000 a second | `feab545c` | 25.2; 32.2; 24.0 | 34; 52; 30 | 0 |
+| | `8bb0fe29` | 35.2; 38.1; 57.5 | 61; 398; 395 | 0; 2,863; 14,720 |
+
+**The last two rows are no fair comparison, and do not exclude a regression.** Only the later revision ran beside `fleet monitor`, which sampled five times a second. `9b4bdad1`, without it, [took 29 to 32 s and failed no query](vector-search-stalls.md#a-saturated-machine-gains-nothing), like `feab545c` beside it.
+
+This is the first run of the last row. The shares are of all processes together.
+
+| Phase (tasks) | Start | 50% | 90% | Last | Computing | Network and kernel | Stolen | Idle | Why last (tasks) |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| text (16) | 0.1 | 9.5 | 14.0 | 15.8 | 90% | 8% | 0% | 2% | descheduled 1 |
+| train (66) | 0.6 | 3.8 | 4.1 | 4.4 | 87% | 8% | 0% | 5% | descheduled 1, other tasks on its worker 1, started late 1 |
+| shuffle (96) | 4.4 | 24.7 | 25.8 | 26.2 | 91% | 6% | 1% | 1% | started late 3 |
+| partition (64) | 26.4 | 30.4 | 30.8 | 30.9 | 88% | 7% | 1% | 4% | started late 3 |
+| all tasks (334) | 0.0 | 30.4 | 30.9 | 31.0 | 89% | 7% | 1% | 3% | started late 2, more work 1 |
+
+The machine is busy and has no tail. The query node used 742 core-seconds, or 4.0 ms a query, and the workers 251. So the cost of a query stands in the way of 15 s, for which it may be [3 ms](worker-priority.md#the-roofline-that-remains).
+
 ## Against the third attempt
 
 | | Third attempt, `8a400e2d` | Now |
