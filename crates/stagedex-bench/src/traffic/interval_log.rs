@@ -30,22 +30,26 @@ fn round_latency_ms(latency: Duration) -> u64 {
 
 pub(super) struct IntervalLog {
     kinds: Mutex<BTreeMap<&'static str, KindOutcomes>>,
-    file: File,
+    /// `None` after the report, which is the last line.
+    file: Mutex<Option<File>>,
 }
 
 impl IntervalLog {
     /// Appends a line of JSON to the file at `path` after each [`INTERVAL`].
     pub fn start(path: &Path) -> Result<Arc<Self>> {
         let file = File::options().create(true).append(true).open(path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         let log = Arc::new(Self {
             kinds: Mutex::default(),
-            file: file.with_context(|| format!("cannot open {}", path.display()))?,
+            file: Mutex::new(Some(file)),
         });
         let weak_log = Arc::downgrade(&log);
         std::thread::spawn(move || {
             std::thread::sleep(INTERVAL);
             while let Some(log) = weak_log.upgrade() {
-                log.write_interval();
+                if let Some(file) = &*log.file.lock() {
+                    log.write_interval(file);
+                }
                 drop(log);
                 std::thread::sleep(INTERVAL);
             }
@@ -65,19 +69,30 @@ impl IntervalLog {
         }
     }
 
+    /// Ends the last interval, and appends `report`.
+    pub fn write_report(&self, report: &serde_json::Value) {
+        if let Some(file) = &self.file.lock().take() {
+            self.write_interval(file);
+            write_line(file, report);
+        }
+    }
+
     /// Ends the current interval.
-    pub fn write_interval(&self) {
+    fn write_interval(&self, file: &File) {
         let kinds = std::mem::take(&mut *self.kinds.lock());
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH);
         let unix_time = unix_time.unwrap_or_default().as_secs_f64();
-        self.write_line(&serde_json::json!({"unix_time": unix_time, "kinds": kinds}));
+        write_line(
+            file,
+            &serde_json::json!({"unix_time": unix_time, "kinds": kinds}),
+        );
     }
+}
 
-    /// A failure must not end the load, whose report also goes to standard output.
-    pub fn write_line(&self, value: &serde_json::Value) {
-        if let Err(error) = (&self.file).write_all(format!("{value}\n").as_bytes()) {
-            eprintln!("cannot write to --interval-log: {error}");
-        }
+/// A failure must not end the load, whose report also goes to standard output.
+fn write_line(mut file: &File, value: &serde_json::Value) {
+    if let Err(error) = file.write_all(format!("{value}\n").as_bytes()) {
+        eprintln!("cannot write to --interval-log: {error}");
     }
 }
 

@@ -194,8 +194,7 @@ pub(crate) async fn run(args: TrafficArgs) -> Result<()> {
         phases.insert(name, report.await??);
     }
     if let Some(log) = &traffic.interval_log {
-        log.write_interval();
-        log.write_line(&json!({"phases": phases}));
+        log.write_report(&json!({"phases": phases}));
     }
     let recall = traffic
         .measure_recall(&clients, name, recall_query_count)
