@@ -138,3 +138,23 @@ def test_leader_merges_small_writes_while_no_worker_runs(testbed):
         table.add([{"id": key, "title": "hat"}])
     wait_for("merged files", lambda: sum(it["kind"] == "data" for it in table.list_files()) < 16)
     assert len(table.search("hat").limit(100).to_list()) == 40
+
+
+def test_grouped_update_reads_no_value_below_a_null_struct(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    node, keys = testbed.start_query_node(), range(40)
+    size_type = pa.struct([("width", pa.float64()), ("unit", pa.string())])
+    sizes = pa.array([{"width": 1.0, "unit": "cm"}] * len(keys), size_type)
+    table = node.create_table(pa.table({"id": keys, "size": sizes}))
+    hidden_size = pa.StructArray.from_arrays(
+        [pa.array([7.0]), pa.array(["hidden"])], fields=list(size_type), mask=pa.array([True])
+    )
+    coordinator.store_proxy.delay_requests(1, "PUT", "/heads/")
+    writes = [("upsert", pa.table({"id": [key], "size": hidden_size})) for key in keys]
+    writes += [("update", [{"id": key, "size": {"width": 5.0}}]) for key in keys]
+    results = run_concurrently(lambda write: node.send_post(*write).require_success(), writes)
+    positions = [(result["version"], result["sequence"]) for result in results]
+    pairs = list(zip(positions[: len(keys)], positions[len(keys) :], strict=True))
+    assert any(upsert[0] == update[0] and upsert < update for upsert, update in pairs)
+    expected = [{"width": 5.0, "unit": None} if upsert < update else None for upsert, update in pairs]
+    assert read_values(table, "size") == list(enumerate(expected))

@@ -190,11 +190,11 @@ fn convert_exactly(
     target: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
     let array = clear_sorted_flag(compact_array(array)?);
-    let canonical = cast_strictly(&array, canonical_type)?;
+    let canonical = clear_unused_slots(&cast_strictly(&array, canonical_type)?)?;
     if canonical_type == target {
         return Ok(canonical);
     }
-    let canonical = apply_extra_casts(&clear_unused_slots(&canonical)?, target)?;
+    let canonical = apply_extra_casts(&canonical, target)?;
     let converted = cast_strictly(&canonical, &choose_text_leaves(&canonical, target))?;
     let converted = cast_strictly(&converted, target)?;
     let (mut leaves, mut is_exact) = (Vec::new(), true);
