@@ -1,6 +1,6 @@
 //! The durable state of a build: a deterministic function of the entries of its log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,9 @@ pub enum LogEntry {
     Invalidate(AttemptId),
     /// Seals all jobs so far, if they are complete. Only a sealed job may be committed.
     Seal,
+    /// Lets the sealed jobs be invalidated again. Their accepted attempts never become garbage, since
+    /// a staged query or a delayed commit may refer to them.
+    Unseal,
 }
 
 /// How an entry changed the set of runnable tasks.
@@ -39,6 +42,8 @@ pub struct LoggedBuild {
     next_round: usize,
     jobs: Vec<Job>,
     sealed_job_count: u32,
+    /// The attempts of the jobs that were unsealed.
+    retained_attempts: HashSet<AttemptId>,
 }
 
 impl LoggedBuild {
@@ -68,9 +73,17 @@ impl LoggedBuild {
                 return RunnableChange::Restructured;
             }
             LogEntry::Seal if self.is_complete() => self.sealed_job_count = self.jobs.len() as u32,
+            LogEntry::Unseal => self.unseal_jobs(),
             _ => {}
         }
         RunnableChange::Released(Vec::new())
+    }
+
+    fn unseal_jobs(&mut self) {
+        let jobs = &self.jobs[..std::mem::take(&mut self.sealed_job_count) as usize];
+        let jobs = jobs.iter().filter(|job| !job.is_discarded);
+        let attempts = jobs.flat_map(Job::list_accepted).map(|it| it.attempt);
+        self.retained_attempts.extend(attempts);
     }
 
     fn add_round(&mut self, plans: Vec<JobPlan>) {
@@ -120,6 +133,9 @@ impl LoggedBuild {
         let Some(job) = self.jobs.get(attempt.task.job as usize) else {
             return false;
         };
+        if self.retained_attempts.contains(attempt) {
+            return false;
+        }
         let task = attempt.task.task;
         let is_superseded = |generation: u32| generation > attempt.generation;
         let is_other_attempt = |accepted: &AcceptedAttempt| {

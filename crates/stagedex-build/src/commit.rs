@@ -13,6 +13,7 @@ use crate::carried_deletions::DeletionTranslator;
 use crate::catch_up_schedule::FinalRounds;
 use crate::compaction::CompactedFragments;
 use crate::driver::Driver;
+use crate::final_files::CHECK_VALIDITY;
 use crate::import::MAX_INDEX_ROUND_COUNT;
 use crate::measurements::encode_commit_summary;
 use crate::resolution::KeptRows;
@@ -210,7 +211,8 @@ impl PendingCommit<'_> {
     ) -> Result<bool> {
         let Driver { term, build, .. } = self.driver;
         let final_files = self.driver.final_files.clone();
-        let check = final_files.find_damaged_files(term, &build.scope, change);
+        let check_files = || final_files.find_damaged_files(term, &build.scope, change);
+        let check_expiry_time = term.environment.now() + CHECK_VALIDITY;
         let loading = async {
             tokio::select! {
                 biased;
@@ -220,10 +222,14 @@ impl PendingCommit<'_> {
                 interruption = self.wait_for_interruption() => interruption,
             }
         };
-        let (damage, loading) = join(check, loading).await;
+        let (damage, loading) = join(check_files(), loading).await;
         let (mut damage, loading) = (damage?, loading?);
-        if let Loading::Damaged(error) = &loading {
-            damage.push(error.clone());
+        match &loading {
+            Loading::Damaged(error) => damage.push(error.clone()),
+            Loading::Ready if damage.is_empty() && term.environment.now() >= check_expiry_time => {
+                damage = check_files().await?;
+            }
+            _ => {}
         }
         match loading {
             Loading::Ready if damage.is_empty() => return Ok(true),

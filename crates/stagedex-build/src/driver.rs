@@ -282,8 +282,11 @@ impl<'a> Driver<'a> {
     }
 
     /// Invalidates the tasks that wrote the files of `damage`. Fails for a file that cannot be
-    /// recomputed: a sealed one, or one of the table.
+    /// recomputed: one of the table, or a sealed one of a build that was not staged.
     pub async fn invalidate_files(&mut self, damage: Vec<Error>) -> Result<()> {
+        if self.find_staging().is_some() {
+            self.log_entry(LogEntry::Unseal).await?;
+        }
         for error in damage {
             if !self
                 .term

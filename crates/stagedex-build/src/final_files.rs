@@ -7,11 +7,9 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use stagedex_core::{
-    DerivedFile, Error, ErrorKind, FileRef, Result, Stage, TaskOutput, codec, split_by_bytes,
-};
+use stagedex_core::{Error, ErrorKind, FileRef, Result, Stage, TaskOutput, codec, split_by_bytes};
 use stagedex_storage::{Store, VERIFY_WINDOW_BYTES};
-use stagedex_table::{Change, Compaction, Replacement, RowUpdate, TableLayout};
+use stagedex_table::{Change, TableLayout};
 use tokio::sync::{Mutex, Notify};
 
 use crate::protocol::{FILE_CHECK_STAGE, is_intermediate_file};
@@ -23,58 +21,12 @@ use crate::{AttemptControl, BuildScope, Lease};
 const MAX_CONCURRENT_FILE_CHECKS: usize = 128;
 /// The size of a file is not checked again for this long. A large build has tens of thousands of files,
 /// and writers wait during its last check.
-const CHECK_VALIDITY: Duration = Duration::from_secs(60);
+pub(crate) const CHECK_VALIDITY: Duration = Duration::from_secs(60);
 
 /// The bytes that one task of a worker verifies.
 const TASK_BYTES: u64 = 64 << 20;
 /// One request takes about as long as the transfer of this many bytes.
 const REQUEST_COST_BYTES: u64 = 4 << 20;
-
-fn list_files(change: &Change) -> BTreeSet<&FileRef> {
-    let mut files = BTreeSet::new();
-    let mut derived_files = Vec::<&DerivedFile>::new();
-    match change {
-        Change::Build(indexes) => {
-            for index in indexes {
-                derived_files.extend(index.derived_files.iter().map(|(_, file)| file));
-            }
-        }
-        Change::AutoIndex(updates) => {
-            for update in updates {
-                derived_files.extend(update.derived_files.iter().map(|(_, file)| file));
-            }
-        }
-        Change::Append(rows)
-        | Change::Update(RowUpdate {
-            new_rows: Some(rows),
-            ..
-        })
-        | Change::Replace(Replacement { rows, .. })
-        | Change::Compact(Compaction { rows, .. }, _) => {
-            files.extend(rows.fragments.iter().map(|fragment| &fragment.file));
-            derived_files.extend(rows.fragments.iter().flat_map(|f| &f.derived_files));
-        }
-        _ => {}
-    }
-    files.extend(
-        change
-            .list_new_segments()
-            .into_iter()
-            .flat_map(|segment| &segment.files),
-    );
-    if let Change::Replace(replacement) = change {
-        let kept = replacement
-            .iterate_kept_indexes()
-            .flat_map(|it| &it.derived_files);
-        derived_files.extend(kept.map(|(_, file)| file));
-    }
-    if let Change::Compact(compaction, change) = change {
-        files.extend(compaction.deletions.iter().map(|deletions| &deletions.file));
-        files.extend(list_files(change));
-    }
-    files.extend(derived_files.into_iter().map(|derived| &derived.file));
-    files
-}
 
 /// The stored files that a build has verified.
 ///
@@ -133,6 +85,11 @@ impl FinalFiles {
         }
     }
 
+    /// Makes the next check read the content of every file again.
+    pub async fn discard_checks(&self) {
+        self.check_times.lock().await.clear();
+    }
+
     /// Returns an error for each damaged file of `change`. The leader verifies the content of the
     /// build's own files, smallest first, up to `max_verified_bytes` in total, and the workers that
     /// of the others. Of a file that is already published or verified, only the size is checked.
@@ -144,7 +101,7 @@ impl FinalFiles {
     ) -> Result<Vec<Error>> {
         let mut check_times = self.check_times.lock().await;
         let (layout, now) = (TableLayout::new(&scope.table), term.environment.now());
-        let mut files = Vec::from_iter(list_files(change));
+        let mut files = Vec::from_iter(change.list_files());
         files.sort_by_key(|file| file.size_bytes);
         let (mut checks, mut worker_files, mut own_bytes) = (Vec::new(), Vec::new(), 0);
         files.retain(|&file| {

@@ -112,9 +112,13 @@ impl Import {
 }
 
 impl BuildKind for Import {
-    /// An import commits by the rules of an append.
-    fn check_conflict(&self, _: &Head, _: &Manifest, _: u64) -> Result<()> {
-        Ok(())
+    /// An import commits by the rules of an append. One that waits for a client also ends at a restore
+    /// or a replacement, which may have brought the same rows.
+    fn check_conflict(&self, head: &Head, latest: &Manifest, base_version: u64) -> Result<()> {
+        if self.request.publish.is_auto() {
+            return Ok(());
+        }
+        head.check_build_conflict(latest, base_version, &[])
     }
 
     fn get_staged_timeout(&self) -> Result<Option<Duration>> {

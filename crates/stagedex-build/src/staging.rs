@@ -44,6 +44,8 @@ impl PendingCommit<'_> {
             result = self.keep_staged(announcer) => result?,
             never = expire_build(term, build, timeout) => match never {},
         }
+        // The wait may have lasted for days, and a compaction's files replace the only other copy.
+        self.driver.final_files.discard_checks().await;
         announcer.set_staged(false);
         self.driver.set_staged(false);
         self.rounds = FinalRounds::default();

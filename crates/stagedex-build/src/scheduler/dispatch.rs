@@ -8,6 +8,7 @@ use super::{
     Attempt, Build, DEFERRED_PRIORITY, Effect, PRIORITY_COUNT, Scheduler, StartedTask, TaskKey,
     WorkerId,
 };
+use crate::protocol::FILE_CHECK_STAGE;
 use crate::{AttemptId, AttemptProgress, LeaderMessage, Lease, LeaseId};
 
 /// An attempt is slow once it has taken twice the mean of its stage plus this margin.
@@ -121,7 +122,9 @@ impl Scheduler {
             return Some(Placement::NoVacancy);
         }
         let task_bytes = job.plan.graph.tasks[key.task.task as usize].memory_bytes;
-        if build.is_auto_index && !self.has_workers() {
+        // Neither a merge nor the publication of a staged build may need a fleet.
+        let is_file_check = || job.plan.get_first_stage() == FILE_CHECK_STAGE;
+        if !self.has_workers() && (build.is_auto_index || is_file_check()) {
             return Some(self.fleet.find_fallback_vacancy(task_bytes));
         }
         let memory_bytes = self.fleet.limit_memory(

@@ -10,8 +10,8 @@ use super::head::create_key_error;
 use super::rebase::{Rebase, check_build_conflict};
 use crate::{
     ArchivedOutcomes, Change, CommitRequest, CommitResponse, Committed, Compaction, FragmentList,
-    Head, IndexRestore, LayoutCache, Manifest, ObjectId, Operation, Outcome, Rejection,
-    Transaction, TransactionState, VersionId, VersionRecord, WriteRecords,
+    Head, Index, IndexRestore, LayoutCache, Manifest, NewIndex, ObjectId, Operation, Outcome,
+    Rejection, Transaction, TransactionState, VersionId, VersionRecord, WriteRecords,
 };
 
 /// Above the number of columns of any table.
@@ -149,6 +149,24 @@ impl Head {
         check_build_conflict(latest, base_version, index_names.iter().copied())
     }
 
+    /// [`Self::check_build_conflict`] for `indexes`. An adopted index is exempt: one that `latest` has with
+    /// the same definition, and for which `may_adopt` is true.
+    pub(super) fn check_index_conflicts(
+        &self,
+        latest: &Manifest,
+        base_version: u64,
+        indexes: &[NewIndex],
+        may_adopt: impl Fn(&Index) -> bool,
+    ) -> Result<()> {
+        let is_adopted = |spec: &IndexSpec| {
+            let current = latest.find_index(&spec.name);
+            current.is_some_and(|index| *index.spec == *spec && may_adopt(index))
+        };
+        let checked = indexes.iter().filter(|index| !is_adopted(&index.spec));
+        let names = Vec::from_iter(checked.map(|index| index.spec.name.as_str()));
+        self.check_build_conflict(latest, base_version, &names)
+    }
+
     /// Returns the version whose manifest `request` needs as its `restore_source`.
     pub fn resolve_restored_version(&self, request: &CommitRequest) -> Option<VersionId> {
         match request.change {
@@ -271,7 +289,11 @@ impl Head {
             }
             (Operation::Append | Operation::Import | Operation::Write, Change::Append(rows)) => {
                 row_count = rows.fragments.iter().map(|f| u64::from(f.row_count)).sum();
-                start_rebase()?.apply_append(rows)?
+                let rebase = start_rebase()?;
+                if transaction.is_published() {
+                    self.check_staged_change(transaction, change, rebase.latest)?;
+                }
+                rebase.apply_append(rows)?
             }
             (
                 Operation::Import
@@ -295,14 +317,8 @@ impl Head {
             (Operation::Build, Change::Build(indexes)) => {
                 build_id = Some(transaction.id);
                 let rebase = start_rebase()?;
-                let is_adopted = |spec: &IndexSpec| {
-                    let current = rebase.latest.find_index(&spec.name);
-                    request.adopted_index_names.contains(&spec.name)
-                        && current.is_some_and(|index| *index.spec == *spec)
-                };
-                let checked = indexes.iter().filter(|index| !is_adopted(&index.spec));
-                let names = Vec::from_iter(checked.map(|index| index.spec.name.as_str()));
-                self.check_build_conflict(rebase.latest, rebase.base_version, &names)?;
+                let may_adopt = |it: &Index| request.adopted_index_names.contains(&it.spec.name);
+                self.check_index_conflicts(rebase.latest, rebase.base_version, indexes, may_adopt)?;
                 self.check_compaction_conflict(transaction, whole_change)?;
                 let mut manifest = match compaction {
                     Some(compaction) => self.compact_fragments(rebase, compaction, change)?,

@@ -3,6 +3,7 @@
 
 mod archived_outcomes;
 mod change;
+mod change_files;
 mod column_ids;
 mod commit;
 mod compaction;

@@ -6,6 +6,7 @@
 //! | A staged build commits only after that decision | A faulty driver publishes unchecked indexes |
 //! | The timeout aborts only an unpublished build | It aborts a build whose publication was acknowledged |
 //! | A query checks the conflict rules itself | After a restore, it misses the revived rows until the leader aborts the build |
+//! | A staged append conflicts with a restore or a replacement | It doubles the rows that those have brought |
 //! | A query applies a [`crate::Resolution`] only to the rows that it has evaluated | It omits later writes, and deletes the wrong rows |
 //! | A closed build keeps its files like a superseded version | Cleanup deletes them under a query |
 
@@ -18,7 +19,7 @@ use stagedex_core::{DeletionFile, Error, ErrorKind, FileRef, Result, RowAddress}
 
 use super::rebase::Rebase;
 use crate::{
-    ArchivedOutcomes, Change, Compaction, Head, Manifest, Rejection, Rewrite, Transaction,
+    ArchivedOutcomes, Change, Compaction, Head, Index, Manifest, Rejection, Rewrite, Transaction,
     TransactionId, TransactionState,
 };
 
@@ -160,7 +161,9 @@ impl Head {
         change: &Change,
         latest: &Manifest,
     ) -> Result<()> {
+        let base_version = transaction.base.map_or(0, |base| base.id.number);
         let index_change = match change {
+            Change::Append(_) => return self.check_build_conflict(latest, base_version, &[]),
             Change::Replace(replacement) => {
                 replacement.check_conflict(latest)?;
                 return self.check_compaction_conflict(transaction, change);
@@ -172,14 +175,8 @@ impl Head {
             return Ok(());
         };
         // The build may have adopted a later index. If the name is its own, the leader aborts it.
-        let base_version = transaction.base.map_or(0, |base| base.id.number);
-        let is_adopted = |name: &str| {
-            let current = latest.find_index(name);
-            current.is_some_and(|it| it.creation_version > base_version)
-        };
-        let names = indexes.iter().map(|index| index.spec.name.as_str());
-        let names = Vec::from_iter(names.filter(|name| !is_adopted(name)));
-        self.check_build_conflict(latest, base_version, &names)?;
+        let may_adopt = |current: &Index| current.creation_version > base_version;
+        self.check_index_conflicts(latest, base_version, indexes, may_adopt)?;
         self.check_compaction_conflict(transaction, change)
     }
 }

@@ -258,6 +258,52 @@ fn files_of_an_aborted_build_outlast_its_queries_and_no_longer() {
     }
 }
 
+/// The replaced outputs stay, because a query of the staged build may still read them.
+#[test]
+fn file_that_is_lost_while_staged_is_recomputed_and_frees_no_other_file() {
+    for replaces_leader in [false, true] {
+        run_scenario(SMALL, async |cluster| {
+            let build_id = stage_build(cluster, &create_manual_request(&INDEXES)).await;
+            let manifest = expect_latest_rows(cluster, &build_id).await;
+            let files = manifest.indexes.iter().flat_map(|it| it.iterate_files());
+            let (store, model) = (
+                cluster.simulation.object_store(),
+                cluster.find_files("-model").remove(0),
+            );
+            store.remove_object(&model);
+            if replaces_leader {
+                cluster.wait_for_leader().await.node.kill();
+            }
+            cluster.tier.lock().load_time = MINUTE / 2;
+            cluster.publish_build(TABLE, &build_id).await.unwrap();
+            while cluster.find_files("-model").is_empty() {
+                cluster.sleep(MINUTE / 60).await;
+            }
+            cluster.clean_up(false).await;
+            for file in files.filter(|it| *it.path != model) {
+                cluster.simulation.store().read_file(file).await.unwrap();
+            }
+            cluster.expect_commit(&build_id).await;
+            cluster.sleep(40 * MINUTE).await;
+            cluster.expect_no_orphans().await;
+        });
+    }
+}
+
+#[test]
+fn file_that_is_lost_while_the_tier_loads_is_recomputed() {
+    run_scenario(SMALL, async |cluster| {
+        cluster.tier.lock().verifies_files = false;
+        cluster.tier.lock().load_time = 3 * MINUTE;
+        let build_id = cluster.submit_default_build().await;
+        cluster.sleep(2 * MINUTE).await;
+        let model = cluster.find_files("-model").remove(0);
+        cluster.simulation.object_store().remove_object(&model);
+        cluster.sleep(10 * MINUTE).await;
+        cluster.expect_commit(&build_id).await;
+    });
+}
+
 #[test]
 fn staged_compaction_shows_every_write_at_once() {
     run_scenario(SMALL, async |cluster| {

@@ -1,0 +1,108 @@
+"""What happens to the table, or to a build's files, between staging and publication."""
+
+import random
+
+import pyarrow as pa
+import pytest
+from harness import IMPORT_PREFIX, encode_parquet, wait_for
+from stagedex import ConflictError, ScalarIndex, TextIndex
+
+
+def create_rows(keys, title="item"):
+    return pa.Table.from_pylist([{"id": key, "updated_at": 1, "title": title} for key in keys])
+
+
+def list_keys(table):
+    return [row["id"] for row in table.search().consistency("strong").limit(100_000).to_list()]
+
+
+def upload_source(testbed, name, rows):
+    testbed.write_object(f"incoming/{name}.parquet", encode_parquet(rows))
+    return f"{IMPORT_PREFIX}/{name}.parquet"
+
+
+def list_build_files(testbed, job, name_part):
+    sizes = testbed.list_objects("data/tables/products/files")
+    keys = [key for key in sizes if job.build_id in key and name_part in key]
+    assert keys, sizes
+    return sorted(keys, key=sizes.get, reverse=True)
+
+
+def wait_for_end(job):
+    wait_for("the build's end", lambda: job.status()["state"] not in ("running", "staged"), 120)
+    return job.status()
+
+
+@pytest.mark.parametrize("operation", ["restore", "replace"])
+def test_staged_append_ends_when_its_rows_may_have_returned(testbed, node, operation):
+    table = node.create_table(create_rows([1, 2]))
+    version = node.get_body("")["version"]
+    table.delete("id = 2")
+    job = table.import_parquet(upload_source(testbed, "day", create_rows([2])), publish="manual")
+    assert job.wait()["state"] == "staged"
+    if operation == "restore":
+        table.restore(version)
+    else:
+        source = upload_source(testbed, "all", create_rows([1, 2]))
+        table.import_parquet(source, mode="replace", since_version=version + 1).wait()
+    with pytest.raises(ConflictError):
+        table.search().staged_build(job.build_id).execute()
+    assert wait_for_end(job)["state"] == "conflict"
+    assert list_keys(table) == [1, 2]
+
+
+def test_staged_rebuild_ends_when_its_adopted_index_is_redefined(node):
+    table = node.create_table(create_rows(range(3), "red shoe"), ScalarIndex("id"))
+    table.delete("id = 1")
+    job = table.rebuild_indexes(publish="manual")
+    assert job.wait()["state"] == "staged"
+    table.create_index(TextIndex("title", name="titles")).wait()
+    query = table.search("shoe").staged_build(job.build_id)
+    wait_for("the adoption", lambda: query.execute().indexes.get("titles") == job.build_id, 120)
+    table.create_index(TextIndex("title", name="titles", tokenizer="english")).wait()
+    with pytest.raises(ConflictError):
+        query.execute()
+    assert wait_for_end(job)["state"] == "conflict"
+
+
+def test_replacement_writes_a_lost_deletion_file_again(testbed, node):
+    table = node.create_table(create_rows(range(1000)), TextIndex("title"))
+    version = node.get_body("")["version"]
+    source = upload_source(testbed, "all", create_rows(range(1000)))
+    table.delete("id = 6")
+    options = {"if_greater": "updated_at", "since_version": version, "publish": "manual"}
+    job = table.import_parquet(source, mode="replace", **options)
+    assert job.wait()["state"] == "staged"
+    for key in list_build_files(testbed, job, "/deletions-"):
+        testbed.open_bucket().delete_file(key)
+    assert job.publish()["state"] == "committed"
+    assert table.verify()["errors"] == []
+    assert list_keys(table) == [key for key in range(1000) if key != 6]
+
+
+def stage_large_compaction(testbed):
+    """The files exceed what the leader reads itself, and what the query node's cache holds."""
+    node, generator = testbed.start_cluster(cache_size="32MiB"), random.Random(0)
+    images = [generator.randbytes(4096) for _ in range(12_000)]
+    rows = create_rows(range(len(images))).append_column("image", pa.array(images))
+    table = node.create_table(rows, TextIndex("title"))
+    table.delete("id = 0")
+    job = table.rebuild_indexes(publish="manual")
+    assert job.wait()["state"] == "staged"
+    return table, job
+
+
+def test_data_file_that_is_damaged_while_staged_is_written_again(testbed):
+    table, job = stage_large_compaction(testbed)
+    testbed.damage_object(list_build_files(testbed, job, ".parquet")[0])
+    assert job.publish()["state"] == "committed"
+    assert table.verify()["errors"] == []
+    assert list_keys(table) == list(range(1, 12_000))
+
+
+def test_leader_checks_the_files_of_a_staged_build_without_workers(testbed):
+    _, job = stage_large_compaction(testbed)
+    testbed.worker.stop()
+    testbed.coordinator.restart()
+    testbed.start_thread(job.publish)
+    assert wait_for_end(job)["state"] == "committed"
