@@ -66,6 +66,15 @@ impl ValueType {
         Ok(self.get_sort_key(start))
     }
 
+    /// Returns the literal of a JSON string, which is the only exact form of a long number.
+    pub fn create_string_literal(&self, text: &str) -> Literal {
+        if self.data_type.is_numeric() {
+            Literal::Number(text.into())
+        } else {
+            Literal::Text(text.into())
+        }
+    }
+
     /// Whether the codes of `values` have the order of their sort keys.
     pub fn has_sorted_codes(&self, values: &ColumnValues) -> bool {
         !self.compares_times || !values.has_time_texts()

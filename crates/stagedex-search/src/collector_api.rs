@@ -1,7 +1,8 @@
 //! The parts of a query's request and response that concern all of its matches.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 /// Counts the matches by their values of one column.
@@ -14,8 +15,36 @@ pub struct FacetRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
     /// Counts the ranges between these ascending values instead. Each is the start of a range.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(
+        default,
+        deserialize_with = "deserialize_bounds",
+        skip_serializing_if = "Option::is_none"
+    )]
     pub bounds: Option<Vec<Value>>,
+}
+
+/// Parses the JSON `text` of a bound. A number that an `f64` would round becomes a string.
+pub fn parse_facet_bound(text: &str) -> serde_json::Result<Value> {
+    let bound: Value = serde_json::from_str(text)?;
+    let is_rounded = bound.is_f64() && extract_digits(text) != extract_digits(&bound.to_string());
+    Ok(if is_rounded {
+        text.trim().into()
+    } else {
+        bound
+    })
+}
+
+/// Returns the significant digits of the JSON `number`.
+fn extract_digits(number: &str) -> String {
+    let mantissa = number.chars().take_while(|it| !matches!(it, 'e' | 'E'));
+    let digits = String::from_iter(mantissa.filter(char::is_ascii_digit));
+    digits.trim_matches('0').into()
+}
+
+fn deserialize_bounds<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<Value>>, D::Error> {
+    let bounds = Option::<Vec<Box<RawValue>>>::deserialize(input)?;
+    let bounds = bounds.map(|list| list.iter().map(|it| parse_facet_bound(it.get())).collect());
+    bounds.transpose().map_err(serde::de::Error::custom)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

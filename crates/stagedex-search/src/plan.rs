@@ -42,6 +42,8 @@ pub(crate) struct SourcePlan {
     pub boosts: Vec<Boost>,
     pub max_distance: Option<f64>,
     pub vector_weight: f64,
+    /// The ranks that precede the first row of each fused ranking; see [`crate::collapse`].
+    pub skipped_rank_count: u64,
 }
 
 /// Which of the ordered rows the response has, and what of each.
@@ -141,6 +143,7 @@ impl Plan {
                 candidate_count,
                 max_distance: request.max_distance,
                 vector_weight: request.vector_weight.unwrap_or(1.0),
+                skipped_rank_count: 0,
             },
             collectors: Collectors::new(
                 schema,

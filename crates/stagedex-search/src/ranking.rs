@@ -174,10 +174,11 @@ impl Ranking {
                     .for_each(|hit| hit.value = get_distance(vector.metric, hit));
             }
             (Some(_), text_hits) => {
-                hits = fuse_rankings([
+                let rankings = [
                     (hits, plan.source.vector_weight),
                     (text_hits.unwrap_or_default(), 1.0),
-                ]);
+                ];
+                hits = fuse_rankings(rankings, plan.source.skipped_rank_count + 1);
                 for hit in hits.iter_mut().filter(|_| has_boosts) {
                     let factor = self.factors.get(&hit.address).ok_or_else(|| {
                         Error::internal("the shards' results omit the boost of a row")
@@ -213,16 +214,16 @@ fn get_distance(metric: Metric, hit: &Hit) -> f64 {
     }
 }
 
-/// Scores each row by the sum of `weight / (60 + rank)` over the rankings, with ranks from 1. The result
-/// is not sorted.
-fn fuse_rankings(rankings: [(Vec<Hit>, f64); 2]) -> Vec<Hit> {
+/// Scores each row by the sum of `weight / (60 + rank)` over the rankings, with ranks from `first_rank`.
+/// The result is not sorted.
+fn fuse_rankings(rankings: [(Vec<Hit>, f64); 2], first_rank: u64) -> Vec<Hit> {
     let mut fused = BTreeMap::new();
     for (ranking, weight) in rankings {
-        for (rank, hit) in (1..).zip(ranking) {
+        for (rank, hit) in (first_rank..).zip(ranking) {
             let entry = fused
                 .entry(hit.address)
                 .or_insert(Hit { value: 0.0, ..hit });
-            entry.value += weight / (RANK_OFFSET + f64::from(rank));
+            entry.value += weight / (RANK_OFFSET + rank as f64);
         }
     }
     let mut hits: Vec<_> = fused.into_values().collect();

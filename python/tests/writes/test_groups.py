@@ -156,5 +156,7 @@ def test_grouped_update_reads_no_value_below_a_null_struct(testbed):
     positions = [(result["version"], result["sequence"]) for result in results]
     pairs = list(zip(positions[: len(keys)], positions[len(keys) :], strict=True))
     assert any(upsert[0] == update[0] and upsert < update for upsert, update in pairs)
-    expected = [{"width": 5.0, "unit": None} if upsert < update else None for upsert, update in pairs]
+    expected = [
+        {"width": 5.0, "unit": None} if upsert < update else None for upsert, update in pairs
+    ]
     assert read_values(table, "size") == list(enumerate(expected))

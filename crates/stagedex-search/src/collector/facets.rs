@@ -134,7 +134,7 @@ fn convert_bounds(value_type: &ValueType, bounds: &[Json]) -> Result<Vec<Value<'
         value_type.convert_bound(&match bound {
             Json::Bool(value) => Literal::Boolean(*value),
             Json::Number(number) => Literal::Number(number.to_string()),
-            Json::String(text) => Literal::Text(text.clone()),
+            Json::String(text) => value_type.create_string_literal(text),
             _ => {
                 return Err(Error::invalid_input(
                     "each must be a number, a string or a boolean",

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use stagedex_core::{Error, Result};
 use tantivy::fieldnorm::FieldNormReader;
 
-use super::query::{ColumnCombination, PhraseToken, TextQuery};
+use super::query::{ColumnCombination, PhraseToken, TermOrigin, TextQuery};
 use super::statistics::TextStatistics;
 use crate::format::column_totals::ColumnTotals;
 
@@ -48,6 +48,60 @@ pub struct Weights {
     pub has_groups: bool,
 }
 
+fn compute_inverse_frequency(column: &ColumnTotals, frequency: u64) -> f32 {
+    let other_count = column.row_count.saturating_sub(frequency);
+    // Adding 1 first would round away the ratio of a term that nearly every row has.
+    ((other_count as f32 + 0.5) / (frequency as f32 + 0.5)).ln_1p()
+}
+
+/// The inverse frequencies of terms with alternatives. A rare misspelling must not outscore its word, so
+/// in each column the word has that of its most frequent alternative, and the others the lowest of these.
+#[derive(Default)]
+struct SharedFrequencies {
+    /// For each column, for each term of the text.
+    by_column: Vec<Vec<f32>>,
+    /// For each term of the text, over the columns that have any of its alternatives.
+    lowest: Vec<f32>,
+}
+
+impl SharedFrequencies {
+    fn new<'a>(
+        query: &TextQuery,
+        columns: &[ColumnTotals],
+        column_frequencies: impl Iterator<Item = &'a [u64]>,
+    ) -> Self {
+        let Some(max_index) = query.term_origins.iter().map(|it| it.index as usize).max() else {
+            return Self::default();
+        };
+        let (mut by_column, mut lowest) = (Vec::new(), vec![f32::INFINITY; max_index + 1]);
+        for (column, frequencies) in columns.iter().zip(column_frequencies) {
+            let mut maxima = vec![0; lowest.len()];
+            for (origin, &frequency) in query.term_origins.iter().zip(frequencies) {
+                maxima[origin.index as usize] = frequency.max(maxima[origin.index as usize]);
+            }
+            let values = Vec::from_iter(
+                maxima
+                    .iter()
+                    .map(|&it| compute_inverse_frequency(column, it)),
+            );
+            for index in (0..lowest.len()).filter(|&index| maxima[index] > 0) {
+                lowest[index] = lowest[index].min(values[index]);
+            }
+            by_column.push(values);
+        }
+        Self { by_column, lowest }
+    }
+
+    fn get_inverse_frequency(&self, column: usize, origin: &TermOrigin) -> f32 {
+        let value = self.by_column[column][origin.index as usize];
+        if origin.is_original {
+            value
+        } else {
+            value.min(self.lowest[origin.index as usize])
+        }
+    }
+}
+
 impl Weights {
     pub fn new(query: &TextQuery, statistics: &TextStatistics) -> Result<Self> {
         let TextStatistics {
@@ -61,26 +115,14 @@ impl Weights {
             return Err(Error::internal("the statistics belong to another query"));
         }
         let mut clauses = Vec::with_capacity(document_frequencies.len());
-        for (column, frequencies) in document_frequencies
-            .chunks(query.terms.len().max(1))
-            .enumerate()
-        {
-            // A rare misspelling must not outscore its word, so all alternatives share one frequency.
-            let mut max_frequencies = Vec::new();
-            for (origin, &frequency) in query.term_origins.iter().zip(frequencies) {
-                let index = origin.index as usize;
-                max_frequencies.resize(max_frequencies.len().max(index + 1), 0);
-                max_frequencies[index] = frequency.max(max_frequencies[index]);
-            }
-            let compute_inverse_frequency = |term_index: usize| {
-                let origin = query.term_origins.get(term_index);
-                let frequency = origin.map_or(frequencies[term_index], |it| {
-                    max_frequencies[it.index as usize]
-                });
-                let other_count = columns[column].row_count.saturating_sub(frequency);
-                // Adding 1 first would round away the ratio of a term that nearly every row has.
-                ((other_count as f32 + 0.5) / (frequency as f32 + 0.5)).ln_1p()
-            };
+        let column_frequencies = document_frequencies.chunks(query.terms.len().max(1));
+        let shared = SharedFrequencies::new(query, columns, column_frequencies.clone());
+        for (column, frequencies) in column_frequencies.enumerate() {
+            let compute_inverse_frequency =
+                |term_index: usize| match query.term_origins.get(term_index) {
+                    Some(origin) => shared.get_inverse_frequency(column, origin),
+                    None => compute_inverse_frequency(&columns[column], frequencies[term_index]),
+                };
             let sum_tokens = |tokens: &Vec<PhraseToken>| {
                 tokens
                     .iter()

@@ -3,6 +3,7 @@
 use stagedex_core::Result;
 
 use super::clause::{Clause, PartClauses};
+use super::distinct_terms::{Assignment, SharedTerms};
 use super::document_set::{DocumentSet, split_windows};
 use super::open_part::OpenPart;
 use super::phrase::PhraseMatcher;
@@ -60,7 +61,43 @@ impl ClauseMatcher {
             matches.clear();
             matches.insert_documents(documents);
         }
-        Ok(matches)
+        match SharedTerms::new(query).filter(|_| matches.count_documents() > 0) {
+            Some(shared) => self.require_distinct_terms(query, part, clauses, &shared, &matches),
+            None => Ok(matches),
+        }
+    }
+
+    /// Returns those of `matches` that have another term for each token.
+    fn require_distinct_terms(
+        &mut self,
+        query: &TextQuery,
+        part: &OpenPart<'_>,
+        clauses: &PartClauses<'_>,
+        terms: &SharedTerms,
+        matches: &DocumentSet,
+    ) -> Result<DocumentSet> {
+        let (context, term_clauses) = (
+            part.location.segment.context,
+            list_term_clauses(query, clauses),
+        );
+        let mut unite_terms = |indexes: &[usize]| {
+            context.try_grow(size_of_val(matches.as_words()) as u64)?;
+            let group = indexes.iter().flat_map(|&index| &term_clauses[index]);
+            self.unite_clauses(query, part, clauses, &Vec::from_iter(group.copied()))
+        };
+        let own = terms.own_terms.iter().map(|indexes| unite_terms(indexes));
+        let own = own.collect::<Result<Vec<_>>>()?;
+        let shared = terms.shared_terms.chunks(1).map(unite_terms);
+        let shared = shared.collect::<Result<Vec<_>>>()?;
+        let mut result = DocumentSet::new(part.header.document_count);
+        let assignment = &mut Assignment::default();
+        for batch in matches.list_documents().chunks(MAX_BATCH_LOOKUP_COUNT) {
+            context.check_cancellation()?;
+            let is_match =
+                |&document: &u32| terms.has_assignment(document, [&own, &shared], assignment);
+            result.insert_documents(batch.iter().copied().filter(is_match));
+        }
+        Ok(result)
     }
 
     fn unite_clauses(
@@ -133,15 +170,21 @@ impl ClauseMatcher {
     }
 }
 
+/// Returns the clauses of each term of a query without phrases.
+fn list_term_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec<Vec<&'a Clause>> {
+    let mut term_clauses = vec![Vec::new(); query.terms.len()];
+    for clause in &clauses.clauses {
+        term_clauses[clause.clause_index % query.terms.len()].push(clause);
+    }
+    term_clauses
+}
+
 /// Returns at least one group. A document matches if it matches a clause of every group.
 fn group_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec<Vec<&'a Clause>> {
     if query.required_tokens.is_empty() {
         return vec![clauses.clauses.iter().collect()];
     }
-    let mut term_clauses = vec![Vec::new(); query.terms.len()];
-    for clause in &clauses.clauses {
-        term_clauses[clause.clause_index % query.terms.len()].push(clause);
-    }
+    let term_clauses = list_term_clauses(query, clauses);
     let list_clauses = |term_indexes: &Vec<usize>| {
         let clauses = term_indexes.iter().flat_map(|&index| &term_clauses[index]);
         clauses.copied().collect()

@@ -16,6 +16,7 @@ use super::request::TextSegment;
 use super::term_counts::TermCounts;
 use super::vocabulary::Vocabulary;
 use crate::definition::TextDefinition;
+use crate::tokenizer::is_stop_word_term;
 
 /// The most terms of a query with `max_edits`.
 const MAX_EDITED_TERM_COUNT: usize = 64;
@@ -35,7 +36,7 @@ pub struct ExpansionOptions<'a> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermExpansion {
-    /// For each term of the query.
+    /// For each term of the query, in ascending order.
     rules: Vec<TermRule>,
     /// Like [`TextQuery::columns`].
     columns: Vec<usize>,
@@ -104,9 +105,13 @@ impl TermExpansion {
             )));
         }
         let tokenizer = &mut TextDefinition::parse(index)?.tokenizer;
-        let prefixes = list_tokens(tokenizer, text)
+        let mut tokens = list_tokens(tokenizer, text);
+        // A repeated word counts once, so its completions would stand for the earlier occurrence too.
+        let prefixes = tokens
             .pop()
-            .filter(|_| options.has_prefix)
+            .filter(|last| {
+                options.has_prefix && !(query.requires_all_words && tokens.contains(last))
+            })
             .unwrap_or_default();
         let create_rule = |term: &String| {
             let length = term.chars().count();
@@ -114,7 +119,8 @@ impl TermExpansion {
                 .iter()
                 .filter(|&&min| length >= min)
                 .count();
-            let max_edits = if term.contains(char::is_numeric) {
+            let max_edits = if term.contains(char::is_numeric) || is_stop_word_term(term.as_bytes())
+            {
                 0
             } else {
                 edit_count as u8
@@ -146,9 +152,9 @@ impl TermExpansion {
                 .collect::<Result<Vec<_>>>()?;
             // A word with two stems gets its synonyms once.
             if let Ok(index) = query.terms.binary_search(&tokenize_word(word)?[0]) {
-                rules[index]
-                    .exact_terms
-                    .extend(synonyms.into_iter().flatten());
+                let synonyms = synonyms.into_iter().flatten();
+                let is_absent = |term: &String| query.terms.binary_search(term).is_err();
+                rules[index].exact_terms.extend(synonyms.filter(is_absent));
             }
         }
         Ok(Self {
@@ -156,6 +162,14 @@ impl TermExpansion {
             columns: query.columns.clone(),
             indexed_column_count: query.indexed_column_count,
         })
+    }
+
+    /// Whether `term` may be a completion or a correction. A word of the query stands only for itself.
+    fn may_be_inexact_match(&self, term: &[u8]) -> bool {
+        let found = self
+            .rules
+            .binary_search_by(|it| it.term.as_bytes().cmp(term));
+        found.is_err() && !is_stop_word_term(term)
     }
 
     /// Whether the alternatives depend on the terms of the table.
@@ -252,7 +266,13 @@ impl<'a> AlternativeCounter<'a> {
                     context.check_cancellation()?;
                     let mut matches = Vec::new();
                     rule.visit_alternatives(initial, vocabulary, |index, cost| {
-                        matches.push((index, cost))
+                        if cost == 0
+                            || self
+                                .expansion
+                                .may_be_inexact_match(vocabulary.get_term(index))
+                        {
+                            matches.push((index, cost));
+                        }
                     });
                     matches.sort();
                     matches.dedup_by_key(|&mut (index, _)| index);

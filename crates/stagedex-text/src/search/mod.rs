@@ -10,6 +10,7 @@ mod clause;
 mod clause_matching;
 mod collector;
 mod deleted_rows;
+mod distinct_terms;
 mod document_set;
 mod edits;
 mod expansion;

@@ -54,6 +54,8 @@ pub(crate) struct TermOrigin {
     /// The index of the text's term that this is an alternative of.
     pub index: u32,
     pub cost: u8,
+    /// Whether it is that term itself.
+    pub is_original: bool,
 }
 
 /// A term, its position, and a second term that may stand there instead.
@@ -74,6 +76,7 @@ pub struct TextQuery {
     pub(crate) pair_terms: Vec<Vec<u8>>,
     /// The term indexes of each token, if there are several tokens and a row must match all.
     pub(crate) required_tokens: Vec<Vec<usize>>,
+    pub(crate) requires_all_words: bool,
     /// For each of `columns`.
     pub(crate) column_weights: Vec<f32>,
     pub(crate) combination: ColumnCombination,
@@ -181,6 +184,7 @@ impl TextQuery {
         }
         Ok(Self {
             required_tokens,
+            requires_all_words: mode == MatchMode::AllWords,
             term_origins: Vec::new(),
             column_weights: vec![1.0; columns.len()],
             combination: ColumnCombination::Sum,
@@ -224,6 +228,7 @@ impl TextQuery {
                     TermOrigin {
                         index,
                         cost: it.cost,
+                        is_original: it.term == self.terms[index as usize],
                     },
                 )
             }));

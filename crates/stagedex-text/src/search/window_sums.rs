@@ -122,7 +122,8 @@ impl WindowSums {
         for sum in &mut output.sums[..output.count] {
             *sum = match *sum {
                 255 => u16::MAX.into(),
-                sum => (sum as f32 * unit) as u32 + 2,
+                // Under a large boost, one unit can exceed every unsaturated bound.
+                sum => ((sum as f32 * unit) as u16).saturating_add(2).into(),
             };
         }
     }

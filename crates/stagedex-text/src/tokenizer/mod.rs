@@ -33,6 +33,7 @@ pub use self::token::{
 };
 use self::unspaced::{Clusters, split_window};
 use self::word_rules::WordRules;
+pub use self::word_rules::is_stop_word_term;
 
 #[derive(Clone)]
 pub struct Tokenizer {

@@ -10,6 +10,11 @@ use super::word_filters::{LanguageFilters, fold_to_ascii};
 /// Ends the term of a stop word, which therefore equals no stem.
 const STOP_WORD_SUFFIX: char = ' ';
 
+/// Whether `term` is a stop word that the index keeps only for its accented spellings.
+pub fn is_stop_word_term(term: &[u8]) -> bool {
+    term.last() == Some(&(STOP_WORD_SUFFIX as u8))
+}
+
 /// Turns one word into terms.
 #[derive(Clone, Copy)]
 pub struct WordRules {

@@ -197,7 +197,7 @@ fn generate_boost(random: &mut StdRng, version: u32) -> (Value, FilterModel) {
         _ => json!({"filter": sql}),
     };
     if random.random_bool(0.7) {
-        boost["weight"] = json!([0.0, 0.05, 0.5, 3.0, 1000.0].choose(random));
+        boost["weight"] = json!([0.0, 0.05, 0.5, 3.0, 1000.0, 1e6].choose(random));
     }
     (boost, model)
 }

@@ -102,7 +102,8 @@ pub struct TextModel<'a> {
     /// Empty unless the request has a phrase of several tokens.
     phrase: Vec<Token<'a>>,
     columns: Vec<Column<'a>>,
-    /// For each distinct token of the text, the cost of each alternative.
+    distinct_words: Vec<&'a str>,
+    /// For each of `distinct_words`, the cost of each alternative.
     alternatives: Vec<BTreeMap<&'a str, u32>>,
     /// For each of `alternatives`, for each column.
     max_frequencies: Vec<Vec<usize>>,
@@ -149,17 +150,18 @@ impl<'a> TextModel<'a> {
         }
         let list_alternatives = |word: &str| {
             let entries = vocabulary.iter().filter_map(|(&token, &frequency)| {
-                let cost = find_cost(request, (word, words.last() == Some(&word)), token)?;
+                let is_repeated = words.iter().filter(|it| **it == word).count() > 1;
+                let is_last =
+                    words.last() == Some(&word) && !(is_repeated && request["operator"] == "and");
+                let cost = find_cost(request, (word, is_last), token)?;
+                (token == word || !words.contains(&token)).then_some(())?;
                 Some((cost, Reverse(frequency), token))
             });
             let first_entries = BTreeSet::from_iter(entries).into_iter().take(50);
             BTreeMap::from_iter(first_entries.map(|(cost, _, token)| (token, cost)))
         };
-        let alternatives = Vec::from_iter(
-            BTreeSet::from_iter(words.clone())
-                .into_iter()
-                .map(list_alternatives),
-        );
+        let distinct_words = Vec::from_iter(BTreeSet::from_iter(words.clone()));
+        let alternatives = Vec::from_iter(distinct_words.iter().copied().map(list_alternatives));
         let list_max_frequencies = |costs: &BTreeMap<&str, u32>| {
             let find_max = |column: &Column<'_>| {
                 costs
@@ -178,6 +180,7 @@ impl<'a> TextModel<'a> {
             tokenizer_version,
             phrase,
             columns,
+            distinct_words,
             alternatives,
             max_frequencies,
         }
@@ -208,12 +211,22 @@ impl<'a> TextModel<'a> {
             return Some(self.score_phrase(row) as f32).filter(|&score| score > 0.0);
         }
         let mut scores = Vec::new();
-        for (costs, max_frequencies) in self.alternatives.iter().zip(&self.max_frequencies) {
+        for (index, word) in self.distinct_words.iter().enumerate() {
+            let (costs, max_frequencies) =
+                (&self.alternatives[index], &self.max_frequencies[index]);
+            let used_columns = self
+                .columns
+                .iter()
+                .zip(max_frequencies)
+                .filter(|it| *it.1 > 0);
+            let idfs = used_columns.map(|(column, &frequency)| column.compute_idf(frequency));
+            let lowest_idf = idfs.fold(f32::INFINITY, f32::min);
             let score_column = |(column, &frequency): (&Column<'_>, &usize)| {
                 let (idf, tokens) = (column.compute_idf(frequency), &column.documents[row]);
                 let score_token = |token: &Token<'_>| {
                     let cost = *costs.get(token.term)?;
                     let count = tokens.iter().filter(|it| it.term == token.term).count();
+                    let idf = if token.term == *word { idf } else { lowest_idf };
                     Some(column.compute_score(row, idf, cost, count))
                 };
                 tokens.iter().filter_map(score_token).fold(0.0, f64::max)
@@ -221,13 +234,22 @@ impl<'a> TextModel<'a> {
             let columns = self.columns.iter().zip(max_frequencies);
             scores.push(self.combine_columns(columns.map(score_column)));
         }
-        let required_count = if self.request["operator"] == "and" {
-            scores.len().max(1)
-        } else {
-            1
+        let is_match = scores.iter().any(|&score| score > 0.0)
+            && (self.request["operator"] != "and" || self.has_distinct_terms(row, &[]));
+        is_match.then(|| scores.iter().sum::<f64>() as f32)
+    }
+
+    /// Whether `row` has another term for each word after the first ones, which have `taken_terms`.
+    fn has_distinct_terms(&self, row: usize, taken_terms: &[&str]) -> bool {
+        let Some(costs) = self.alternatives.get(taken_terms.len()) else {
+            return true;
         };
-        let match_count = scores.iter().filter(|&&score| score > 0.0).count();
-        (match_count >= required_count).then(|| scores.iter().sum::<f64>() as f32)
+        let mut tokens = self.columns.iter().flat_map(|it| &it.documents[row]);
+        tokens.any(|Token { term, .. }| {
+            costs.contains_key(term)
+                && !taken_terms.contains(term)
+                && self.has_distinct_terms(row, &[taken_terms, &[term]].concat())
+        })
     }
 
     pub fn find_highlights(&self, value: &Value) -> Value {
