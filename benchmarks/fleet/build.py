@@ -27,6 +27,7 @@ def add_build_arguments(parser: argparse.ArgumentParser) -> None:
     add("--indexes", nargs="+", choices=INDEXES, default=list(INDEXES))
     add("--task-row-count", type=int)
     add("--shard-count", type=int)
+    add("--replica-count", type=int)
     add("--worker-count", type=int, help="the workers to wait for; by default --worker-hosts")
     add("--store-throughput", type=int, help="bytes a second, for the estimate")
     add("--competing-build-delay", type=float, help="seconds until a second, equal build")
@@ -115,7 +116,8 @@ class BuildMeasurement:
             lambda: len(send_request(f"{arguments.url}/v1/cluster")["workers"]) >= worker_count,
             f"{worker_count} workers are connected",
         )
-        options = {"task_row_count": arguments.task_row_count, "shard_count": arguments.shard_count}
+        names = ("task_row_count", "shard_count", "replica_count")
+        options = {name: getattr(arguments, name) for name in names}
         indexes = [{"name": kind, "type": kind, **INDEXES[kind]} for kind in arguments.indexes]
         self.request = {"indexes": indexes} | {name: n for name, n in options.items() if n}
         fleet = {
