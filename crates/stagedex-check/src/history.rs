@@ -290,6 +290,9 @@ pub struct Written {
     pub row_count: Option<usize>,
     #[serde(default)]
     pub sequence: usize,
+    /// Set if the reply was a 409 with this first result, which the restore of that version has undone.
+    #[serde(default)]
+    pub undoing_version: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -224,7 +224,8 @@ impl Writer {
         Ok(self
             .change_rows(table, &change, idempotency_key)
             .await?
-            .version)
+            .version
+            .number)
     }
 
     /// Deletes the rows that match the SQL predicate `filter` when the delete takes effect.
@@ -240,18 +241,15 @@ impl Writer {
             .await
     }
 
-    /// Commits a version that equals `version`, and returns its number.
+    /// Commits a version that equals `version`.
     pub async fn restore_table(
         &self,
         table: &str,
         version: u64,
         idempotency_key: Option<&str>,
-    ) -> Result<u64> {
+    ) -> Result<Committed> {
         let change = RowChange::Metadata(Operation::Restore, Change::Restore { version });
-        Ok(self
-            .change_rows(table, &change, idempotency_key)
-            .await?
-            .version)
+        self.change_rows(table, &change, idempotency_key).await
     }
 
     /// Commits a version without the index `name`, and returns its number. The index `next_default`
@@ -272,7 +270,8 @@ impl Writer {
         Ok(self
             .change_rows(table, &change, idempotency_key)
             .await?
-            .version)
+            .version
+            .number)
     }
 
     /// Commits the indexes of `version` over the current rows, and returns the new version. This
@@ -287,7 +286,8 @@ impl Writer {
         Ok(self
             .change_rows(table, &change, idempotency_key)
             .await?
-            .version)
+            .version
+            .number)
     }
 
     async fn write_rows(
@@ -342,7 +342,7 @@ impl Writer {
                     let run = self.run_transaction(table, change, idempotency_key, status, true);
                     match Box::pin(run).await {
                         Err(error) if error == create_regrouping_error() => {}
-                        result => return result,
+                        result => return result.map(Into::into),
                     }
                 }
                 Err(fencing_token) => forwarder.record_contention(table, fencing_token),
@@ -390,7 +390,8 @@ impl Writer {
         let request = OpenRequest::new(change.identify_request().0, idempotency_key);
         let status = self.open_transaction(table, request).await?;
         copies.record_fence();
-        Box::pin(self.run_transaction(table, change, idempotency_key, status, false)).await
+        let run = self.run_transaction(table, change, idempotency_key, status, false);
+        Ok(Box::pin(run).await?.into())
     }
 
     async fn change_rows(
@@ -398,7 +399,7 @@ impl Writer {
         table: &str,
         change: &RowChange<'_>,
         idempotency_key: Option<&str>,
-    ) -> Result<WriteResult> {
+    ) -> Result<Committed> {
         let request = OpenRequest::new(change.identify_request().0, idempotency_key);
         let status = self.open_transaction(table, request).await?;
         self.run_transaction(table, change, idempotency_key, status, false)
@@ -414,7 +415,7 @@ impl Writer {
         idempotency_key: Option<&str>,
         first_status: GuardedStatus,
         prefers_group: bool,
-    ) -> Result<WriteResult> {
+    ) -> Result<Committed> {
         let (operation, fingerprint) = change.identify_request();
         let (mut first_status, mut is_first_attempt) = (Some(first_status), true);
         let refusal = loop {
@@ -428,7 +429,7 @@ impl Writer {
             let open = match status {
                 TransactionStatus::Open(open) => open,
                 TransactionStatus::Closed(first) => {
-                    return Ok(first.replay_result(fingerprint)?.into());
+                    return first.replay_result(fingerprint);
                 }
             };
             let transaction = WriteTransaction {
@@ -446,7 +447,7 @@ impl Writer {
             // If another append fixed other types meanwhile, or a restore removed an added column,
             // this input may fit the new schema too.
             let Some(schema) = &transaction.open.schema else {
-                return Ok(outcome.to_result()?.into());
+                return outcome.to_result();
             };
             let columns = &schema.columns;
             let may_change = columns.last().is_none_or(|column| column.is_optional)
@@ -457,13 +458,12 @@ impl Writer {
                     Err(Rejection::Conflict(_) | Rejection::Failed(_))
                 );
             if !(may_have_lost_race && std::mem::take(&mut is_first_attempt)) {
-                return Ok(outcome.to_result()?.into());
+                return outcome.to_result();
             }
         };
-        let result =
-            self.client
-                .confirm_refusal(table, operation, idempotency_key, fingerprint, refusal);
-        Ok(result.await?.into())
+        self.client
+            .confirm_refusal(table, operation, idempotency_key, fingerprint, refusal)
+            .await
     }
 }
 

@@ -28,6 +28,13 @@ from .responses import (
 _QueryType = TypeVar("_QueryType", bound=QueryBuilder)
 
 
+class RestoredVersion(int):
+    """The number of the version that a restore committed."""
+
+    # The number of versions with row writes that the restore has undone.
+    undone_version_count: int
+
+
 class AsyncTable:
     """A table on the cluster. Threads or tasks may share it.
 
@@ -142,7 +149,7 @@ class AsyncTable:
 
     async def restore(
         self, version: int, *, indexes_only: bool = False, idempotency_key: str | None = None
-    ) -> int:
+    ) -> RestoredVersion:
         """Commit a new version that equals `version`, and return its number.
 
         With `indexes_only`, it has the indexes of `version` and the current rows.
@@ -152,7 +159,9 @@ class AsyncTable:
         response = await self._transport.post_json(
             path, fields, idempotency_key, max_timeout=SCAN_TIMEOUT
         )
-        return self._record_version(response)
+        restored = RestoredVersion(self._record_version(response))
+        restored.undone_version_count = response.get("undone_version_count", 0)
+        return restored
 
     async def create_index(
         self,

@@ -13,6 +13,7 @@ mod operations;
 mod publication;
 mod results;
 mod text_scores;
+mod undone_writes;
 mod vector_distances;
 
 pub(crate) use self::results::MIN_RECALL_QUERY_COUNT;
@@ -45,7 +46,8 @@ pub enum Promise {
     SingleCommitPerVersion,
     /// A commit is numbered after every commit that was visible when it was requested.
     DurableCommit,
-    /// A repeat returns the first result; the same key with another body is refused.
+    /// A repeat returns the first result, unless a restore has undone that; the same key with another
+    /// body is refused.
     Idempotency,
     /// Results and row counts have each live row of their version once, and no other row.
     ExactRows,
@@ -172,6 +174,7 @@ pub fn check_history(history: &History) -> Report {
     let writes = operations::resolve_writes(history, &mut report);
     let builds = builds::resolve_builds(history, &mut report);
     let model = Model::replay(history, &writes, &builds, &mut report);
+    undone_writes::check_undone_writes(history, &model, &mut report);
     builds::check_conflicts(&builds, &model, &mut report);
     publication::check_publications(history, &builds, &mut report);
     results::check_results(history, &builds, &model, &mut report);

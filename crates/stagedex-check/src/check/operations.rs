@@ -87,6 +87,13 @@ fn is_same_outcome(left: &Reply, right: &Reply) -> bool {
     match (left, right) {
         (Reply::Error { status, .. }, _) => right.has_status(*status),
         (Reply::Build(left), Reply::Build(right)) => left.build_id == right.build_id,
+        (&Reply::Written(left), &Reply::Written(right)) => {
+            let undoing_version = left.undoing_version;
+            left == Written {
+                undoing_version,
+                ..right
+            }
+        }
         _ => left == right,
     }
 }

@@ -12,6 +12,7 @@ use super::WorkloadOptions;
 use super::formats::{ARROW_CONTENT_TYPE, convert_arrow_result, encode_rows};
 use crate::history::{
     ALL_INDEXES, Consistency, Credential, IndexName, Query, QueryResult, Reply, Request, Write,
+    Written,
 };
 use crate::rows::{Columns, Filter, Row, format_words};
 
@@ -47,12 +48,23 @@ impl HttpClient {
         }
         let response = builder.send().await?;
         let (status, body) = (response.status().as_u16(), response.bytes().await?);
-        Ok(
-            decode_reply(request, status, &body).unwrap_or_else(|error| {
-                let body = String::from_utf8_lossy(&body);
-                Reply::Malformed(format!("{error} in status {status} with {body:.300}"))
-            }),
-        )
+        let reply = decode_reply(request, status, &body).unwrap_or_else(|error| {
+            let body = String::from_utf8_lossy(&body);
+            Reply::Malformed(format!("{error} in status {status} with {body:.300}"))
+        });
+        // The refusal of an undone write's repeat may be the only reply that has its first result.
+        let Reply::Error { status: 409, error } = &reply else {
+            return Ok(reply);
+        };
+        if let Some(build_id) = find_word_after(&error.message, ", build_id ") {
+            let request = Request::GetBuild(build_id.into());
+            return Box::pin(self.send_request(client, node, &request, None, timeout)).await;
+        }
+        let written = match request {
+            Request::Write(write) => decode_undone_write(write, &error.message),
+            _ => None,
+        };
+        Ok(written.map_or(reply, Reply::Written))
     }
 
     fn select_api_key(&self, request: &Request) -> Option<&str> {
@@ -239,6 +251,21 @@ impl HttpClient {
 fn attach_json(builder: RequestBuilder, body: &Value) -> RequestBuilder {
     let builder = builder.header("Content-Type", "application/json");
     builder.body(body.to_string())
+}
+
+fn find_word_after<'a>(message: &'a str, prefix: &str) -> Option<&'a str> {
+    message.split_once(prefix)?.1.split([' ', ',', ')']).next()
+}
+
+fn decode_undone_write(write: &Write, message: &str) -> Option<Written> {
+    let find_number = |prefix| find_word_after(message, prefix)?.parse::<u64>().ok();
+    let has_row_count = write.can_share_version() || matches!(write, Write::Commit { .. });
+    Some(Written {
+        version: find_number("first result: version ")?,
+        row_count: Some(find_number("row_count ")? as usize).filter(|_| has_row_count),
+        sequence: find_number("sequence ")? as usize,
+        undoing_version: Some(find_number("a write that version ")?),
+    })
 }
 
 fn decode_reply(request: &Request, status: u16, body: &[u8]) -> Result<Reply> {

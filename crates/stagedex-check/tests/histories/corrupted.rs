@@ -488,6 +488,7 @@ fn a_change_of_indexes_must_take_effect_and_keep_the_rows() {
                 version: 6,
                 row_count: None,
                 sequence: 0,
+                undoing_version: None,
             });
             fixture.add_keyed(second, second, Request::Write(write.clone()), written);
             let result = create_result(6, list_hits(row_version));
@@ -502,6 +503,30 @@ fn a_change_of_indexes_must_take_effect_and_keep_the_rows() {
             });
             assert_eq!(fixture.list_violated_promises(), expected);
         }
+    }
+}
+
+#[test]
+fn repeat_must_be_refused_exactly_if_its_write_is_undone() {
+    for (source, undoing_version, expected) in [
+        (5, Some(7), &[][..]),
+        (5, None, &[Promise::Idempotency]),
+        (6, None, &[]),
+        (6, Some(7), &[Promise::Idempotency]),
+    ] {
+        let (mut fixture, second) = (Fixture::new(), LIST_OBJECTS + 1);
+        let append = Request::Write(Write::Append(vec![Row { id: 90, row_id: 90 }]));
+        fixture.add_keyed(second, second, append.clone(), create_written(6, 1));
+        let restore = Request::Write(Write::Restore(source));
+        fixture.add_keyed(second + 1, second + 1, restore, create_written(7, 0));
+        let written = Written {
+            version: 6,
+            row_count: Some(1),
+            sequence: 0,
+            undoing_version,
+        };
+        fixture.add_keyed(second + 2, second, append, Reply::Written(written));
+        assert_eq!(fixture.list_violated_promises(), expected);
     }
 }
 
@@ -525,6 +550,7 @@ fn writes_of_one_version_take_effect_in_the_order_of_sequence() {
                 version: 6,
                 row_count: Some(1),
                 sequence,
+                undoing_version: None,
             };
             fixture.add_keyed(second, key, Request::Write(write), Reply::Written(written));
         }

@@ -218,6 +218,7 @@ impl From<Outcome> for crate::Outcome {
                 version,
                 row_count,
                 sequence: 0,
+                undone_version_count: 0,
             }),
             Err(Rejection::Conflict(cause)) => Err(crate::Rejection::Conflict(cause)),
             Err(Rejection::Aborted(cause)) => Err(crate::Rejection::Aborted(cause)),

@@ -59,6 +59,9 @@ pub(crate) struct CommitRecord {
     pub outcome: Option<Outcome>,
     #[serde(default)]
     pub details: crate::WriteDetails,
+    /// Set for a restore, and for a repair.
+    #[serde(default)]
+    pub restore: Option<crate::RestoreRecord>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,7 +11,8 @@ use crate::format::{Archive, CommitRecord, NewObjects, StoredHead, StoredManifes
 use crate::{
     ArchivedOutcomes, Change, CommitContext, CommitRequest, CommitResponse, GroupResponse, Head,
     Manifest, ObjectId, Observation, OpenRequest, OpenTransaction, Operation, Rejection,
-    TableCommand, TableResponse, Transaction, TransactionId, TransactionState, TransactionStatus,
+    RestoreRecord, TableCommand, TableResponse, Transaction, TransactionId, TransactionState,
+    TransactionStatus,
 };
 
 /// A head and what the leader has loaded from it.
@@ -261,6 +262,8 @@ impl<'a> Batch<'a> {
             self.head.fence_forwarded_writes();
         }
         self.trimmed_archive = archive.trim(&self.head, &plan.expired_outcome_chunks);
+        let archive = self.trimmed_archive.as_ref().unwrap_or(archive);
+        self.head.expire_restores(archive.iterate_outcomes());
         self.is_forced |= plan.min_sequence >= self.head.sequence;
         Ok(())
     }
@@ -307,7 +310,12 @@ impl<'a> Batch<'a> {
         let substitute = self.substitute_latest(request, restore_source.as_deref())?;
         let latest = self.latest.as_ref().map(|stored| &*stored.manifest);
         let environment = self.context.store.environment();
+        let versions_without_writes = match request.change {
+            Change::Restore { .. } => self.list_versions_without_writes(),
+            _ => Vec::new(),
+        };
         let context = CommitContext {
+            versions_without_writes: &versions_without_writes,
             archived: self.archived,
             latest: latest.or(substitute.as_ref()),
             restore_source: restore_source.as_ref().map(|stored| &*stored.manifest),
@@ -336,6 +344,7 @@ impl<'a> Batch<'a> {
                 transaction: Some(request.transaction),
                 outcome: outcome.cloned(),
                 details,
+                restore: RestoreRecord::from_change(&request.change, manifest.version),
             };
             let stored = StoredManifest::encode(commit, manifest, predecessor, &mut self.objects);
             self.latest = Some(Arc::new(stored));
@@ -345,6 +354,15 @@ impl<'a> Batch<'a> {
             (self.latest, self.latest_error) = (None, None);
         }
         Ok(response)
+    }
+
+    /// See [`CommitContext::versions_without_writes`].
+    fn list_versions_without_writes(&self) -> Vec<u64> {
+        let incarnation = self.head.get_incarnation();
+        (self.previous.archive.iterate_versions(&self.head))
+            .filter(|it| Some(it.id.incarnation) == incarnation && !it.operation.writes_rows())
+            .map(|it| it.id.number)
+            .collect()
     }
 
     /// If the latest manifest is damaged, returns what `request` uses instead, or fails.

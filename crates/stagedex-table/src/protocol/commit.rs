@@ -11,7 +11,8 @@ use super::rebase::{Rebase, check_build_conflict};
 use crate::{
     ArchivedOutcomes, Change, CommitRequest, CommitResponse, Committed, Compaction, FragmentList,
     Head, Index, IndexRestore, LayoutCache, Manifest, NewIndex, ObjectId, Operation, Outcome,
-    Rejection, Transaction, TransactionState, VersionId, VersionRecord, WriteRecords,
+    Rejection, RestoreRecord, Transaction, TransactionState, VersionId, VersionRecord,
+    WriteRecords,
 };
 
 /// Above the number of columns of any table.
@@ -28,6 +29,8 @@ pub struct CommitContext<'a> {
     pub latest: Option<&'a Manifest>,
     /// For a restore, the manifest of the requested version if it is retained.
     pub restore_source: Option<&'a Manifest>,
+    /// For a restore, the numbers of the retained versions that wrote no rows, in ascending order.
+    pub versions_without_writes: &'a [u64],
     /// Where the caller stores the new manifest before it swaps the head.
     pub manifest_id: ObjectId,
     pub timestamp_ms: u64,
@@ -386,6 +389,14 @@ impl Head {
             timestamp_ms: context.timestamp_ms,
             manifest: context.manifest_id,
         };
+        let undone_version_count = match *change {
+            Change::Restore { version } => {
+                self.count_undone_versions(version, context.versions_without_writes)
+            }
+            _ => 0,
+        };
+        self.restores
+            .extend(RestoreRecord::from_change(change, version));
         self.latest = Some(record);
         self.recent_versions.push(record);
         self.next_serial += 1;
@@ -395,6 +406,7 @@ impl Head {
                 version,
                 row_count,
                 sequence: 0,
+                undone_version_count,
             },
             Some(manifest),
         ))
@@ -441,8 +453,10 @@ impl Head {
             version: self.get_latest()?.id,
             row_count: 0,
             sequence: 0,
+            undone_version_count: 0,
         };
         self.latest = None;
+        self.restores.clear();
         self.transactions.remove(&transaction.id);
         let repeats = self.transactions.values().filter(|open| {
             open.operation == Operation::Drop

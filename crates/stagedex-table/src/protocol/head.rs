@@ -100,6 +100,10 @@ pub struct Head {
     /// No group commits a write with a lower [`crate::GroupedWrite::fencing_token`].
     #[serde(default)]
     pub min_fencing_token: u64,
+    /// The restores and repairs of the current table, oldest first, for as long as an earlier version
+    /// is retained or has an outcome. An older node may drop it, and repeats then get their first result.
+    #[serde(default)]
+    pub restores: Vec<crate::RestoreRecord>,
 }
 
 impl Head {
@@ -143,12 +147,13 @@ impl Head {
     }
 
     /// Fails with a conflict if `first`, which `subject` identifies, does not answer a repeat because
-    /// its table has been dropped. Only the drop itself remains true.
+    /// its commit has been undone, or its table dropped. Only the drop itself remains true.
     pub(crate) fn check_replay(&self, first: &Outcome, subject: &str) -> Result<()> {
-        if first.transaction.operation == Operation::Drop
-            || first.get_incarnation() == self.get_incarnation()
-        {
+        if first.transaction.operation == Operation::Drop {
             return Ok(());
+        }
+        if first.get_incarnation() == self.get_incarnation() {
+            return self.check_not_undone(first, subject);
         }
         Err(Error::conflict(format!(
             "{subject} was used for a table {:?} that has since been dropped; use a new one",

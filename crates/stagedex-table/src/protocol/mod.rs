@@ -20,6 +20,7 @@ mod preview;
 mod rebase;
 mod repair;
 mod replacement;
+mod restores;
 mod row_segments;
 mod shard;
 mod staging;
@@ -43,6 +44,7 @@ pub use merge_tiers::{
     is_lowest_tier, select_merged_segments,
 };
 pub use replacement::{Replacement, Resolution, WriteDetails};
+pub use restores::RestoreRecord;
 pub use shard::{LayoutCache, Shard, ShardLayout};
 pub use staging::{HeldBuild, StagedChange, Staging, StagingUpdate};
 pub use transaction::{

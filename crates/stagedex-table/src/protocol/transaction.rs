@@ -69,6 +69,11 @@ impl Operation {
         )
     }
 
+    /// Whether a version with this operation has written rows.
+    pub(crate) fn writes_rows(self) -> bool {
+        self.is_row_write() || self == Self::Replace
+    }
+
     /// Whether the coordinator runs the operation, which therefore has no writer to time out.
     pub fn is_scheduled(self) -> bool {
         self.is_listed_build() || self == Self::AutoIndex
@@ -174,6 +179,9 @@ pub struct Committed {
     /// The index among the writes that share the version.
     #[serde(default)]
     pub sequence: u32,
+    /// For a restore, the number of versions with row writes that it has undone.
+    #[serde(default)]
+    pub undone_version_count: u32,
 }
 
 /// Why a transaction closed without a commit.
@@ -280,6 +288,7 @@ impl Outcome {
                 version: self.result.as_ref().ok()?.version,
                 row_count: write.row_count.into(),
                 sequence: write.sequence,
+                undone_version_count: 0,
             }),
             summary: Bytes::new(),
             writes: WriteRecords::default(),

@@ -20,5 +20,6 @@ mod repair_faults;
 mod scale;
 mod slow_store;
 mod transactions;
+mod undone_writes;
 mod upgrade;
 mod write_groups;

@@ -94,8 +94,8 @@ async fn restore_of_indexes_builds_those_again_whose_column_has_changed() {
         }
         let source = restore_indexes(create_index(&cluster).await).await;
         match restored_version {
-            Some(version) => writer.restore_table(TABLE, version, None).await.unwrap(),
-            None => append(&time).await.unwrap().version,
+            Some(version) => _ = writer.restore_table(TABLE, version, None).await.unwrap(),
+            None => _ = append(&time).await.unwrap(),
         };
         if restored_version == Some(1) {
             append(&dates).await.unwrap();

@@ -117,6 +117,10 @@ pub struct RestoreRequest {
 pub struct RestoreResponse {
     /// The new version.
     pub version: u64,
+    /// The number of versions with row writes that the restore has undone.
+    #[serde(default)]
+    #[schema(required)]
+    pub undone_version_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -170,8 +170,13 @@ pub(crate) async fn run(args: TableArgs) -> Result<()> {
                 "version"
             };
             args.print_response(&response, |response| {
+                let undone = match response.undone_version_count {
+                    0 => String::new(),
+                    1 => ", which undid the row writes of 1 version".into(),
+                    count => format!(", which undid the row writes of {count} versions"),
+                };
                 format!(
-                    "Restored {subject} {version} as version {}",
+                    "Restored {subject} {version} as version {}{undone}",
                     response.version
                 )
             })

@@ -258,17 +258,23 @@ async fn restore_table(
     IdempotencyHeader(key): IdempotencyHeader,
     JsonBody(request): JsonBody<RestoreRequest>,
 ) -> ApiResult<Json<RestoreResponse>> {
-    let version = if request.indexes_only {
-        node.writer
-            .restore_indexes(&table, request.version, key.as_deref())
-            .await?
+    let (version, undone_version_count) = if request.indexes_only {
+        let restore = node
+            .writer
+            .restore_indexes(&table, request.version, key.as_deref());
+        (restore.await?, 0)
     } else {
-        node.writer
-            .restore_table(&table, request.version, key.as_deref())
-            .await?
+        let restore = node
+            .writer
+            .restore_table(&table, request.version, key.as_deref());
+        let committed = restore.await?;
+        (committed.version.number, committed.undone_version_count)
     };
     node.refresh_table(&table).await;
-    Ok(Json(RestoreResponse { version }))
+    Ok(Json(RestoreResponse {
+        version,
+        undone_version_count,
+    }))
 }
 
 async fn resolve_version(

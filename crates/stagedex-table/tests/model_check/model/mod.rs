@@ -128,6 +128,7 @@ impl TableModel {
                         sequence: head.sequence,
                         nonce: writer as u64,
                     },
+                    versions_without_writes: &[],
                     timestamp_ms: 0,
                     check_index: &|_, _| Ok(()),
                 };

@@ -20,6 +20,12 @@ async fn repeated_writes_take_effect_once_across_a_crash() {
             r#"{"name": "a"}"#.into(),
             r#"{"name": "b"}"#.into(),
         ),
+        (
+            "/items/restore",
+            json_type,
+            r#"{"version": 2}"#.into(),
+            r#"{"version": 3}"#.into(),
+        ),
         ("/items/append", JSON_LINES, rows(7), rows(8)),
         ("/items/upsert", JSON_LINES, rows(1), rows(2)),
         (
@@ -27,12 +33,6 @@ async fn repeated_writes_take_effect_once_across_a_crash() {
             json_type,
             r#"{"filter": "id = 0"}"#.into(),
             r#"{"filter": "id = 1"}"#.into(),
-        ),
-        (
-            "/items/restore",
-            json_type,
-            r#"{"version": 2}"#.into(),
-            r#"{"version": 3}"#.into(),
         ),
         ("/items/builds", json_type, build("first"), build("second")),
     ];

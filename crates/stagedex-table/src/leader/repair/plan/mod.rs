@@ -12,7 +12,7 @@ use super::inventory::Inventory;
 use super::{RepairOptions, RepairReport, RepairState};
 use crate::format::{CommitRecord, NewObjects, StoredManifest};
 use crate::leader::TableHandle;
-use crate::{Head, ObjectId, Operation, VersionId, VersionRecord};
+use crate::{Head, ObjectId, Operation, RestoreRecord, VersionId, VersionRecord};
 
 /// More swaps or transactions than a table has between two checkpoints. Most leave no object, so the
 /// counters of a lost head skip this many values.
@@ -162,6 +162,7 @@ impl<'a> Planner<'a> {
             .filter(|it| self.is_retainable(it.id.serial(), it.manifest))
             .collect();
         self.close_transactions(&adopted);
+        self.recover_restores(&adopted, source.map(|it| it.manifest.version.incarnation));
 
         let unknown_count = self.count_unknown_objects();
         let serials = inventory
@@ -229,7 +230,14 @@ impl<'a> Planner<'a> {
                     "version {number} is too old to bound the ids of later columns"
                 ))
             })?;
+        let restore = RestoreRecord {
+            version: version.id.number,
+            source_version: number,
+            is_indexes_only: false,
+        };
+        self.head.restores.push(restore);
         let commit = CommitRecord {
+            restore: Some(restore),
             version,
             parent: Some(source.id),
             transaction: None,
@@ -244,6 +252,18 @@ impl<'a> Planner<'a> {
             ));
         }
         Ok(())
+    }
+
+    /// Sets the restores of `incarnation` that the base or a manifest records.
+    fn recover_restores(&mut self, adopted: &[&CommitRecord], incarnation: Option<u64>) {
+        let proven = (self.committed.keys()).filter_map(|&id| self.inventory.find_commit(id));
+        let commits = proven.chain(adopted.iter().copied());
+        let commits = commits.filter(|it| Some(it.version.id.incarnation) == incarnation);
+        let mut restores = BTreeSet::from_iter(commits.filter_map(|it| it.restore));
+        if self.base.get_incarnation() == incarnation {
+            restores.extend(&self.base.restores);
+        }
+        self.head.restores = restores.into_iter().collect();
     }
 
     /// Leaves no transaction open, since each may have closed in the lost head. One that may have
