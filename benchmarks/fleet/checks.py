@@ -1,6 +1,7 @@
 """Checks a table after its builds: the content of a version, and the absence of orphans."""
 
 import argparse
+import re
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
@@ -19,6 +20,7 @@ from .store import get_bucket_url, list_store_keys, split_store_url
 VERIFY_TIMEOUT_SECONDS = 3600
 CONCURRENT_REQUEST_COUNT = 8
 REPORTED_PATH_COUNT = 5
+STRIPE_SUFFIX = re.compile(r"-(v\d+-)?stripe-\d+$")
 
 
 def add_commands(add_parser: AddParser) -> None:
@@ -52,6 +54,21 @@ def list_referenced_files(table_url: str, prefix: str, versions: list[int]) -> s
     return {path for path in paths if path.startswith(prefix)}
 
 
+def list_orphans(stored: set[str], referenced: set[str]) -> list[str]:
+    """A stripe is retained with its file, whose transaction and name begin its own."""
+
+    def get_name(path: str) -> str:
+        return path.partition("/files/")[2].partition("/")[2]
+
+    names = set(map(get_name, referenced))
+
+    def is_retained_stripe(path: str) -> bool:
+        name, suffix_count = STRIPE_SUFFIX.subn("", get_name(path))
+        return suffix_count > 0 and name in names
+
+    return sorted(path for path in stored - referenced if not is_retained_stripe(path))
+
+
 def find_orphans(arguments: argparse.Namespace) -> None:
     """Needs an idle table. It deletes nothing, so it shows what the periodic cleanup has left."""
     if not arguments.store_hosts:
@@ -72,7 +89,7 @@ def find_orphans(arguments: argparse.Namespace) -> None:
         shares = [versions[i::CONCURRENT_REQUEST_COUNT] for i in range(CONCURRENT_REQUEST_COUNT)]
         list_files = partial(list_referenced_files, table_url, f"{table_prefix}files/")
         referenced = set[str]().union(*processes.map(list_files, shares))
-    orphans, missing = sorted(stored - referenced), sorted(referenced - stored)
+    orphans, missing = list_orphans(stored, referenced), sorted(referenced - stored)
     counts = {
         "version_count": len(versions),
         "object_count": len(stored),

@@ -12,6 +12,7 @@ pub(crate) const HEAD_PREFIX: &str = "heads";
 pub const TABLE_PREFIX: &str = "tables";
 const CHECKPOINT_PREFIX: &str = "checkpoints";
 const KEEP_ALIVE_NAME: &str = "keep-alive";
+const STRIPE_MARKER: &str = "stripe-";
 const MAX_TABLE_NAME_BYTES: usize = 255;
 const MAX_VERBATIM_NAME_BYTES: usize = 64;
 
@@ -97,6 +98,27 @@ impl TableLayout {
         )
     }
 
+    /// Returns the key of the stripe `index` of the file at `path`. `variant` is empty or `vNUMBER-`.
+    pub fn get_stripe_path(&self, path: &str, variant: &str, index: u64) -> String {
+        let suffix = format!("-{variant}{STRIPE_MARKER}{index}");
+        match self.parse_path(path) {
+            Some(TableObject::File(id, name)) => self.get_file_path(id, &format!("{name}{suffix}")),
+            _ => format!("{path}{suffix}"),
+        }
+    }
+
+    /// Returns the key of the file of which `object` is a stripe.
+    pub(crate) fn find_striped_path(&self, object: TableObject<'_>) -> Option<String> {
+        let TableObject::File(id, name) = object else {
+            return None;
+        };
+        let is_number = |text: &str| text.parse::<u64>().is_ok();
+        let (name, index) = name.rsplit_once(STRIPE_MARKER)?;
+        let name = name.strip_suffix('-').filter(|_| is_number(index))?;
+        let variant = name.rsplit_once("-v").filter(|(_, it)| is_number(it));
+        Some(self.get_file_path(id, variant.map_or(name, |(name, _)| name)))
+    }
+
     /// Returns the prefix, without a trailing slash, of a build's log.
     pub fn get_log_prefix(&self, transaction: TransactionId) -> String {
         format!("{}/logs/{transaction}", self.get_prefix())
@@ -179,6 +201,21 @@ mod tests {
         assert_eq!(layout.parse_path(&path), Some(TableObject::Log(id)));
         let path = TableLayout::new("ab").get_log_path(id, 4);
         assert_eq!(layout.parse_path(&path), None);
+    }
+
+    #[test]
+    fn stripe_names_its_file() {
+        let layout = TableLayout::new("a");
+        let id: TransactionId = "7-00000000000000ff".parse().unwrap();
+        let find_file = |path: &str| layout.find_striped_path(layout.parse_path(path).unwrap());
+        for name in ["a1-0-model", "a1-v3-0-model"] {
+            let path = layout.get_file_path(id, name);
+            assert_eq!(find_file(&path), None);
+            for variant in ["", "v12-"] {
+                let stripe_path = layout.get_stripe_path(&path, variant, 63);
+                assert_eq!(find_file(&stripe_path).as_ref(), Some(&path));
+            }
+        }
     }
 
     #[test]

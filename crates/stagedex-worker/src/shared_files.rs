@@ -7,7 +7,7 @@ use bytes::Bytes;
 use moka::sync::Cache;
 use stagedex_core::{FileRef, Result};
 use stagedex_storage::{EncodedFile, Store};
-use stagedex_table::{TableLayout, TableObject};
+use stagedex_table::TableLayout;
 use tokio::runtime::Handle;
 
 /// The model and the calibration queries of a vector segment.
@@ -37,15 +37,9 @@ impl SharedFiles {
         Self { store, contents }
     }
 
-    /// A stripe belongs to the transaction and attempt of its file, but no output lists it, so
-    /// cleanup removes it once the build has ended.
+    /// Cleanup retains a stripe as long as its file, for the workers that index later appends.
     fn get_stripe_path(&self, layout: &TableLayout, path: &str, index: u64) -> String {
-        let create_path = |prefix: &str| match layout.parse_path(path) {
-            Some(TableObject::File(transaction, name)) => {
-                layout.get_file_path(transaction, &format!("{name}-{prefix}stripe-{index}"))
-            }
-            _ => format!("{path}-{prefix}stripe-{index}"),
-        };
+        let create_path = |variant: &str| layout.get_stripe_path(path, variant, index);
         self.store.choose_path(path, index, create_path)
     }
 

@@ -161,7 +161,11 @@ pub(super) async fn run_pass(
         {
             return build_garbage(id, name);
         }
-        head.explain_garbage(object, live.contains(path, object))
+        // No version lists a stripe, which is retained as long as its file.
+        let striped_path = layout.find_striped_path(object);
+        let is_referenced = live.contains(path, object)
+            || striped_path.is_some_and(|path| live.contains(&path, object));
+        head.explain_garbage(object, is_referenced)
     };
     let garbage = objects
         .iter()

@@ -788,3 +788,29 @@ fn delayed_swap_does_not_shorten_the_retention_of_the_previous_version() {
         assert_eq!(checkpoints.len(), 2, "{checkpoints:?}");
     });
 }
+
+#[test]
+fn stripes_are_retained_as_long_as_their_file() {
+    run_scenario(async |cluster| {
+        cluster.append_rows(2).await;
+        cluster.build_index("index", &[0]).await;
+        let manifest = cluster.load_latest().await;
+        let file = manifest.indexes[0].iterate_files().next().unwrap();
+        let Some(TableObject::File(id, name)) = cluster.layout.parse_path(&file.path) else {
+            panic!("{} is not a file of a transaction", file.path);
+        };
+        let suffixes = ["stripe-0", "v12-stripe-63", "other-stripe-0", "stripe-x"];
+        let paths = suffixes.map(|it| cluster.layout.get_file_path(id, &format!("{name}-{it}")));
+        for path in &paths {
+            let store = cluster.simulation.store();
+            store.put_record(path, &()).await.unwrap();
+        }
+        let list_existence = || paths.each_ref().map(|path| cluster.has_object(path));
+        cluster.run_cleanup_for(MINUTE * 30).await;
+        assert_eq!(list_existence(), [true, true, false, false]);
+        cluster.build_index("index", &[0]).await;
+        cluster.run_cleanup_for(MINUTE * 30).await;
+        assert!(!cluster.has_object(&file.path));
+        assert_eq!(list_existence(), [false; 4]);
+    });
+}
