@@ -1,11 +1,13 @@
 //! An operation on one key costs the same few reads at any size of table.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use futures::{StreamExt, stream};
 use parquet::arrow::ArrowWriter;
+use rand::prelude::*;
 use serde_json::json;
 use stagedex_core::Result;
 use stagedex_index::find_key_lookup;
@@ -22,10 +24,16 @@ fn create_key(index: u64) -> String {
 }
 
 fn create_rows(indexes: Range<u64>) -> RowBody {
-    let keys: ArrayRef = Arc::new(StringArray::from_iter_values(
-        indexes.clone().map(create_key),
-    ));
-    let values: ArrayRef = Arc::new(Int64Array::from_iter_values(indexes.map(|_| 0)));
+    let keys: ArrayRef = Arc::new(StringArray::from_iter_values(indexes.map(create_key)));
+    encode_rows(keys, 0)
+}
+
+fn create_integer_rows(keys: impl IntoIterator<Item = i64>, value: i64) -> RowBody {
+    encode_rows(Arc::new(Int64Array::from_iter_values(keys)), value)
+}
+
+fn encode_rows(keys: ArrayRef, value: i64) -> RowBody {
+    let values: ArrayRef = Arc::new(Int64Array::from_value(value, keys.len()));
     let batch = RecordBatch::try_from_iter([("id", keys), ("value", values)]).unwrap();
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
     writer.write(&batch).unwrap();
@@ -138,4 +146,128 @@ async fn a_missing_lookup_is_replaced_by_a_scan() {
         .await
         .unwrap();
     assert_eq!(cluster.read_manifest(Strong).await.count_live_rows(), 800);
+}
+
+/// Appends one fragment for each of `parts`, in one commit.
+async fn append_parts(cluster: &Cluster, parts: impl IntoIterator<Item = RowBody>) {
+    let (writer, mut part_count) = (cluster.create_writer(), 0);
+    let id = writer.open_append(TABLE, None).await.unwrap();
+    for part in parts {
+        let write = writer.write_part(TABLE, id, part_count, part);
+        write.await.unwrap();
+        part_count += 1;
+    }
+    writer.commit_append(TABLE, id, part_count).await.unwrap();
+}
+
+/// Returns the reads and the transferred bytes of an upsert, on a node that has cached only the manifest.
+async fn measure_upsert(cluster: &Cluster, keys: &[i64]) -> (u64, u64) {
+    let writer = cluster.create_writer();
+    let writer = writer.with_loader(cluster.leader.loader().clone());
+    let start = cluster.store.get_counters();
+    let rows = create_integer_rows(keys.iter().copied(), 1);
+    writer.upsert(TABLE, rows, None).await.unwrap();
+    let cost = cluster.store.get_counters() - start;
+    (cost.get_count, cost.read_bytes + cost.written_bytes)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_is_searched_only_in_the_lookups_whose_fragments_may_hold_it() {
+    const RANGE_ROW_COUNT: i64 = 240_000;
+    const KEY_COUNT: i64 = 12;
+    let mut costs = Vec::new();
+    for range_count in [2, KEY_COUNT] {
+        let (cluster, row_count) = (Cluster::new().await, range_count * RANGE_ROW_COUNT);
+        for start in (0..row_count).step_by(RANGE_ROW_COUNT as usize) {
+            let list_keys = |index| (start + index..start + RANGE_ROW_COUNT).step_by(6);
+            let parts = (0..6).map(|index| create_integer_rows(list_keys(index), 0));
+            append_parts(&cluster, parts).await;
+        }
+        let keys = Vec::from_iter((0..KEY_COUNT).map(|it| 100 + it * (row_count / KEY_COUNT + 1)));
+        costs.push(measure_upsert(&cluster, &keys).await);
+        let manifest = cluster.read_manifest(Strong).await;
+        assert_eq!(manifest.count_live_rows(), row_count as u64);
+    }
+    // Each further lookup costs its last blocks, and the table of its checksums.
+    let [(small_count, small_bytes), (large_count, large_bytes)] = costs[..] else {
+        unreachable!()
+    };
+    assert!(
+        large_count <= small_count + 3 * KEY_COUNT as u64,
+        "{costs:?}"
+    );
+    assert!(large_bytes <= 2 * small_bytes, "{costs:?}");
+}
+
+/// The table gets ordered, overlapping and repeated keys, and loses lookups.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_writes_find_exactly_the_rows_of_their_keys() {
+    for seed in 0..8 {
+        let (cluster, mut random) = (Cluster::new().await, StdRng::seed_from_u64(seed));
+        let (writer, mut model) = (cluster.create_writer(), BTreeMap::<i64, Vec<i64>>::new());
+        let mut lost_count = 0;
+        for value in 0..80 {
+            let (start, width) = (
+                random.random_range(0..20) * 50,
+                [50, 1000][random.random_range(0..2)],
+            );
+            let key_count = random.random_range(1..30);
+            let mut generate_keys = || {
+                Vec::from_iter(
+                    (0..key_count).map(|_| (start + random.random_range(0..width)) % 1000),
+                )
+            };
+            let parts = [(); 7].map(|()| generate_keys());
+            let keys = &parts[0];
+            match if value == 0 {
+                0
+            } else {
+                random.random_range(0..10)
+            } {
+                0..2 => {
+                    let bodies = parts
+                        .iter()
+                        .map(|it| create_integer_rows(it.clone(), value));
+                    append_parts(&cluster, bodies).await;
+                    for key in parts.concat() {
+                        model.entry(key).or_default().push(value);
+                    }
+                }
+                2..7 => {
+                    let rows = create_integer_rows(keys.clone(), value);
+                    writer.upsert(TABLE, rows, None).await.unwrap();
+                    model.extend(keys.iter().map(|&key| (key, vec![value])));
+                }
+                7..9 => {
+                    let list = Vec::from_iter(keys.iter().map(i64::to_string)).join(", ");
+                    let result = writer.delete(TABLE, &format!("id IN ({list})"), None).await;
+                    let expected = keys.iter().filter_map(|key| model.remove(key)).flatten();
+                    assert_eq!(result.unwrap().row_count, expected.count() as u64);
+                }
+                _ => {
+                    let manifest = cluster.read_manifest(Strong).await;
+                    let lookups = manifest
+                        .fragments
+                        .iter()
+                        .filter_map(|it| find_key_lookup(it));
+                    if let Some(lookup) = lookups.choose(&mut random) {
+                        cluster.store.delete(&[&lookup.path]).await.unwrap();
+                        lost_count += 1;
+                    }
+                }
+            }
+            let rows = cluster.read_rows(Strong).await;
+            let mut actual: Vec<(i64, i64)> = serde_json::from_value(rows).unwrap();
+            actual.sort_unstable();
+            let expected = model
+                .iter()
+                .flat_map(|(&key, it)| it.iter().map(move |&it| (key, it)));
+            assert_eq!(
+                actual,
+                Vec::from_iter(expected),
+                "seed {seed}, write {value}"
+            );
+        }
+        assert!(lost_count > 0, "seed {seed}");
+    }
 }
