@@ -162,7 +162,10 @@ impl QueryEngine {
                 Err(Error::unavailable(format!("{error} during the query")).into())
             }
             Some(Err(error))
-                if matches!(error.kind, ErrorKind::InvalidInput | ErrorKind::TooLarge) =>
+                if matches!(
+                    error.kind,
+                    ErrorKind::InvalidInput | ErrorKind::TooLarge | ErrorKind::NotFound
+                ) =>
             {
                 let checked_version = Some(CheckedVersion {
                     number: lease.record().id.number,

@@ -79,7 +79,7 @@ def _decode_error(url: str, status: int, content: memoryview) -> errors.Stagedex
         return error
     refusal = _ERROR_TYPES.get(status, errors.StagedexError)(message)
     refusal.request_id = request_id
-    if isinstance(refusal, errors.InvalidInputError) and version is not None:
+    if version is not None:
         refusal._checked_version = (version, staleness_ms)
     return refusal
 

@@ -8,13 +8,12 @@ class StagedexError(Exception):
 
     # The id of the last attempt in the node's log, if a node reported the error.
     request_id: str | None = None
+    # The number and the `staleness_ms` of the version for which a query was refused.
+    _checked_version: tuple[int, int] | None = None
 
 
 class InvalidInputError(StagedexError, ValueError):
     """The request is invalid or exceeds a limit. Nothing changed."""
-
-    # The number and the `staleness_ms` of the version for which a query was refused.
-    _checked_version: tuple[int, int] | None = None
 
 
 class AuthenticationError(StagedexError):
@@ -22,7 +21,7 @@ class AuthenticationError(StagedexError):
 
 
 class NotFoundError(StagedexError):
-    """The table or build does not exist."""
+    """The table, the build or the row of a `vector_key` does not exist."""
 
 
 class ConflictError(StagedexError):

@@ -16,7 +16,7 @@ from ._results import convert_to_list, convert_to_pandas, convert_to_polars
 from ._runtime import T, run_blocking
 from ._transport import ARROW_MEDIA_TYPE, Transport, encode_json, format_path
 from ._versions import VersionTracker
-from .errors import InvalidInputError
+from .errors import InvalidInputError, StagedexError
 from .indexes import list_names
 from .responses import Metric
 
@@ -319,8 +319,8 @@ class QueryBuilder:
         try:
             result = await self._send_request()
             needs_repeat = is_outdated(result.version, result.staleness_ms)
-        except InvalidInputError as error:
-            # An outdated version may lack a column or an index.
+        except StagedexError as error:
+            # An outdated version may lack a column, an index or the row of `vector_key`.
             needs_repeat = error._checked_version is not None and is_outdated(
                 *error._checked_version
             )

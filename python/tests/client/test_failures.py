@@ -119,6 +119,25 @@ def test_connection_reads_its_writes_on_another_node(lagging_cluster: tuple[Clus
     assert stale_count > 0, "the query node never lagged, so the test proves nothing"
 
 
+def test_vector_key_finds_a_row_that_the_connection_wrote(lagging_cluster):
+    cluster, lagging_url = lagging_cluster
+    statuses = []
+
+    def route_request(path, forward):
+        response = forward(lagging_url if path.endswith("/query") else cluster.list_urls()[0])
+        statuses.append(response.status)
+        return response
+
+    with start_proxy(route_request) as url:
+        table = cluster.connect([url]).create_table("vectors")
+        for key in range(20):
+            table.add([{"id": key, "embedding": [float(key), 1.0]}])
+            table.search().vector_key(key).execute()
+        assert 404 in statuses, "the query node never lagged, so the test proves nothing"
+        with pytest.raises(stagedex.NotFoundError):
+            table.search().vector_key(-1).execute()
+
+
 @pytest.mark.parametrize("call", ["query", "list_versions", "list_files", "verify"])
 def test_connection_never_reads_a_version_before_one_that_it_saw(cluster, table, call):
     old_version = table.add([{"id": 1}])["version"]
