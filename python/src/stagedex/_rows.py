@@ -31,6 +31,7 @@ _OMITTED_FIELD_METADATA_KEY = "stagedex:omits_field"
 _LOSSY_DUCKDB_TYPES = {"bignum", "bit", "time with time zone", "uhugeint", "varint"}
 # Earlier IPC writers shift the strings of a slice whose first value offset is not 0.
 _MIN_PYARROW_VERSION = 21
+_MIN_STREAMING_DUCKDB_VERSION = 2
 
 if int(pa.__version__.partition(".")[0]) < _MIN_PYARROW_VERSION:
     raise ImportError(f"stagedex needs pyarrow>={_MIN_PYARROW_VERSION}, not {pa.__version__}")
@@ -193,9 +194,18 @@ def _convert_to_arrow(
     if is_instance(rows, "duckdb", "DuckDBPyRelation"):
         for name, data_type in zip(rows.columns, rows.types, strict=True):
             _check_duckdb_type(name, data_type)
+        if _has_unreliable_duckdb_streams():
+            return rows.to_arrow_table()
     if hasattr(rows, "__arrow_c_stream__") and not _has_objects(rows):
         return rows
     return _convert_dicts(list(rows), get_columns, is_repeatable)
+
+
+def _has_unreliable_duckdb_streams() -> bool:
+    """DuckDB 1.x ends a stream like a complete one when its connection runs another query."""
+    import duckdb
+
+    return int(duckdb.__version__.partition(".")[0]) < _MIN_STREAMING_DUCKDB_VERSION
 
 
 def _create_duckdb_error(column_name: str, type_name: object) -> InvalidInputError:

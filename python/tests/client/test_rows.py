@@ -236,3 +236,13 @@ def test_string_views_are_sent_once(convert):
     rows = pa.table({"body": pa.array(["x" * 1000] * 20_000, pa.string_view())})
     body = _rows.encode_batches(list(_rows.read_batches(convert(rows), list)))
     assert len(body) < 21_000_000
+
+
+def test_relation_of_duckdb_1_is_not_streamed(monkeypatch):
+    """Another query of the connection ends a stream, and DuckDB 1.x reports no error for that."""
+    monkeypatch.setattr(duckdb, "__version__", "1.5.6")
+    source = duckdb.connect()
+    batches = _rows.read_batches(source.sql("FROM range(2_500_000)"), list)
+    row_count = next(batches).num_rows
+    source.sql("SELECT 1").fetchall()
+    assert row_count + sum(batch.num_rows for batch in batches) == 2_500_000
