@@ -1,7 +1,5 @@
 //! Index definitions as clients give them, and the resolution of their omitted options.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use stagedex_core::{IndexKind, IndexSpec, Metric, QuantizerKind, TOKENIZER_VERSION, TargetRecall};
 use utoipa::ToSchema;
@@ -51,7 +49,8 @@ impl IndexDefinition {
         }
     }
 
-    /// Sets the omitted options to those of `existing`, if that has the same type and columns.
+    /// Sets the omitted options to those of `existing`, if that has the same type. The options of a
+    /// vector index suit one embedding model, so they also require the same column.
     pub(crate) fn inherit_options(&mut self, existing: &IndexKind) {
         match (self, existing) {
             (
@@ -78,18 +77,17 @@ impl IndexDefinition {
             }
             (
                 Self::Text {
-                    columns,
                     tokenizer,
                     positions,
                     ..
                 },
                 IndexKind::Text {
-                    columns: existing_columns,
+                    columns: _,
                     tokenizer: existing_tokenizer,
                     positions: existing_positions,
                     tokenizer_version: _,
                 },
-            ) if BTreeSet::from_iter(&*columns) == BTreeSet::from_iter(existing_columns) => {
+            ) => {
                 *tokenizer = tokenizer.take().or_else(|| existing_tokenizer.clone());
                 positions.get_or_insert(*existing_positions);
             }
@@ -183,13 +181,13 @@ mod tests {
     #[test]
     fn rebuild_inherits_the_tokenizer_but_not_its_version() {
         let existing = create_text_kind(&["a", "b"], Some("french"), TOKENIZER_VERSION - 1);
-        for (columns, tokenizer) in [(&["b", "a"][..], Some("french")), (&["a"], None)] {
+        for columns in [&["b", "a"][..], &["a"], &["a", "b", "c"]] {
             let mut definition = IndexDefinition::from(IndexSpec {
                 name: "words".into(),
                 kind: create_text_kind(columns, None, TOKENIZER_VERSION - 1),
             });
             definition.inherit_options(&existing);
-            let expected = create_text_kind(columns, tokenizer, TOKENIZER_VERSION);
+            let expected = create_text_kind(columns, Some("french"), TOKENIZER_VERSION);
             assert_eq!(IndexSpec::from(definition).kind, expected);
         }
     }

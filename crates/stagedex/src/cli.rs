@@ -153,10 +153,11 @@ fn run_on_runtime(command: impl Future<Output = Result<()>>, thread_count: usize
     result
 }
 
-/// Makes every flag of every subcommand also read `STAGEDEX_<FLAG>`.
+/// Makes every flag of every subcommand also read `STAGEDEX_<FLAG>`, except `--version`: images and
+/// installers set `STAGEDEX_VERSION` to a release, which must not select a table's version.
 fn add_environment_variables(command: clap::Command) -> clap::Command {
     let command = command.mut_args(|argument| {
-        let Some(flag) = argument.get_long() else {
+        let Some(flag) = argument.get_long().filter(|flag| *flag != "version") else {
             return argument;
         };
         let name = format!("STAGEDEX_{}", flag.to_uppercase().replace('-', "_"));

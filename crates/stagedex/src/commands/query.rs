@@ -174,11 +174,11 @@ pub(crate) async fn run_query(args: QueryArgs) -> Result<()> {
         text_index: args.text_index,
         text_columns: args.text_columns,
         operator: args.operator,
-        text_weights: args.text_weights.map(BTreeMap::from_iter),
+        text_weights: args.text_weights.map(collect_weights).transpose()?,
         combine: args.combine,
         prefix: args.prefix.then_some(true),
         max_edits: args.max_edits,
-        synonyms: args.synonyms.map(BTreeMap::from_iter),
+        synonyms: args.synonyms.map(merge_synonyms),
         timeout_ms: args.timeout_ms,
         version: args.version,
         staged_build: args.staged_build,
@@ -218,6 +218,27 @@ pub(crate) async fn run_verify(args: VerifyArgs) -> Result<()> {
     })?;
     ensure!(response.ok, "{subject} failed verification");
     Ok(())
+}
+
+fn collect_weights(entries: Vec<(String, f64)>) -> Result<BTreeMap<String, f64>> {
+    let mut weights = BTreeMap::new();
+    for (column, weight) in entries {
+        let earlier = weights.insert(column.clone(), weight);
+        ensure!(
+            earlier.is_none(),
+            "--text-weights has column {column:?} twice"
+        );
+    }
+    Ok(weights)
+}
+
+/// A repeated word has the synonyms of all its entries.
+fn merge_synonyms(entries: Vec<(String, Vec<String>)>) -> BTreeMap<String, Vec<String>> {
+    let mut merged = BTreeMap::<_, Vec<_>>::new();
+    for (word, synonyms) in entries {
+        merged.entry(word).or_default().extend(synonyms);
+    }
+    merged
 }
 
 fn parse_weight(text: &str) -> Result<(String, f64)> {
