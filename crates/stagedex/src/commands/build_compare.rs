@@ -1,6 +1,6 @@
 //! `stagedex build compare`: replays queries against the served indexes and against a staged build.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -11,10 +11,15 @@ use serde_json::value::RawValue;
 use super::ClientArgs;
 use super::demo::compute_percentile_ms;
 use super::output::format_table;
-use crate::api::{Consistency, QueryRequest, QueryResponse};
-use crate::client::Client;
+use crate::api::{Consistency, FacetCount, QueryRequest, QueryResponse};
+use crate::client::{Client, ClientError};
 
 const LISTED_QUERY_COUNT: usize = 5;
+/// The rounding error that a mean of fractions may have.
+const OVERLAP_TOLERANCE: f64 = 1e-9;
+
+/// One part of a response, as the count of each item: its keys, its matches, or a facet's values.
+type ItemCounts = BTreeMap<String, u64>;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct CompareArgs {
@@ -30,6 +35,8 @@ pub(super) struct CompareArgs {
 #[derive(Serialize)]
 struct Comparison {
     query_count: usize,
+    /// The queries that find nothing on either side. The mean omits them.
+    skipped_query_count: usize,
     mean_overlap: f64,
     served: SideReport,
     staged: SideReport,
@@ -40,7 +47,7 @@ struct Comparison {
 #[derive(Serialize)]
 struct QueryOverlap {
     line: usize,
-    /// The rows that both results have, as a fraction of the longer one. It is 1 if both are empty.
+    /// The lowest of those of the rows, of `match_count` and of each facet.
     overlap: f64,
 }
 
@@ -60,13 +67,13 @@ struct Side {
 }
 
 impl Side {
-    /// Returns the JSON text of each row's value in `key_column`.
+    /// Returns the parts of the response, or none if this side lacks the row of `vector_key`.
     async fn run_query(
         &mut self,
         client: &Client,
         (table, key_column): (&str, &str),
         query: &QueryRequest,
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<Vec<ItemCounts>> {
         // Every read of a staged build reads the head, as a strong one does. A bounded one does not
         // also wait for a replacement to resolve the latest writes.
         let consistency = match self.staged_build {
@@ -79,12 +86,17 @@ impl Side {
             ..query.clone()
         };
         let start_time = Instant::now();
-        let response: QueryResponse = client.query(table, &request).await?;
+        let response = client.query(table, &request).await;
         self.latencies.push(start_time.elapsed());
-        let rows: Vec<BTreeMap<String, Box<RawValue>>> = response.decode_rows()?;
-        self.empty_result_count += usize::from(rows.is_empty());
-        let keys = rows.iter().filter_map(|row| row.get(key_column));
-        Ok(keys.map(|key| key.get().to_owned()).collect())
+        let parts = match response {
+            Err(ClientError::Api {
+                status: 404,
+                detail,
+            }) if detail.version.is_some() && query.vector_key.is_some() => Vec::new(),
+            response => list_parts(&response?, key_column)?,
+        };
+        self.empty_result_count += usize::from(parts.iter().all(|part| count_items(part) == 0));
+        Ok(parts)
     }
 
     fn create_report(mut self) -> SideReport {
@@ -94,6 +106,46 @@ impl Side {
             empty_result_count: self.empty_result_count,
         }
     }
+}
+
+fn list_parts(response: &QueryResponse, key_column: &str) -> Result<Vec<ItemCounts>> {
+    let rows: Vec<BTreeMap<String, Box<RawValue>>> = response.decode_rows()?;
+    let keys = rows.iter().filter_map(|row| row.get(key_column));
+    let mut parts = vec![
+        keys.map(|key| (key.get().to_owned(), 1)).collect(),
+        ItemCounts::from_iter(response.match_count.map(|count| (String::new(), count))),
+    ];
+    for facet in response.facets.iter().flatten() {
+        let mut counts = ItemCounts::new();
+        for entry in facet {
+            let (item, count) = match entry {
+                FacetCount::Value { value, count } => (value.to_string(), count),
+                FacetCount::Range { from, to, count } => (format!("{from}..{to}"), count),
+            };
+            *counts.entry(item).or_default() += count;
+        }
+        parts.push(counts);
+    }
+    Ok(parts)
+}
+
+fn count_items(part: &ItemCounts) -> u64 {
+    part.values().sum()
+}
+
+/// Returns the lowest overlap of any part: the items that both sides have, as a fraction of the
+/// larger side. Returns `None` if neither has any item.
+fn compute_overlap(left: &[ItemCounts], right: &[ItemCounts]) -> Option<f64> {
+    let empty = ItemCounts::new();
+    let overlaps = (0..left.len().max(right.len())).filter_map(|index| {
+        let [left, right] = [left, right].map(|parts| parts.get(index).unwrap_or(&empty));
+        let shared = left
+            .iter()
+            .filter_map(|(item, count)| Some(count.min(right.get(item)?)));
+        let total_count = count_items(left).max(count_items(right));
+        (total_count > 0).then(|| shared.sum::<u64>() as f64 / total_count as f64)
+    });
+    overlaps.reduce(f64::min)
 }
 
 pub(super) async fn run(args: &CompareArgs, client: &Client, output: &ClientArgs) -> Result<()> {
@@ -111,22 +163,24 @@ pub(super) async fn run(args: &CompareArgs, client: &Client, output: &ClientArgs
             let result = sides[side].run_query(client, (&args.table, &key_column), query);
             results.push(result.await.with_context(|| describe_line(args, *line))?);
         }
-        let overlap = match results[0].len().max(results[1].len()) {
-            0 => 1.0,
-            row_count => results[0].intersection(&results[1]).count() as f64 / row_count as f64,
-        };
-        overlaps.push(QueryOverlap {
-            line: *line,
-            overlap,
-        });
+        let line = *line;
+        let overlap = compute_overlap(&results[0], &results[1]);
+        overlaps.extend(overlap.map(|overlap| QueryOverlap { line, overlap }));
     }
-    let mean_overlap = overlaps.iter().map(|it| it.overlap).sum::<f64>() / queries.len() as f64;
+    ensure!(
+        !overlaps.is_empty(),
+        "no query of {} finds a row on either side, so nothing was compared",
+        args.file.display()
+    );
+    let skipped_query_count = queries.len() - overlaps.len();
+    let mean_overlap = overlaps.iter().map(|it| it.overlap).sum::<f64>() / overlaps.len() as f64;
     overlaps.retain(|it| it.overlap < 1.0);
     overlaps.sort_by(|left, right| left.overlap.total_cmp(&right.overlap));
     overlaps.truncate(LISTED_QUERY_COUNT);
     let [served, staged] = sides.map(Side::create_report);
     let comparison = Comparison {
         query_count: queries.len(),
+        skipped_query_count,
         mean_overlap,
         served,
         staged,
@@ -135,7 +189,7 @@ pub(super) async fn run(args: &CompareArgs, client: &Client, output: &ClientArgs
     output.print_response(&comparison, format_comparison)?;
     let min_overlap = args.min_overlap.unwrap_or(0.0);
     ensure!(
-        mean_overlap >= min_overlap,
+        mean_overlap + OVERLAP_TOLERANCE >= min_overlap,
         "the mean overlap is {mean_overlap:.3}, below --min-overlap {min_overlap}"
     );
     Ok(())
@@ -148,7 +202,7 @@ fn read_queries(args: &CompareArgs) -> Result<Vec<(usize, QueryRequest)>> {
         std::fs::read_to_string(&args.file).with_context(|| format!("cannot read {path}"))?;
     let mut queries = Vec::new();
     for (line, text) in (1..)
-        .zip(text.lines())
+        .zip(text.trim_start_matches('\u{FEFF}').lines())
         .filter(|(_, it)| !it.trim().is_empty())
     {
         let query: QueryRequest =
@@ -192,7 +246,7 @@ fn format_comparison(comparison: &Comparison) -> String {
     });
     let mut text = format!(
         "Mean overlap of {} queries: {:.3}\n\n{}",
-        comparison.query_count,
+        comparison.query_count - comparison.skipped_query_count,
         comparison.mean_overlap,
         format_table(&["INDEXES", "P50", "P99", "EMPTY RESULTS"], rows)
     );
