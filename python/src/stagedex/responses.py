@@ -47,6 +47,7 @@ class TableDescription(TypedDict):
     replica_count: int
     row_count: int
     schema: list[ColumnDescription]
+    widening_columns: NotRequired[dict[str, dict[str, bool]]]
     indexes: list[IndexDescription]
 
 

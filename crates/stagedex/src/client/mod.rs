@@ -2,6 +2,7 @@
 
 mod error;
 mod file_part;
+mod local_inputs;
 mod operations;
 mod request;
 
@@ -40,6 +41,7 @@ pub struct Client {
     endpoints: Arc<Endpoints>,
     http: reqwest::Client,
     api_key: Option<Secret>,
+    idempotency_key: Option<String>,
     retry_timeout: Duration,
     request_timeout: Option<Duration>,
 }
@@ -81,6 +83,7 @@ impl Client {
                 has_connected: AtomicBool::new(false),
             }),
             api_key: None,
+            idempotency_key: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             request_timeout: None,
         })
@@ -89,6 +92,13 @@ impl Client {
     #[must_use]
     pub fn with_api_key(self, api_key: Option<Secret>) -> Self {
         Self { api_key, ..self }
+    }
+
+    /// Returns a client for one write, which carries `key` instead of a random idempotency key.
+    #[must_use]
+    pub fn with_idempotency_key(mut self, key: String) -> Self {
+        self.idempotency_key = Some(key);
+        self
     }
 
     /// Starts no attempt later than `retry_timeout` after the first one failed. The default is
@@ -110,6 +120,11 @@ impl Client {
         &self.endpoints.urls
     }
 
+    /// Whether a request of this client, or of a clone, may have reached a node.
+    pub(crate) fn has_connected(&self) -> bool {
+        self.endpoints.has_connected.load(Relaxed)
+    }
+
     pub(crate) fn get_api_key(&self) -> Option<&Secret> {
         self.api_key.as_ref()
     }
@@ -127,8 +142,11 @@ impl Client {
             preferred_index,
             has_connected,
         } = &*self.endpoints;
-        let generate_key = || request.is_write.then(crate::api::generate_idempotency_key);
-        let idempotency_key = request.idempotency_key.clone().or_else(generate_key);
+        let idempotency_key = request.is_write.then(|| {
+            let key = request.idempotency_key.as_ref();
+            let key = key.or(self.idempotency_key.as_ref()).cloned();
+            key.unwrap_or_else(crate::api::generate_idempotency_key)
+        });
         let retry_timeout = self.retry_timeout.min(request.max_retry_timeout);
         let mut first_failure_time = None;
         let mut delay = MIN_RETRY_DELAY;

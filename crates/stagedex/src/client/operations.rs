@@ -11,10 +11,10 @@ use super::{Client, ClientError, Request, Result, Rows};
 use crate::api::{
     AddColumnResponse, BuildList, BuildPlan, BuildRequest, BuildState, BuildStatus, BuildTimeline,
     CleanupRequest, CleanupResponse, ClusterStatus, ColumnDescription, CommitTransactionRequest,
-    CreateTableRequest, DeleteRequest, DropIndexResponse, FileList, ImportRequest, PartResult,
-    ProcessUsage, QueryRequest, QueryResponse, RepairRequest, RepairResponse, RestoreRequest,
-    RestoreResponse, TableDescription, TableList, TransactionResponse, VerifyRequest,
-    VerifyResponse, VersionList, WriteResult,
+    CreateTableRequest, DeleteRequest, DropIndexResponse, ErrorCode, FileList, ImportRequest,
+    PartResult, ProcessUsage, QueryRequest, QueryResponse, RepairRequest, RepairResponse,
+    RestoreRequest, RestoreResponse, TableDescription, TableList, TransactionResponse,
+    VerifyRequest, VerifyResponse, VersionList, WriteResult,
 };
 
 /// The time between reports of a build's progress. Its end is reported at once.
@@ -114,8 +114,21 @@ impl Client {
         rows: Rows,
         column: Option<&str>,
     ) -> Result<WriteResult> {
-        let request = Request::post(&["v1", "tables", table, "upsert"]);
-        let request = request.with_parameter("if_greater", column);
+        self.change_rows((table, "upsert"), rows, column, &[]).await
+    }
+
+    /// Sends `rows` to the `route` upsert or update. The untyped columns `string_names` become `string`.
+    pub(crate) async fn change_rows(
+        &self,
+        (table, route): (&str, &str),
+        rows: Rows,
+        if_greater: Option<&str>,
+        string_names: &[String],
+    ) -> Result<WriteResult> {
+        let string_names = (!string_names.is_empty()).then(|| serde_json::json!(string_names));
+        let request = Request::post(&["v1", "tables", table, route])
+            .with_parameter("if_greater", if_greater)
+            .with_parameter("string_column_names", string_names);
         self.send(request.with_rows(rows)).await
     }
 
@@ -130,9 +143,7 @@ impl Client {
         rows: Rows,
         column: Option<&str>,
     ) -> Result<WriteResult> {
-        let request = Request::post(&["v1", "tables", table, "update"]);
-        let request = request.with_parameter("if_greater", column);
-        self.send(request.with_rows(rows)).await
+        self.change_rows((table, "update"), rows, column, &[]).await
     }
 
     pub async fn add_column(
@@ -160,9 +171,22 @@ impl Client {
         concurrency: usize,
         on_part: impl Fn(u64),
     ) -> Result<WriteResult> {
+        self.append_parts_with_strings(table, parts, Vec::new(), concurrency, on_part)
+            .await
+    }
+
+    /// Like [`Self::append_parts`], but the untyped columns `string_names` get the type `string`.
+    pub async fn append_parts_with_strings(
+        &self,
+        table: &str,
+        parts: Vec<Rows>,
+        string_names: Vec<String>,
+        concurrency: usize,
+        on_part: impl Fn(u64),
+    ) -> Result<WriteResult> {
         let description = self.get_table(table, None).await?;
         let mut has_schema = !description.schema.is_empty();
-        let string_names = Rows::list_string_names(&parts, description).await;
+        let string_names = Rows::list_string_names(&parts, description, string_names).await;
         let string_names = &(!string_names.is_empty()).then(|| serde_json::json!(string_names));
         let on_part = &on_part;
         let part_count = parts.len() as u32;
@@ -195,7 +219,14 @@ impl Client {
                 .await
         };
         let result = result.await;
-        if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+        // With a reused key, the transaction is that of another append, which may be running.
+        let may_be_shared = |error: &ClientError| {
+            self.idempotency_key.is_some() && error.get_code() == Some(ErrorCode::Conflict)
+        };
+        if result
+            .as_ref()
+            .is_err_and(|error| !error.is_retryable() && !may_be_shared(error))
+        {
             // If this fails too, the transaction ends after the orphan timeout.
             let client = self.clone().with_retry_timeout(Duration::ZERO);
             let _ = client.abort_transaction(table, transaction_id).await;

@@ -1,6 +1,5 @@
 //! A request that can be sent more than once.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,12 +7,10 @@ use bytes::Bytes;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, Url};
 use serde::Serialize;
-use stagedex_core::ColumnType;
-use stagedex_rows::Input;
 use tokio_util::io::ReaderStream;
 
 use super::{ClientError, FilePart, Result};
-use crate::api::{RowFormat, TableDescription};
+use crate::api::RowFormat;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(45);
 const FILE_BUFFER_BYTES: usize = 1 << 20;
@@ -32,64 +29,6 @@ impl Rows {
     pub fn from_json(rows: impl IntoIterator<Item = serde_json::Value>) -> Self {
         let lines: String = rows.into_iter().map(|row| format!("{row}\n")).collect();
         Self::Memory(RowFormat::JsonLines, lines.into())
-    }
-
-    /// Returns the columns that the first file of JSON Lines among `parts` omits, as exports do with
-    /// nulls, and that a later one has. A file that cannot be read is skipped, since its upload reports that.
-    pub(super) async fn list_omitted_names(parts: &[Self]) -> Vec<String> {
-        let inputs = Self::open_files(parts, RowFormat::JsonLines);
-        let list_names = |input: Input| input.list_json_names().ok().filter(|it| !it.is_empty());
-        let scan = tokio::task::spawn_blocking(move || {
-            let mut files = inputs.filter_map(list_names);
-            let first_names = files.next().unwrap_or_default();
-            Vec::from_iter(&files.flatten().collect::<BTreeSet<_>>() - &first_names)
-        });
-        scan.await.unwrap_or_default()
-    }
-
-    /// Returns the columns whose first values in the CSV files among `parts` are strings. Another file
-    /// may have only digits in them. It reads files until each column that may be untyped in `table`
-    /// has had a value.
-    pub(super) async fn list_string_names(parts: &[Self], table: TableDescription) -> Vec<String> {
-        let inputs = Self::open_files(parts, RowFormat::Csv);
-        let may_be_untyped = move |name: &str| {
-            let column = table.schema.iter().find(|column| column.name == name);
-            column.map_or(table.schema.is_empty(), |it| it.column_type == "string")
-        };
-        let scan = tokio::task::spawn_blocking(move || {
-            let mut types = BTreeMap::new();
-            for schema in inputs.filter_map(|input| input.infer_schema(&table.key).ok()?) {
-                for column in schema
-                    .columns
-                    .into_iter()
-                    .filter(|it| may_be_untyped(&it.name))
-                {
-                    let column_type = (!column.is_untyped()).then_some(column.column_type);
-                    let entry = types.entry(column.name).or_insert(None);
-                    *entry = entry.take().or(column_type);
-                }
-                if types.values().all(Option::is_some) {
-                    break;
-                }
-            }
-            types.retain(|_, column_type| *column_type == Some(ColumnType::Text));
-            types.into_keys().collect()
-        });
-        scan.await.unwrap_or_default()
-    }
-
-    /// Iterates over the whole files of `format` among `parts` that can be opened, if there are several.
-    fn open_files(parts: &[Self], format: RowFormat) -> impl Iterator<Item = Input> + use<> {
-        let mut paths = Vec::from_iter(parts.iter().filter_map(|rows| match rows {
-            Self::File(own_format, path) if *own_format == format => Some(path.clone()),
-            _ => None,
-        }));
-        if paths.len() < 2 {
-            paths.clear();
-        }
-        let open =
-            move |path| Input::from_text_file("", format, std::fs::File::open(path).ok()?).ok();
-        paths.into_iter().filter_map(open)
     }
 
     pub(super) fn get_file_name(&self) -> Option<String> {
@@ -124,7 +63,7 @@ pub struct Request {
     parameters: Vec<(&'static str, String)>,
     body: Body,
     pub(super) is_write: bool,
-    /// Without it, a write gets a random key.
+    /// Without it, a write gets the client's key, or a random one.
     pub(super) idempotency_key: Option<String>,
     pub(super) timeout: Option<Duration>,
     pub(super) max_retry_timeout: Duration,

@@ -122,6 +122,9 @@ enum BuildCommand {
     Retry {
         table: String,
         build_id: String,
+        /// A repeat of the command with this key waits for the first retry instead of starting another
+        #[arg(long, value_name = "KEY")]
+        idempotency_key: Option<String>,
         /// Return once the build is submitted
         #[arg(long)]
         no_wait: bool,
@@ -153,8 +156,12 @@ pub(crate) async fn run(args: BuildArgs) -> Result<()> {
         Some(BuildCommand::Retry {
             table,
             build_id,
+            idempotency_key,
             no_wait,
-        }) => (table, client.retry_build(table, build_id).await?, *no_wait),
+        }) => {
+            let retry = client.retry_build_with_key(table, build_id, idempotency_key.clone());
+            (table, retry.await?, *no_wait)
+        }
         Some(BuildCommand::Publish {
             table,
             build_id,

@@ -57,6 +57,23 @@ pub(super) fn find_whole_files(paths: &[PathBuf], format: Option<RowFormat>) -> 
         .collect()
 }
 
+/// Fails unless `paths` are in the order of their names. Otherwise either order may be the intended
+/// one, and the other would keep outdated rows.
+pub(super) fn check_argument_order(paths: &[PathBuf]) -> Result<()> {
+    for (first, second) in paths.iter().zip(paths.iter().skip(1)) {
+        let [left, right] = [first, second].map(|path| resolve_segments(path));
+        // A shell sorts whole paths, and a directory is walked by segments.
+        ensure!(
+            left <= right || left.as_os_str() <= right.as_os_str(),
+            "{} precedes {}, but files apply in the order of their names; sort the arguments, pass \
+             their directory, or run one command for each",
+            first.display(),
+            second.display()
+        );
+    }
+    Ok(())
+}
+
 /// Like [`find_whole_files`], but splits a large file into the parts of an append.
 pub(super) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
     let mut parts = Vec::new();

@@ -6,6 +6,7 @@ pub(crate) mod build_plan;
 pub(crate) mod cluster;
 pub mod demo;
 pub mod generate;
+mod idempotency;
 mod input_files;
 pub mod output;
 pub(crate) mod query;

@@ -8,11 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::ClientArgs;
 use super::build::{PublicationArgs, check_outcome, format_build, wait_with_progress};
-use super::input_files::{find_input_files, find_whole_files};
+use super::idempotency::{IdempotencyArgs, derive_file_key};
+use super::input_files::{check_argument_order, find_input_files, find_whole_files};
 use super::output::{create_progress_bar, format_row_count};
 use super::query::parse_variant;
 use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, SourceFormat, WriteResult};
-use crate::client::{Client, ClientError, Rows};
+use crate::client::Client;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct AppendArgs {
@@ -25,6 +26,9 @@ pub(crate) struct AppendArgs {
     /// parquet, arrows, jsonl or csv; for an import parquet, delta or iceberg [default: by extension]
     #[arg(long)]
     format: Option<String>,
+    /// Columns without a type yet that become string, even if CSV has numbers or dates in them
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    string_columns: Vec<String>,
     /// The Delta Lake version or the Iceberg snapshot id to import [default: the latest]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     source_version: Option<i64>,
@@ -43,6 +47,8 @@ pub(crate) struct AppendArgs {
     #[command(flatten)]
     publication: PublicationArgs,
     #[command(flatten)]
+    idempotency: IdempotencyArgs,
+    #[command(flatten)]
     client: ClientArgs,
 }
 
@@ -55,9 +61,14 @@ pub(crate) struct FileArgs {
     /// parquet, arrows, jsonl or csv [default: by extension]
     #[arg(long, value_parser = parse_format)]
     format: Option<RowFormat>,
+    /// Columns without a type yet that become string, even if CSV has numbers or dates in them
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    string_columns: Vec<String>,
     /// Replace a stored row only if the new value in this column is greater, or the stored one is null
     #[arg(long, value_name = "COLUMN")]
     if_greater: Option<String>,
+    #[command(flatten)]
+    idempotency: IdempotencyArgs,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -69,13 +80,20 @@ pub(crate) struct DeleteArgs {
     #[arg(long, allow_hyphen_values = true)]
     filter: String,
     #[command(flatten)]
+    idempotency: IdempotencyArgs,
+    #[command(flatten)]
     client: ClientArgs,
 }
 
 pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
+    let write = async |client: &Client, _: &str| append_inputs(&args, client).await;
+    args.idempotency.run_write(&args.client, write).await
+}
+
+async fn append_inputs(args: &AppendArgs, client: &Client) -> Result<()> {
     let mut locations = args.paths.iter().filter_map(|path| path.to_str());
     if let Some(source) = locations.find(|location| location.contains("://")) {
-        return run_import(&args, source).await;
+        return run_import(args, client, source).await;
     }
     let PublicationArgs {
         publish,
@@ -97,7 +115,6 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
         &args.paths,
         format.context("invalid --format for local files")?,
     )?;
-    let client = args.client.create_client()?;
     let bar = create_progress_bar("files", files.len() as u64);
     let total_row_count = AtomicU64::new(0);
     let on_part = |row_count| {
@@ -105,16 +122,22 @@ pub(crate) async fn run_append(args: AppendArgs) -> Result<()> {
         bar.set_message(format!("({})", format_row_count(total)));
         bar.inc(1);
     };
-    let append = client.append_parts(&args.table, files, args.parallelism.get(), on_part);
+    let (string_names, concurrency) = (args.string_columns.clone(), args.parallelism.get());
+    let append =
+        client.append_parts_with_strings(&args.table, files, string_names, concurrency, on_part);
     let result = append.await;
     bar.finish_and_clear();
     print_result(&args.client, "Appended", &result?)
 }
 
-async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
+async fn run_import(args: &AppendArgs, client: &Client, source: &str) -> Result<()> {
     ensure!(
         args.paths.len() == 1,
         "{source} must be the only input, because an import has one source"
+    );
+    ensure!(
+        args.string_columns.is_empty(),
+        "--string-columns requires local files, because the columns of an import have types"
     );
     let format = match args.format.as_deref() {
         None => None,
@@ -136,12 +159,11 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
         source_version: args.source_version,
         ignore_extensions: format == Some(SourceFormat::Parquet),
     };
-    let client = args.client.create_client()?;
     let build_id = client.create_import(&args.table, &request).await?.build_id;
     if !args.client.json {
         eprintln!("Importing as build {build_id}; it continues if you interrupt");
     }
-    let build = wait_with_progress(&client, &args.table, &build_id).await?;
+    let build = wait_with_progress(client, &args.table, &build_id).await?;
     if build.state == BuildState::Staged {
         return args.client.print_response(&build, format_build);
     }
@@ -170,52 +192,55 @@ async fn run_import(args: &AppendArgs, source: &str) -> Result<()> {
 }
 
 impl FileArgs {
-    /// Calls `write` with each file in turn. Of a key that two files have, the later row applies.
-    async fn write_files(
-        &self,
-        verb: &str,
-        write: impl AsyncFn(&Client, Rows) -> Result<WriteResult, ClientError>,
-    ) -> Result<()> {
+    /// Sends each file in turn to `route`. Of a key that two files have, the later row applies.
+    async fn write_files(&self, client: &Client, key: &str, route: &str) -> Result<WriteResult> {
+        check_argument_order(&self.paths)?;
         let files = find_whole_files(&self.paths, self.format)?;
-        let (client, file_count) = (self.client.create_client()?, files.len());
+        let (file_count, string_names) = (files.len(), &self.string_columns);
         let mut total: Option<WriteResult> = None;
         for (index, rows) in files.into_iter().enumerate() {
-            let result = write(&client, rows).await.map_err(anyhow::Error::from);
+            let client = (client.clone()).with_idempotency_key(derive_file_key(key, index));
+            let if_greater = self.if_greater.as_deref();
+            let write = client.change_rows((&self.table, route), rows, if_greater, string_names);
+            let result = write.await.map_err(anyhow::Error::from);
             let mut result = match &total {
                 None => result?,
                 Some(WriteResult { version, .. }) => result.with_context(|| {
-                    format!("{index} of {file_count} files were committed, up to version {version}")
+                    format!(
+                        "{index} of {file_count} files were committed, up to version {version}; a \
+                         repeat with --idempotency-key {key} continues after them"
+                    )
                 })?,
             };
             result.row_count += total.map_or(0, |total| total.row_count);
             total = Some(result);
         }
-        print_result(&self.client, verb, &total.context("there are no files")?)
+        total.context("there are no files")
+    }
+
+    async fn run_command(&self, route: &str, verb: &str) -> Result<()> {
+        let write = async |client: &Client, key: &str| {
+            let result = self.write_files(client, key, route).await?;
+            print_result(&self.client, verb, &result)
+        };
+        self.idempotency.run_write(&self.client, write).await
     }
 }
 
 pub(crate) async fn run_upsert(args: FileArgs) -> Result<()> {
-    let upsert = async |client: &Client, rows| {
-        client
-            .upsert_if_greater(&args.table, rows, args.if_greater.as_deref())
-            .await
-    };
-    args.write_files("Upserted", upsert).await
+    args.run_command("upsert", "Upserted").await
 }
 
 pub(crate) async fn run_update(args: FileArgs) -> Result<()> {
-    let update = async |client: &Client, rows| {
-        client
-            .update_if_greater(&args.table, rows, args.if_greater.as_deref())
-            .await
-    };
-    args.write_files("Updated", update).await
+    args.run_command("update", "Updated").await
 }
 
 pub(crate) async fn run_delete(args: DeleteArgs) -> Result<()> {
-    let client = args.client.create_client()?;
-    let response = client.delete_rows(&args.table, &args.filter).await?;
-    print_result(&args.client, "Deleted", &response)
+    let write = async |client: &Client, _: &str| {
+        let response = client.delete_rows(&args.table, &args.filter).await?;
+        print_result(&args.client, "Deleted", &response)
+    };
+    args.idempotency.run_write(&args.client, write).await
 }
 
 fn parse_format(extension: &str) -> Result<RowFormat> {

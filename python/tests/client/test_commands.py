@@ -1,0 +1,167 @@
+"""The client commands: repeats, several files, flags and `build compare`."""
+
+import json
+import re
+import subprocess
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness.cluster import API_KEY, EXECUTABLE
+from harness.proxies import start_proxy
+from stagedex import TextIndex
+
+
+@pytest.fixture
+def run_command(cluster, tmp_path):
+    def run(*arguments, **variables):
+        variables = {"STAGEDEX_URL": cluster.list_urls()[0], **variables}
+        return subprocess.run(
+            [EXECUTABLE, *arguments],
+            env={"STAGEDEX_API_KEY": API_KEY, **variables},
+            cwd=tmp_path,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+
+    return run
+
+
+def write_lines(path, *rows):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
+
+
+def read_values(table, column):
+    return [row[column] for row in table.search().select(column).consistency("strong").to_list()]
+
+
+def write_export(cluster, table, rows):
+    prefix = f"stagedex/incoming/{table.name}/"
+    pq.write_table(rows, f"{prefix}0.parquet", filesystem=cluster.open_store())
+    return f"s3://{prefix}"
+
+
+@pytest.mark.parametrize("command", ["append", "import", "upsert", "update", "delete"])
+def test_repeated_write_command_has_one_effect(cluster, table, tmp_path, run_command, command):
+    table.add([{"id": 1, "price": 1}])
+    for index in range(2):
+        write_lines(tmp_path / f"rows/{index}.jsonl", {"id": 1, "price": 2 + index})
+    argument = {
+        "import": write_export(cluster, table, pa.table({"id": [2], "price": [2]})),
+        "delete": "--filter=id = 1",
+    }.get(command, "rows")
+    first = run_command(command, table.name, argument, "--idempotency-key=day-1")
+    assert first.returncode == 0, first.stderr
+    table.upsert([{"id": 1, "price": 9}])
+    expected = read_values(table, "price")
+    repeat = run_command(command, table.name, argument, STAGEDEX_IDEMPOTENCY_KEY="day-1")
+    assert (repeat.returncode, repeat.stdout) == (0, first.stdout)
+    assert read_values(table, "price") == expected
+
+
+def test_refused_append_releases_its_key_and_a_committed_one_binds_it(table, tmp_path, run_command):
+    table.add([{"id": 1, "price": 1}])
+    for price, expected_status in [("x", 1), (2, 0), (3, 3)]:
+        write_lines(tmp_path / "rows.jsonl", {"id": 2, "price": price})
+        result = run_command("append", table.name, "rows.jsonl", "--idempotency-key=load")
+        assert result.returncode == expected_status, result.stderr
+    assert read_values(table, "price") == [1, 2]
+
+
+def test_write_of_unknown_outcome_names_the_key_for_its_repeat(
+    cluster, table, tmp_path, run_command
+):
+    def truncate_commit_response(path, forward):
+        response = forward(cluster.list_urls()[0])
+        if path.endswith("/commit"):
+            response._body = b"{"
+        return response
+
+    write_lines(tmp_path / "rows.jsonl", {"id": 1, "price": 1})
+    with start_proxy(truncate_commit_response) as url:
+        result = run_command("append", table.name, "rows.jsonl", STAGEDEX_URL=url)
+    [key] = re.findall(r"--idempotency-key (\w+)", result.stderr)
+    assert run_command("append", table.name, "rows.jsonl", "--idempotency-key", key).returncode == 0
+    assert read_values(table, "price") == [1]
+
+
+def test_directory_upsert_continues_with_the_key_in_its_error(table, tmp_path, run_command):
+    table.add([{"id": 0, "price": 1, "brand": "a"}])
+    write_lines(tmp_path / "changes/1.jsonl", {"id": 1, "price": 10})
+    write_lines(tmp_path / "changes/2.jsonl", {"id": 1, "price": 11, "brand": "b"})
+    write_lines(tmp_path / "changes/3.jsonl", {"id": 0, "price": 2})
+    error = run_command("upsert", table.name, "changes").stderr
+    [key] = re.findall(r"2 of 3 files were committed.*--idempotency-key (\w+)", error)
+    write_lines(tmp_path / "changes/3.jsonl", {"id": 0, "price": 2, "brand": "a"})
+    assert run_command("upsert", table.name, "changes", "--idempotency-key", key).returncode == 0
+    assert read_values(table, "price") == [2, 11]
+
+
+def test_upsert_refuses_arguments_that_are_not_in_the_order_of_names(table, tmp_path, run_command):
+    for day in (1, 2):
+        write_lines(tmp_path / f"{day}.jsonl", {"id": 1, "day": day})
+    result = run_command("upsert", table.name, "2.jsonl", "1.jsonl")
+    assert "2.jsonl precedes 1.jsonl" in result.stderr
+    assert table.describe()["row_count"] == 0
+    assert run_command("upsert", table.name, "1.jsonl", "./2.jsonl").returncode == 0
+    assert read_values(table, "day") == [2]
+
+
+def test_repeated_word_keeps_all_synonyms_and_repeated_weight_is_refused(table, run_command):
+    table.add([{"id": 1, "title": "television"}, {"id": 2, "title": "telly"}])
+    query = ["query", table.name, "--text=tv", "--json"]
+    result = run_command(*query, "--synonyms=tv=television", "--synonyms=tv=telly")
+    assert [row["id"] for row in json.loads(result.stdout)["rows"]] == [1, 2]
+    assert '"title" twice' in run_command(*query, "--text-weights=title=1,title=2").stderr
+
+
+@pytest.mark.parametrize("value", ["0.5.0", "1"])
+def test_release_in_the_environment_selects_no_version(table, run_command, value):
+    expected = table.add([{"id": 1}])["version"]
+    for command in [["query"], ["verify"], ["table", "show"]]:
+        result = run_command(*command, table.name, "--json", STAGEDEX_VERSION=value)
+        assert json.loads(result.stdout)["version"] == expected
+
+
+def test_text_index_keeps_its_tokenizer_when_it_gains_a_column(table, run_command):
+    table.add([{"id": 1, "title": "running shoes", "body": "leather"}])
+    build = ["build", table.name, "--text-index=words"]
+    run_command(*build, "--text=title", "--tokenizer=english").check_returncode()
+    run_command(*build, "--text=title,body").check_returncode()
+    assert [row["id"] for row in table.search("shoe").consistency("strong").to_list()] == [1]
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ({"filter": "brand = 'a'", "count": True, "limit": 0}, 0.25),
+        ({"facets": [{"column": "brand"}], "limit": 1}, 0.25),
+        ({"vector_key": 3}, 0),
+    ],
+    ids=str,
+)
+def test_compare_covers_counts_and_facets(cluster, table, tmp_path, run_command, query, expected):
+    rows = pa.table({"id": range(4), "brand": ["a"] * 4, "embedding": [[0.5, 1]] * 4})
+    version = table.add(rows)["version"]
+    source = write_export(cluster, table, rows[:3].set_column(1, "brand", [["a", "b", "b"]]))
+    job = table.import_parquet(source, mode="replace", since_version=version, publish="manual")
+    job.wait()
+    compare, empty_query = ["build", "compare", table.name, job.build_id], {"filter": "id < 0"}
+    write_lines(tmp_path / "queries.jsonl", query, empty_query)
+    comparison = json.loads(run_command(*compare, "queries.jsonl", "--json").stdout)
+    assert comparison["mean_overlap"] == expected
+    write_lines(tmp_path / "empty.jsonl", empty_query)
+    assert "nothing was compared" in run_command(*compare, "empty.jsonl").stderr
+
+
+def test_compare_passes_at_exactly_the_min_overlap(table, tmp_path, run_command):
+    table.add([{"id": key, "title": "shoe" if key < 8 else "shoes"} for key in range(10)])
+    table.create_index(TextIndex("title")).wait()
+    job = table.create_index(TextIndex("title", tokenizer="english"), publish="manual")
+    job.wait()
+    write_lines(tmp_path / "queries.jsonl", *[{"text": "shoe"}] * 10)
+    compare = ["build", "compare", table.name, job.build_id, "queries.jsonl"]
+    statuses = [run_command(*compare, f"--min-overlap={it}").returncode for it in (0.8, 0.801)]
+    assert statuses == [0, 1]
