@@ -7,7 +7,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::temporal_conversions::{
     MICROSECONDS, MILLISECONDS, SECONDS_IN_DAY, timestamp_s_to_datetime,
 };
-use arrow_array::types::{Float32Type, Float64Type};
+use arrow_array::types::{Float16Type, Float32Type, Float64Type};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_schema::{ArrowError, DataType, Field, FieldRef, TimeUnit};
@@ -25,7 +25,7 @@ const INVALID_DURATION: &str = "<invalid>";
 /// The JSON text of each row of an array.
 ///
 /// Vectors become arrays of numbers, dates and times ISO 8601 strings, binary values hexadecimal
-/// strings, and decimals of over 15 digits strings. A float that is not finite becomes null, and a
+/// strings, and decimals of over 15 digits strings. A float that is not finite becomes a string, and a
 /// date or timestamp beyond the calendar the number of its units. A map becomes an object, whose names are the
 /// JSON text of its keys unless those are strings.
 pub struct JsonColumn {
@@ -88,12 +88,19 @@ impl EncoderFactory for ScalarEncoders {
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let encoder: Box<dyn Encoder> = match array.data_type() {
+            DataType::Float16 => {
+                let values = array.as_primitive::<Float16Type>();
+                let get_value = |row| values.value(row).to_f32();
+                Box::new(FloatEncoder(get_value, SerdeEncoder(get_value)))
+            }
             DataType::Float32 => {
-                Box::new(Float32Encoder(array.as_primitive::<Float32Type>().values()))
+                let values = array.as_primitive::<Float32Type>().values();
+                Box::new(FloatEncoder(|row| values[row], Float32Encoder(values)))
             }
             DataType::Float64 => {
                 let values = array.as_primitive::<Float64Type>();
-                Box::new(SerdeEncoder(|row| values.value(row)))
+                let get_value = |row| values.value(row);
+                Box::new(FloatEncoder(get_value, SerdeEncoder(get_value)))
             }
             DataType::Map(..) => {
                 let map = array.as_map();
@@ -164,6 +171,20 @@ struct SerdeEncoder<F>(F);
 impl<T: Serialize, F: Fn(usize) -> T> Encoder for SerdeEncoder<F> {
     fn encode(&mut self, row: usize, output: &mut Vec<u8>) {
         serde_json::to_writer(output, &self.0(row)).expect("numbers and strings have a JSON form");
+    }
+}
+
+/// Writes a value that JSON lacks as the string that input takes for it, and passes on the others.
+struct FloatEncoder<F, E>(F, E);
+
+impl<T: Into<f64>, F: Fn(usize) -> T, E: Encoder> Encoder for FloatEncoder<F, E> {
+    fn encode(&mut self, row: usize, output: &mut Vec<u8>) {
+        match self.0(row).into() {
+            f64::INFINITY => output.extend(br#""Infinity""#),
+            f64::NEG_INFINITY => output.extend(br#""-Infinity""#),
+            value if value.is_nan() => output.extend(br#""NaN""#),
+            _ => self.1.encode(row, output),
+        }
     }
 }
 

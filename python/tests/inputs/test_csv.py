@@ -15,9 +15,9 @@ HEADER = "id,title,price\n"
 
 @pytest.fixture
 def write_csv(cluster, table, tmp_path):
-    def write(content, command="append", name="rows.csv"):
+    def write(content, command="append", name="rows.csv", flags=()):
         (tmp_path / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-        cluster.run_command(command, table.name, tmp_path / name)
+        cluster.run_command(command, table.name, tmp_path / name, *flags)
 
     return write
 
@@ -139,10 +139,10 @@ def test_files_of_a_directory_apply_in_order(cluster, table, write_csv, tmp_path
     assert "2 of 3 files were committed" in capfd.readouterr().err
 
 
-@pytest.mark.parametrize("field", ["12e3", "12345678901234567.89", "9007199254740993.0", "1e-400"])
-def test_field_that_a_number_would_change_is_text(table, write_csv, field):
-    write_csv(f"id,code\n1,12000\n2,{field}\n")
-    assert [row["code"] for row in read_rows(table)] == ["12000", field]
+@pytest.mark.parametrize("field", ["12e3", "A17", "007", "3.1.1"])
+def test_integers_beside_a_code_are_text(table, write_csv, field):
+    write_csv(f"id,code\n1,12000\n2,5\n3,{field}\n")
+    assert [row["code"] for row in read_rows(table)] == ["12000", "5", field]
 
 
 def test_floats_of_exporters_are_numbers(table, write_csv):
@@ -172,3 +172,143 @@ def test_first_file_with_values_decides_the_type(cluster, table, tmp_path, has_s
         ("007", None),
         ("110", 5),
     ]
+
+
+@pytest.fixture
+def read_refusal(table, write_csv, capfd):
+    def read(*arguments, **options):
+        version = table.describe()["version"]
+        with pytest.raises(subprocess.CalledProcessError):
+            write_csv(*arguments, **options)
+        assert table.describe()["version"] == version
+        return capfd.readouterr().err
+
+    return read
+
+
+LONG_FLOATS = ["12345678901234567.89", "1234567.123456789012", "9007199254740993.0", "1e-400"]
+
+
+@pytest.mark.parametrize("field", [*LONG_FLOATS, "3.3333333333333333"])
+@pytest.mark.parametrize("earlier", ["19.99", "19"])
+def test_later_file_cannot_round_a_number(write_csv, read_refusal, earlier, field):
+    write_csv(f"id,amount\n1,{earlier}\n")
+    error = read_refusal(f"id,amount\n2,0.5\n3,{field}\n")
+    assert f'rows.csv: row 1 (line 3), column "amount": found {field}' in error
+
+
+@pytest.mark.parametrize("number", LONG_FLOATS)
+@pytest.mark.parametrize("template", ["%s", "[0.5, %s]", '{"net": %s}'])
+def test_json_cannot_round_a_number(read_refusal, template, number):
+    error = read_refusal(f'{{"id": 1, "amount": {template % number}}}', name="rows.jsonl")
+    assert f'column "amount": found {number}' in error
+
+
+def test_json_takes_any_17_digits_of_a_float(table, write_csv):
+    write_csv('{"id": 1, "rate": 1.9400994884341944E25}', name="rows.jsonl")
+    assert read_rows(table) == [{"id": 1, "rate": 1.9400994884341945e25}]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        *((["100", "9", odd], odd) for odd in ["NA", "null", "-", "unknown", "12 kg", "#DIV/0!"]),
+        *((["100", "9", odd], odd) for odd in ["1,234", "1,5", "$5", "5 €", "5%", *LONG_FLOATS]),
+        (["1.5", "9", "1O0"], "1O0"),
+        (["NA", "NA", "9"], "NA"),
+        (["1,5", "2,5"], "1,5"),
+        (["3.1", "3.9", "3.10"], "3.10"),
+        *((["2024-01-31", "2024-02-01", odd], odd) for odd in ["3/4/2024", "N/A", "soon", "45322"]),
+        (["2024-01-31 12:00:00", "2024-02-01 12:00:00", "2024-02-30x"], "2024-02-30x"),
+        *(([date], date) for date in ["31.01.2024", "1/31/24 9:30", "4-Mar-24", "Mar 4, 2024"]),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("has_schema", [False, True])
+def test_field_that_would_make_numbers_or_dates_text_is_refused(
+    table, write_csv, read_refusal, has_schema, fields, expected
+):
+    if has_schema:
+        table.add([{"id": -1, "value": None}])
+    content = "id,value\n" + "".join(f'{key},"{field}"\n' for key, field in enumerate(fields))
+    row = fields.index(expected)
+    assert f'row {row} (line {row + 2}), column "value": found "{expected}"' in read_refusal(
+        content
+    )
+    write_csv(content, flags=["--string-columns=value"])
+    assert [row["value"] for row in read_rows(table)][has_schema:] == fields
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        (["NaN", "100", "-inf"], [float("nan"), 100.0, float("-inf")]),
+        ([" 100", " 9"], [100, 9]),
+        (["19.90", "5", "5.00", "4.5"], [19.9, 5.0, 5.0, 4.5]),
+        *(
+            (fields, fields)
+            for fields in [
+                ["1984", "Emma", "Dune"],
+                ["NA", "EU"],
+                ["Nan", "Bob"],
+                ["94107", "02134", "NA"],
+                ["10.0.0.1", "192.168.100.200"],
+                ["1", "2,3", "4,5,6"],
+                ["12 Main St", "3 Elm"],
+                ["2024-01-31-001", "1.2.10"],
+            ]
+        ),
+    ],
+    ids=str,
+)
+def test_ordinary_column_is_inferred(table, write_csv, fields, expected):
+    write_csv("id,value\n" + "".join(f'{key},"{field}"\n' for key, field in enumerate(fields)))
+    assert repr([row["value"] for row in read_rows(table)]) == repr(expected)
+
+
+@pytest.mark.parametrize(
+    ("records", "expected"),
+    [
+        ("1,100\nid,value\n2,9\n", "row 1 (line 3): the record repeats the header"),
+        ("1,100\n2,9\nTotal,109\n", 'column "id": found "Total"'),
+        ("1,100\n1.0,9\n", 'column "id": found "1.0"'),
+        ("4.00638E+12,1\n", "a spreadsheet may have rounded"),
+    ],
+)
+def test_first_file_with_an_invalid_record_is_refused(read_refusal, records, expected):
+    assert expected in read_refusal(f"id,value\n{records}")
+
+
+@pytest.mark.parametrize("field", ["3/4/2024", "N/A", "soon"])
+def test_later_file_cannot_make_dates_text(
+    cluster, table, write_csv, read_refusal, tmp_path, field
+):
+    write_csv("id,released\n1,2024-01-31\n")
+    content = f"id,released\n2,{field}\n"
+    assert f'row 0 (line 2), column "released": found "{field}"' in read_refusal(content, "upsert")
+    write_csv(content, "upsert", flags=["--string-columns=released"])
+    assert [row["released"] for row in read_rows(table)] == ["2024-01-31", field]
+
+
+def test_integer_refuses_an_exponent_that_hides_digits(table, write_csv, read_refusal):
+    write_csv("id,count\n1,1\n")
+    for field in ["4.00638E+12", "4E+12", "4.00638e+12"]:
+        assert "a spreadsheet may have rounded" in read_refusal(f"id,count\n{field},1\n", "upsert")
+    write_csv("id,count\n1e+05,1.5E7\n1.23456E+05,1.2e+07\n")
+    assert [list(row.values()) for row in read_rows(table)[1:]] == [[1e5, 1.5e7], [123456, 1.2e7]]
+
+
+def test_quoted_empty_field_is_an_empty_string_in_a_string_column(table, write_csv):
+    write_csv('id,title,price,note\n1,"a,""",1,b\n2,"","",\n3,,,""\n')
+    rows = [list(row.values()) for row in read_rows(table)]
+    assert rows[1:] == [[2, "", None, None], [3, None, None, ""]]
+
+
+@pytest.mark.parametrize("content", ["2,hat,5\n", '{"id": 2}\n', "id,title,price2,hat,5"])
+@pytest.mark.parametrize("command", ["append", "upsert"])
+@pytest.mark.parametrize("has_schema", [False, True])
+def test_only_record_is_not_taken_for_a_header(
+    write_csv, read_refusal, has_schema, command, content
+):
+    write_csv(HEADER + "1,a,1\n" * has_schema)
+    assert "header" in read_refusal(content, command)

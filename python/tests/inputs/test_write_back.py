@@ -151,3 +151,17 @@ def test_result_in_each_format_is_written_back_unchanged(cluster, table, seed):
     content = encode_csv([{name: row[name] for name in names} for row in rows])
     post("update", content.encode(), "text/csv")
     assert_unchanged()
+
+
+def test_json_result_keeps_floats_that_are_not_finite(cluster, connection, table):
+    floats = pa.array([float("nan"), float("inf"), float("-inf"), 0.5])
+    columns = {str(each): floats.cast(each) for each in (pa.float16(), pa.float32(), pa.float64())}
+    table.add(pa.table({"id": range(4), **columns}))
+    output = cluster.run_command("query", table.name, f"--columns={','.join(columns)}", "--json")
+    rows = json.loads(output)["rows"]
+    for target in (table, connection.create_table(f"{table.name}-copy")):
+        url = f"{cluster.list_urls()[0]}/v1/tables/{target.name}/upsert"
+        headers = {"Content-Type": "application/x-ndjson", "Authorization": f"Bearer {API_KEY}"}
+        urllib3.request("POST", url, body="\n".join(map(json.dumps, rows)), headers=headers)
+        stored = target.search().select(*columns).consistency("strong").to_arrow()
+        assert {repr(stored[name].to_pylist()) for name in columns} == {repr(floats.to_pylist())}

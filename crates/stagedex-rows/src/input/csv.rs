@@ -2,25 +2,32 @@
 //!
 //! A field has no type of its own. Its column decides whether it becomes a JSON string or a literal.
 
-use std::sync::{Arc, LazyLock};
+use std::cell::LazyCell;
+use std::sync::Arc;
 
 use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
 use arrow_schema::{DataType, Field, SchemaRef};
-use regex::bytes::Regex;
 use serde::de::IgnoredAny;
-use stagedex_core::{Error, Result, Schema};
+use stagedex_core::{ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::csv_inference::infer_kinds;
+use super::csv_records::find_quoted_fields;
 use super::descriptor::Input;
 use super::format::InputFormat;
 use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
+use super::number_text::{is_number, may_be_code, may_be_rounded_integer};
 use super::schema_checks::{check_column_count, check_name_lengths, check_unique_names};
+use super::text_values::is_non_finite_word;
+use super::value_errors::format_location;
 
 /// The JSON value that the fields of a column stand for.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum FieldKind {
     Text,
+    /// Like `Text`, but `""` is an empty string. Other columns cannot hold one, so there it is null.
+    TextOrEmpty,
     Integer,
     Number,
     Boolean,
@@ -30,8 +37,14 @@ pub(super) enum FieldKind {
 impl FieldKind {
     /// Returns the kind of the column `name` of `schema`. Decoding refuses any other name.
     pub fn from_schema(schema: &Schema, name: &str) -> Self {
-        let column = schema.find_column(name);
-        match column.and_then(|(_, column)| get_arrow_type(&column.column_type)) {
+        let Ok((_, column)) = schema.find_column(name) else {
+            return Self::Text;
+        };
+        // An empty string would keep an untyped column from becoming a number.
+        let is_string = column.column_type == ColumnType::Text && !column.is_untyped();
+        match get_arrow_type(&column.column_type) {
+            _ if is_string && name != schema.key => Self::TextOrEmpty,
+            Ok(DataType::BinaryView) => Self::TextOrEmpty,
             Ok(DataType::Boolean) => Self::Boolean,
             Ok(data_type) if data_type.is_integer() => Self::Integer,
             Ok(data_type) if data_type.is_numeric() => Self::Number,
@@ -40,29 +53,19 @@ impl FieldKind {
         }
     }
 
-    /// Returns the kind that `field` implies. One that a number would not preserve is text: `007`,
-    /// `+4930123456`, `12e3`, and one with more digits than 64 bits hold.
-    fn infer_from_field(field: &str) -> Self {
-        if field.eq_ignore_ascii_case("true") || field.eq_ignore_ascii_case("false") {
-            Self::Boolean
-        } else if field.starts_with('[') && is_json(field) {
-            Self::Nested
-        } else if is_number(field) && (is_int64(field) || is_float64(field)) {
-            Self::Number
-        } else {
-            Self::Text
-        }
-    }
-
     /// A field that is not of this kind becomes a string, which its column may refuse.
     fn write_field(self, field: &str, output: &mut Vec<u8>) {
         let trimmed = field.trim_ascii();
         let is_any = |words: [&str; 3]| words.iter().any(|it| it.eq_ignore_ascii_case(trimmed));
         match self {
-            Self::Integer if is_number(trimmed) && !may_be_code(trimmed) => {
+            Self::Integer
+                if is_number(trimmed)
+                    && !(may_be_code(trimmed) || may_be_rounded_integer(trimmed)) =>
+            {
                 write_number(trimmed, output)
             }
             Self::Number if is_number(trimmed) => write_number(trimmed, output),
+            Self::Number if is_non_finite_word(trimmed) => Self::Text.write_field(trimmed, output),
             Self::Boolean if is_any(["true", "t", "1"]) => output.extend(b"true"),
             Self::Boolean if is_any(["false", "f", "0"]) => output.extend(b"false"),
             Self::Nested if trimmed.starts_with(['[', '{']) && is_json(trimmed) => {
@@ -73,51 +76,8 @@ impl FieldKind {
     }
 }
 
-fn is_json(text: &str) -> bool {
+pub(super) fn is_json(text: &str) -> bool {
     serde_json::from_str::<IgnoredAny>(text).is_ok()
-}
-
-fn is_int64(text: &str) -> bool {
-    text.parse::<i64>().is_ok()
-}
-
-/// Whether the number `text` is also hexadecimal, like `12e3`. Programs write `1.2e4` or `1e+04`.
-fn may_be_code(text: &str) -> bool {
-    text.contains(['e', 'E']) && text.bytes().all(|it| it.is_ascii_hexdigit())
-}
-
-fn list_significant_digits(number: &str) -> String {
-    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
-    mantissa
-        .replace(['-', '.'], "")
-        .trim_matches('0')
-        .to_owned()
-}
-
-/// Whether the number `text` is written as a float, and `f64` preserves all of its digits.
-fn is_float64(text: &str) -> bool {
-    if !text.contains(['.', 'e', 'E']) || may_be_code(text) {
-        return false;
-    }
-    if text.len() <= f64::DIGITS as usize && !text.contains(['e', 'E']) {
-        return true;
-    }
-    let (digits, value) = (
-        list_significant_digits(text),
-        text.parse().unwrap_or(f64::NAN),
-    );
-    let precision = digits.len().clamp(1, u8::MAX.into()) - 1;
-    list_significant_digits(&format!("{value:e}")) == digits
-        || list_significant_digits(&format!("{value:.precision$e}")) == digits
-}
-
-/// Whether `text` is a JSON number, or one like `.5` or `5.`, which databases write.
-fn is_number(text: &str) -> bool {
-    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-        let pattern = r"(?-u)^-?(?:(?:0|[1-9]\d*)(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d{1,3})?$";
-        Regex::new(pattern).expect("the pattern is valid")
-    });
-    PATTERN.is_match(text.as_bytes())
 }
 
 fn write_number(text: &str, output: &mut Vec<u8>) {
@@ -150,13 +110,36 @@ fn decode_records(chunk: &LineChunk, schema: &SchemaRef) -> Result<RecordBatch> 
         .ok_or_else(|| Error::internal("the CSV decoder found another number of records"))
 }
 
+/// Like [`decode_records`], but refuses a repeat of the header, which concatenated files have.
+pub(super) fn decode_rows(chunk: &LineChunk, schema: &SchemaRef) -> Result<RecordBatch> {
+    let rows = decode_records(chunk, schema)?;
+    let columns = Vec::from_iter(rows.columns().iter().map(|it| it.as_string_view()));
+    let is_header = |&row: &usize| {
+        let mut pairs = schema.fields().iter().zip(&columns);
+        pairs
+            .all(|(field, column)| column.value(row).trim_start_matches('\u{FEFF}') == field.name())
+    };
+    match (0..rows.num_rows()).find(is_header) {
+        Some(row) if columns.len() > 1 => {
+            let location =
+                format_location(chunk.first_row + row as u64, Some(chunk.lines[row].0), None);
+            let message = "the record repeats the header; remove it, or load the files separately";
+            Err(Error::invalid_input(message).with_context(location))
+        }
+        _ => Ok(rows),
+    }
+}
+
 fn create_text_schema(names: impl Iterator<Item = String>) -> SchemaRef {
     let fields = names.map(|name| Field::new(name, DataType::Utf8View, true));
     Arc::new(arrow_schema::Schema::new(Vec::from_iter(fields)))
 }
 
 /// Returns a reader of the records after the header, and a text column for each of its names.
-fn open_records(input: &Input, max_row_count: usize) -> Result<(LineChunkReader, SchemaRef)> {
+pub(super) fn open_records(
+    input: &Input,
+    max_row_count: usize,
+) -> Result<(LineChunkReader, SchemaRef)> {
     let mut reader = LineChunkReader::new(&input.source, max_row_count)?;
     let Some((header, field_count)) = reader.read_csv_header()? else {
         return Ok((reader, create_text_schema(std::iter::empty())));
@@ -192,38 +175,6 @@ fn open_records(input: &Input, max_row_count: usize) -> Result<(LineChunkReader,
     Ok((reader, schema))
 }
 
-/// Returns the kind that all fields of each column share, or else text. It stops reading once each of
-/// the columns `indexes` has text.
-fn infer_kinds(input: &Input, indexes: &[usize]) -> Result<Vec<FieldKind>> {
-    let (mut reader, schema) = open_records(input, usize::MAX)?;
-    let merge = |kind: Option<FieldKind>, other: FieldKind| match kind {
-        Some(kind) if kind != other => Some(FieldKind::Text),
-        _ => Some(other),
-    };
-    let mut kinds = vec![None; indexes.len()];
-    while kinds.iter().any(|kind| *kind != Some(FieldKind::Text)) {
-        let chunks = reader.read_group()?;
-        if chunks.is_empty() {
-            break;
-        }
-        let chunk_kinds = map_chunks(&chunks, |chunk| -> Result<Vec<_>> {
-            let rows = decode_records(chunk, &schema)?;
-            let infer_column = |&index: &usize| {
-                let fields = rows.column(index).as_string_view().iter().flatten();
-                fields.map(FieldKind::infer_from_field).fold(None, merge)
-            };
-            Ok(indexes.iter().map(infer_column).collect())
-        });
-        for others in chunk_kinds {
-            for (kind, other) in kinds.iter_mut().zip(others?) {
-                *kind = other.map_or(*kind, |other| merge(*kind, other));
-            }
-        }
-    }
-    let kinds = kinds.into_iter();
-    Ok(kinds.map(|kind| kind.unwrap_or(FieldKind::Text)).collect())
-}
-
 /// The lines of JSON Lines, or those that the records of CSV stand for.
 pub(super) struct JsonLineReader {
     chunks: LineChunkReader,
@@ -238,6 +189,16 @@ impl JsonLineReader {
         max_chunk_row_count: usize,
         get_kind: impl Fn(&str) -> Option<FieldKind>,
     ) -> Result<Self> {
+        Self::open_with_key(input, max_chunk_row_count, None, get_kind)
+    }
+
+    /// Like [`Self::open`], for a table without a schema whose key column is `key`.
+    pub fn open_with_key(
+        input: &Input,
+        max_chunk_row_count: usize,
+        key: Option<&str>,
+        get_kind: impl Fn(&str) -> Option<FieldKind>,
+    ) -> Result<Self> {
         if input.format != InputFormat::Csv {
             return Ok(Self {
                 chunks: LineChunkReader::new(&input.source, max_chunk_row_count)?,
@@ -245,9 +206,13 @@ impl JsonLineReader {
             });
         }
         let (chunks, schema) = open_records(input, max_chunk_row_count)?;
-        let kinds = Vec::from_iter(schema.fields().iter().map(|field| get_kind(field.name())));
-        let undecided = Vec::from_iter((0..kinds.len()).filter(|&index| kinds[index].is_none()));
-        let mut inferred = infer_kinds(input, &undecided)?.into_iter();
+        if let Some(key) = key {
+            check_first_header(&schema, key, chunks.has_unterminated_line())?;
+        }
+        let names = schema.fields().iter().map(|field| field.name().as_str());
+        let kinds = Vec::from_iter(names.clone().map(get_kind));
+        let undecided = Vec::from_iter(names.enumerate().filter(|it| kinds[it.0].is_none()));
+        let mut inferred = infer_kinds(input, &undecided, key)?.into_iter();
         let kinds = kinds.iter().filter_map(|it| it.or_else(|| inferred.next()));
         Ok(Self {
             chunks,
@@ -258,6 +223,23 @@ impl JsonLineReader {
     /// Returns the index of the column `name` in the header of CSV.
     pub fn find_header_index(&self, name: &str) -> Option<usize> {
         self.csv_columns.as_ref()?.0.index_of(name).ok()
+    }
+
+    /// Fails if the header of CSV has a name that `table_schema` lacks. It may be the only record.
+    pub fn check_header(&self, table_schema: &Schema) -> Result<()> {
+        let Some((schema, _)) = self.csv_columns.as_ref() else {
+            return Ok(());
+        };
+        for field in schema
+            .fields()
+            .iter()
+            .filter(|_| !table_schema.columns.is_empty())
+        {
+            table_schema.find_column(field.name()).map_err(|error| {
+                error.with_context("the first line is the header, and must name the columns")
+            })?;
+        }
+        Ok(())
     }
 
     /// See [`LineChunkReader::read_group`].
@@ -271,17 +253,38 @@ impl JsonLineReader {
     }
 }
 
+/// Fails if `header` may be a record, and so gives a table whose key column is `key` no row.
+fn check_first_header(header: &SchemaRef, key: &str, is_unterminated: bool) -> Result<()> {
+    if !header.fields().is_empty() && header.index_of(key).is_err() {
+        return Err(Error::invalid_input(format!(
+            "the header has no key column {key:?}; the first line must name the columns, and their \
+             case and spaces must match"
+        )));
+    }
+    if !header.fields().is_empty() && is_unterminated {
+        return Err(Error::invalid_input(
+            "the input has no line break, so all of it is the header; with curl, use --data-binary",
+        ));
+    }
+    Ok(())
+}
+
 fn rewrite_chunk(chunk: &LineChunk, schema: &SchemaRef, kinds: &[FieldKind]) -> Result<LineChunk> {
-    let rows = decode_records(chunk, schema)?;
+    let rows = decode_rows(chunk, schema)?;
     let columns = Vec::from_iter(rows.columns().iter().map(|it| it.as_string_view()));
     let (mut text, mut lines) = (Vec::with_capacity(2 * chunk.text.len()), Vec::new());
-    for (row, (line_number, _)) in chunk.lines.iter().enumerate() {
-        let start = text.len();
-        for ((field, column), kind) in schema.fields().iter().zip(&columns).zip(kinds) {
+    for (row, (line_number, range)) in chunk.lines.iter().enumerate() {
+        let (start, are_quoted) = (
+            text.len(),
+            LazyCell::new(|| find_quoted_fields(&chunk.text[range.clone()])),
+        );
+        for (index, (field, column)) in schema.fields().iter().zip(&columns).enumerate() {
+            let kind = kinds[index];
             text.push(if text.len() == start { b'{' } else { b',' });
             FieldKind::Text.write_field(field.name(), &mut text);
             text.push(b':');
             match column.value(row) {
+                "" if kind == FieldKind::TextOrEmpty && are_quoted[index] => text.extend(b"\"\""),
                 "" => text.extend(b"null"),
                 value => kind.write_field(value, &mut text),
             }

@@ -30,27 +30,33 @@ impl RecordScanner {
             ));
         }
         for &byte in line {
-            self.state = match (self.state, byte) {
-                (State::Quoted, b'"') => State::QuoteEnd,
-                (State::Quoted, _) | (State::FieldStart | State::QuoteEnd, b'"') => State::Quoted,
-                (_, b',') => {
-                    self.comma_count += 1;
-                    State::FieldStart
-                }
-                (_, b'\r') => {
-                    return Err(Error::invalid_input(
-                        "a carriage return is outside quotation marks; end lines with LF or CRLF",
-                    ));
-                }
-                (State::QuoteEnd, _) => {
-                    return Err(Error::invalid_input(
-                        "text follows a closing quotation mark; separate fields with commas, and \
-                         write a quotation mark within a field as \"\"",
-                    ));
-                }
-                _ => State::Unquoted,
-            };
+            self.scan_byte(byte)?;
         }
+        Ok(())
+    }
+
+    #[inline]
+    fn scan_byte(&mut self, byte: u8) -> Result<()> {
+        self.state = match (self.state, byte) {
+            (State::Quoted, b'"') => State::QuoteEnd,
+            (State::Quoted, _) | (State::FieldStart | State::QuoteEnd, b'"') => State::Quoted,
+            (_, b',') => {
+                self.comma_count += 1;
+                State::FieldStart
+            }
+            (_, b'\r') => {
+                return Err(Error::invalid_input(
+                    "a carriage return is outside quotation marks; end lines with LF or CRLF",
+                ));
+            }
+            (State::QuoteEnd, _) => {
+                return Err(Error::invalid_input(
+                    "text follows a closing quotation mark; separate fields with commas, and \
+                     write a quotation mark within a field as \"\"",
+                ));
+            }
+            _ => State::Unquoted,
+        };
         Ok(())
     }
 
@@ -62,4 +68,18 @@ impl RecordScanner {
     pub fn count_fields(&self) -> usize {
         self.comma_count + 1
     }
+}
+
+/// Returns for each field of `record`, which has been checked, whether it is in quotation marks.
+/// `arrow_csv` does not tell.
+pub(super) fn find_quoted_fields(record: &[u8]) -> Vec<bool> {
+    let (mut scanner, mut are_quoted) = (RecordScanner::default(), Vec::new());
+    // The record ends in LF, so even an empty last field has a first byte.
+    for &byte in record {
+        if scanner.state == State::FieldStart {
+            are_quoted.push(byte == b'"');
+        }
+        _ = scanner.scan_byte(byte);
+    }
+    are_quoted
 }

@@ -19,7 +19,8 @@ use super::time_survey::TimeSurvey;
 use super::untyped_survey::UntypedSurvey;
 use super::widening::NumberSurvey;
 use super::{
-    directories, ipc, json_inference, json_lines, pandas_metadata, schema_checks, schema_inference,
+    csv_inference, directories, ipc, json_inference, json_lines, pandas_metadata, schema_checks,
+    schema_inference,
 };
 
 impl Input {
@@ -81,6 +82,13 @@ impl Input {
         }
         let earlier = schema.clone();
         widen_columns::<UntypedSurvey>(self, &mut schema)?;
+        for (before, after) in earlier.columns.iter().zip(&schema.columns) {
+            let had_dates = before.is_untyped() && before.widening_limits.has_date_text;
+            let is_text = after.column_type == ColumnType::Text && !after.can_widen;
+            if self.format == InputFormat::Csv && had_dates && is_text {
+                csv_inference::check_later_dates(self, &before.name)?;
+            }
+        }
         schema_checks::check_widened_schema(&earlier, &schema)?;
         widen_columns::<NumberSurvey>(self, &mut schema)?;
         widen_columns::<TimeSurvey>(self, &mut schema)?;

@@ -15,6 +15,7 @@ use super::json_numbers::keeps_integer;
 use super::json_values::{check_value, create_array};
 use super::local_times::cast_strictly;
 use super::normalizer::MissingColumns;
+use super::number_text::{is_float, keeps_float_digits};
 use super::partition_paths::{NULL_PARTITION, Partition, parse_partitions};
 use super::partition_types::{PartitionTypes, check_inferred_integer};
 use super::schema_checks::check_schema;
@@ -165,7 +166,8 @@ fn parse_value(text: &str, column: &Column) -> Result<ArrayRef> {
     } else if data_type.is_floating() && text.contains(|it: char| it.is_ascii_digit()) {
         // Text without digits is NaN, infinity or no number.
         let number = Value::from(text.trim().parse().unwrap_or(f64::NAN));
-        if number.is_null() || !keeps_integer(text.trim(), &number) {
+        let has_lost_digits = is_float(text.trim()) && !keeps_float_digits(text.trim());
+        if number.is_null() || has_lost_digits || !keeps_integer(text.trim(), &number) {
             let expected = format!("a value of type {data_type}");
             return Err(report_unexpected(&text, &expected));
         }

@@ -9,15 +9,15 @@ use arrow_schema::{DataType, Field};
 use serde_json::Value;
 use stagedex_core::{ColumnType, Error, Result, Schema, VectorElementType};
 
-use super::csv::JsonLineReader;
+use super::csv::{FieldKind, JsonLineReader};
 use super::descriptor::Input;
 use super::embeddings::{ListSample, create_vector_type};
-use super::format::InputFormat;
 use super::json_lines::{BATCH_VALUE_COUNT, parse_rows};
 use super::json_times::TimeParts;
 use super::line_chunks::{LineChunk, map_chunks};
 use super::schema_checks::{check_column_count, create_schema};
 use super::schema_inference::{create_column_type, has_wider_type};
+use super::text_values::is_non_finite_word;
 use super::value_errors::report_unexpected;
 
 /// What the values seen so far have in common.
@@ -30,6 +30,8 @@ pub(super) enum JsonType {
         has_float: bool,
         needs_unsigned: bool,
     },
+    /// Only strings such as `"NaN"`, which are floats beside a number, and otherwise text.
+    NonFinite(Option<TimeParts>),
     /// `None` if a string is ordinary text.
     Text(Option<TimeParts>),
     List(Box<JsonType>),
@@ -48,14 +50,32 @@ impl JsonType {
 
                     needs_unsigned: false,
                 },
+                Value::String(text) if is_non_finite_word(text) => {
+                    Self::NonFinite(Some(TimeParts::default()))
+                }
                 Value::String(_) => Self::Text(Some(TimeParts::default())),
                 Value::Array(_) => Self::List(Box::default()),
                 Value::Object(_) => Self::Object(BTreeMap::new()),
             };
         }
+        match (&*self, value) {
+            (Self::NonFinite(_), Value::Number(_)) => {
+                *self = Self::Number {
+                    has_float: true,
+                    needs_unsigned: false,
+                };
+            }
+            (Self::NonFinite(parts), Value::String(text)) if !is_non_finite_word(text) => {
+                *self = Self::Text(*parts);
+            }
+            _ => {}
+        }
         match (self, value) {
             (_, Value::Null) | (Self::Boolean, Value::Bool(_)) => {}
-            (Self::Text(parts), Value::String(text)) => {
+            (Self::Number { has_float, .. }, Value::String(text)) if is_non_finite_word(text) => {
+                *has_float = true;
+            }
+            (Self::Text(parts) | Self::NonFinite(parts), Value::String(text)) => {
                 *parts = parts.and_then(|parts| parts.add_text(text));
             }
             (
@@ -111,7 +131,7 @@ impl JsonType {
             Self::Null => "null",
             Self::Boolean => "a boolean",
             Self::Number { .. } => "a number",
-            Self::Text(_) => "a string",
+            Self::Text(_) | Self::NonFinite(_) => "a string",
             Self::List(_) => "an array",
             Self::Object(_) => "an object",
         }
@@ -129,6 +149,7 @@ impl JsonType {
                 ..
             } => DataType::UInt64,
             Self::Number { .. } => DataType::Int64,
+            Self::NonFinite(_) => DataType::Utf8View,
             Self::Text(parts) => parts.map_or(DataType::Utf8View, TimeParts::get_arrow_type),
             Self::List(item) => DataType::new_list(item.get_arrow_type(), true),
             Self::Object(fields) => {
@@ -228,17 +249,14 @@ impl Columns {
 }
 
 pub(super) fn infer_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
-    let mut reader = JsonLineReader::open(input, BATCH_VALUE_COUNT, |_| None)?;
+    let is_string = |name: &str| input.string_column_names.iter().any(|it| it == name);
+    let get_kind = |name: &str| is_string(name).then_some(FieldKind::Text);
+    let mut reader = JsonLineReader::open_with_key(input, BATCH_VALUE_COUNT, Some(key), get_kind)?;
     let mut columns = Columns::default();
     loop {
         let chunks = reader.read_group()?;
         if chunks.is_empty() {
             break;
-        }
-        if input.format == InputFormat::Csv && reader.find_header_index(key).is_none() {
-            return Err(Error::invalid_input(format!(
-                "the header has no key column {key:?}; its case and spaces must match"
-            )));
         }
         // Few chunks change a type. Those are parsed again, in order.
         let are_covered = map_chunks(&chunks, |chunk| columns.covers_chunk(chunk, key));
@@ -260,6 +278,9 @@ pub(super) fn infer_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
     let mut fields: Vec<_> = [key_field].into_iter().chain(fields).collect();
     fields.sort_by_key(|(name, _)| reader.find_header_index(name).unwrap_or(usize::MAX));
     let types = fields.iter().map(|(name, json_type)| {
+        if is_string(name) && matches!(json_type, JsonType::Text(_)) {
+            return Ok((name.clone(), ColumnType::Text));
+        }
         let column_type =
             json_type.get_column_type(name, name == key, columns.samples.get(name))?;
         Ok((name.clone(), column_type))

@@ -12,7 +12,11 @@ use stagedex_core::{Error, ErrorKind, Result, Schema};
 use super::batches::{MAX_BATCH_BYTES, RawBatch, RawBatches, check_row_size};
 use super::csv::{FieldKind, JsonLineReader};
 use super::descriptor::Input;
-use super::json_numbers::{RawEntries, needs_text, parse_again, restore_numbers};
+use super::format::InputFormat;
+use super::json_numbers::{
+    RawEntries, check_floats, has_exact_floats, has_float_lists, may_lose_digits, needs_text,
+    parse_again, restore_numbers,
+};
 use super::json_parser::parse_object;
 use super::json_values::{check_value, create_array};
 use super::line_chunks::{LineChunk, MAX_LINE_BYTES, map_chunks};
@@ -83,6 +87,8 @@ pub(super) fn read_batches(input: &Input, schema: &Schema) -> Result<RawBatches>
     let mut reader = JsonLineReader::open(input, max_row_count, |name| {
         Some(FieldKind::from_schema(schema, name))
     })?;
+    reader.check_header(schema)?;
+    let format = input.format;
     let (schema, arrow_schema) = (Arc::new(schema.clone()), create_arrow_schema(schema)?);
     let read_group = move || -> Option<Vec<RawBatches>> {
         let chunks = match reader.read_group() {
@@ -91,7 +97,14 @@ pub(super) fn read_batches(input: &Input, schema: &Schema) -> Result<RawBatches>
             Err(error) => return Some(vec![Box::new(once(Err(error)))]),
         };
         let batches = map_chunks(&chunks, |chunk| {
-            let rows = check_rows(chunk, 0, MAX_PARALLEL_STRUCT_BYTES, &schema, &arrow_schema)?;
+            let rows = check_rows(
+                chunk,
+                0,
+                MAX_PARALLEL_STRUCT_BYTES,
+                &schema,
+                &arrow_schema,
+                format,
+            )?;
             let is_small = rows.struct_bytes <= MAX_PARALLEL_STRUCT_BYTES;
             is_small
                 .then(|| create_batch(rows, &arrow_schema))
@@ -99,7 +112,7 @@ pub(super) fn read_batches(input: &Input, schema: &Schema) -> Result<RawBatches>
         });
         let complete = |(chunk, batch): (_, Result<_>)| match batch.transpose() {
             Some(batch) => Box::new(once(batch)) as RawBatches,
-            None => split_chunk(chunk, schema.clone(), arrow_schema.clone()),
+            None => split_chunk(chunk, schema.clone(), arrow_schema.clone(), format),
         };
         Some(chunks.into_iter().zip(batches).map(complete).collect())
     };
@@ -107,12 +120,24 @@ pub(super) fn read_batches(input: &Input, schema: &Schema) -> Result<RawBatches>
 }
 
 /// Decodes `chunk` on demand, in batches of bounded size. The iterator ends after an error.
-fn split_chunk(chunk: LineChunk, schema: Arc<Schema>, arrow_schema: SchemaRef) -> RawBatches {
+fn split_chunk(
+    chunk: LineChunk,
+    schema: Arc<Schema>,
+    arrow_schema: SchemaRef,
+    format: InputFormat,
+) -> RawBatches {
     let mut start = 0;
     Box::new(from_fn(move || {
         (start < chunk.lines.len()).then(|| {
             let first = std::mem::replace(&mut start, chunk.lines.len());
-            let checked = check_rows(&chunk, first, MAX_BATCH_BYTES / 2, &schema, &arrow_schema)?;
+            let checked = check_rows(
+                &chunk,
+                first,
+                MAX_BATCH_BYTES / 2,
+                &schema,
+                &arrow_schema,
+                format,
+            )?;
             let batch = create_batch(checked, &arrow_schema)?;
             start = first + batch.rows.num_rows();
             Ok(batch)
@@ -169,8 +194,12 @@ fn check_rows(
     max_struct_bytes: u64,
     schema: &Schema,
     arrow_schema: &SchemaRef,
+    format: InputFormat,
 ) -> Result<CheckedRows> {
     let fields = arrow_schema.fields();
+    let have_floats = Vec::from_iter(fields.iter().map(|it| has_exact_floats(it.data_type())));
+    let has_floats = have_floats.contains(&true);
+    let has_lists = fields.iter().any(|it| has_float_lists(it.data_type()));
     let mut columns = vec![Vec::new(); fields.len()];
     let mut omitted_flags = vec![Vec::new(); fields.len()];
     let types = fields.iter().map(|field| field.data_type());
@@ -180,21 +209,27 @@ fn check_rows(
     for (row, (_, range)) in parse_rows_from(chunk, start).zip(&chunk.lines[start..]) {
         let (mut row, mut row_bytes) = (row?, column_struct_bytes);
         let mut raw_entries: Option<RawEntries<'_>> = None;
-        for ((field, values), is_omitted) in fields.iter().zip(&mut columns).zip(&mut omitted_flags)
+        let line = chunk.text[range.clone()].trim_ascii_end();
+        let is_suspect = has_floats && may_lose_digits(line, has_lists, format);
+        let outputs = columns.iter_mut().zip(&mut omitted_flags);
+        for ((field, &has_floats), (values, is_omitted)) in
+            fields.iter().zip(&have_floats).zip(outputs)
         {
             let value = row.entries.remove(field.name());
             is_omitted.push(value.is_none());
             let mut value = value.unwrap_or_default();
             let locate_error = |error| row.locate_error(Some(field.name()), error);
-            if needs_text(&value, field.data_type()) {
+            let needs_check = is_suspect && has_floats && !value.is_null();
+            if needs_check || needs_text(&value, field.data_type()) {
                 let raw_entries = match &raw_entries {
                     Some(entries) => entries,
-                    None => {
-                        raw_entries.insert(parse_again(chunk.text[range.clone()].trim_ascii_end())?)
-                    }
+                    None => raw_entries.insert(parse_again(line)?),
                 };
-                restore_numbers(&mut value, raw_entries[field.name()], field.data_type())
-                    .map_err(locate_error)?;
+                let raw = raw_entries[field.name()];
+                if needs_check {
+                    check_floats(&value, raw, field.data_type(), format).map_err(locate_error)?;
+                }
+                restore_numbers(&mut value, raw, field.data_type()).map_err(locate_error)?;
             }
             check_value(&value, field.data_type()).map_err(locate_error)?;
             row_bytes += measure_nested_structs(&value, field.data_type());

@@ -1,6 +1,6 @@
 //! Recovers, from a line's text, the numbers that the JSON parser may have rounded to `f64`.
 //!
-//! Vectors, floats and 64-bit integers need no text, so a line with only those is parsed once.
+//! Vectors, short floats and 64-bit integers need no text, so a line with only those is parsed once.
 
 use std::collections::BTreeMap;
 
@@ -11,12 +11,18 @@ use serde_json::value::RawValue;
 use serde_json::{Number, Value};
 use stagedex_core::{Error, Result};
 
+use super::format::InputFormat;
+use super::number_text::{is_float, keeps_float_digits, list_significant_digits};
 use super::precision::{count_nanosecond_digits, get_decimal_scale, parse_decimal};
 use super::value_errors::report_unexpected;
 use crate::column_type::{get_entry_type, is_instant_type};
+use crate::leaves::list_child_types;
 
 /// Every integer below it is an `f64`.
 pub(super) const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// The digits that identify every `f64`.
+const ROUND_TRIP_DIGIT_COUNT: usize = 17;
 
 pub(super) type RawEntries<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -107,6 +113,83 @@ pub(super) fn restore_numbers(
             *value = exact.ok_or_else(|| report_unexpected(&text, &expected))?;
             Ok(())
         }
+    }
+}
+
+/// Whether `data_type` has floats other than the elements of a vector, which are rounded by design.
+pub(super) fn has_exact_floats(data_type: &DataType) -> bool {
+    !matches!(data_type, DataType::FixedSizeList(..))
+        && (data_type.is_floating() || list_child_types(data_type).any(has_exact_floats))
+}
+
+/// Whether a list within `data_type` has such floats.
+pub(super) fn has_float_lists(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(_) => has_exact_floats(data_type),
+        _ => list_child_types(data_type).any(has_float_lists),
+    }
+}
+
+/// Whether `line` may have a number that [`check_floats`] refuses. It looks at what follows each colon,
+/// and with `has_lists` also at the items of arrays.
+pub(super) fn may_lose_digits(line: &[u8], has_lists: bool, format: InputFormat) -> bool {
+    let loses_digits = |separator: usize| {
+        let rest = line[separator + 1..].trim_ascii_start();
+        let is_other = |byte| !matches!(byte, b'0'..=b'9' | b'.' | b'-' | b'+' | b'e' | b'E');
+        let length = rest
+            .iter()
+            .copied()
+            .position(is_other)
+            .unwrap_or(rest.len());
+        length >= "1e-400".len()
+            && std::str::from_utf8(&rest[..length]).is_ok_and(|text| !is_exact_float(text, format))
+    };
+    let is_separator = |byte: u8| byte == b':' || (has_lists && matches!(byte, b',' | b'['));
+    let mut bytes = line.iter().enumerate();
+    bytes.any(|(index, &byte)| is_separator(byte) && loses_digits(index))
+}
+
+/// Integers are left to [`keeps_integer`].
+fn is_exact_float(text: &str, format: InputFormat) -> bool {
+    // Common writers of JSON, such as Grisu2, give a float 17 digits that are not the nearest.
+    let is_printed_float = || {
+        format == InputFormat::JsonLines
+            && list_significant_digits(text).count() == ROUND_TRIP_DIGIT_COUNT
+            && text.parse().is_ok_and(f64::is_normal)
+    };
+    !is_float(text) || is_printed_float() || keeps_float_digits(text)
+}
+
+/// Fails if `value`, whose text is `raw`, has lost digits of a number for a float of `data_type`.
+pub(super) fn check_floats(
+    value: &Value,
+    raw: &RawValue,
+    data_type: &DataType,
+    format: InputFormat,
+) -> Result<()> {
+    let text = raw.get();
+    match (value, data_type) {
+        (Value::Array(items), DataType::List(item)) => {
+            let raw_items: Vec<&RawValue> = parse_again(text.as_bytes())?;
+            let mut pairs = items.iter().zip(raw_items);
+            pairs.try_for_each(|(value, raw)| check_floats(value, raw, item.data_type(), format))
+        }
+        (Value::Object(entries), _) => {
+            let raw_entries: RawEntries<'_> = parse_again(text.as_bytes())?;
+            entries.iter().try_for_each(|(name, value)| {
+                get_entry_type(data_type, name).map_or(Ok(()), |entry_type| {
+                    check_floats(value, raw_entries[name], entry_type, format)
+                })
+            })
+        }
+        (Value::Number(_), _) if data_type.is_floating() && !is_exact_float(text, format) => {
+            let expected = format!(
+                "a number whose digits {data_type} keeps; round it, or create the table with a \
+                 schema that declares a decimal or a string"
+            );
+            Err(report_unexpected(&text, &expected))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -33,6 +33,11 @@ const PLACEHOLDERS: [&str; 14] = [
     "0000-00-00 00:00:00",
 ];
 
+pub(super) fn is_placeholder(text: &str) -> bool {
+    let mut words = PLACEHOLDERS.iter();
+    words.any(|word| word.eq_ignore_ascii_case(text))
+}
+
 /// The parts that some RFC 3339 dates and timestamps have.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct TimeParts {
@@ -49,11 +54,7 @@ impl TimeParts {
     /// that no column holds is not, so that a column of times is refused for it instead of
     /// being compared as text.
     pub fn add_text(mut self, text: &str) -> Option<Self> {
-        if text.is_empty()
-            || PLACEHOLDERS
-                .iter()
-                .any(|word| word.eq_ignore_ascii_case(text))
-        {
+        if text.is_empty() || is_placeholder(text) {
             self.has_placeholder |= !text.is_empty();
             self.has_empty_text |= text.is_empty();
             return Some(self);

@@ -19,7 +19,8 @@ use super::extra_casts::{check_map_keys, create_map};
 use super::json_numbers::restore_numbers;
 use super::json_times::{exceeds_nanosecond_range, has_offset, is_nonexistent_time};
 use super::local_times::cast_strictly;
-use super::text_values::lacks_zone;
+use super::number_text::may_be_rounded_integer;
+use super::text_values::{is_non_finite_word, lacks_zone};
 use super::value_errors::{ValueError, report_unexpected};
 use super::vectors::is_exact_element;
 use crate::column_type::{get_entry_type, is_instant_type};
@@ -89,6 +90,13 @@ fn report_wrong_type(value: &Value, data_type: &DataType) -> Error {
         }
         None if is_time_of_day(data_type) => {
             r#"send a time of day such as "09:30:00", in the column's unit"#
+        }
+        None if data_type.is_integer()
+            && value
+                .as_str()
+                .is_some_and(|text| may_be_rounded_integer(text.trim())) =>
+        {
+            "this notation omits digits, which a spreadsheet may have rounded away, so export all of them"
         }
         None => "change the value",
     };
@@ -206,7 +214,8 @@ fn decode_values(data_type: &DataType, values: &[&Value]) -> Result<ArrayRef> {
 
 /// Returns the value that results spell as the name of an object's entry.
 fn parse_key(name: &str, key_type: &DataType) -> Result<Value> {
-    if !(key_type.is_nested() || key_type.is_floating() || *key_type == DataType::Boolean) {
+    let is_number = key_type.is_floating() && !is_non_finite_word(name);
+    if !(key_type.is_nested() || is_number || *key_type == DataType::Boolean) {
         return Ok(name.into());
     }
     let expected = format!("a key of type {key_type}");

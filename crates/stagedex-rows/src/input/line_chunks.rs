@@ -88,6 +88,7 @@ pub(super) struct LineChunkReader {
     row_count: u64,
     stored_bytes: u64,
     text_bytes: u64,
+    has_unterminated_line: bool,
     /// Present for CSV, whose records take the place of lines.
     csv_layout: Option<CsvLayout>,
 }
@@ -101,6 +102,7 @@ impl LineChunkReader {
             row_count: 0,
             stored_bytes: source.len(),
             text_bytes: 0,
+            has_unterminated_line: false,
             csv_layout: None,
         })
     }
@@ -112,6 +114,11 @@ impl LineChunkReader {
         self.row_count = 0;
         let field_count = self.csv_layout.map_or(0, |layout| layout.field_count);
         Ok((field_count > 0).then_some((header, field_count)))
+    }
+
+    /// Whether the last line that was read has no line break.
+    pub fn has_unterminated_line(&self) -> bool {
+        self.has_unterminated_line
     }
 
     /// Returns the next chunks to parse at once, or none at the end. The first group has one.
@@ -140,6 +147,7 @@ impl LineChunkReader {
         let length = length.map_err(report_read_error)? as u64;
         self.line_count += u64::from(length > 0);
         self.text_bytes += length;
+        self.has_unterminated_line |= length > 0 && !text.ends_with(b"\n");
         TOTAL_LIMIT.check_size(self.stored_bytes, self.text_bytes)?;
         Ok(length > 0)
     }

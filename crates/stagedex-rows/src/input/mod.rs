@@ -3,6 +3,7 @@
 mod batches;
 mod conversion;
 mod csv;
+mod csv_inference;
 mod csv_records;
 mod declared_schema;
 mod decoding;
@@ -24,6 +25,7 @@ mod json_values;
 mod line_chunks;
 mod local_times;
 mod normalizer;
+mod number_text;
 mod omissions;
 mod pandas_metadata;
 mod parquet_calendars;

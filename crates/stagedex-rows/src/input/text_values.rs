@@ -14,6 +14,11 @@ use crate::column_type::is_instant_type;
 /// How BigQuery, PostgreSQL and pandas write the floats that JSON lacks, in lowercase.
 const NON_FINITE_WORDS: [&str; 5] = ["nan", "inf", "-inf", "infinity", "-infinity"];
 
+pub(super) fn is_non_finite_word(text: &str) -> bool {
+    let mut words = NON_FINITE_WORDS.iter();
+    words.any(|word| word.eq_ignore_ascii_case(text))
+}
+
 /// Whether Arrow's cast of `text` to `data_type`, if it succeeds, loses and invents nothing.
 pub(super) fn is_exact_text(text: &str, data_type: &DataType) -> bool {
     if let Some(scale) = get_decimal_scale(data_type) {
@@ -24,8 +29,7 @@ pub(super) fn is_exact_text(text: &str, data_type: &DataType) -> bool {
         return text.parse::<i128>().is_ok_and(|it| it.to_string() == text);
     }
     if data_type.is_floating() {
-        let mut words = NON_FINITE_WORDS.iter();
-        return words.any(|word| word.eq_ignore_ascii_case(text));
+        return is_non_finite_word(text);
     }
     // The parsers of times skip the whitespace around them.
     let text = &*normalize_spelling(text.trim());

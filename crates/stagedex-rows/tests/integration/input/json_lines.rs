@@ -228,8 +228,13 @@ fn values_that_their_column_would_change_are_refused() {
         ),
         (
             arrow_type("Float64"),
-            "9007199254740993.0",
+            "9007199254740992.0",
             "9007199254740993",
+        ),
+        (
+            arrow_type("Float64"),
+            "9007199254740994.0",
+            "9007199254740993.0",
         ),
         // The shortest digits of 2^70, and all of them.
         (

@@ -1,0 +1,363 @@
+//! Decides from all fields of a CSV column whether it holds numbers, and refuses a field that would
+//! make a column of numbers or dates text.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use arrow_array::cast::AsArray;
+use regex::Regex;
+use stagedex_core::{Error, Result};
+
+use super::csv::{FieldKind, decode_rows, is_json, open_records};
+use super::descriptor::Input;
+use super::json_times::{TimeParts, is_placeholder};
+use super::line_chunks::{LineChunk, map_chunks};
+use super::number_text::{is_float, is_number, keeps_float_digits, may_be_code};
+use super::text_values::is_non_finite_word;
+use super::value_errors::format_location;
+
+/// A column that is mostly text after this many fields is read no further.
+const TEXT_SAMPLE_COUNT: u64 = 1000;
+/// Bounds the memory of the search for two spellings of a number.
+const MAX_SPELLING_COUNT: usize = 1 << 18;
+/// No formatted number or date is longer.
+const MAX_FORMATTED_BYTES: usize = 48;
+const STRING_REMEDY: &str = "to keep the column as text, name it in --string-columns \
+    (string_column_names over HTTP) or declare it as string";
+
+#[derive(Clone, Copy, PartialEq)]
+enum FieldClass {
+    Boolean,
+    Nested,
+    Integer,
+    Float,
+    NonFinite,
+    /// A float with more digits than `f64` preserves.
+    LongFloat,
+    /// Such as `1,234.50`, `1,5`, `$5` or `5%`.
+    FormattedNumber,
+    /// A date or a timestamp.
+    Date,
+    /// Such as `3/4/2024` or `4 Mar 2024`.
+    FormattedDate,
+    /// Such as `NA` or `\N`.
+    Placeholder,
+    /// Such as `007`, `+4930123456`, `12e3`, `A17`, or an integer of over 64 bits.
+    Code,
+    Text,
+}
+
+const CLASS_COUNT: usize = FieldClass::Text as usize + 1;
+
+impl FieldClass {
+    fn classify_field(field: &str) -> Self {
+        let trimmed = field.trim_ascii();
+        if is_number(trimmed) {
+            return match is_float(trimmed) {
+                false if trimmed.parse::<i64>().is_ok() => Self::Integer,
+                false => Self::Code,
+                true if may_be_code(trimmed) => Self::Code,
+                true if keeps_float_digits(trimmed) => Self::Float,
+                true => Self::LongFloat,
+            };
+        }
+        if field.eq_ignore_ascii_case("true") || field.eq_ignore_ascii_case("false") {
+            Self::Boolean
+        } else if field.starts_with('[') && is_json(field) {
+            Self::Nested
+        } else if is_non_finite_word(trimmed) {
+            Self::NonFinite
+        } else if trimmed.is_empty() || is_placeholder(trimmed) {
+            Self::Placeholder
+        } else if !trimmed.bytes().any(|byte| byte.is_ascii_digit()) {
+            Self::Text
+        } else if is_date(field) {
+            Self::Date
+        } else {
+            Self::classify_text(trimmed)
+        }
+    }
+
+    /// `text` has a digit, but is neither a plain number nor a date.
+    fn classify_text(text: &str) -> Self {
+        static PATTERNS: LazyLock<[(Regex, FieldClass); 5]> = LazyLock::new(|| {
+            let month = "(?i-u:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-zA-Z]*\\.?";
+            let (day, year) = ("[0-3]?[0-9]", "(?:19|20)[0-9]{2}");
+            let date = format!(
+                "(?:{day}[-/.]{day}[-/.]{year}|{day}/{day}/[0-9]{{2}}|{year}[-/]{day}[-/]{day}\
+                 |{day}[- ]{month}[- ](?:{year}|[0-9]{{2}})|{month} {day},? {year})\
+                 (?:[ T,]+[0-9]{{1,2}}:[0-9]{{2}}.*)?"
+            );
+            let digits = r"[0-9]{1,3}(?:[,'\u{A0}\u{202F}][0-9]{3})+(?:[.,][0-9]+)?";
+            let digits = format!(r"{digits}|[0-9]{{1,3}}(?:[. ][0-9]{{3}})+,[0-9]+");
+            let (space, currency) = (r"[ \u{A0}\u{202F}]?", r"[$¢-¥\u{20A0}-\u{20BF}]");
+            let amount = format!("(?:{digits}|[0-9]+(?:[.,][0-9]+)?)");
+            let number = format!(
+                r"[-+(\u{{2212}}]?(?:{currency}{space})?-?{amount}(?:{space}(?:%|{currency}))?\)?"
+            );
+            [
+                (r"\+?[0-9]+|0[0-9][0-9.]*", FieldClass::Code),
+                (&*number, FieldClass::FormattedNumber),
+                (&*date, FieldClass::FormattedDate),
+                // A quantity, such as `12 kg`.
+                (r"[0-9.]+ [a-zA-Z]+", FieldClass::Text),
+                (r"[+0-9a-zA-Z].*", FieldClass::Code),
+            ]
+            .map(|(pattern, class)| {
+                let pattern = Regex::new(&format!("^(?:{pattern})$"));
+                (pattern.expect("the pattern is valid"), class)
+            })
+        });
+        let mut patterns = PATTERNS
+            .iter()
+            .filter(|_| text.len() <= MAX_FORMATTED_BYTES);
+        let found = patterns.find(|(pattern, _)| pattern.is_match(text));
+        found.map_or(Self::Text, |(_, class)| *class)
+    }
+}
+
+fn is_date(field: &str) -> bool {
+    /// Spares most fields the parser.
+    static COMMON_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let date = r"\d{4}-(?:0[1-9]|1[0-2])-(?:0[1-9]|1\d|2[0-8])";
+        let pattern = format!(r"(?-u)^{date}(?:[T ]\d\d:\d\d:\d\d(?:\.\d+)?Z?)?$");
+        Regex::new(&pattern).expect("the pattern is valid")
+    });
+    COMMON_PATTERN.is_match(field)
+        || (field.contains('-') && TimeParts::default().add_text(field).is_some())
+}
+
+#[derive(Clone)]
+struct Field {
+    row: u64,
+    line_number: u64,
+    class: FieldClass,
+    /// Truncated.
+    text: String,
+}
+
+impl Field {
+    fn new(chunk: &LineChunk, index: usize, class: FieldClass, text: &str) -> Self {
+        Self {
+            row: chunk.first_row + index as u64,
+            line_number: chunk.lines[index].0,
+            class,
+            text: text.chars().take(60).collect(),
+        }
+    }
+
+    fn create_error(&self, column: &str, cause: &str) -> Error {
+        let message = format!("found {:?}, {cause}; {STRING_REMEDY}", self.text);
+        let location = format_location(self.row, Some(self.line_number), Some(column));
+        Error::invalid_input(message).with_context(location)
+    }
+}
+
+/// The fields of one column that are not empty.
+#[derive(Clone, Default)]
+struct ColumnSummary {
+    counts: [u64; CLASS_COUNT],
+    first_fields: [Option<Field>; CLASS_COUNT],
+    /// The fewest digits after the point of any number that has some.
+    min_scale: Option<usize>,
+    /// The most digits after the point of any number that ends in a zero there.
+    max_padded_scale: usize,
+}
+
+impl ColumnSummary {
+    fn add_field(&mut self, chunk: &LineChunk, index: usize, text: &str) {
+        let class = FieldClass::classify_field(text);
+        self.counts[class as usize] += 1;
+        self.first_fields[class as usize]
+            .get_or_insert_with(|| Field::new(chunk, index, class, text));
+        if class == FieldClass::Float
+            && let Some(fraction) = get_fraction(text)
+        {
+            self.min_scale = self.min_scale.into_iter().chain([fraction.len()]).min();
+            if fraction.ends_with('0') {
+                self.max_padded_scale = self.max_padded_scale.max(fraction.len());
+            }
+        }
+    }
+
+    fn merge_summary(&mut self, later: Self) {
+        for (index, field) in later.first_fields.into_iter().enumerate() {
+            self.counts[index] += later.counts[index];
+            self.first_fields[index] = self.first_fields[index].take().or(field);
+        }
+        self.min_scale = self.min_scale.into_iter().chain(later.min_scale).min();
+        self.max_padded_scale = self.max_padded_scale.max(later.max_padded_scale);
+    }
+
+    fn count_fields(&self, classes: &[FieldClass]) -> u64 {
+        classes.iter().map(|&it| self.counts[it as usize]).sum()
+    }
+
+    fn count_all_fields(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    fn is_text(&self) -> bool {
+        let text_count = self.count_fields(&[FieldClass::Code, FieldClass::Text]);
+        text_count >= TEXT_SAMPLE_COUNT && 2 * text_count >= self.count_all_fields()
+    }
+
+    /// Whether `classes` have more than half of the fields that hold a value.
+    fn has_majority(&self, classes: &[FieldClass]) -> bool {
+        let missing_count = self.count_fields(&[FieldClass::Placeholder, FieldClass::NonFinite]);
+        2 * self.count_fields(classes) > self.count_all_fields() - missing_count
+    }
+
+    fn find_first_except(&self, classes: &[FieldClass]) -> Option<&Field> {
+        let fields = self.first_fields.iter().flatten();
+        let others = fields.filter(|field| !classes.contains(&field.class));
+        others.min_by_key(|field| field.row)
+    }
+
+    fn choose_kind(&self, name: &str, is_key: bool) -> Result<FieldKind> {
+        use FieldClass::*;
+        for (class, kind) in [(Boolean, FieldKind::Boolean), (Nested, FieldKind::Nested)] {
+            if self.count_fields(&[class]) == self.count_all_fields().max(1) {
+                return Ok(kind);
+            }
+        }
+        // Integers beside a code, like `94107` beside `02134`, are codes too.
+        let has_codes = self.count_fields(&[Code]) > 0 && self.count_fields(&[Float]) == 0;
+        if !has_codes && self.has_majority(&[Integer, Float, LongFloat, FormattedNumber]) {
+            let Some(field) = self.find_first_except(&[Integer, Float, NonFinite]) else {
+                return Ok(FieldKind::Number);
+            };
+            let cause = match field.class {
+                LongFloat => {
+                    "which Float64 would round; round it to 15 digits, or declare a type such as \
+                     Decimal128(38, 18)"
+                }
+                FormattedNumber => {
+                    "expected a number such as -1234.5; remove its symbols and separators, and use a \
+                     decimal point"
+                }
+                _ => "but the column has numbers; correct the field, or leave it empty for null",
+            };
+            return Err(field.create_error(name, cause));
+        }
+        if !is_key && self.has_majority(&[Date, FormattedDate]) {
+            self.check_dates(name, "the column has dates")?;
+        }
+        Ok(FieldKind::Text)
+    }
+
+    fn check_dates(&self, name: &str, reason: &str) -> Result<()> {
+        self.find_first_except(&[FieldClass::Date])
+            .map_or(Ok(()), |field| {
+                let cause = format!(
+                    "but {reason}; write a date as YYYY-MM-DD without padding, or leave the field \
+                     empty for null"
+                );
+                Err(field.create_error(name, &cause))
+            })
+    }
+}
+
+/// Returns the digits after the point of `number`, unless it has an exponent.
+fn get_fraction(number: &str) -> Option<&str> {
+    let (_, fraction) = number.trim_ascii().split_once('.')?;
+    (!fraction.is_empty() && !is_float(fraction)).then_some(fraction)
+}
+
+fn summarize_columns(input: &Input, indexes: &[usize]) -> Result<Vec<ColumnSummary>> {
+    let (mut reader, schema) = open_records(input, usize::MAX)?;
+    let mut summaries = vec![ColumnSummary::default(); indexes.len()];
+    while !summaries.iter().all(ColumnSummary::is_text) {
+        let chunks = reader.read_group()?;
+        if chunks.is_empty() {
+            break;
+        }
+        let chunk_summaries = map_chunks(&chunks, |chunk| -> Result<Vec<_>> {
+            let rows = decode_rows(chunk, &schema)?;
+            let summarize = |(&index, earlier): (&usize, &ColumnSummary)| {
+                let mut summary = ColumnSummary::default();
+                if !earlier.is_text() {
+                    for (row, field) in rows.column(index).as_string_view().iter().enumerate() {
+                        field.inspect(|field| summary.add_field(chunk, row, field));
+                    }
+                }
+                summary
+            };
+            Ok(indexes.iter().zip(&summaries).map(summarize).collect())
+        });
+        for others in chunk_summaries {
+            for (summary, other) in summaries.iter_mut().zip(others?) {
+                summary.merge_summary(other);
+            }
+        }
+    }
+    Ok(summaries)
+}
+
+/// Fails if two fields of the column `index` differ only in trailing zeros, like the releases `3.1` and
+/// `3.10`. Outside the key, `3` beside `3.0` is one number.
+fn check_spellings(input: &Input, index: usize, is_key: bool) -> Result<()> {
+    let (mut reader, schema) = open_records(input, usize::MAX)?;
+    let mut spellings = HashMap::<String, String>::new();
+    loop {
+        let chunks = reader.read_group()?;
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        for chunk in &chunks {
+            let rows = decode_rows(chunk, &schema)?;
+            for (row, field) in rows.column(index).as_string_view().iter().enumerate() {
+                let text = field.unwrap_or_default().trim_ascii();
+                let number = match get_fraction(text) {
+                    Some(_) => text.trim_end_matches('0').trim_end_matches('.'),
+                    None if is_key => text,
+                    None => continue,
+                };
+                match spellings.get(number) {
+                    Some(earlier) if earlier != text => {
+                        let cause = format!(
+                            "which would become the same number as the earlier {earlier:?}; spell \
+                             them alike, or declare a type such as Float64"
+                        );
+                        let field = Field::new(chunk, row, FieldClass::Float, text);
+                        return Err(field.create_error(schema.field(index).name(), &cause));
+                    }
+                    None if spellings.len() < MAX_SPELLING_COUNT => {
+                        spellings.insert(number.into(), text.into());
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+/// Returns the kind of each of `columns`, which are indexes into the header with their names.
+pub(super) fn infer_kinds(
+    input: &Input,
+    columns: &[(usize, &str)],
+    key: Option<&str>,
+) -> Result<Vec<FieldKind>> {
+    let indexes = Vec::from_iter(columns.iter().map(|(index, _)| *index));
+    let summaries = summarize_columns(input, &indexes)?;
+    let infer_kind = |(&(index, name), summary): (_, ColumnSummary)| {
+        let is_key = key == Some(name);
+        let kind = summary.choose_kind(name, is_key)?;
+        let has_integer_keys = is_key && summary.count_fields(&[FieldClass::Integer]) > 0;
+        let min_scale = summary.min_scale.filter(|_| !has_integer_keys);
+        if kind == FieldKind::Number && summary.max_padded_scale > min_scale.unwrap_or(0) {
+            check_spellings(input, index, is_key)?;
+        }
+        Ok(kind)
+    };
+    columns.iter().zip(summaries).map(infer_kind).collect()
+}
+
+/// Fails if a field of the column `name`, which has held only dates or empty strings, is no date.
+pub(super) fn check_later_dates(input: &Input, name: &str) -> Result<()> {
+    let (_, schema) = open_records(input, 1)?;
+    let indexes = Vec::from_iter(schema.index_of(name));
+    let reason = "the column has held only dates or empty strings";
+    let summaries = summarize_columns(input, &indexes)?;
+    (summaries.iter()).try_for_each(|summary| summary.check_dates(name, reason))
+}
