@@ -12,6 +12,8 @@ use object_store::{CredentialProvider, Result};
 use parking_lot::Mutex;
 use stagedex_core::SharedEnvironment;
 
+use crate::error_text::describe_error;
+
 /// `object_store` returns a cached token only if it stays valid for at least this long.
 const MIN_TOKEN_LIFETIME: Duration = Duration::from_mins(4);
 /// A refresh sends a request only if the provider's token is about to expire.
@@ -84,7 +86,10 @@ impl<T: Send + Sync + 'static> CredentialCache<T> {
         let task = async move {
             match shared.environment.timeout(REFRESH_TIMEOUT, refresh).await {
                 Some(Ok(_)) => {}
-                Some(Err(error)) => tracing::warn!(%error, "cannot refresh the store credentials"),
+                Some(Err(error)) => {
+                    let error = describe_error(&error);
+                    tracing::warn!(%error, "cannot refresh the store credentials");
+                }
                 None => tracing::warn!("the refresh of the store credentials timed out"),
             }
             shared.state.lock().next_refresh_time = shared.environment.now() + REFRESH_INTERVAL;

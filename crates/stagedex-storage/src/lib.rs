@@ -30,6 +30,7 @@ mod credentials;
 mod deletion;
 mod dns_cache;
 mod endpoints;
+mod error_text;
 mod file;
 mod hedge;
 mod listing;

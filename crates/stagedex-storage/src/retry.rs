@@ -9,6 +9,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use stagedex_core::{Error, Result};
 
 use crate::Store;
+use crate::error_text::{describe_error, find_cause};
 use crate::store::MAX_CONCURRENT_TRANSFERS;
 
 /// Short enough that a lease renewal gets a second attempt within the default lease timeout.
@@ -128,12 +129,6 @@ impl Display for Failure {
     }
 }
 
-fn find_cause<T: std::error::Error + 'static>(error: &object_store::Error) -> Option<&T> {
-    let mut causes =
-        std::iter::successors(std::error::Error::source(error), |cause| cause.source());
-    causes.find_map(|cause| cause.downcast_ref())
-}
-
 impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error as E;
@@ -154,27 +149,29 @@ impl From<object_store::Error> for Failure {
             _ if MISSING_BUCKET_CODES.iter().any(|code| body.contains(code))
                 || (status.is_none() && error.to_string().contains(WRONG_REGION_MESSAGE)) =>
             {
-                Self::Permanent(error.to_string())
+                Self::Permanent(describe_error(&error))
             }
             E::NotFound { .. } => Self::NotFound,
             E::NotModified { .. } => Self::NotModified,
             // A 409 that a write without a condition can get too.
-            _ if body.contains("<Code>OperationAborted<") => Self::Transient(error.to_string()),
+            _ if body.contains("<Code>OperationAborted<") => {
+                Self::Transient(describe_error(&error))
+            }
             E::AlreadyExists { .. } | E::Precondition { .. } => Self::ConditionFailed,
-            _ if is_disconnected => Self::Disconnected(error.to_string()),
+            _ if is_disconnected => Self::Disconnected(describe_error(&error)),
             _ if status == Some(416) => Self::RangeNotSatisfiable,
-            _ if status == Some(429) => Self::Throttled(error.to_string()),
-            _ if status == Some(401) => Self::TokenRefused(error.to_string()),
+            _ if status == Some(429) => Self::Throttled(describe_error(&error)),
+            _ if status == Some(401) => Self::TokenRefused(describe_error(&error)),
             _ if CREDENTIAL_ERRORS.iter().any(|text| body.contains(text)) => {
-                Self::Unauthenticated(error.to_string())
+                Self::Unauthenticated(describe_error(&error))
             }
             _ if TRANSIENT_CODES.iter().any(|code| body.contains(code)) => {
-                Self::Transient(error.to_string())
+                Self::Transient(describe_error(&error))
             }
             E::Generic { .. } if matches!(status, None | Some(408 | 500 | 502..)) => {
-                Self::Transient(error.to_string())
+                Self::Transient(describe_error(&error))
             }
-            _ => Self::Permanent(error.to_string()),
+            _ => Self::Permanent(describe_error(&error)),
         }
     }
 }

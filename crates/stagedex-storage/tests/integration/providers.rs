@@ -277,6 +277,50 @@ async fn missing_permission_is_not_retried() {
 }
 
 #[tokio::test]
+async fn error_has_the_code_of_a_refusal_without_the_request_that_it_repeats() {
+    let format_xml = |code| {
+        format!(
+            "<Error><Code>{code}</Code><Message>TOKEN</Message><Token-0>TOKEN</Token-0></Error>"
+        )
+    };
+    for (status, body, expected) in [
+        (400, format_xml("ExpiredToken"), "ExpiredToken"),
+        (403, format_xml("SignatureDoesNotMatch"), "DoesNotMatch"),
+        (400, format_xml("the token TOKEN"), "400"),
+        (
+            400,
+            r#"{"error": "invalid_grant", "error_description": "TOKEN"}"#.into(),
+            "invalid_grant",
+        ),
+        (
+            502,
+            "<html>x-amz-security-token: TOKEN</html>".into(),
+            "502",
+        ),
+        (
+            507,
+            "<Error><Message>the disk is full</Message><Token-0>TOKEN</Token-0></Error>".into(),
+            "the disk is full",
+        ),
+    ] {
+        let store = create_s3_store(start_mock(move |_| (status, body.clone())).await);
+        let store = store.with_retry_timeout(Duration::ZERO);
+        for error in [
+            store.read_record::<u32>("record").await.unwrap_err(),
+            store.put_record("record", &1).await.unwrap_err(),
+            store.list("").await.unwrap_err(),
+            store.delete(&["file"]).await.unwrap_err(),
+        ] {
+            let message = error.message;
+            assert!(
+                message.contains(expected) && !message.contains("TOKEN"),
+                "{message}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn denial_after_a_successful_start_is_an_outage() {
     let endpoint = start_mock(|_| (403, "<Error><Code>AccessDenied</Code></Error>")).await;
     let store = create_s3_store(endpoint).with_retry_timeout(Duration::ZERO);
@@ -341,15 +385,12 @@ async fn unexpired_token_that_the_store_denies_is_replaced() {
 #[tokio::test]
 async fn upload_checksums_can_be_turned_off() {
     let endpoint = start_mock(|request| match request.split_once(' ').unwrap() {
-        ("PUT", rest) if rest.contains("x-amz-checksum") => (501, "has a checksum"),
-        ("PUT", rest) if !rest.contains("UNSIGNED-PAYLOAD") => (501, "has a signed body"),
+        ("PUT", rest) if rest.contains("x-amz-checksum") => (501, "<Code>HasChecksum</Code>"),
+        ("PUT", rest) if !rest.contains("UNSIGNED-PAYLOAD") => (501, "<Code>HasSignedBody</Code>"),
         _ => (404, ""),
     });
     let mut options = StoreOptions::for_endpoint("s3://bucket", &endpoint.await, "id", "secret");
-    for (calculation, expected) in [
-        ("", "has a checksum"),
-        ("WHEN_REQUIRED", "has a signed body"),
-    ] {
+    for (calculation, expected) in [("", "HasChecksum"), ("WHEN_REQUIRED", "HasSignedBody")] {
         options.variables.insert(
             "AWS_REQUEST_CHECKSUM_CALCULATION".into(),
             calculation.into(),
