@@ -11,7 +11,7 @@ use stagedex_core::SharedEnvironment;
 use tokio::sync::{Notify, mpsc};
 
 use crate::scheduler::{BuildKey, Effect, NewBuild, Scheduler, WorkerId};
-use crate::{BuildTimeline, ConnectionToWorker, LeaderMessage, WorkerMessage};
+use crate::{BuildTimeline, ConnectionToWorker, CoordinatorOptions, LeaderMessage, WorkerMessage};
 
 struct State {
     scheduler: Scheduler,
@@ -28,9 +28,11 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(environment: SharedEnvironment, epoch: u64, lease_timeout: Duration) -> Self {
+    pub fn new(environment: SharedEnvironment, epoch: u64, options: &CoordinatorOptions) -> Self {
+        let lease_timeout = options.settings.lease_timeout;
         let state = State {
-            scheduler: Scheduler::new(epoch, lease_timeout, environment.now()),
+            scheduler: Scheduler::new(epoch, lease_timeout, environment.now())
+                .with_import_planner(options.import_planner.clone()),
             senders: BTreeMap::new(),
             build_signals: BTreeMap::new(),
         };

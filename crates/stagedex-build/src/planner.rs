@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use stagedex_core::{
-    Fragment, IndexSpec, PlanRequest, QueryBytes, Result, Schema, TaskGraph, TaskOutput,
+    Fragment, IndexSpec, PlanRequest, QueryBytes, Result, Schema, TaskAssignment, TaskGraph,
+    TaskOutput,
 };
 use stagedex_table::{Manifest, NewRows};
 
@@ -62,6 +63,9 @@ pub trait ImportPlanner: Send + Sync + 'static {
     fn has_row_order(&self, _rounds: &[RoundOutputs]) -> Result<bool> {
         Ok(true)
     }
+
+    /// Returns the locations that the task reads, or none if this planner did not plan it.
+    fn list_inputs(&self, assignment: &TaskAssignment) -> Vec<String>;
 
     /// Returns the rows that `rounds` have written, without segments.
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows>;

@@ -1,5 +1,7 @@
 //! The worker loop: finds the leader, runs the attempts that it leases, and sends heartbeats.
 
+mod report_limits;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use stagedex_table::Settings;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::report_limits::limit_report;
 use crate::leader_lease::get_poll_interval;
 use crate::{
     AttemptProgress, AttemptTimes, ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId,
@@ -328,7 +331,8 @@ impl RunningAttempts {
         self.controls.insert(id, (control.clone(), guard));
         let (executor, result_sender) = (self.executor.clone(), self.result_sender.clone());
         self.environment.spawn(Box::pin(async move {
-            let result = executor.run_attempt(lease, control.clone()).await;
+            let stage = lease.stage.clone();
+            let result = limit_report(&stage, executor.run_attempt(lease, control.clone()).await);
             // After the connection has closed, the result is of no use.
             let _ = result_sender.send((id, result, control.get_times()));
         }));

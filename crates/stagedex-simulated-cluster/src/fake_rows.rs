@@ -8,8 +8,8 @@ use stagedex_build::{
     ImportMode, ImportPlanner, ImportRequest, Lease, MatchParameters, MatchedRows, RoundOutputs,
 };
 use stagedex_core::{
-    DerivedFile, Error, Fragment, FragmentSlice, Result, RowAddress, Schema, Stage, TaskGraph,
-    TaskOutput, TaskSpec, codec,
+    DerivedFile, Error, Fragment, FragmentSlice, Result, RowAddress, Schema, Stage, TaskAssignment,
+    TaskGraph, TaskOutput, TaskSpec, codec,
 };
 use stagedex_storage::Store;
 use stagedex_table::{Manifest, NewFragment, NewRows};
@@ -205,6 +205,10 @@ impl ImportPlanner for FakeImportPlanner {
             }
         }
         Ok(rounds.is_empty().then_some(graph))
+    }
+
+    fn list_inputs(&self, _: &TaskAssignment) -> Vec<String> {
+        vec!["the generated rows".into()]
     }
 
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {

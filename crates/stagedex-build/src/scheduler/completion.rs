@@ -16,13 +16,6 @@ use crate::{
 /// unless the fleet is too small.
 const MAX_FAILURE_COUNT: usize = 4;
 
-/// A task whose workers disconnect this often probably ends their processes.
-const MAX_DISCONNECT_COUNT: u32 = 32;
-
-/// Disconnects within this time count as one. When many connections close at once, as after a
-/// pause of the leader, a task is leased to one closed connection after another.
-const DISCONNECT_WINDOW: Duration = Duration::from_secs(1);
-
 /// The first period for which a worker is sidelined. It doubles up to the lease timeout.
 const MIN_SIDELINE_DURATION: Duration = Duration::from_millis(250);
 
@@ -147,29 +140,6 @@ impl Scheduler {
         }
     }
 
-    /// Ends the lease of a worker whose connection closed, and queues its task.
-    pub(super) fn abandon_attempt(&mut self, lease: LeaseId) {
-        let attempt = &self.attempts[&lease];
-        let (key, stage) = (attempt.get_task_key(), attempt.stage.clone());
-        if self.end_lease(lease, AttemptOutcome::Lost) {
-            let now = self.now;
-            let task = self.get_started_task(key).expect("the lease was valid");
-            if now >= task.next_counted_disconnect_at {
-                task.next_counted_disconnect_at = now + DISCONNECT_WINDOW;
-                task.disconnect_count += 1;
-            }
-            if task.disconnect_count >= MAX_DISCONNECT_COUNT {
-                let message = format!(
-                    "{MAX_DISCONNECT_COUNT} workers disconnected while they ran one task of stage \
-                     {stage}; check whether they ran out of memory"
-                );
-                self.fail_build(key.build, Error::internal(message));
-            }
-            self.enqueue_task(key);
-        }
-        self.release_slot(lease);
-    }
-
     /// Ends `lease` and tells its worker to stop. The attempt keeps its slot until it finishes.
     pub(super) fn revoke_lease(&mut self, lease: LeaseId, outcome: AttemptOutcome) {
         if self.end_lease(lease, outcome) {
@@ -180,7 +150,7 @@ impl Scheduler {
     }
 
     /// Ends `lease` and records it in the timeline. Returns false if it had already ended.
-    fn end_lease(&mut self, lease: LeaseId, outcome: AttemptOutcome) -> bool {
+    pub(super) fn end_lease(&mut self, lease: LeaseId, outcome: AttemptOutcome) -> bool {
         let attempt = self.attempts.get_mut(&lease).expect("the attempt exists");
         if std::mem::replace(&mut attempt.is_revoked, true) {
             return false;
@@ -221,7 +191,7 @@ impl Scheduler {
         });
     }
 
-    fn release_slot(&mut self, lease: LeaseId) {
+    pub(super) fn release_slot(&mut self, lease: LeaseId) {
         let attempt = self.attempts.remove(&lease).expect("the attempt exists");
         self.ready_tasks[attempt.priority].remove_attempt(attempt.source);
         self.deferred_attempt_count -= u64::from(attempt.priority == DEFERRED_PRIORITY);

@@ -66,10 +66,14 @@ impl Scheduler {
 
     /// Leases ready tasks, in order of priority, until no worker has a vacancy for them.
     pub(super) fn dispatch_tasks(&mut self) {
-        let mut reserved_memory_bytes = u64::MAX;
+        let mut reserved_memory_bytes = self.dispatch_isolated_task();
         for priority in (0..PRIORITY_COUNT).rev() {
             let mut min_build = 0;
             while let Some((build, task)) = self.ready_tasks[priority].get_first_task(min_build) {
+                if self.isolations.contains_key(&build) {
+                    min_build = build + 1;
+                    continue;
+                }
                 let key = TaskKey { build, task };
                 let worker = match self.place_ready_task(key, priority, reserved_memory_bytes) {
                     None => None,
@@ -100,7 +104,7 @@ impl Scheduler {
     }
 
     /// Returns where the task can run, or `None` if it needs no lease.
-    fn place_ready_task(
+    pub(super) fn place_ready_task(
         &self,
         key: TaskKey,
         priority: usize,
@@ -128,7 +132,11 @@ impl Scheduler {
             return Some(self.fleet.find_fallback_vacancy(task_bytes));
         }
         let memory_bytes = self.fleet.limit_memory(
-            task_bytes,
+            if self.is_isolated(key) {
+                u64::MAX
+            } else {
+                task_bytes
+            },
             started.is_some_and(|task| task.needs_largest_worker),
         );
         let failed_workers = started.map_or(&[][..], |task| &task.failed_workers);
@@ -145,7 +153,7 @@ impl Scheduler {
                 .any(|(id, worker)| worker.failure_count == 0 && !excluded_workers.contains(&id));
         // A task that shares a thread could instead start on the next idle one. That costs time
         // only near the end of the queue.
-        let later_count = self.ready_tasks[priority].count_tasks() as u64 - 1;
+        let later_count = (self.ready_tasks[priority].count_tasks() as u64).saturating_sub(1);
         let backlog_per_thread = later_count / self.fleet.count_threads().max(1);
         Some(self.fleet.find_worker(&Demand {
             priority,
@@ -187,8 +195,14 @@ impl Scheduler {
     }
 
     /// Leases the runnable task `key` to `worker`.
-    fn grant_lease(&mut self, key: TaskKey, priority: usize, worker: WorkerId) {
+    pub(super) fn grant_lease(&mut self, key: TaskKey, priority: usize, worker: WorkerId) {
         let heartbeat_interval = self.get_heartbeat_interval();
+        // An attempt runs alone if it occupies all memory of its worker.
+        let isolated_worker = self
+            .fleet
+            .get_worker(worker)
+            .filter(|_| self.is_isolated(key));
+        let isolated_bytes = isolated_worker.map_or(0, |it| it.description.capacity.memory_bytes);
         let build = self.builds.get_mut(&key.build).expect("the build exists");
         let generation = build.logged.get_runnable_generation(key.task);
         let id = AttemptId {
@@ -224,12 +238,13 @@ impl Scheduler {
                 build: key.build,
                 fragment_id: job.find_first_fragment(key.task.task),
             },
-            memory_bytes: lease.assignment.task.memory_bytes,
+            memory_bytes: lease.assignment.task.memory_bytes.max(isolated_bytes),
             started_at: self.now,
             progress: AttemptProgress::default(),
             progressed_at: self.now,
             times: None,
             is_revoked: false,
+            initial_counts: self.disconnect_counts,
         };
         self.occupy_slot(&attempt, heartbeat_interval);
         self.attempts.insert(id.lease, attempt);
@@ -268,6 +283,7 @@ impl Scheduler {
     fn place_backup(&self, attempt: &Attempt) -> Option<Placement> {
         let elapsed = self.now.saturating_sub(attempt.started_at);
         if attempt.is_revoked
+            || self.isolations.contains_key(&attempt.build)
             || elapsed < SLOW_ATTEMPT_MARGIN
             || self.ready_tasks[attempt.priority].count_tasks() > 0
         {

@@ -48,9 +48,7 @@ impl Scheduler {
     /// Ends the leases of a worker whose connection closed.
     pub fn disconnect_worker(&mut self, now: Duration, id: WorkerId) {
         self.now = now;
-        for lease in self.list_leases(id) {
-            self.abandon_attempt(lease);
-        }
+        self.abandon_attempts(id);
         self.fleet.remove_worker(id);
         self.dispatch_tasks();
     }
@@ -121,6 +119,8 @@ impl Scheduler {
         let was_paused = gap > self.get_tick_interval() * 4;
         if !was_paused {
             self.check_workers();
+            self.judge_losses();
+            self.review_isolations();
         }
         while let Some(&(_, key)) = self.delayed_tasks.first().filter(|(time, _)| *time <= now) {
             self.delayed_tasks.pop_first();

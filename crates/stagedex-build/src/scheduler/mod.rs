@@ -7,9 +7,11 @@
 
 mod builds;
 mod completion;
+mod crashes;
 mod damage;
 mod dispatch;
 mod fleet;
+mod isolation;
 mod liveness;
 mod ready_queue;
 mod views;
@@ -20,11 +22,14 @@ use std::time::Duration;
 
 use stagedex_core::Error;
 
+use self::crashes::{DisconnectCounts, LossHistory, PendingLoss};
 use self::fleet::Fleet;
+use self::isolation::Isolation;
 use self::ready_queue::{ReadyQueue, Source};
 use crate::{
     AttemptCounters, AttemptId, AttemptProgress, AttemptRecord, AttemptTimes, AttemptTotals,
-    BuildProgress, BuildScope, LeaderMessage, LeaseId, LogEntry, LoggedBuild, TaskId,
+    BuildProgress, BuildScope, ImportPlanner, LeaderMessage, LeaseId, LogEntry, LoggedBuild,
+    TaskId,
 };
 
 pub use self::builds::NewBuild;
@@ -109,10 +114,7 @@ struct StartedTask {
     failed_workers: Vec<WorkerId>,
     /// Whether the task was too large for a worker that stood in for a larger, unhealthy one.
     needs_largest_worker: bool,
-    /// The number of connections that closed while they held a lease on the task.
-    disconnect_count: u32,
-    /// The earliest time at which a further disconnect is counted.
-    next_counted_disconnect_at: Duration,
+    losses: LossHistory,
 }
 
 struct Attempt {
@@ -130,6 +132,8 @@ struct Attempt {
     times: Option<AttemptTimes>,
     /// Whether the lease ended, although the worker has not yet finished the attempt.
     is_revoked: bool,
+    /// [`Scheduler::disconnect_counts`] at `started_at`.
+    initial_counts: DisconnectCounts,
 }
 
 impl Attempt {
@@ -158,6 +162,13 @@ pub struct Scheduler {
     delayed_tasks: BTreeSet<(Duration, TaskKey)>,
     /// The number of `attempts` with [`DEFERRED_PRIORITY`].
     deferred_attempt_count: u64,
+    /// In the order of their times.
+    pending_losses: VecDeque<PendingLoss>,
+    disconnect_counts: DisconnectCounts,
+    /// The builds that start no task but one.
+    isolations: BTreeMap<BuildKey, Isolation>,
+    /// Names the input of an import's task.
+    import_planner: Option<Arc<dyn ImportPlanner>>,
     next_worker_id: WorkerId,
     next_build_key: BuildKey,
     next_lease_id: LeaseId,
@@ -179,11 +190,23 @@ impl Scheduler {
             ready_tasks: Default::default(),
             delayed_tasks: BTreeSet::new(),
             deferred_attempt_count: 0,
+            pending_losses: VecDeque::new(),
+            disconnect_counts: DisconnectCounts::default(),
+            isolations: BTreeMap::new(),
+            import_planner: None,
             next_worker_id: 0,
             next_build_key: 0,
             next_lease_id: 0,
             attempt_totals: AttemptTotals::default(),
             effects: Vec::new(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_import_planner(self, import_planner: Option<Arc<dyn ImportPlanner>>) -> Self {
+        Self {
+            import_planner,
+            ..self
         }
     }
 

@@ -95,6 +95,7 @@ struct Harness {
     /// The leases that their workers have not finished, cancelled ones included.
     leases: Vec<(WorkerId, Lease)>,
     log: Vec<LogEntry>,
+    process_count: u32,
 }
 
 impl Harness {
@@ -108,6 +109,7 @@ impl Harness {
             now: Duration::ZERO,
             leases: Vec::new(),
             log: Vec::new(),
+            process_count: 0,
         };
         for &memory_bytes in worker_memory_bytes {
             harness.connect_worker(memory_bytes);
@@ -120,9 +122,14 @@ impl Harness {
     }
 
     fn connect_worker(&mut self, memory_bytes: u64) {
+        self.process_count += 1;
+        self.connect_process(self.process_count.to_string(), memory_bytes);
+    }
+
+    fn connect_process(&mut self, id: String, memory_bytes: u64) {
         let description = WorkerDescription {
             is_fallback: false,
-            id: String::new(),
+            id,
             host: String::new(),
             pid: 0,
             release: String::new(),
@@ -455,20 +462,53 @@ fn completion_after_lease_timeout_is_rejected() {
     assert_eq!((counters.granted_count, counters.rejected_count), (2, 1));
 }
 
-#[test]
-fn disconnects_fail_a_build_only_if_they_are_apart() {
-    for (tick_count, is_failure_expected) in [(0, false), (20, true)] {
-        let mut harness = Harness::new(&[1; 40], vec![create_task(0, 0..0, 1)]);
-        for _ in 0..32 {
-            for (worker, _) in std::mem::take(&mut harness.leases) {
-                harness.scheduler.disconnect_worker(harness.now, worker);
-            }
-            harness.collect_leases();
-            harness.now += harness.scheduler.get_tick_interval() * tick_count;
-        }
-        let failure = harness.scheduler.get_failure(harness.key);
-        assert_eq!(failure.is_some(), is_failure_expected);
+/// Closes the connection of each worker that has a lease, and returns their number.
+fn disconnect_busy_workers(harness: &mut Harness) -> usize {
+    let leases = std::mem::take(&mut harness.leases);
+    for (worker, _) in &leases {
+        harness.scheduler.disconnect_worker(harness.now, *worker);
     }
+    harness.collect_leases();
+    leases.len()
+}
+
+#[test]
+fn leases_on_connections_that_closed_at_once_fail_no_build() {
+    let mut harness = Harness::new(&[1; 40], vec![create_task(0, 0..0, 1)]);
+    for _ in 0..32 {
+        disconnect_busy_workers(&mut harness);
+    }
+    harness.advance_time(6);
+    assert_eq!(harness.scheduler.get_failure(harness.key), None);
+    assert_eq!(harness.leases.len(), 1);
+}
+
+#[test]
+fn task_fails_its_build_after_it_has_ended_six_workers() {
+    let mut harness = Harness::new(&[1; 40], vec![create_task(0, 0..0, 1)]);
+    let mut disconnect_count = 0;
+    for _ in 0..40 {
+        disconnect_count += disconnect_busy_workers(&mut harness);
+        harness.advance_time(1);
+    }
+    assert!(harness.scheduler.get_failure(harness.key).is_some());
+    assert_eq!(disconnect_count, 6);
+}
+
+#[test]
+fn worker_that_only_reconnects_fails_a_build_after_32_lost_leases() {
+    let mut harness = Harness::new(&[], vec![create_task(0, 0..0, 1)]);
+    let mut disconnect_count = 0;
+    harness.connect_process("process".into(), 1);
+    for _ in 0..400 {
+        if disconnect_busy_workers(&mut harness) > 0 {
+            disconnect_count += 1;
+            harness.connect_process("process".into(), 1);
+        }
+        harness.advance_time(1);
+    }
+    assert!(harness.scheduler.get_failure(harness.key).is_some());
+    assert_eq!(disconnect_count, 32);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use stagedex_build::{ImportMode, ImportPlanner, ImportRequest, RoundOutputs};
-use stagedex_core::{Result, Schema, Stage, TaskGraph, TaskSpec, codec};
+use stagedex_core::{Result, Schema, Stage, TaskAssignment, TaskGraph, TaskSpec, codec};
 use stagedex_rows::{InputPart, PartitionTypes};
 use stagedex_storage::SourceUrl;
 use stagedex_table::NewRows;
@@ -127,6 +127,27 @@ impl ImportPlanner for ParquetImportPlanner {
 
     fn has_row_order(&self, rounds: &[RoundOutputs]) -> Result<bool> {
         Ok(decode_source(rounds)?.layout.is_none())
+    }
+
+    fn list_inputs(&self, assignment: &TaskAssignment) -> Vec<String> {
+        let (Ok(RoundParameters { source, .. }), Ok(task)) = (
+            codec::decode(&assignment.graph_parameters),
+            codec::decode(&assignment.task.parameters),
+        ) else {
+            return Vec::new();
+        };
+        let format_location = |file: &SourceFile| match file {
+            SourceFile::Object(object) => source.format_object(&object.key),
+            SourceFile::Table(file) => file.url.to_string(),
+        };
+        match task {
+            ImportTask::List(_) | ImportTask::Recheck(_) => vec![source.to_string()],
+            ImportTask::Inspect(files) => files.iter().map(format_location).collect(),
+            ImportTask::Import { parts, .. } => parts
+                .iter()
+                .map(|(file, _)| format_location(file))
+                .collect(),
+        }
     }
 
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {

@@ -17,4 +17,5 @@ mod replacement;
 mod shards;
 mod staging;
 mod upserts;
+mod worker_crashes;
 mod workers;

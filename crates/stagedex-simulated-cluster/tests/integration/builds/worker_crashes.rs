@@ -1,0 +1,213 @@
+//! Tasks that end their workers' processes, preemptions that resemble them, and oversized reports.
+
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use stagedex_build::{BuildState, BuildStatus, ImportRequest};
+use stagedex_simulated_cluster::StartedAttempt;
+use stagedex_simulation::run_seeds;
+
+use crate::builds::fixture::*;
+
+const RESTART_INTERVAL: Duration = Duration::from_millis(200);
+
+async fn submit_import(cluster: &Fixture, task_count: u32) -> String {
+    let submit = cluster.call_leader(|leader| async move {
+        let request = ImportRequest {
+            source: task_count.to_string(),
+            ..ImportRequest::default()
+        };
+        leader.submit_import(TABLE, request, Some("import")).await
+    });
+    submit.await.unwrap().build_id
+}
+
+fn count_killed_workers(cluster: &Fixture) -> usize {
+    let workers = cluster.list_workers();
+    workers.iter().filter(|node| node.is_killed()).count()
+}
+
+/// Waits for the end of the build. Each `interval`, it calls `inject_fault` and replaces the workers that
+/// had been killed before.
+async fn wait_with_restarts(
+    cluster: &Fixture,
+    build_id: &str,
+    interval: Duration,
+    mut inject_fault: impl FnMut(),
+) -> BuildStatus {
+    let worker_count = cluster.list_workers().len() - count_killed_workers(cluster);
+    let supervise = async {
+        loop {
+            cluster.sleep(interval).await;
+            let killed_count = count_killed_workers(cluster);
+            inject_fault();
+            while cluster.list_workers().len() < worker_count + killed_count {
+                cluster.add_worker();
+            }
+        }
+    };
+    let build = cluster.wait_for_build(TABLE, build_id);
+    match select(Box::pin(build), Box::pin(supervise)).await {
+        Either::Left((status, _)) => status.unwrap(),
+        Either::Right((never, _)) => never,
+    }
+}
+
+/// Makes each attempt of `build_id` that `is_fatal` accepts end its worker's process.
+fn kill_workers(
+    cluster: &Fixture,
+    build_id: &str,
+    is_fatal: impl Fn(&StartedAttempt) -> bool + Send + 'static,
+) {
+    let build_id = build_id.parse().unwrap();
+    cluster.script.add_callback(move |attempt, _| {
+        if attempt.build_id == build_id && is_fatal(attempt) {
+            attempt.worker.kill();
+        }
+    });
+}
+
+#[test]
+fn task_that_ends_its_workers_fails_its_import_and_names_its_input() {
+    for worker_count in [1, 4, 400] {
+        let shape = Shape {
+            worker_count,
+            ..SMALL
+        };
+        run_seeds(0..3, |seed| {
+            run_once(seed, shape, async |cluster| {
+                let build_id = submit_import(cluster, 3).await;
+                kill_workers(cluster, &build_id, |attempt| attempt.id.task.task == 1);
+                let status = wait_with_restarts(cluster, &build_id, RESTART_INTERVAL, || ()).await;
+                let (error, killed_count) = (status.error.unwrap(), count_killed_workers(cluster));
+                assert!(killed_count <= 8, "{killed_count}: {error}");
+                assert!(error.contains("the generated rows"), "{error}");
+            });
+        });
+    }
+}
+
+#[test]
+fn stage_whose_tasks_all_end_their_workers_fails_after_few_restarts_of_the_fleet() {
+    let shape = Shape {
+        worker_count: 8,
+        row_count: 20_000,
+        ..SMALL
+    };
+    run_scenario(shape, async |cluster| {
+        let build_id = cluster.submit_default_build().await;
+        kill_workers(cluster, &build_id, |attempt| attempt.stage == "shuffle");
+        let status = wait_with_restarts(cluster, &build_id, Duration::from_secs(1), || ()).await;
+        let (error, killed_count) = (status.error.unwrap(), count_killed_workers(cluster));
+        assert!(killed_count <= 16 * 8, "{killed_count}: {error}");
+        let fragment_path = &cluster.verify_latest().await.fragments.to_vec()[0]
+            .file
+            .path
+            .clone();
+        assert!(error.contains(&**fragment_path), "{error}");
+    });
+}
+
+#[test]
+fn tasks_that_end_their_workers_after_varying_times_fail_their_build() {
+    let shape = Shape {
+        worker_count: 20,
+        row_count: 20_000,
+        ..SMALL
+    };
+    for fatal_interval in [1, 10] {
+        run_scenario(shape, async |cluster| {
+            let simulation = cluster.simulation.clone();
+            cluster.script.add_callback(move |attempt, behavior| {
+                if attempt.stage == "scan" && attempt.id.task.task % fatal_interval == 0 {
+                    behavior.compute_time = PAUSE;
+                    let (environment, worker) = (simulation.environment(), attempt.worker.clone());
+                    let delay = Duration::from_millis(500 + environment.generate_random() % 1500);
+                    simulation.test_node().spawn(async move {
+                        environment.sleep(delay).await;
+                        worker.kill();
+                    });
+                }
+            });
+            let build = cluster.submit_build(TABLE, &["scalar"]).await.unwrap();
+            let status =
+                wait_with_restarts(cluster, &build.build_id, RESTART_INTERVAL, || ()).await;
+            let killed_count = count_killed_workers(cluster);
+            assert_eq!(status.state, BuildState::Failed);
+            assert!(killed_count <= 16 * 20, "{killed_count}");
+        });
+    }
+}
+
+#[test]
+fn two_builds_that_end_their_workers_both_fail() {
+    run_scenario(SMALL, async |cluster| {
+        cluster
+            .script
+            .add_callback(|attempt, _| attempt.worker.kill());
+        let build = cluster.submit_build(TABLE, &["vector"]).await.unwrap();
+        let build_ids = [build.build_id, submit_import(cluster, 1).await];
+        for build_id in &build_ids {
+            let status = wait_with_restarts(cluster, build_id, RESTART_INTERVAL, || ()).await;
+            assert_eq!(status.state, BuildState::Failed);
+            cluster.add_worker();
+        }
+        assert!(count_killed_workers(cluster) <= 20);
+    });
+}
+
+#[test]
+fn build_that_shares_the_only_worker_with_a_fatal_task_commits() {
+    let shape = Shape {
+        worker_count: 1,
+        ..SMALL
+    };
+    run_scenario(shape, async |cluster| {
+        let build_id = cluster.submit_default_build().await;
+        let import_id = submit_import(cluster, 1).await;
+        kill_workers(cluster, &import_id, |_| true);
+        let status = wait_with_restarts(cluster, &import_id, RESTART_INTERVAL, || ()).await;
+        assert_eq!(status.state, BuildState::Failed);
+        cluster.add_worker();
+        cluster.expect_commit(&build_id).await;
+    });
+}
+
+#[test]
+fn repeated_preemption_of_100_of_400_workers_fails_no_build() {
+    // A task of 20 s survives one attempt in 18, so some lose over 32 workers. One of 60 s hardly ever does.
+    for (task_count, task_seconds) in [(1200, 3), (400, 20), (400, 60)] {
+        let shape = Shape {
+            worker_count: 400,
+            row_count: task_count * 100,
+            ..SMALL
+        };
+        run_once(0, shape, async |cluster| {
+            cluster.script.add_callback(move |attempt, behavior| {
+                if attempt.stage == "scan" {
+                    behavior.compute_time = Duration::from_secs(task_seconds);
+                }
+            });
+            let build = cluster.submit_build(TABLE, &["scalar"]).await.unwrap();
+            let (environment, mut preemption_count) = (cluster.simulation.environment(), 0);
+            let preempt_workers = || {
+                preemption_count += 1;
+                let mut workers = cluster.list_workers();
+                workers.retain(|node| !node.is_killed());
+                workers.sort_by_cached_key(|_| environment.generate_random());
+                for node in workers
+                    .iter()
+                    .take(if preemption_count <= 80 { 100 } else { 0 })
+                {
+                    node.kill();
+                    cluster.add_worker();
+                }
+            };
+            let interval = Duration::from_secs(2);
+            let status =
+                wait_with_restarts(cluster, &build.build_id, interval, preempt_workers).await;
+            assert_eq!(status.state, BuildState::Committed, "{:?}", status.error);
+            assert!(count_killed_workers(cluster) >= 500);
+        });
+    }
+}

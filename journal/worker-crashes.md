@@ -1,0 +1,34 @@
+# Telling a task that ends its workers from preemption
+
+## Problem
+
+The leader sees only a closed connection. One task with a bad input must fail its build after a few workers, but a fleet that loses 100 of 400 workers every few seconds must fail none. Counting a task's disconnects cannot do both: with a limit of 32, the simulation lost 172 workers to one task, and also failed a healthy build whose tasks take 20 s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A lower limit | A task that spans a preemption is lost with a chance of 1/4, so thousands of tasks reach any small limit. Not built. |
+| Counting only quick deaths | A task that runs out of memory takes minutes. Not built. |
+| Counting a loss only if no other worker disconnected | Two bad tasks clear each other forever, and a wrong memory limit makes all tasks bad. Not built. |
+| The same, but ignoring workers whose tasks have all lost two workers | It failed the healthy build after 40 s: when tasks are long, nearly all have lost two. |
+| The same, to choose a task for an experiment | Chosen. |
+
+## Decision
+
+A task's first loss is retried at once. Each later one is judged after 250 ms, when all connections that closed together have been reported. If a sixteenth of the fleet, or one worker of a small one, disconnected during the attempt without being a suspect, the task's count restarts. A process that connects again has not ended.
+
+After three such losses the task is **isolated**: it gets a worker to itself, and its build starts nothing else. The other bad tasks then stop ending workers, while a preemption goes on, and now hits idle workers, which clears the whole build. Two isolated attempts that end their workers in an otherwise quiet fleet fail the build. An attempt that outlives twice the longest lost one clears its task.
+
+The counts are the leader's memory, so a successor starts again.
+
+## Measured
+
+In the simulation, with workers that are restarted:
+
+| Case | Workers ended | With the limit of 32 |
+| --- | --: | --: |
+| One bad task; 1, 4 or 400 workers | 6 | 172 to 175 of a fleet of 1 |
+| 200 bad tasks, 8 workers | 50 to 58 | 291 to 295 |
+| 200 bad tasks that take 0.5 to 2 s, 20 workers | 175 to 262 | Not run |
+| 80 preemptions of 100 of 400 workers, tasks of 20 s or 60 s | 8,000; committed | Failed, with 20 s |
