@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AwsCredential};
-use object_store::azure::{AzureCredential, MicrosoftAzureBuilder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::azure::{AzureCredential, MicrosoftAzure, MicrosoftAzureBuilder};
 use object_store::client::ReqwestConnector;
-use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder};
+use object_store::gcp::{GcpCredential, GoogleCloudStorage, GoogleCloudStorageBuilder};
+use object_store::list::PaginatedListStore;
 use object_store::{ObjectStore, Result, RetryConfig};
 use stagedex_core::SharedEnvironment;
 
@@ -22,6 +23,8 @@ pub(crate) struct Endpoint {
     pub client: Client,
     /// Retries each page by itself, so that a throttled page does not restart a long listing.
     pub listing_client: Client,
+    /// Lists a prefix that ends within a segment. Only the providers' clients can.
+    pub prefix_client: Option<Arc<dyn PaginatedListStore>>,
 }
 
 pub(crate) struct Clients {
@@ -35,6 +38,7 @@ impl Clients {
     pub fn from_clients(clients: impl IntoIterator<Item = Client>) -> Self {
         let endpoints = clients.into_iter().map(|client| Endpoint {
             listing_client: client.clone(),
+            prefix_client: None,
             client,
         });
         Self {
@@ -53,9 +57,11 @@ impl Clients {
         let credentials = Arc::new(CredentialCache::new(build_provider, environment.clone())?);
         let build_endpoint = |builder: &B| {
             let build_client = |retry| builder.clone().build_client(retry, credentials.clone());
+            let client = Arc::new(build_client(limit_retries(0))?);
             Ok(Endpoint {
-                client: build_client(limit_retries(0))?,
-                listing_client: build_client(limit_retries(MAX_PAGE_RETRY_COUNT))?,
+                client: client.clone(),
+                listing_client: Arc::new(build_client(limit_retries(MAX_PAGE_RETRY_COUNT))?),
+                prefix_client: Some(client),
             })
         };
         Ok(Self {
@@ -74,6 +80,7 @@ fn limit_retries(max_retries: usize) -> RetryConfig {
 
 pub(crate) trait ClientBuilder: Clone + Send + Sync + 'static {
     type Credential: Send + Sync;
+    type Client: ObjectStore + PaginatedListStore;
 
     /// `object_store` exposes its credential providers only through a client.
     fn build_provider(self, retry: RetryConfig) -> Result<Provider<Self::Credential>>;
@@ -82,39 +89,50 @@ pub(crate) trait ClientBuilder: Clone + Send + Sync + 'static {
         self,
         retry: RetryConfig,
         provider: Provider<Self::Credential>,
-    ) -> Result<Client>;
+    ) -> Result<Self::Client>;
 }
 
 impl ClientBuilder for AmazonS3Builder {
     type Credential = AwsCredential;
+    type Client = AmazonS3;
 
     fn build_provider(self, retry: RetryConfig) -> Result<Provider<AwsCredential>> {
         Ok(self.with_retry(retry).build()?.credentials().clone())
     }
 
-    fn build_client(self, retry: RetryConfig, provider: Provider<AwsCredential>) -> Result<Client> {
+    fn build_client(
+        self,
+        retry: RetryConfig,
+        provider: Provider<AwsCredential>,
+    ) -> Result<Self::Client> {
         let connector = AsciiHeaderConnector(ReqwestConnector::default());
         let builder = self.with_http_connector(connector).with_retry(retry);
-        Ok(Arc::new(builder.with_credentials(provider).build()?))
+        builder.with_credentials(provider).build()
     }
 }
 
 impl ClientBuilder for GoogleCloudStorageBuilder {
     type Credential = GcpCredential;
+    type Client = GoogleCloudStorage;
 
     fn build_provider(self, retry: RetryConfig) -> Result<Provider<GcpCredential>> {
         Ok(self.with_retry(retry).build()?.credentials().clone())
     }
 
-    fn build_client(self, retry: RetryConfig, provider: Provider<GcpCredential>) -> Result<Client> {
+    fn build_client(
+        self,
+        retry: RetryConfig,
+        provider: Provider<GcpCredential>,
+    ) -> Result<Self::Client> {
         let connector = AsciiHeaderConnector(ContentMd5Connector::default());
         let builder = self.with_http_connector(connector).with_retry(retry);
-        Ok(Arc::new(builder.with_credentials(provider).build()?))
+        builder.with_credentials(provider).build()
     }
 }
 
 impl ClientBuilder for MicrosoftAzureBuilder {
     type Credential = AzureCredential;
+    type Client = MicrosoftAzure;
 
     fn build_provider(self, retry: RetryConfig) -> Result<Provider<AzureCredential>> {
         Ok(self.with_retry(retry).build()?.credentials().clone())
@@ -124,10 +142,10 @@ impl ClientBuilder for MicrosoftAzureBuilder {
         self,
         retry: RetryConfig,
         provider: Provider<AzureCredential>,
-    ) -> Result<Client> {
+    ) -> Result<Self::Client> {
         let azure_credentials = Some(provider.clone());
         let connector = AsciiHeaderConnector(ContentMd5Connector { azure_credentials });
         let builder = self.with_http_connector(connector).with_retry(retry);
-        Ok(Arc::new(builder.with_credentials(provider).build()?))
+        builder.with_credentials(provider).build()
     }
 }

@@ -15,7 +15,7 @@ use crate::{ObjectInfo, Payload, Record, Store};
 const CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 
 /// Calls `read` once more if its result `needs_confirmation`.
-async fn confirm_result<T, F: Future<Output = Result<T>>>(
+pub(crate) async fn confirm_result<T, F: Future<Output = Result<T>>>(
     read: impl Fn() -> F,
     needs_confirmation: impl Fn(&Result<T>) -> bool,
 ) -> Result<T> {

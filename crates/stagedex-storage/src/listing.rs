@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{ready, try_join_all};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta};
 use stagedex_core::{Error, Result};
@@ -167,39 +167,6 @@ impl Store {
         };
         let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
         objects.map_err(|failure| failure.into_error("list", directory))
-    }
-
-    /// Returns up to `max_count` objects whose paths start with `prefix`, which may end within a
-    /// segment. It relies on the order of the listing, and reads no later page.
-    pub(crate) async fn list_key_prefix(
-        &self,
-        prefix: &str,
-        max_count: usize,
-    ) -> Result<Vec<ObjectMeta>> {
-        let (directory, name_prefix) = prefix.rsplit_once('/').unwrap_or(("", prefix));
-        // A listing starts after its offset, and a key may equal the prefix.
-        let mut offset = prefix.chars();
-        offset.next_back();
-        let (directory, offset, first_key) = (
-            &self.parse_key(directory)?,
-            &self.parse_key(offset.as_str())?,
-            &self.parse_key(prefix.trim_end_matches('/'))?,
-        );
-        let client = &self.shared.endpoints[0].listing_client;
-        let attempt = |timeout| {
-            let objects = match name_prefix.chars().count() {
-                0 | 1 => client.list(Some(directory)),
-                _ => client.list_with_offset(Some(directory), offset),
-            };
-            let objects = objects
-                .try_skip_while(move |object| ready(Ok(object.location < *first_key)))
-                .try_take_while(move |object| {
-                    ready(Ok(object.location.as_ref().starts_with(first_key.as_ref())))
-                });
-            self.await_response(timeout, objects.take(max_count).try_collect())
-        };
-        let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
-        objects.map_err(|failure| failure.into_error("list", prefix))
     }
 
     async fn get_object_info_at(&self, location: &Location<'_>) -> Result<Option<ObjectInfo>> {

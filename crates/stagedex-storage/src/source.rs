@@ -2,15 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use object_store::{GetOptions, ObjectMeta};
+use futures::TryFutureExt;
+use http::StatusCode;
+use object_store::list::{PaginatedListOptions, PaginatedListResult};
+use object_store::{GetOptions, ObjectMeta, RetryError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 use twox_hash::XxHash3_64;
 
-use crate::confirmation::{confirm_absence, select_majority};
+use crate::confirmation::{confirm_result, select_majority};
+use crate::error_text::find_cause;
+use crate::listing::KEYS_PER_REQUEST;
 use crate::options::is_true;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT, SMALL_REQUEST_TIMEOUT};
 use crate::{SourceUrl, Store, StoreOptions};
@@ -186,33 +192,84 @@ impl SourceBucket {
         Ok(objects)
     }
 
-    /// Returns the object at the URL itself. Its absence takes two responses.
+    /// Returns the object at the URL itself.
     pub async fn get_object(&self) -> Result<Option<SourceObject>> {
-        let key = &self.url.key;
-        confirm_absence(|| async {
-            let object = self.find_object(key).await;
-            object.map_err(|failure| self.create_read_error(key, &failure))
-        })
-        .await
+        self.find_confirmed_object(&self.url.key).await
     }
 
     /// Whether an object has exactly this key. A listing shows the marker `key/` as `key` too.
     pub async fn has_object(&self, key: &str) -> Result<bool> {
-        let object = self.find_object(key).await;
-        let object = object.map_err(|failure| self.create_read_error(key, &failure))?;
-        Ok(object.is_some())
+        Ok(self.find_confirmed_object(key).await?.is_some())
+    }
+
+    /// An absent or empty object takes two responses, because no read of it would reveal their damage.
+    async fn find_confirmed_object(&self, key: &str) -> Result<Option<SourceObject>> {
+        let find_object = || async {
+            let object = self.find_object(key).await;
+            object.map_err(|failure| self.create_read_error(key, &failure))
+        };
+        confirm_result(find_object, |result| {
+            matches!(result, Ok(None | Some(SourceObject { size_bytes: 0, .. })))
+        })
+        .await
     }
 
     /// Returns up to `max_count` objects whose keys start with `prefix`, which may end within a
     /// segment. There are none if the store denies the listing, as a policy may outside the URL.
+    /// Any other failure is an error.
     pub async fn probe_prefix(&self, prefix: &str, max_count: usize) -> Result<Vec<SourceObject>> {
         confirm_listing(|| async {
-            match self.store.list_key_prefix(prefix, max_count).await {
-                Err(error) if error.is_retryable() => Err(Error::internal(error)),
-                listing => Ok(listing.iter().flatten().map(SourceObject::from).collect()),
+            let (mut objects, mut page_token) = (Vec::new(), None);
+            while objects.len() < max_count {
+                let options = PaginatedListOptions {
+                    max_keys: Some(KEYS_PER_REQUEST.min(max_count - objects.len())),
+                    page_token,
+                    ..PaginatedListOptions::default()
+                };
+                let Some(page) = self.list_page(prefix, &options).await? else {
+                    break;
+                };
+                objects.extend(page.result.objects.iter().map(SourceObject::from));
+                page_token = page.page_token;
+                if page_token.is_none() {
+                    break;
+                }
             }
+            Ok(objects)
         })
         .await
+    }
+
+    /// Returns `None` if the store denies the first page.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        options: &PaginatedListOptions,
+    ) -> Result<Option<PaginatedListResult>> {
+        let client = self.store.shared.endpoints[0].prefix_client.as_ref();
+        let client = client.expect("a source has the client of a provider");
+        let is_denied = AtomicBool::new(false);
+        let attempt = |timeout| {
+            self.store.counters.list_count.add(1);
+            let request = client.list_paginated(Some(prefix), options.clone());
+            let request = request.inspect_err(|error| {
+                let status = find_cause(error).and_then(RetryError::status);
+                is_denied.store(status == Some(StatusCode::FORBIDDEN), Relaxed);
+            });
+            self.store.await_response(timeout, request)
+        };
+        match self.store.retry(LARGE_REQUEST_TIMEOUT, attempt).await {
+            Ok(page) => Ok(Some(page)),
+            Err(Failure::Permanent(_))
+                if is_denied.load(Relaxed) && options.page_token.is_none() =>
+            {
+                Ok(None)
+            }
+            Err(failure) => {
+                let prefix = self.url.format_object(prefix);
+                Err(Error::internal(format!("cannot list {prefix}: {failure}")))
+            }
+        }
     }
 
     /// Fails if the object is no longer the version that was listed.

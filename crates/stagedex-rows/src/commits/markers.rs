@@ -116,6 +116,12 @@ pub(super) fn list_marker_prefixes(includes_jobs: bool) -> impl Iterator<Item = 
         .filter_map(|marker| marker.prefix)
 }
 
+/// Returns where to search next if other paths fill the listing of `prefix`. Each snapshot of an
+/// Iceberg table has a manifest list.
+pub(super) fn narrow_marker_prefix(prefix: &str) -> Option<&'static str> {
+    (prefix == "metadata/").then_some("metadata/snap-")
+}
+
 /// Fails if `relative_path` starts with a marker. `directory` precedes it in the error.
 pub(super) fn check_markers(directory: &str, relative_path: &str) -> Result<()> {
     static PATTERNS: LazyLock<RegexSet> = LazyLock::new(|| {

@@ -9,15 +9,15 @@ mod markers;
 
 use std::collections::BTreeSet;
 
-use stagedex_core::Result;
+use stagedex_core::{Error, Result};
 
 pub use databricks::select_committed_files;
 pub use file_tree::FileTree;
-use markers::{check_markers, list_marker_prefixes};
+use markers::{check_markers, list_marker_prefixes, narrow_marker_prefix};
 
 use crate::paths::{is_partition_name, split_file_name};
 
-/// A marker is recognized among this many paths, which is one page of a store's listing.
+/// The number of paths that one search for a marker reads, which is one page of a store's listing.
 const PROBED_PATH_COUNT: usize = 1000;
 
 /// Whether a listing needs the file or directory at `relative_path`, below the directory that the
@@ -39,6 +39,36 @@ pub fn is_listed_path(relative_path: &str) -> Result<bool> {
         }
         rest = below;
     }
+}
+
+/// Each probe is a directory and a prefix within it. Returns narrower probes for the listings that
+/// were cut off, since those prove no absence.
+fn probe_markers<'a>(
+    tree: &dyn FileTree,
+    probes: &[(&'a str, &'static str)],
+) -> Result<Vec<(&'a str, &'static str)>> {
+    let prefixes = Vec::from_iter(
+        probes
+            .iter()
+            .map(|(path, prefix)| format!("{path}{prefix}")),
+    );
+    let listings = tree.list_paths(&prefixes, PROBED_PATH_COUNT)?;
+    let mut further_probes = Vec::new();
+    for (&(directory, prefix), paths) in probes.iter().zip(listings) {
+        for rest in paths.iter().filter_map(|path| path.strip_prefix(directory)) {
+            check_markers(directory, rest)?;
+        }
+        if paths.len() >= PROBED_PATH_COUNT {
+            let narrower_prefix = narrow_marker_prefix(prefix).ok_or_else(|| {
+                Error::invalid_input(format!(
+                    "{PROBED_PATH_COUNT} or more paths start with {directory}{prefix}, and may hide \
+                     the marker of a table or of an uncommitted job; move them or the source"
+                ))
+            })?;
+            further_probes.push((directory, narrower_prefix));
+        }
+    }
+    Ok(further_probes)
 }
 
 /// Fails if a marker above one of `sources` applies to it. Otherwise returns the markers that
@@ -64,16 +94,9 @@ pub fn list_parent_markers(tree: &dyn FileTree, sources: &[String]) -> Result<Ve
             sibling_prefixes.extend(databricks::PREFIXES.map(|it| format!("{parent}{it}")));
         }
     }
-    let prefixes = Vec::from_iter(
-        probes
-            .iter()
-            .map(|(path, prefix)| format!("{path}{prefix}")),
-    );
-    let listings = tree.list_paths(&prefixes, PROBED_PATH_COUNT)?;
-    for ((directory, _), paths) in probes.iter().zip(listings) {
-        for rest in paths.iter().filter_map(|path| path.strip_prefix(directory)) {
-            check_markers(directory, rest)?;
-        }
+    let mut probes = Vec::from_iter(probes);
+    while !probes.is_empty() {
+        probes = probe_markers(tree, &probes)?;
     }
     let mut markers = tree
         .list_paths(&Vec::from_iter(sibling_prefixes), usize::MAX)?
