@@ -251,6 +251,41 @@ def test_added_columns_are_null_in_earlier_files(source):
     assert source.table.describe()["schema"][2]["type"] == "vector"
 
 
+@pytest.mark.parametrize("mode", ["upsert", "replace"])
+def test_column_that_no_file_has_erases_no_stored_values(source, table, mode):
+    def import_rows():
+        options = {"since_version": table.describe()["version"]} if mode == "replace" else {}
+        source.import_rows(mode=mode, **options)
+
+    rows = pa.table({"id": [1], "region": pa.array([None], pa.string())})
+    source.write_rows(rows, partition_by=["region"])
+    source.open().alter.add_columns(deltalake.Field("title", "string"))
+    table.add([{"id": 1, "region": "eu", "title": "kept"}])
+    with pytest.raises(stagedex.BuildError, match="title"):
+        import_rows()
+    assert read_table(table) == [{"id": 1, "region": "eu", "title": "kept"}]
+    # A null partition is a value of the source.
+    table.update([{"id": 1, "title": None}])
+    import_rows()
+    assert read_table(table) == [{"id": 1, "region": None, "title": None}]
+
+
+def create_scores(keys, lists):
+    return {"id": list(keys), "scores": pa.array(lists, pa.list_(pa.float32()))}
+
+
+def test_empty_list_after_many_short_ones_is_kept(source):
+    source.write_rows(create_scores(range(202), [[1.5, 2.5]] * 200 + [[], None]))
+    assert [row["scores"] for row in source.assert_imported()[-2:]] == [[], None]
+
+
+@pytest.mark.parametrize("length", [2, 20])
+def test_empty_list_is_refused_if_another_file_made_its_column_a_vector(source, length):
+    rows = create_scores(range(3), [[1.5] * length, [1.5] * length, []])
+    source.write_rows(rows | {"part": ["a", "b", "b"]}, partition_by=["part"])
+    source.assert_refused('row 1, column "scores": the list is empty')
+
+
 def test_widened_type_applies_to_earlier_files(source):
     source.write_rows({"id": [1], "count": pa.array([7], pa.int32())})
     features = {"readerFeatures": ["typeWidening"], "writerFeatures": ["typeWidening"]}

@@ -313,6 +313,36 @@ def test_deletes_of_a_widened_partition_are_refused(source):
     source.assert_refused("type was widened")
 
 
+def test_position_deletes_apply_by_partition_or_by_the_bounds_of_their_paths(source):
+    source.create_with_rows({"id": range(5), "region": ["eu"] * 2 + ["us"] * 3}, ["region"])
+    eu_path, us_path = source.list_data_paths()
+    content = DataFileContent.POSITION_DELETES
+    url = source.write_parquet({"file_path": [eu_path, us_path], "pos": [0, 0]}, POSITION_IDS)
+    source.commit_file(url, content, 2, ["eu"])
+    assert source.import_keys() == [1, 2, 3, 4]
+    url = source.write_parquet({"file_path": [eu_path, us_path], "pos": [1, 1]}, POSITION_IDS)
+    bounds = {POSITION_IDS[0]: us_path.encode()}
+    source.commit_file(url, content, 2, ["eu"], lower_bounds=bounds, upper_bounds=bounds)
+    assert source.import_keys() == [1, 2, 4]
+
+
+@pytest.mark.parametrize("codec", ["null", "gzip", "zstd"])
+def test_manifest_of_each_codec_is_read(source, codec):
+    source.create_with_rows(create_rows([1]), **{"write.avro.compression-codec": codec})
+    assert source.import_keys() == [1]
+
+
+@pytest.mark.parametrize("mode", ["upsert", "replace"])
+def test_column_that_no_file_has_erases_no_stored_values(source, table, mode):
+    iceberg = source.create_with_rows({"id": [1]})
+    iceberg.update_schema().add_column("title", StringType()).commit()
+    table.add([{"id": 1, "title": "kept"}])
+    options = {"since_version": table.describe()["version"]} if mode == "replace" else {}
+    with pytest.raises(stagedex.BuildError, match="title"):
+        table.import_parquet(iceberg.metadata_location, mode=mode, **options).wait()
+    assert read_table(table) == [{"id": 1, "title": "kept"}]
+
+
 def test_equality_deletes_beyond_their_memory_take_several_passes(source):
     source.create_with_rows({"id": range(-2, 3_000_000, 1000), "title": ["a"] * 3001})
     source.delete_values({"id": range(2_999_000)})

@@ -12,7 +12,7 @@ use crate::column_type::MAX_DIMENSION;
 pub(super) const SAMPLE_LIST_COUNT: usize = 128;
 const NAME_SUFFIXES: [&str; 5] = ["embedding", "embed", "emb", "vector", "vec"];
 /// The least dimension of an embedding that is recognized by its values.
-const MIN_DIMENSION: usize = 16;
+pub(super) const MIN_DIMENSION: usize = 16;
 /// The same for 8-bit quantized embeddings, whose values resemble counts.
 const MIN_QUANTIZED_DIMENSION: usize = 64;
 /// The upper limit on the elements of an embedding that is not normalized.
@@ -65,6 +65,10 @@ pub(super) struct ListSample {
     has_lost_digits: bool,
     /// Whether the sample is full, and its values are those of embeddings.
     has_full_evidence: bool,
+    /// Whether the sample is full, and only equal lengths suggest embeddings, as for pairs of scores.
+    has_weak_evidence: bool,
+    /// Whether a list after the sample is empty. A vector would store it as null.
+    has_later_empty_list: bool,
 }
 
 impl ListSample {
@@ -75,6 +79,10 @@ impl ListSample {
     /// Whether more lists can change [`Self::find_dimension`], which takes the same parameters.
     pub fn needs_lists(&self, name: &str, is_narrow: bool) -> bool {
         !self.is_full()
+            || (self.has_weak_evidence
+                && is_narrow
+                && !self.has_later_empty_list
+                && !is_embedding_name(name))
             || (self.has_full_evidence
                 && !(self.has_lost_digits || is_narrow || is_embedding_name(name)))
     }
@@ -89,6 +97,7 @@ impl ListSample {
         let length = values.len();
         let mut values = values.flatten().filter(|value| (*value as f32).is_finite());
         if self.is_full() {
+            self.has_later_empty_list |= length == 0;
             self.has_lost_digits |= !values.all(fits_float32);
             return;
         }
@@ -104,6 +113,10 @@ impl ListSample {
             self.has_lost_digits = self.has_lost_digits || !fits_float32(value);
         }
         self.has_full_evidence = self.is_full() && self.find_dimension("", false).is_some();
+        self.has_weak_evidence = self.is_full()
+            && self
+                .find_dimension("", true)
+                .is_some_and(|it| it < MIN_DIMENSION);
     }
 
     /// Returns the dimension if the column `name` holds embeddings. `is_narrow` says that the
@@ -117,7 +130,7 @@ impl ListSample {
         let is_embedding = if is_embedding_name(name) {
             !self.has_rounded_id
         } else if dimension < MIN_DIMENSION {
-            is_narrow && list_count == self.lengths.len()
+            is_narrow && list_count == self.lengths.len() && !self.has_later_empty_list
         } else {
             2 * list_count >= lengths().count()
                 && (is_narrow || self.has_embedding_values(dimension))

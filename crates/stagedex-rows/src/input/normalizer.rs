@@ -77,6 +77,7 @@ impl Normalizer {
         let rules = schema.columns.iter().map(|column| ConversionRules {
             quotes_values: !matches!(input.source, Source::Remote(..)),
             requires_exact_vectors: input.exact_vector_names.contains(&column.name),
+            is_declared_list: input.view.is_some(),
         });
         Ok(Self {
             batches,

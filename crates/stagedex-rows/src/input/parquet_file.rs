@@ -1,5 +1,7 @@
 //! Reads a Parquet file, one row group at a time, in batches of bounded size.
 
+mod table_formats;
+
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
@@ -192,8 +194,13 @@ impl ParquetFile {
             ..selection
         })?;
         let mut position = selection.part.map_or(0, |part| part.first_row);
-        Ok(Box::new(batches.map(move |batch| {
-            let (rows, first_position) = (batch?.rows, position);
+        let constant_bytes = plan.measure_constants();
+        let slices = batches.flat_map(move |batch| match batch {
+            Ok(batch) => Vec::from_iter(slice_batch(&batch.rows, constant_bytes).map(Ok)),
+            Err(error) => vec![Err(error)],
+        });
+        Ok(Box::new(slices.map(move |rows| {
+            let (rows, first_position) = (rows?, position);
             position += rows.num_rows() as u64;
             plan.convert_batch(rows, first_position)
         })))
@@ -224,7 +231,21 @@ impl ParquetFile {
         } else {
             MAX_BATCH_ROW_COUNT
         };
-        let batches = row_groups.enumerate().flat_map(move |(ordinal, index)| {
+        let batches = self.read_row_groups(source, row_groups, levels, max_row_count);
+        Ok(Box::new(batches.map(move |batch| {
+            batch.and_then(|batch| legacy_columns.check_rows(&batch.rows).map(|()| batch))
+        })))
+    }
+
+    /// `source` is the result of [`Self::plan_reads`] for `row_groups`.
+    fn read_row_groups(
+        self,
+        source: Source,
+        row_groups: Range<usize>,
+        levels: FieldLevels,
+        max_row_count: u64,
+    ) -> impl Iterator<Item = Result<RawBatch>> + Send {
+        row_groups.enumerate().flat_map(move |(ordinal, index)| {
             let row_group = RowGroupPages {
                 source: &source,
                 metadata: self.metadata.metadata(),
@@ -235,10 +256,7 @@ impl ParquetFile {
             started
                 .and_then(|()| row_group.read_batches(&levels, max_row_count))
                 .unwrap_or_else(|error| Box::new(std::iter::once(Err(report_invalid(error)))))
-        });
-        Ok(Box::new(batches.map(move |batch| {
-            batch.and_then(|batch| legacy_columns.check_rows(&batch.rows).map(|()| batch))
-        })))
+        })
     }
 
     /// Returns the unit that holds the values of the column `leaf`, or `None` if it is not INT96.
@@ -271,6 +289,14 @@ impl ParquetFile {
         });
         unit.map(Some)
     }
+}
+
+/// Splits `rows` so that each slice has room for `constant_bytes` more in each row.
+fn slice_batch(rows: &RecordBatch, constant_bytes: u64) -> impl Iterator<Item = RecordBatch> {
+    let row_count = rows.num_rows();
+    let step = (BATCH_BYTES / constant_bytes.max(1)).max(1) as usize;
+    let offsets = (0..row_count).step_by(step);
+    offsets.map(move |offset| rows.slice(offset, step.min(row_count - offset)))
 }
 
 /// Decoding strings as views keeps a dictionary's entries from being copied for each row.
@@ -316,7 +342,7 @@ impl RowGroupPages<'_> {
         self,
         levels: &FieldLevels,
         max_row_count: u64,
-    ) -> Result<RawBatches, ParquetError> {
+    ) -> Result<Box<dyn Iterator<Item = Result<RawBatch>> + Send>, ParquetError> {
         let (expected_row_count, mut row_count) = (self.num_rows(), 0);
         if expected_row_count == 0 {
             return Ok(Box::new(std::iter::empty()));

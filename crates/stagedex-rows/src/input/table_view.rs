@@ -23,6 +23,11 @@ use super::extra_casts::{list_children, replace_children};
 use super::local_times::cast_strictly;
 use super::schema_checks::check_unique_names;
 use crate::column_type::{canonicalize_type, get_item_type};
+use crate::leaves::count_leaves;
+use crate::measure_array;
+
+/// The memory of one string, be it null.
+const VIEW_BYTES: u64 = 16;
 
 pub struct TableView {
     pub columns: Vec<MappedField>,
@@ -50,6 +55,10 @@ impl MappedField {
     pub fn set_constant(&mut self, value: Option<Constant>) {
         (self.id, self.is_required, self.default) = (None, false, value);
         self.file_names.clear();
+    }
+
+    fn is_constant(&self) -> bool {
+        self.id.is_none() && self.file_names.is_empty()
     }
 }
 
@@ -153,6 +162,17 @@ enum FieldSource {
     Constant(ArrayRef),
 }
 
+/// Returns the bytes that the constants among `fields` add to a row whose lists have one item.
+fn measure_constants(fields: &[PlannedField]) -> u64 {
+    let sizes = fields.iter().map(|field| match &field.source {
+        FieldSource::File(_, conversion) => conversion.measure_constants(),
+        FieldSource::Constant(value) => {
+            count_leaves(value.data_type()) as u64 * VIEW_BYTES + measure_array(value)
+        }
+    });
+    sizes.sum()
+}
+
 fn parse_field_id(field: &Field) -> Option<i32> {
     field
         .metadata()
@@ -208,7 +228,12 @@ fn plan_fields(fields: &[MappedField], file_fields: &Fields) -> Result<Vec<Plann
         }
         let data_type = field.mapped_type.to_arrow()?;
         Ok(FieldSource::Constant(match &field.default {
-            Some(value) => value.to_array(&data_type).map_err(Error::invalid_input)?,
+            Some(value) => value.to_array(&data_type).map_err(|_| {
+                // Arrow's error may quote the value.
+                Error::invalid_input(format!(
+                    "its partition or default value is not of type {data_type}"
+                ))
+            })?,
             // Nulls without a type leave it to a later file whether the lists are vectors.
             None if get_item_type(&data_type).is_some_and(DataType::is_floating) => {
                 new_null_array(&DataType::Null, 1)
@@ -259,6 +284,15 @@ fn plan_conversion(mapped_type: &MappedType, file_type: &DataType) -> Result<Con
 }
 
 impl Conversion {
+    fn measure_constants(&self) -> u64 {
+        match self {
+            Self::Leaf(_) | Self::Uuid => 0,
+            Self::List(item) => item.measure_constants(),
+            Self::Map(conversions) => conversions.iter().map(Self::measure_constants).sum(),
+            Self::Struct(fields) => measure_constants(fields),
+        }
+    }
+
     fn convert_array(&self, array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         let mismatch = || ArrowError::CastError(format!("unexpected {}", array.data_type()));
         let get_child = || list_children(array).pop().ok_or_else(mismatch);
@@ -344,6 +378,23 @@ impl ViewPlan {
             names.extend(file_fields.first().map(|field| field.name().clone()));
         }
         names
+    }
+
+    /// Returns the bytes of each row that the size of the file does not show.
+    pub fn measure_constants(&self) -> u64 {
+        measure_constants(&self.columns)
+    }
+
+    /// Returns the columns that the file lacks, and that have neither a default nor a partition's value.
+    pub fn list_absent_columns(&self) -> impl Iterator<Item = &String> {
+        let constants = self
+            .columns
+            .iter()
+            .filter(|it| matches!(it.source, FieldSource::Constant(_)));
+        constants.map(|column| &column.name).filter(|name| {
+            let mut columns = self.view.columns.iter();
+            columns.any(|it| it.name == **name && it.default.is_none() && !it.is_constant())
+        })
     }
 
     /// `rows` are consecutive ones of the file, from `first_position` on.

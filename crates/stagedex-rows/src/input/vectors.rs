@@ -9,7 +9,7 @@ use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array};
 use arrow_buffer::NullBuffer;
 use arrow_schema::{DataType, FieldRef};
 
-use super::embeddings::fits_float32;
+use super::embeddings::{MIN_DIMENSION, fits_float32};
 use super::spark_vectors::expand_vectors;
 use super::value_errors::ValueError;
 
@@ -19,6 +19,8 @@ pub(super) struct ConversionRules {
     pub quotes_values: bool,
     /// Whether a vector refuses an element whose digits `f32` would lose.
     pub requires_exact_vectors: bool,
+    /// Whether a table format declares the column as a list.
+    pub is_declared_list: bool,
 }
 
 /// Any kind of Arrow list.
@@ -92,10 +94,20 @@ pub(super) fn convert_vectors(
     let nulls = NullBuffer::from_iter((0..array.len()).map(has_vector));
     let nulls = Some(&nulls).filter(|nulls| nulls.null_count() > 0);
 
+    let refuses_empty_list =
+        rules.requires_exact_vectors && (rules.is_declared_list || dimension < MIN_DIMENSION);
+
     // Without null vectors, the elements are already contiguous.
     let mut padded = Vec::with_capacity(nulls.map_or(0, |_| array.len() * dimension));
     for row in 0..array.len() {
         if !has_vector(row) {
+            if refuses_empty_list && array.is_valid(row) {
+                let message = "the list is empty, but earlier rows made the column a vector; create \
+                     the table with a schema that declares the column as a list to keep it, or as a \
+                     vector to store it as null";
+                let message = message.into();
+                return Err(ValueError { row, message });
+            }
             padded.resize(padded.len() + dimension, 0.0);
             continue;
         }

@@ -167,10 +167,13 @@ impl ImportAttempt<'_> {
         for (object, part) in parts {
             self.decode_file(object, Some(part), buffer_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
+                let absent_names = input.list_absent_columns()?;
                 for batch in input.read_part_with_omissions(part, &self.schema)? {
                     let PartialRows { rows, omissions } = batch?;
                     let names = self.schema.columns.iter().map(|column| &column.name);
-                    let is_supplied = |name: &&String| !omissions.contains_key(from_ref(*name));
+                    let is_supplied = |name: &&String| {
+                        !omissions.contains_key(from_ref(*name)) && !absent_names.contains(*name)
+                    };
                     supplied_columns.extend(names.clone().filter(is_supplied));
                     omitted_columns.extend(names.filter(|name| !is_supplied(name)));
                     writer.write_batch(&rows)?;

@@ -1,0 +1,217 @@
+"""Imports whose metadata is malformed, expands, or arrives damaged."""
+
+import json
+import struct
+import uuid
+import zlib
+
+import pyarrow as pa
+import pytest
+from harness import HANG_TIMEOUT, IMPORT_PREFIX, encode_parquet, poll_until
+from harness.proxies import create_store_error
+
+ROWS = encode_parquet(pa.table({"id": [1, 2, 3]}))
+ADD = {"path": "rows.parquet", "partitionValues": {}, "size": len(ROWS)}
+ADD |= {"modificationTime": 0, "dataChange": True}
+VALUE = "private-value"
+
+
+def encode_long(value):
+    value, output = value << 1, bytearray()
+    while value > 127:
+        output.append(value & 127 | 128)
+        value >>= 7
+    return bytes([*output, value])
+
+
+def encode_bytes(content):
+    return encode_long(len(content)) + content
+
+
+def encode_avro(schema, block, codec="null", record_count=1):
+    """`codec` has already compressed `block`."""
+    entries, marker = ["avro.schema", json.dumps(schema), "avro.codec", codec], bytes(16)
+    header = encode_long(2) + b"".join(encode_bytes(it.encode()) for it in entries) + b"\0"
+    return b"Obj\1" + header + marker + encode_long(record_count) + encode_bytes(block) + marker
+
+
+def create_record(name="r", **types):
+    fields = [{"name": name, "type": field_type} for name, field_type in types.items()]
+    return {"type": "record", "name": name, "fields": fields}
+
+
+def create_field(name, field_type):
+    return {"name": name, "type": field_type, "nullable": True, "metadata": {}}
+
+
+def nest_value(value, depth, wrap):
+    for _ in range(depth):
+        value = wrap(value)
+    return value
+
+
+def encode_nested_parquet(depth):
+    """Return a file without rows, whose only column is in `depth` groups."""
+    count = encode_long((depth + 1) // 2)
+    assert depth % 2 == 1
+    group, leaf = b"\x35\x00\x18\x01a\x15\x02\x00", b"\x15\x04\x25\x00\x18\x01a\x00"
+    footer = b"\x15\x02\x19\xfc" + count + group * depth + leaf + b"\x16\x00\x19\x0c\x00"
+    return b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+
+
+class Importer:
+    """A cluster whose only worker is killed if it exceeds its memory limit."""
+
+    def __init__(self, testbed, memory_limit_mib=256, **worker_options):
+        self.testbed, self.url = testbed, IMPORT_PREFIX.rstrip("/")
+        testbed.start_coordinator("--lease-timeout=2s")
+        self.worker = testbed.start_worker(1, memory_limit_mib, **worker_options)
+        self.node = testbed.start_query_node()
+        self.table = self.node.create_table(auto_index=False)
+        testbed.write_object("incoming/rows.parquet", ROWS)
+
+    def write_commit(self, version, *actions):
+        content = "\n".join(it if isinstance(it, str) else json.dumps(it) for it in actions)
+        self.testbed.write_object(f"incoming/_delta_log/{version:020}.json", content.encode())
+
+    def write_delta(self, *fields, partitions=(), **add_fields):
+        """Return the actions that define the table."""
+        features = {name: ["deletionVectors"] for name in ["readerFeatures", "writerFeatures"]}
+        schema = {"type": "struct", "fields": [create_field("id", "long"), *fields]}
+        metadata = {"id": "t", "format": {"provider": "parquet", "options": {}}}
+        metadata |= {"schemaString": json.dumps(schema), "partitionColumns": list(partitions)}
+        protocol = {"minReaderVersion": 3, "minWriterVersion": 7} | features
+        actions = [{"protocol": protocol}, {"metaData": metadata | {"configuration": {}}}]
+        self.write_commit(0, *actions, {"add": ADD | add_fields})
+        return actions
+
+    def write_checkpoint(self, content):
+        self.testbed.write_object(f"incoming/_delta_log/{0:020}.checkpoint.parquet", content)
+
+    def write_iceberg(self, manifest_list, encode=bytes, other_snapshot_count=0):
+        snapshot = {"snapshot-id": 1, "sequence-number": 1, "timestamp-ms": 1, "schema-id": 0}
+        snapshot |= {"summary": {"operation": "append"}, "manifest-list": f"{self.url}/list.avro"}
+        summary = {"operation": "append"} | {f"count-{index}": "1000" for index in range(20)}
+        others = [
+            snapshot | {"snapshot-id": 2 + it, "summary": summary}
+            for it in range(other_snapshot_count)
+        ]
+        fields = [{"id": 1, "name": "id", "required": False, "type": "long"}]
+        metadata = {
+            "format-version": 2,
+            "table-uuid": "00000000-0000-4000-8000-000000000000",
+            "location": self.url,
+            "last-sequence-number": 1,
+            "last-updated-ms": 1,
+            "last-column-id": 1,
+            "current-schema-id": 0,
+            "schemas": [{"type": "struct", "schema-id": 0, "fields": fields}],
+            "default-spec-id": 0,
+            "partition-specs": [{"spec-id": 0, "fields": []}],
+            "last-partition-id": 999,
+            "default-sort-order-id": 0,
+            "sort-orders": [{"order-id": 0, "fields": []}],
+            "current-snapshot-id": 1,
+            "snapshots": [snapshot, *others],
+        }
+        self.testbed.write_object("incoming/list.avro", manifest_list)
+        self.testbed.write_object("incoming/1.metadata.json", encode(json.dumps(metadata).encode()))
+        self.url += "/1.metadata.json"
+
+    def run_import(self):
+        """Return the import's error, or None."""
+        job = self.table.import_parquet(self.url)
+        poll_until(
+            lambda: job.status()["state"] != "running" or not self.worker.is_running(), HANG_TIMEOUT
+        )
+        assert not self.worker.exceeds_memory_limit()
+        assert self.worker.is_running()
+        status = job.status()
+        assert status["state"] in ("committed", "failed")
+        return status["error"]
+
+    def read_logs(self):
+        return "".join(process.log_path.read_text() for process in self.testbed.processes)
+
+
+@pytest.fixture
+def importer(testbed):
+    return Importer(testbed)
+
+
+def create_deflate_bomb():
+    compressor = zlib.compressobj(wbits=-15)
+    block = b"".join(compressor.compress(bytes(1 << 24)) for _ in range(32)) + compressor.flush()
+    return encode_avro(create_record(a="long"), block, "deflate")
+
+
+def create_null_array():
+    schema = create_record(a={"type": "array", "items": "null"})
+    return encode_avro(schema, encode_long(50_000_000) + b"\0")
+
+
+def create_deep_schema():
+    array_type = nest_value("long", 100, lambda items: {"type": "array", "items": items})
+    return encode_avro(create_record(a=array_type), b"\0")
+
+
+@pytest.mark.parametrize("depth", [120, 500])
+def test_delta_schema_that_is_deep_fails_its_import(importer, depth):
+    def create_array(element_type):
+        return {"type": "array", "elementType": element_type, "containsNull": True}
+
+    importer.write_delta(create_field("deep", nest_value("long", depth, create_array)))
+    assert importer.run_import()
+
+
+def test_wide_struct_that_a_file_lacks_is_filled_within_the_memory_limit(importer):
+    rows = encode_parquet(pa.table({"id": range(30_000)}))
+    importer.testbed.write_object("incoming/rows.parquet", rows)
+    fields = [create_field(f"attribute_{index}", "string") for index in range(3000)]
+    field = create_field("attributes", {"type": "struct", "fields": fields})
+    importer.write_delta(field, size=len(rows))
+    assert importer.run_import() is None
+    assert importer.table.count_rows() == 30_000
+
+
+@pytest.mark.parametrize("request_index", range(2))
+def test_one_head_response_without_a_length_hides_no_commit(testbed, request_index):
+    importer, replies = Importer(testbed, store_proxy=True), []
+
+    def damage_length(request):
+        replies.append(request.forward())
+        if len(replies) == request_index + 1:
+            replies[-1].headers["content-length"] = 0
+        return replies[-1]
+
+    importer.write_delta()
+    importer.write_commit(1, {"remove": {"path": "rows.parquet", "dataChange": True}})
+    importer.worker.store_proxy.intercept_requests("HEAD", f"{1:020}.json", damage_length)
+    assert importer.run_import() is None
+    assert len(replies) > request_index
+    assert importer.table.count_rows() == 0
+
+
+def test_failed_search_for_a_marker_fails_the_import(testbed):
+    importer, error = (
+        Importer(testbed, store_proxy=True),
+        create_store_error(400, "InvalidArgument"),
+    )
+    testbed.write_object("incoming/_temporary/0/rows.parquet", ROWS)
+    testbed.write_object("incoming/day=1/rows.parquet", ROWS)
+    importer.worker.store_proxy.intercept_requests("GET", "_temporary", lambda _: error)
+    importer.url += "/day=1"
+    assert "InvalidArgument" in importer.run_import()
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+def test_marker_of_iceberg_is_found_behind_a_page_of_other_keys(importer, has_marker):
+    bucket = importer.testbed.open_bucket()
+    for index in range(1000):
+        bucket.open_output_stream(f"incoming/metadata/.v{index}.metadata.json.crc").close()
+    if has_marker:
+        importer.testbed.write_object(f"incoming/metadata/snap-1-1-{uuid.uuid4()}.avro", b"list")
+    importer.testbed.write_object("incoming/data/rows.parquet", ROWS)
+    importer.url += "/data"
+    error = importer.run_import()
+    assert "a table of Iceberg" in error if has_marker else error is None
