@@ -18,7 +18,7 @@ use crate::common::wait::wait_until;
 use crate::end_to_end::cluster::{EXECUTABLE, ResultRow, TABLE};
 
 /// The newest format whose fixture is in the repository.
-const RELEASED_FORMAT_VERSION: u16 = 2;
+const RELEASED_FORMAT_VERSION: u16 = 3;
 
 fn get_fixture_directory(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -164,7 +164,7 @@ async fn check_fixture(fixture: &Path, format_version: u16) {
     .await;
     check_queries(client, &queries).await;
     if has_documents {
-        documents::check_tokenizer_upgrade(client, format_version == FORMAT_VERSION).await;
+        documents::check_tokenizer_upgrade(client, format_version >= 3).await;
     }
     for (table, _) in &expected.histories {
         verify_versions(client, table).await;
