@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, FileRef, FragmentId, Result};
 
 /// The `tokenizer_version` of a new text index.
-pub const TOKENIZER_VERSION: u32 = 4;
+pub const TOKENIZER_VERSION: u32 = 5;
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema,

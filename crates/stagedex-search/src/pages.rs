@@ -20,6 +20,10 @@ pub(crate) struct PageWindows {
     offset: usize,
     page_end: usize,
     min_candidate_count: usize,
+    /// Set until a search that gives only the totals has run. A plain vector query would otherwise have
+    /// another list with totals than without, and a client may ask for them on its first page alone.
+    totals_candidate_count: Option<usize>,
+    has_totals: bool,
     /// The length of the list after the current window. Below [`MAX_CANDIDATE_COUNT`] it is a multiple
     /// of `limit`, so one window ranks all rows of a page.
     window_length: usize,
@@ -37,16 +41,21 @@ impl PageWindows {
         let min_candidate_count = match (vector.index_position, &plan.source.text) {
             _ if request.candidate_count.is_some() || !plan.needs_ranking() => return None,
             (None, None) if !has_fixed_matches => return None,
-            (Some(_), None) if !has_fixed_matches => *limit,
+            (Some(_), None) if !request.has_boosts() => *limit,
             _ => MIN_FUSED_ROW_COUNT.max(*limit),
         };
         let window_length = min_candidate_count / limit * limit;
-        let needs_windows =
-            offset + limit > window_length && (offset.is_multiple_of(*limit) || has_fixed_matches);
+        let totals_candidate_count = Some(plan.source.candidate_count)
+            .filter(|&count| request.has_totals() && count > min_candidate_count);
+        let needs_windows = totals_candidate_count.is_some()
+            || offset + limit > window_length
+                && (offset.is_multiple_of(*limit) || has_fixed_matches);
         needs_windows.then(|| Self {
             offset: plan.fetch.offset,
             page_end: plan.fetch.offset + plan.fetch.limit,
             min_candidate_count,
+            totals_candidate_count,
+            has_totals: false,
             window_length,
             listed_addresses: HashSet::default(),
             page: Vec::new(),
@@ -61,10 +70,10 @@ impl PageWindows {
         lookups: &LookupResults,
     ) -> Result<Plan> {
         let candidate_count = self.window_length.max(self.min_candidate_count);
-        let is_first = self.listed_addresses.is_empty();
+        let candidate_count = self.totals_candidate_count.unwrap_or(candidate_count);
         Plan::new(
             manifest,
-            &request.create_window(candidate_count, self.get_list_length(), is_first),
+            &request.create_window(candidate_count, self.get_list_length(), !self.has_totals),
             lookups,
         )
     }
@@ -72,6 +81,10 @@ impl PageWindows {
     /// Takes the hits of [`Self::create_plan`]. Returns the page, or `None` if it needs the next
     /// window.
     pub fn add_window(&mut self, hits: Vec<Hit>) -> Option<Vec<Hit>> {
+        self.has_totals = true;
+        if self.totals_candidate_count.take().is_some() {
+            return None;
+        }
         let list_length = self.get_list_length();
         let is_exhausted = hits.len() < list_length;
         for hit in hits {

@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pyarrow as pa
 import pytest
-from stagedex import TextIndex
+from stagedex import TextIndex, VectorIndex
 
 
 def list_values(query, column="title"):
@@ -118,3 +118,22 @@ def test_word_of_the_query_is_no_completion_of_another(table):
 def test_stop_word_is_no_alternative(table, language, titles, text, options):
     create_titles(table, titles, tokenizer=f"{language}+ascii_folding")
     assert list_values(table.search().text(text, **options)) == titles[:1]
+
+
+def test_totals_do_not_change_the_rows_of_a_vector_page(table):
+    generator = np.random.default_rng(0)
+    centers = generator.normal(size=(200, 64))
+    vectors = centers[generator.integers(0, 200, 100_600)] + 0.7 * generator.normal(size=(100_600, 64))
+    embeddings = pa.FixedSizeListArray.from_arrays(vectors[600:].astype("f4").ravel(), 64)
+    table.add(pa.table({"id": np.arange(100_000), "embedding": embeddings}))
+    table.create_index(VectorIndex("embedding")).wait()
+    for vector in vectors[:600]:
+        for offset in (0, 24):
+            query = table.search(vector).limit(24).offset(offset)
+            result = query.count().execute()
+            assert (result.rows["id"], result.match_count) == (query.to_arrow()["id"], 100)
+
+
+def test_highlight_after_an_elongation_inside_a_composed_letter(table):
+    table.add([{"id": 1, "title": "\u0130\u0640\u0307 red shoes for running on long mountain trails"}])
+    assert table.search("red").highlight("title").execute().highlights == [{"title": [[4, 7]]}]

@@ -31,6 +31,8 @@ pub struct SpanRules {
     pub joins_numbers: bool,
     /// A hyphen between any two words. It requires `joins_numbers`.
     pub joins_hyphens: bool,
+    /// A slash between two numbers, and a point before a quantity. It requires `joins_numbers`.
+    pub joins_fractions: bool,
 }
 
 pub enum Span<'a> {
@@ -81,6 +83,10 @@ fn find_span_end(text: &str, padded: &[u8], mut start: usize, rules: SpanRules) 
         } else {
             start = end + 1;
             rules.joins_hyphens && is_hyphen(separator)
+                || rules.joins_fractions
+                    && separator == '/'
+                    && may_end_number
+                    && !padded[start].is_ascii_alphabetic()
                 || may_end_number
                     && is_compound_gap(separator)
                     && (is_number(word) || !word.is_ascii())
@@ -129,8 +135,10 @@ fn parse_span(
         let suffix = span.trim_start_matches(is_in_number);
         let unit = suffix.trim_start_matches(is_compound_gap);
         if suffix.len() == span.len() || !is_unit_in_any_case(unit) {
-            return (!span.contains(is_compound_gap)).then_some(SpanTerms::Word(word));
+            let is_word = !span.contains(|it| is_compound_gap(it) || it == '/');
+            return is_word.then_some(SpanTerms::Word(word));
         }
+        (!rules.joins_fractions || !text[..start].ends_with('.')).then_some(())?;
         let number = create_term(start, span.len() - suffix.len())?;
         let unit = create_term(end - unit.len(), unit.len())?;
         Some(SpanTerms::Quantity([
@@ -140,6 +148,17 @@ fn parse_span(
         ]))
     };
     (end, parse_terms())
+}
+
+/// Returns the offset from which the general path reads the span at `start`. NFC composes `<`, `=` and `>`
+/// with a following U+0338, so that includes the span's separator. Whether a point starts a number depends
+/// on the byte before it.
+fn find_context_start(padded: &[u8], start: usize, rules: SpanRules) -> usize {
+    match padded[..start] {
+        [.., previous, b'.'] if rules.joins_fractions && is_word_byte(previous) => start,
+        [.., _, b'.'] if rules.joins_fractions => start - 2,
+        _ => start.saturating_sub(1),
+    }
 }
 
 /// Passes the spans of `text` to `visit` in order.
@@ -199,9 +218,9 @@ pub fn visit_spans(
                 visit(Span::Tokens(&terms[..take(&mut count)]));
                 match span_terms {
                     Some(SpanTerms::Quantity(it)) => visit(Span::Quantity(&text[offset..end], &it)),
-                    // NFC composes `<`, `=` and `>` with a following U+0338, so the span includes its
-                    // separator.
-                    _ => visit(Span::Text(&text[offset.saturating_sub(1)..end])),
+                    _ => visit(Span::Text(
+                        &text[find_context_start(padded, offset, rules)..end],
+                    )),
                 }
             }
             offset = end;

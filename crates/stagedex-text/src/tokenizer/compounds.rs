@@ -10,9 +10,10 @@ use super::runs::{RunClass, visit_runs_version_4};
 
 /// Passes the words of each further spelling to `visit`, as slices of normalized `text` that
 /// [`join_word`] turns into words.
-pub fn visit_compound_spellings(text: &str, mut visit: impl FnMut(&[&str])) {
+pub fn visit_compound_spellings(text: &str, version: u32, mut visit: impl FnMut(&[&str])) {
     // The first and the last of the preceding words that hyphens join.
     let mut chain: Option<[&str; 2]> = None;
+    let mut first_quantity = None;
     let get_compound = |words @ [first, last]: [&str; 2]| {
         (first.as_ptr() != last.as_ptr()).then(|| join_slices(text, words))
     };
@@ -21,6 +22,15 @@ pub fn visit_compound_spellings(text: &str, mut visit: impl FnMut(&[&str])) {
         match chain.zip(word) {
             Some(([first, last], _)) if find_gap(text, [last, run]).is_some_and(is_hyphen) => {
                 chain = Some([first, run]);
+                // A quantity that is the whole chain is visited as that.
+                let quantity = Quantity::parse_words(text, [last, run]).filter(|_| version >= 5);
+                let quantity = quantity.map(|it| it.0);
+                if first.as_ptr() == last.as_ptr() {
+                    first_quantity = quantity;
+                } else {
+                    let quantities = first_quantity.take().into_iter().chain(quantity);
+                    quantities.for_each(|it| visit(&[it]));
+                }
             }
             pair => {
                 let quantity = pair.and_then(|it| Quantity::parse_words(text, [it.0[1], run]));

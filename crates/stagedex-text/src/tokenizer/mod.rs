@@ -73,6 +73,7 @@ impl Tokenizer {
         SpanRules {
             joins_numbers: self.version >= 4,
             joins_hyphens: self.emits_compounds(),
+            joins_fractions: self.version >= 5,
         }
     }
 
@@ -191,7 +192,7 @@ impl Tokenizer {
             self.emit_normalized_run(class, run, sink)
         });
         if self.emits_compounds() && sink.role == TextRole::Document {
-            visit_compound_spellings(&normalized, |words| {
+            visit_compound_spellings(&normalized, self.version, |words| {
                 compounds.extend(words.iter().flat_map(|word| join_word(word).chain([' '])));
                 compounds.push('\n');
             });
@@ -216,18 +217,20 @@ impl Tokenizer {
 
     /// A quantity takes two positions in either spelling. A document has `16` and `16gb` at the first
     /// and `gb` at the second. A query has only the words that it spells, so `16GB` does not find a row
-    /// with `8 GB` and `16 inch`.
+    /// with `8 GB` and `16 inch`. For `1/2in` the joined term is `1/2in`, which `2in` does not find.
     fn emit_quantity(&mut self, run: &str, quantity: Quantity, sink: &mut TokenSink<'_>) {
-        let [number, unit] = quantity.split_run(run);
+        let ([number, unit], prefix) = (quantity.split_run(run), quantity.format_prefix());
         if sink.role == TextRole::Document {
             let mut words = Vec::new();
             for number in iterate_spellings(number) {
-                words.extend(iterate_spellings(unit).map(|unit| number.clone() + unit));
+                words.extend(
+                    iterate_spellings(unit).map(|unit| format!("{prefix}{number}{unit}").into()),
+                );
                 words.push(number);
             }
             self.emit_spellings(words.iter().map(|word| &**word), sink);
         } else if quantity.is_one_word() {
-            self.emit_run_with_parts(RunClass::Word, run, sink);
+            self.emit_run_with_parts(RunClass::Word, &(prefix + run), sink);
             sink.position += 1;
             return;
         } else {

@@ -227,9 +227,10 @@ fn is_optional_sign(character: char) -> bool {
 }
 
 /// Whether normalization may reorder `character`, or the marks after it, with the marks before it,
-/// or remove it from an emoji.
+/// or remove it from an emoji or from between a letter and its mark.
 pub fn continues_marks(character: char) -> bool {
     is_mark(character)
+        || is_optional_sign(character)
         || is_skin_tone(character)
         || HALFWIDTH_VOICING_SIGNS.contains(&character)
         || character != ZERO_WIDTH_SPACE

@@ -28,7 +28,7 @@ impl Tokenizer {
                 splitter.normalize_text(it).into_owned()
             })
         });
-        let emits_compounds = self.emits_compounds();
+        let (emits_compounds, version) = (self.emits_compounds(), self.version);
         // The byte offset and the index of the first character of the current slice.
         let (mut offset, mut first_index) = (0, 0);
         // Emits `run`, which is `slice` of `normalized` or its joined words, after `gap` positions.
@@ -67,7 +67,7 @@ impl Tokenizer {
         };
         splitter.visit_runs(&normalized, |class, run| emit_slice(class, run, run, 0));
         if emits_compounds {
-            visit_compound_spellings(&normalized, |words| {
+            visit_compound_spellings(&normalized, version, |words| {
                 for (index, slice) in words.iter().enumerate() {
                     let word = String::from_iter(join_word(slice));
                     emit_slice(RunClass::Word, slice, &word, u32::from(index == 0));
@@ -210,9 +210,9 @@ mod tests {
 
     #[test]
     fn located_tokens_are_the_indexed_ones_and_ascend_within_the_text() {
-        let pieces = "a|I|the|Running| | |-|<|7|é|e|\u{301}|\u{338}|ß|æ|ﬁ|Σ|İ|™|½|¹|₂|\u{AD}|\u{200B}|b\u{2062}|北京|大学|ｶ|ﾞ|ー|\
+        let pieces = "a|I|the|Running| | |-|<|7|é|e|\u{301}|\u{338}|ß|æ|ﬁ|Σ|İ|\u{307}|™|½|¹|₂|\u{AD}|\u{200B}|b\u{2062}|北京|大学|ｶ|ﾞ|ー|\
                       학|\u{1112}|\u{1161}|\u{11A8}|ㅎ|\u{302E}|ข้าว|\u{E4D}|\u{E32}|ຫ|ນ|كَ|ـ|😀|ﷺ|\
-                      16|7|.|,| | |-|GB|m|m2|¹|\u{AD}|👩|㎏|５|гб|\u{A0}|\u{2011}|\u{200D}|🏽|🇩|\u{E0067}|\u{FE0F}";
+                      16|7|.|,| | |-|GB|m|m2|/|1/|2|¾|¹|\u{AD}|👩|㎏|５|гб|\u{A0}|\u{2011}|\u{200D}|🏽|🇩|\u{E0067}|\u{FE0F}";
         let (pieces, random) = (
             Vec::from_iter(pieces.split('|')),
             &mut StdRng::seed_from_u64(1),
@@ -230,7 +230,7 @@ mod tests {
                 let mut tokenizer = Tokenizer::new(Some(name), version).unwrap();
                 for (index, length) in (0..12).chain([60]).cycle().take(6000).enumerate() {
                     // The last pieces form numbers, units and emoji, and they often must be adjacent.
-                    let pieces = &pieces[index % 2 * (pieces.len() - 22)..];
+                    let pieces = &pieces[index % 2 * (pieces.len() - 26)..];
                     let mut text =
                         String::from_iter((0..length).map(|_| *pieces.choose(random).unwrap()));
                     let (mut expected, mut actual, mut last_range) = (Vec::new(), Vec::new(), 0..0);

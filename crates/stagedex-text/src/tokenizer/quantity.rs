@@ -9,6 +9,16 @@ pub const MAX_UNIT_BYTES: usize = 6;
 pub struct Quantity {
     number_end: u8,
     unit_start: u8,
+    /// From version 5, what precedes the run in the same number.
+    fraction: Option<Fraction>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fraction {
+    /// As in `.5mm`.
+    Point,
+    /// As in `1/2in`.
+    Numerator(u8),
 }
 
 impl Quantity {
@@ -23,6 +33,7 @@ impl Quantity {
             is_unit(&remove_separators(unit)).then_some(Self {
                 number_end: offset,
                 unit_start: offset,
+                fraction: None,
             })
         };
         parse_slice(run).or_else(|| {
@@ -40,8 +51,30 @@ impl Quantity {
         let quantity = Self {
             number_end: left.len().try_into().ok()?,
             unit_start: (run.len() - right.len()).try_into().ok()?,
+            fraction: None,
         };
         Some((run, quantity))
+    }
+
+    /// Records whether the number of `run`, a slice of `text`, is the end of a fraction.
+    pub fn with_fraction(self, text: &str, run: &str) -> Self {
+        let before = &text[..find_offset(text, run)];
+        let [number, unit] = self.split_run(run).map(remove_separators);
+        let fraction = match before.strip_suffix('.') {
+            Some(rest) => (!rest.ends_with(|it: char| it == '.' || it.is_alphanumeric()))
+                .then_some(Fraction::Point),
+            None => parse_numerator(before, &number, &unit).map(Fraction::Numerator),
+        };
+        Self { fraction, ..self }
+    }
+
+    /// Returns the start of the term that has both the number and the unit.
+    pub fn format_prefix(self) -> String {
+        match self.fraction {
+            None => String::new(),
+            Some(Fraction::Point) => "0.".into(),
+            Some(Fraction::Numerator(numerator)) => format!("{numerator}/"),
+        }
     }
 
     /// Returns the number and the unit.
@@ -55,6 +88,21 @@ impl Quantity {
     pub fn is_one_word(self) -> bool {
         self.number_end == self.unit_start
     }
+}
+
+/// Returns the numerator at the end of `before`, if it forms a common fraction with `denominator`. A slash
+/// also separates two quantities, as in `110/220V` and `3/32GB`.
+fn parse_numerator(before: &str, denominator: &str, unit: &str) -> Option<u8> {
+    let before = before.strip_suffix(['/', '\u{2044}'])?;
+    let rest = before.trim_end_matches(is_digit);
+    let (numerator, denominator): (u8, u8) = (
+        before[rest.len()..].parse().ok()?,
+        denominator.parse().ok()?,
+    );
+    let is_reduced = denominator == 3 || denominator.is_power_of_two() && numerator % 2 == 1;
+    let is_fraction = is_reduced && (1..denominator).contains(&numerator);
+    (is_fraction && !rest.ends_with(char::is_alphanumeric) && !is_data_unit(unit))
+        .then_some(numerator)
 }
 
 /// Returns the byte offset of `slice` in `text`.
@@ -100,21 +148,29 @@ pub fn is_number(word: &str) -> bool {
     word.starts_with(is_digit) && word.chars().all(is_in_number)
 }
 
-/// `word` is normalized. Any change of this list is a new tokenizer version.
+#[rustfmt::skip]
+fn is_data_unit(word: &str) -> bool {
+    matches!(
+        word,
+        "bit" | "kb" | "mb" | "gb" | "tb" | "pb" | "kib" | "mib" | "gib" | "tib"
+            | "кб" | "мб" | "гб" | "тб"
+    )
+}
+
+/// `word` is normalized. Any change of these lists is a new tokenizer version.
 #[rustfmt::skip]
 pub fn is_unit(word: &str) -> bool {
-    matches!(
+    is_data_unit(word) || matches!(
         word,
         "nm" | "μm" | "mm" | "cm" | "dm" | "m" | "km" | "in" | "inch" | "inches" | "ft" | "yd"
             | "mm2" | "cm2" | "m2" | "ft2" | "cm3" | "m3"
             | "ml" | "cl" | "dl" | "l" | "cc" | "qt" | "gal"
             | "μg" | "mcg" | "mg" | "g" | "kg" | "t" | "oz" | "lb" | "lbs"
-            | "bit" | "kb" | "mb" | "gb" | "tb" | "pb" | "kib" | "mib" | "gib" | "tib"
             | "kbps" | "mbps" | "gbps" | "hz" | "khz" | "mhz" | "ghz" | "rpm" | "fps"
             | "mv" | "v" | "kv" | "ma" | "a" | "mah" | "ah" | "mw" | "w" | "kw" | "wh" | "kwh"
             | "hp" | "btu" | "ω" | "ohm" | "μf" | "uf" | "db" | "lm" | "k" | "bar" | "psi"
             | "ms" | "min" | "h" | "hr" | "p" | "px" | "mp" | "dpi" | "pc" | "pcs" | "pk" | "pack"
-            | "мм" | "см" | "м" | "км" | "мл" | "л" | "мг" | "г" | "кг" | "кб" | "мб" | "гб" | "тб"
+            | "мм" | "см" | "м" | "км" | "мл" | "л" | "мг" | "г" | "кг"
             | "гц" | "мгц" | "ггц" | "в" | "вт" | "квт" | "мач" | "шт"
     )
 }

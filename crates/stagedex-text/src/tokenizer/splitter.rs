@@ -42,7 +42,16 @@ impl RunSplitter {
             (false, 2) => visit_runs(normalized_text, visit),
             (false, 3) => visit_runs_version_3(normalized_text, visit),
             (false, _) if self.emits_ngrams => visit_runs_version_4(normalized_text, visit),
-            (false, _) => visit_runs_with_quantities(normalized_text, visit),
+            (false, 4) => visit_runs_with_quantities(normalized_text, visit),
+            (false, _) => visit_runs_with_quantities(normalized_text, |class, run| match class {
+                RunClass::Quantity(quantity) => {
+                    visit(
+                        RunClass::Quantity(quantity.with_fraction(normalized_text, run)),
+                        run,
+                    );
+                }
+                _ => visit(class, run),
+            }),
         }
     }
 

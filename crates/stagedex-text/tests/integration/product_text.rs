@@ -1,4 +1,4 @@
-//! The rules of tokenizer version 4: decimal numbers, units, part numbers, emoji and katakana.
+//! The rules of tokenizer versions 4 and 5: decimal numbers, units, part numbers, emoji and katakana.
 
 use icu_segmenter::WordSegmenter;
 use stagedex_text::MatchMode::{AllWords, Phrase, Words};
@@ -219,5 +219,42 @@ fn index_of_version_3_keeps_its_tokens() {
             let rows = find_rows_in_version(version, tokenizer, &[text], mode, query);
             assert_eq!(!rows.is_empty(), expected, "version {version}: {query:?}");
         }
+    }
+}
+
+#[test]
+fn quantity_does_not_find_the_end_of_a_fraction() {
+    let texts = [
+        "2in",
+        "pipe 1/2in",
+        "1/2 in",
+        "½in",
+        "lead .5mm",
+        "no.5mm",
+        "8/256GB",
+        "3/32GB",
+    ];
+    for tokenizer in ["default", "english_stem", "chinese"] {
+        let find = |mode, query| find_rows(tokenizer, &texts, mode, query);
+        assert_eq!(find(Words, "2in"), [0], "{tokenizer}");
+        assert_eq!(find(Words, "5mm"), [5], "{tokenizer}");
+        assert_eq!(find(Words, "0.5mm"), [4], "{tokenizer}");
+        assert_eq!(find(Words, "256GB 32GB"), [6, 7], "{tokenizer}");
+        for mode in [AllWords, Phrase] {
+            for query in ["1/2in", "1/2 in", "1/2", "½in"] {
+                assert_eq!(find(mode, query), [1, 2, 3], "{tokenizer}: {query}");
+            }
+            assert_eq!(find(mode, "lead .5mm"), [4], "{tokenizer}");
+        }
+    }
+    let rows = find_rows_in_version(4, "default", &texts, Words, "2in");
+    assert_eq!(rows, [0, 1, 2, 3]);
+}
+
+#[test]
+fn ngrams_find_a_quantity_in_a_hyphenated_word() {
+    for text in ["5-m-Kabel", "Kabel-5-m", "USB-5-m-Kabel"] {
+        assert_found("ngram3", text, "5m");
+        assert!(find_rows_in_version(4, "ngram3", &[text], Words, "5m").is_empty());
     }
 }
