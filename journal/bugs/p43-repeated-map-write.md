@@ -6,6 +6,8 @@ Found by an independent test by a model.
 
 **Cause.** Since the fix of P36, the client sends a dict as entries only if the table has a map there, so the request's fingerprint depends on the schema.
 
-**Fix.** None was tried. Without the fix of P36, the first write would be refused too. A fix needs one encoding of dicts that the service can cast to either type. A struct has a field for each distinct key, so it is quadratic for a map, and entries need a union for the values of a struct.
+**Fix.** That of L104. Only a restore to a version before the write removes a column that the write used, and such a restore undoes the write. Its repeat must then get a 409, whatever its bytes: the first result would report rows that the table lacks. While the write stands, the column stays a map or keeps its zone, so the bytes are the same.
 
-**Test.** `test_repeated_map_write_returns_its_result_after_a_restore` is expected to fail.
+A hash of the client's input, in place of that of the body, was therefore not built. It would change no outcome. Nor was one encoding of dicts for both types: a struct has a field for each distinct key, so it is quadratic for a map.
+
+**Test.** `test_repeated_map_write_conflicts_only_once_a_restore_has_undone_it` replaces the expected failure, which asked for the first result of an undone write.

@@ -194,3 +194,16 @@ def test_nested_views_are_sent_once():
     rows = pa.table({"tags": pa.ListArray.from_arrays(range(len(values) + 1), values)})
     sent_bytes = sum(map(pa.ipc.get_record_batch_size, _rows.read_batches(rows, list)))
     assert sent_bytes < 2 * rows.get_total_buffer_size()
+
+
+def test_repeated_map_write_conflicts_only_once_a_restore_has_undone_it(table):
+    table.add(pa.table({"id": [0], "counts": pa.nulls(1, pa.map_(pa.string(), pa.int64()))}))
+    rows = [{"id": 1, "counts": {"a": 1}}]
+    expected = table.add(rows, idempotency_key="load")
+    table.add_column("stock", "Int64")
+    table.restore(expected["version"])
+    assert table.add(rows, idempotency_key="load") == expected
+    table.restore(1)
+    with pytest.raises(stagedex.ConflictError, match="undone"):
+        table.add(rows, idempotency_key="load")
+    assert table.count_rows() == 0
