@@ -10,6 +10,6 @@ Found by an independent test by a model.
 
 A default key from the content was rejected: it would skip the third write of A, B, A.
 
-**Test.** `test_repeated_write_command_has_one_effect`, `test_write_of_unknown_outcome_names_the_key_for_its_repeat` and `test_refused_append_releases_its_key_and_a_committed_one_binds_it` failed without the fix. The script whose import loses its node passes the flag when the command has it.
+**Test.** `test_repeated_write_command_has_one_effect`, `test_repeated_table_command_returns_its_first_result`, `test_write_of_unknown_outcome_names_the_key_for_its_repeat` and `test_refused_append_releases_its_key_and_a_committed_one_binds_it` failed without the fix. The script whose import loses its node passes the flag when the command has it.
 
 **Cost.** `STAGEDEX_IDEMPOTENCY_KEY` now applies to every write command, so two different commands with one value get a conflict.

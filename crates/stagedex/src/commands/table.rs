@@ -3,11 +3,13 @@
 use anyhow::{Context, Result};
 
 use super::ClientArgs;
+use super::idempotency::IdempotencyArgs;
 use super::output::{format_count, format_size, format_table};
 use crate::api::{
     ColumnDescription, CreateTableRequest, IndexDescription, RepairRequest, RepairResponse,
     TableDescription, TableList, VersionList,
 };
+use crate::client::Client;
 
 const INDEX_OPTION_NAMES: [&str; 6] = [
     "metric",
@@ -22,6 +24,8 @@ const INDEX_OPTION_NAMES: [&str; 6] = [
 pub(crate) struct TableArgs {
     #[command(subcommand)]
     command: TableCommand,
+    #[command(flatten)]
+    idempotency: IdempotencyArgs,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -97,11 +101,19 @@ enum TableCommand {
 }
 
 pub(crate) async fn run(args: TableArgs) -> Result<()> {
-    let TableArgs {
-        command,
-        client: args,
-    } = args;
-    let client = args.create_client()?;
+    use TableCommand::{List, Repair, Show, Versions};
+    if matches!(
+        args.command,
+        List | Show { .. } | Versions { .. } | Repair { .. }
+    ) {
+        return run_command(args.command, &args.client.create_client()?, &args.client).await;
+    }
+    let write =
+        async |client: &Client, _: &str| run_command(args.command, client, &args.client).await;
+    args.idempotency.run_write(&args.client, write).await
+}
+
+async fn run_command(command: TableCommand, client: &Client, args: &ClientArgs) -> Result<()> {
     match command {
         TableCommand::Create {
             table,
