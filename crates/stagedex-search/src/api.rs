@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use stagedex_core::{Error, Metric, QuantizerKind, Result, TargetRecall};
+use stagedex_core::{Error, Metric, QuantizerKind, Result, TargetRecall, WideningLimits};
 use utoipa::ToSchema;
 
 pub use crate::boost::BoostRequest;
@@ -496,6 +496,10 @@ pub struct TableDescription {
     pub row_count: u64,
     /// Empty until the first append.
     pub schema: Vec<ColumnDescription>,
+    /// The columns whose inferred types can still widen, each with the kinds of values that it has held.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, bool>>)]
+    pub widening_columns: BTreeMap<String, WideningLimits>,
     pub indexes: Vec<IndexDescription>,
 }
 

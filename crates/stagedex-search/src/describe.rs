@@ -22,6 +22,10 @@ pub fn describe_manifest(name: &str, manifest: &Manifest) -> TableDescription {
             .iter()
             .map(describe_column)
             .collect(),
+        widening_columns: (manifest.schema.columns.iter())
+            .filter(|column| column.can_widen)
+            .map(|column| (column.name.clone(), column.widening_limits))
+            .collect(),
         indexes: indexes
             .map(|index| describe_index(manifest, index))
             .collect(),

@@ -61,6 +61,14 @@ def test_repeated_write_command_has_one_effect(cluster, table, tmp_path, run_com
     assert read_values(table, "price") == expected
 
 
+def test_repeated_table_command_returns_its_first_result(table, run_command):
+    table.add([{"id": 1}])
+    for name, *arguments in [["add-column", "stock=Int64"], ["restore", "--version=2"], ["drop"]]:
+        command = ["table", name, table.name, *arguments, f"--idempotency-key={name}"]
+        first, repeat = run_command(*command), run_command(*command)
+        assert (repeat.returncode, repeat.stdout) == (0, first.stdout), repeat.stderr
+
+
 def test_refused_append_releases_its_key_and_a_committed_one_binds_it(table, tmp_path, run_command):
     table.add([{"id": 1, "price": 1}])
     for price, expected_status in [("x", 1), (2, 0), (3, 3)]:
@@ -85,6 +93,24 @@ def test_write_of_unknown_outcome_names_the_key_for_its_repeat(
     [key] = re.findall(r"--idempotency-key (\w+)", result.stderr)
     assert run_command("append", table.name, "rows.jsonl", "--idempotency-key", key).returncode == 0
     assert read_values(table, "price") == [1]
+
+
+@pytest.mark.parametrize("command", ["upsert", "update"])
+@pytest.mark.parametrize("extension", ["jsonl", "parquet"])
+def test_directory_with_an_invalid_file_commits_nothing(
+    table, tmp_path, run_command, command, extension
+):
+    table.add([{"id": 1, "price": 1, "brand": None}])
+    write_lines(tmp_path / "changes/1.jsonl", {"id": 1, "price": 1.5})
+    write_lines(tmp_path / "changes/2.jsonl", {"id": 1, "price": 2, "brand": "b"})
+    for price, expected_status, expected in [("unknown", 1, [1]), (3.0, 0, [3])]:
+        row, path = {"id": 1, "price": price, "brand": "c"}, tmp_path / f"changes/3.{extension}"
+        write_lines(path, row)
+        if extension == "parquet":
+            pq.write_table(pa.Table.from_pylist([row]), path)
+        result = run_command(command, table.name, "changes")
+        assert (result.returncode, read_values(table, "price")) == (expected_status, expected)
+        assert (path.name in result.stderr) == bool(expected_status)
 
 
 def test_directory_upsert_continues_with_the_key_in_its_error(table, tmp_path, run_command):

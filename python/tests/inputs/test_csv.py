@@ -136,7 +136,8 @@ def test_files_of_a_directory_apply_in_order(cluster, table, write_csv, tmp_path
     (directory / "z.csv").write_text(HEADER + "3,c,x\n")
     with pytest.raises(subprocess.CalledProcessError):
         cluster.run_command(command, table.name, directory)
-    assert "2 of 3 files were committed" in capfd.readouterr().err
+    assert "no file was sent" in capfd.readouterr().err
+    assert [row["price"] for row in read_rows(table)] == [10, 21, 3]
 
 
 @pytest.mark.parametrize("field", ["12e3", "A17", "007", "3.1.1"])
@@ -216,6 +217,8 @@ def test_json_takes_any_17_digits_of_a_float(table, write_csv):
         *((["100", "9", odd], odd) for odd in ["1,234", "1,5", "$5", "5 €", "5%", *LONG_FLOATS]),
         (["1.5", "9", "1O0"], "1O0"),
         (["NA", "NA", "9"], "NA"),
+        (["NULL", "NULL"], "NULL"),
+        (["NaN"], "NaN"),
         (["1,5", "2,5"], "1,5"),
         (["3.1", "3.9", "3.10"], "3.10"),
         *((["2024-01-31", "2024-02-01", odd], odd) for odd in ["3/4/2024", "N/A", "soon", "45322"]),
@@ -286,6 +289,9 @@ def test_later_file_cannot_make_dates_text(
     write_csv("id,released\n1,2024-01-31\n")
     content = f"id,released\n2,{field}\n"
     assert f'row 0 (line 2), column "released": found "{field}"' in read_refusal(content, "upsert")
+    (tmp_path / "second.csv").write_text(content)
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("append", table.name, tmp_path)
     write_csv(content, "upsert", flags=["--string-columns=released"])
     assert [row["released"] for row in read_rows(table)] == ["2024-01-31", field]
 
@@ -312,3 +318,16 @@ def test_only_record_is_not_taken_for_a_header(
 ):
     write_csv(HEADER + "1,a,1\n" * has_schema)
     assert "header" in read_refusal(content, command)
+
+
+@pytest.mark.parametrize("has_schema", [False, True])
+def test_later_file_of_one_append_cannot_make_dates_text(
+    cluster, table, tmp_path, capfd, has_schema
+):
+    if has_schema:
+        table.add([{"id": -1, "released": None}])
+    for key, field in enumerate(["", "2024-01-31", "soon"]):
+        (tmp_path / f"{key}.csv").write_text(f"id,released\n{key},{field}\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("append", table.name, tmp_path)
+    assert '2.csv: row 0 (line 2), column "released": found "soon"' in capfd.readouterr().err

@@ -22,6 +22,8 @@ const TEXT_SAMPLE_COUNT: u64 = 1000;
 const MAX_SPELLING_COUNT: usize = 1 << 18;
 /// No formatted number or date is longer.
 const MAX_FORMATTED_BYTES: usize = 48;
+/// What MySQL, SQL Server, R and spreadsheets write for null.
+const NULL_MARKERS: [&str; 5] = [r"\N", "NULL", "NA", "N/A", "#N/A"];
 const STRING_REMEDY: &str = "to keep the column as text, name it in --string-columns \
     (string_column_names over HTTP) or declare it as string";
 
@@ -40,7 +42,9 @@ enum FieldClass {
     Date,
     /// Such as `3/4/2024` or `4 Mar 2024`.
     FormattedDate,
-    /// Such as `NA` or `\N`.
+    /// One of [`NULL_MARKERS`].
+    NullMarker,
+    /// Such as `-` or `unknown`.
     Placeholder,
     /// Such as `007`, `+4930123456`, `12e3`, `A17`, or an integer of over 64 bits.
     Code,
@@ -67,6 +71,8 @@ impl FieldClass {
             Self::Nested
         } else if is_non_finite_word(trimmed) {
             Self::NonFinite
+        } else if NULL_MARKERS.contains(&trimmed) {
+            Self::NullMarker
         } else if trimmed.is_empty() || is_placeholder(trimmed) {
             Self::Placeholder
         } else if !trimmed.bytes().any(|byte| byte.is_ascii_digit()) {
@@ -204,7 +210,8 @@ impl ColumnSummary {
 
     /// Whether `classes` have more than half of the fields that hold a value.
     fn has_majority(&self, classes: &[FieldClass]) -> bool {
-        let missing_count = self.count_fields(&[FieldClass::Placeholder, FieldClass::NonFinite]);
+        use FieldClass::{NonFinite, NullMarker, Placeholder};
+        let missing_count = self.count_fields(&[NullMarker, Placeholder, NonFinite]);
         2 * self.count_fields(classes) > self.count_all_fields() - missing_count
     }
 
@@ -220,6 +227,14 @@ impl ColumnSummary {
             if self.count_fields(&[class]) == self.count_all_fields().max(1) {
                 return Ok(kind);
             }
+        }
+        // As text, the column would also take the numbers of a later file for text.
+        if self.count_fields(&[NullMarker, NonFinite]) == self.count_all_fields()
+            && let Some(field) = self.find_first_except(&[])
+        {
+            let cause =
+                "and no other value shows the column's type; leave the field empty for null";
+            return Err(field.create_error(name, cause));
         }
         // Integers beside a code, like `94107` beside `02134`, are codes too.
         let has_codes = self.count_fields(&[Code]) > 0 && self.count_fields(&[Float]) == 0;

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
 
-use stagedex_core::{Column, ColumnType, Result, Schema, WideningLimits};
-use stagedex_rows::{Input, parse_column_type};
+use stagedex_core::{Column, ColumnType, Error, ErrorKind, Result, Schema, WideningLimits};
+use stagedex_rows::{Input, InputSpool, parse_column_type};
 
 use super::Rows;
+use super::request::format_input_path;
 use crate::api::{RowFormat, TableDescription};
 
 impl Rows {
@@ -24,54 +27,134 @@ impl Rows {
     }
 
     /// Returns `names`, and the columns whose first values in the CSV files among `parts` are strings.
-    /// Another file may have only digits in them. It reads files until each column has had a value.
+    /// Another file may have only digits in them.
     pub(super) async fn list_string_names(
         parts: &[Self],
         table: TableDescription,
         names: Vec<String>,
-    ) -> BTreeSet<String> {
-        let (inputs, mut string_names) = (open_files(parts, RowFormat::Csv), BTreeSet::new());
-        let has_no_values = |column: &Column| {
-            column.is_untyped() && column.widening_limits == WideningLimits::default()
-        };
-        string_names.extend(names.clone());
+    ) -> Result<BTreeSet<String>> {
+        let inputs = open_files(parts, RowFormat::Csv);
         let scan = tokio::task::spawn_blocking(move || {
-            let mut schema = create_schema(&table).ok()?;
-            let decided = schema.columns.iter().filter(|it| !has_no_values(it));
-            let decided_names = BTreeSet::from_iter(decided.map(|it| it.name.clone()));
-            for input in inputs {
-                if !schema.columns.is_empty() && !schema.columns.iter().any(has_no_values) {
-                    break;
-                }
-                let input = input.with_string_column_names(names.clone());
-                schema = input.choose_schema(&schema).unwrap_or(schema);
-            }
-            Some(schema.columns.into_iter().filter_map(move |column| {
-                let is_string = column.column_type == ColumnType::Text && !column.can_widen;
-                (is_string && !decided_names.contains(&column.name)).then_some(column.name)
-            }))
+            let found_names = match create_schema(&table) {
+                Ok(schema) => find_string_names(inputs, &schema, &names)?,
+                Err(_) => Vec::new(),
+            };
+            Ok(names.into_iter().chain(found_names).collect())
         });
-        string_names.extend(scan.await.ok().flatten().into_iter().flatten());
-        string_names
+        scan.await.map_err(Error::internal)?
     }
+
+    /// Fails if `table` would refuse a row of `files` as they are upserted or updated in turn. What
+    /// depends on the stored rows, or cannot be read here, is left to the node.
+    pub(crate) fn check_files(
+        files: &[Self],
+        table: &TableDescription,
+        has_partitions: bool,
+        string_names: &[String],
+    ) -> Result<()> {
+        let Ok(mut schema) = create_schema(table) else {
+            return Ok(());
+        };
+        for rows in files {
+            let Self::File(format, path) = rows else {
+                return Ok(());
+            };
+            let result = open_file(*format, path).and_then(|input| {
+                let mut input = input.with_string_column_names(string_names.to_vec());
+                if !has_partitions {
+                    input = input.without_partitions();
+                }
+                schema = input.choose_schema(&schema)?;
+                for part in input.split_parts(u64::MAX)? {
+                    let mut batches = input.read_partial_rows(&part, &schema)?;
+                    batches.try_for_each(|batch| batch.map(drop))?;
+                }
+                Ok(())
+            });
+            match result {
+                Err(error) if error.kind == ErrorKind::InvalidInput => return Err(error),
+                // The later files may need the types that this one gives.
+                Err(_) => break,
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the columns without values in `table_schema` that `inputs` make strings, if they are read in
+/// turn. It stops once the schema that a node gives to a later input decides the rest.
+fn find_string_names(
+    inputs: impl Iterator<Item = Input>,
+    table_schema: &Schema,
+    string_names: &[String],
+) -> Result<Vec<String>> {
+    let has_no_values = |column: &Column| {
+        column.is_untyped() && column.widening_limits == WideningLimits::default()
+    };
+    let had_no_values = |column: &Column| {
+        let stored = table_schema.find_column(&column.name);
+        stored.map_or(true, |(_, stored)| has_no_values(stored))
+    };
+    let mut schema = table_schema.clone();
+    for (index, input) in inputs.enumerate() {
+        // Only in a new table do the later parts start from the schema of the first.
+        let is_shared = table_schema.columns.is_empty() && index == 1;
+        let is_undecided = |column: &Column| {
+            has_no_values(column) || (!is_shared && column.is_untyped() && had_no_values(column))
+        };
+        if !schema.columns.is_empty() && !schema.columns.iter().any(is_undecided) {
+            break;
+        }
+        let input = input.with_string_column_names(string_names.to_vec());
+        match input.choose_schema(&schema) {
+            Ok(chosen) => schema = chosen,
+            Err(error) if error.kind == ErrorKind::InvalidInput => return Err(error),
+            Err(_) => {}
+        }
+    }
+    let strings = schema.columns.into_iter().filter(|column| {
+        column.column_type == ColumnType::Text && !column.can_widen && had_no_values(column)
+    });
+    Ok(strings.map(|column| column.name).collect())
 }
 
 /// Returns a schema that takes the values that `table` takes.
 fn create_schema(table: &TableDescription) -> Result<Schema> {
     let mut schema = Schema::new(&table.key);
     for (id, column) in (0..).zip(&table.schema) {
-        let limits = (column.column_type == "string").then(WideningLimits::default);
+        let limits = table.widening_columns.get(&column.name);
         schema.columns.push(Column {
             id,
             name: column.name.clone(),
             column_type: parse_column_type(&column.name, &column.column_type, column.dimension)?,
             can_widen: limits.is_some(),
             is_optional: false,
-            widening_limits: limits.unwrap_or_default(),
+            widening_limits: limits.copied().unwrap_or_default(),
             is_inferred_partition: false,
         });
     }
     Ok(schema)
+}
+
+fn open_file(format: RowFormat, path: &Path) -> Result<Input> {
+    let name = format_input_path(path);
+    let file = File::open(path).map_err(Error::unavailable)?;
+    if format.is_text() {
+        return Input::from_text_file(&name, format, file).map_err(Error::unavailable);
+    }
+    // The other decoders map their file into memory, so it must be one that cannot change.
+    let mut spool = InputSpool::new(&std::env::temp_dir());
+    let mut reader = BufReader::with_capacity(1 << 20, file);
+    loop {
+        let bytes = reader.fill_buf().map_err(Error::unavailable)?;
+        let length = bytes.len();
+        if length == 0 {
+            return Ok(spool.finish(&name, format));
+        }
+        spool.push_bytes(bytes)?;
+        reader.consume(length);
+    }
 }
 
 /// Iterates over the whole text files of `format` among `parts` that can be opened, if there are several.
@@ -83,6 +166,7 @@ fn open_files(parts: &[Rows], format: RowFormat) -> impl Iterator<Item = Input> 
     if paths.len() < 2 {
         paths.clear();
     }
-    let open = move |path| Input::from_text_file("", format, File::open(path).ok()?).ok();
+    // The node alone knows the types of partitions.
+    let open = move |path: PathBuf| Some(open_file(format, &path).ok()?.without_partitions());
     paths.into_iter().filter_map(open)
 }

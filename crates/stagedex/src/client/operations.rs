@@ -187,6 +187,7 @@ impl Client {
         let description = self.get_table(table, None).await?;
         let mut has_schema = !description.schema.is_empty();
         let string_names = Rows::list_string_names(&parts, description, string_names).await;
+        let string_names = string_names.map_err(|it| ClientError::InvalidRequest(it.message))?;
         let string_names = &(!string_names.is_empty()).then(|| serde_json::json!(string_names));
         let on_part = &on_part;
         let part_count = parts.len() as u32;

@@ -13,7 +13,7 @@ use super::input_files::{check_argument_order, find_input_files, find_whole_file
 use super::output::{create_progress_bar, format_row_count};
 use super::query::parse_variant;
 use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, SourceFormat, WriteResult};
-use crate::client::Client;
+use crate::client::{Client, Rows};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct AppendArgs {
@@ -197,6 +197,12 @@ impl FileArgs {
         check_argument_order(&self.paths)?;
         let files = find_whole_files(&self.paths, self.format)?;
         let (file_count, string_names) = (files.len(), &self.string_columns);
+        if file_count > 1 {
+            let table = client.get_table(&self.table, None).await?;
+            // An update takes no value from a directory.
+            Rows::check_files(&files, &table, route != "update", string_names)
+                .context("no file was sent")?;
+        }
         let mut total: Option<WriteResult> = None;
         for (index, rows) in files.into_iter().enumerate() {
             let client = (client.clone()).with_idempotency_key(derive_file_key(key, index));

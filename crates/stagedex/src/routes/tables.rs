@@ -103,6 +103,7 @@ async fn create_table(
             .unwrap_or(stagedex_table::Manifest::get_default_replica_count()),
         row_count: 0,
         schema: columns,
+        widening_columns: Default::default(),
         indexes: Vec::new(),
     };
     Ok((StatusCode::CREATED, Json(table)))
