@@ -1,19 +1,20 @@
 //! The command line: parsing, dispatch and exit statuses.
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, CommandFactory, FromArgMatches};
 use stagedex_core::{Error, ErrorKind, escape_controls};
-use tracing_subscriber::EnvFilter;
 
 use crate::api::ErrorCode;
 use crate::client::ClientError;
+use crate::logging::initialize_logging;
 use crate::{commands, roles, system};
 
 const CONFLICT_EXIT_STATUS: u8 = 3;
+/// `delta_kernel` logs its errors with the metadata that they quote, and returns them too.
+const DEFAULT_LOG_FILTER: &str = "warn,stagedex=info,delta_kernel=off";
 
 // A repeated flag overrides a setting of a process. In a client command it is refused, because it
 // may select rows or columns.
@@ -115,7 +116,7 @@ pub fn run() -> ExitCode {
         _ = rustix::process::nice(args.niceness.into());
     }
     let thread_count = command.get_runtime_thread_count();
-    run_command(command.run(), thread_count, "warn,stagedex=info")
+    run_command(command.run(), thread_count, DEFAULT_LOG_FILTER)
 }
 
 /// Runs `command` as the whole work of this process, on a runtime of `thread_count` threads.
@@ -168,26 +169,6 @@ fn add_environment_variables(command: clap::Command) -> clap::Command {
         }
     });
     command.mut_subcommands(add_environment_variables)
-}
-
-/// Like `RUST_LOG`, the format is only a variable, so that the processes of `up` inherit it.
-fn initialize_logging(default_filter: &str) -> Result<()> {
-    let filter = EnvFilter::try_from_default_env();
-    let subscriber = tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new(default_filter)))
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr);
-    let format = std::env::var_os("STAGEDEX_LOG_FORMAT").unwrap_or_default();
-    match format.to_str() {
-        Some("" | "text") => subscriber.init(),
-        Some("json") => subscriber
-            .json()
-            .flatten_event(true)
-            .with_span_list(false)
-            .init(),
-        _ => anyhow::bail!("STAGEDEX_LOG_FORMAT is {format:?}; it must be text or json"),
-    }
-    Ok(())
 }
 
 fn get_exit_status(error: &anyhow::Error) -> ExitCode {

@@ -11,6 +11,7 @@ pub mod commands;
 mod estimate;
 mod http;
 pub mod local_cluster;
+mod logging;
 mod query_log;
 mod roles;
 mod routes;
