@@ -34,9 +34,7 @@ By arithmetic, 30 million rows into 2 billion with random keys are 15 groups and
 
 Fragments that arrive meanwhile are the build's catch-up rounds, and the last runs under its reservation. The commit is an ordinary `RowUpdate`, whose `evaluated_version` is set only when nothing is unmatched.
 
-A first design matched new fragments against all source rows. With `if_greater` that loses a key: a stored 9 discards the source's 5, another writer replaces the 9 by a 1, and the discarded 5 then deletes the 1. Later rounds therefore omit discarded rows.
-
-Each pair of rows is decided alone. If a table already has two rows of one key, on both sides of the source's value, the lesser is deleted and the source's row skipped, whereas a plain upsert keeps both.
+The first round decides each pair of rows alone, which is wrong for a repeated key and for a row that is deleted later. Under `if_greater`, later rounds therefore [compare whole keys](whole-key-resolution.md).
 
 An independent test by a model found that a column which only some objects have was erased in the rows of the others. Such a source is now refused if it replaces any value of that column. Checking only the rows of those objects was not built: a data file mixes objects.
 

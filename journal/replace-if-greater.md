@@ -19,7 +19,7 @@ Only the chosen options were built, so the others have no figures.
 | | Refuse `publish: manual` | The check before publishing is the reason for the feature. |
 | | **The version that the import last resolved** | Chosen. The query waits until that includes all writes before its arrival, so it is still a strong read. |
 
-A catch-up is three serial rounds: `history`, `resolve`, and the segments. The last one runs while writers wait. The commit rule is that of an upsert: stale unless no row has changed since the resolved version.
+A catch-up is three serial rounds: `history`, `resolve`, and the segments. `resolve` was a join of pairs of rows, and now [decides whole keys](whole-key-resolution.md). The last one runs while writers wait. The commit rule is that of an upsert: stale unless no row has changed since the resolved version.
 
 ## What failed
 
@@ -42,12 +42,11 @@ The commit's list of sources was in the order of a cache's keys, not in that of 
 
 - **A staged query waits** for the next refresh, which is due after 1/32 of the time for which the import has been staged. Under continuous writes, it can therefore time out after about a quarter of an hour. An explicit `bounded` does not wait, and `build compare` uses it. A refresh on demand was rejected: each scans the keys of the whole source and adds to the build's log, without a bound.
 - **A group stores only the last row of a key.** It records the columns that a write did not raise over an earlier write of the same group. Its first write of a key is not compared with the stored row, since that would read every column. The row that the group commits is, so the last write of a key has always raised the column.
-- **An append of an existing key** has no predecessor, and is resolved like a new key.
 - **A version that removes over 2 million rows** is a conflict, because one task holds their keys.
 
 ## Limits
 
-The first `resolve` is a block nested loop of the source and the table, with the limit of an upserting import: 2 million pairs of a group and a data file. By arithmetic, that is about 300 million rows with random keys, at 25,000 rows a file. Ordered keys prune the pairs. A shuffle by key would lift it, and was not built.
+The first comparison is a block nested loop of the source and the table, with the limit of an upserting import: 2 million pairs of a group and a data file. By arithmetic, that is about 300 million rows with random keys, at 25,000 rows a file. Ordered keys prune the pairs. A shuffle by key would lift it, and was not built.
 
 ## Measured
 

@@ -104,6 +104,11 @@ pub(crate) trait BuildKind: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Returns how many rows of an import's source its commit omits.
+    fn count_discarded_rows(&self, _logged: &LoggedBuild) -> Result<u64> {
+        Ok(0)
+    }
+
     /// Returns the change that the accepted tasks amount to, apart from a compaction.
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change>;
 }

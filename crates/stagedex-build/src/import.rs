@@ -14,6 +14,7 @@ use stagedex_table::{Change, Head, Index, Manifest, NewRows, RowSegments};
 use crate::build_kind::{BuildKind, BuildView};
 use crate::job::Job;
 use crate::resolution_tasks::{HISTORY_STAGE, RESOLUTION_STAGE};
+use crate::row_match::ROW_MATCH_STAGE;
 use crate::row_segments::plan_row_segments;
 use crate::{CoordinatorOptions, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs};
 
@@ -31,7 +32,7 @@ fn list_fragment_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
     let is_fragment_job = |Job { plan, .. }: &&Job| {
         !plan.has_index()
             && plan.fragments.is_empty()
-            && ![HISTORY_STAGE, RESOLUTION_STAGE].contains(&plan.get_first_stage())
+            && ![HISTORY_STAGE, RESOLUTION_STAGE, ROW_MATCH_STAGE].contains(&plan.get_first_stage())
     };
     logged.list_jobs().filter(is_fragment_job)
 }

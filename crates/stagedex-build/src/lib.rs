@@ -51,6 +51,7 @@ mod replacement;
 mod request;
 mod resolution;
 mod resolution_tasks;
+mod resolved_rows;
 mod retry;
 mod row_match;
 mod row_segments;
@@ -90,10 +91,11 @@ pub use protocol::{
 pub use reachability::ReachabilityReporter;
 pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFormat};
 pub use resolution_tasks::{
-    Deletes, HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE,
+    COMPARISON_STAGE, ComparedRows, ComparisonParameters, Deletes, FILTER_STAGE, FilterParameters,
+    HISTORY_STAGE, HistoryOutput, HistoryParameters, KeySelection, RESOLUTION_STAGE,
     ResolutionParameters, ResolvedRows, extend_columns,
 };
-pub use row_match::{MatchParameters, MatchedRows, ROW_MATCH_STAGE, RowSet};
+pub use row_match::{MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptOutcome, AttemptRecord, AttemptTimes, BuildState, BuildStatus, BuildTimeline,

@@ -39,6 +39,12 @@ pub(crate) fn encode_commit_summary(driver: &Driver<'_>) -> Bytes {
             Err(error) => tracing::warn!(%error, "cannot encode the measurements of a build"),
         }
     }
+    if build.transaction.operation == Operation::Import {
+        let row_count = driver
+            .kind
+            .count_discarded_rows(driver.create_view().logged);
+        progress.discarded_row_count = row_count.ok();
+    }
     codec::encode_stored(&progress)
 }
 

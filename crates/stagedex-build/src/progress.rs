@@ -26,6 +26,9 @@ pub struct BuildProgress {
     /// Empty, except in the outcome of a build of indexes that reached its commit.
     #[serde(default)]
     pub measurements: Bytes,
+    /// Set only in the outcome of an import that reached its commit.
+    #[serde(default)]
+    pub discarded_row_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roaring::MultiOps;
 use stagedex_core::{Error, Fragment, Result, split_by_bytes};
-use stagedex_table::{Change, Head, Index, Manifest, Replacement, Resolution};
+use stagedex_table::{Change, Head, Index, Manifest, NewRows, Replacement, Resolution};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::import::{Import, link_to_fragments};
@@ -13,6 +13,7 @@ use crate::index_build::estimate_demand;
 use crate::planning::{ModelInputs, RoundPlanner};
 use crate::query_sample::list_unplanned_columns;
 use crate::resolution::ResolutionPlanner;
+use crate::resolved_rows::Decisions;
 use crate::sharding::ShardMap;
 use crate::{COLUMN_CHECK_STAGE, JobPlan, LoggedBuild};
 
@@ -20,6 +21,20 @@ use crate::{COLUMN_CHECK_STAGE, JobPlan, LoggedBuild};
 const CHECKED_BYTES_PER_TASK: u64 = 256 << 20;
 const MIN_CHECKED_FRAGMENT_BYTES: u64 = 4 << 20;
 const COLUMN_CHECK_MEMORY_BYTES: u64 = 80 << 20;
+
+/// Returns the columns that the source of `import` lacks, including those added after its base version.
+pub(crate) fn list_missing_columns(import: &Import, view: &BuildView<'_>) -> Result<Vec<String>> {
+    let (mut names, base) = (import.list_missing_columns(view)?, &import.base.schema);
+    let optional = view
+        .latest
+        .schema
+        .columns
+        .iter()
+        .filter(|column| column.is_optional);
+    let added = optional.filter(|column| base.find_column(&column.name).is_err());
+    names.extend(added.map(|column| column.name.clone()));
+    Ok(names)
+}
 
 pub(crate) struct ReplacingImport {
     import: Import,
@@ -35,10 +50,11 @@ impl ReplacingImport {
         }
     }
 
-    /// Returns the job that fails if a column which the source lacks has a stored value. A value that is
-    /// written later is a conflict, or subject to `if_greater`.
+    /// Returns the job that fails if a column which the source lacks has a value in the base version. A
+    /// later value is a conflict, or under `if_greater` fails the task that drops its row.
     fn plan_column_check(&self, view: &BuildView<'_>) -> Result<Option<JobPlan>> {
-        let (names, schema) = (self.import.list_missing_columns(view)?, &view.latest.schema);
+        let (names, base) = (self.import.list_missing_columns(view)?, &self.import.base);
+        let schema = &base.schema;
         let positions = names.iter().map(|name| Ok(schema.find_column(name)?.0));
         let positions: Vec<usize> = positions.collect::<Result<_>>()?;
         let count_bytes = |fragment: &Arc<Fragment>| -> u64 {
@@ -47,7 +63,7 @@ impl ReplacingImport {
                 .filter_map(|&it| fragment.column_bytes.get(it))
                 .sum()
         };
-        let mut fragments = view.latest.fragments.to_vec();
+        let mut fragments = base.fragments.to_vec();
         fragments.retain(|fragment| count_bytes(fragment) > 0);
         let groups = split_by_bytes(&fragments, CHECKED_BYTES_PER_TASK, |fragment| {
             count_bytes(fragment).max(MIN_CHECKED_FRAGMENT_BYTES)
@@ -58,12 +74,21 @@ impl ReplacingImport {
         Ok(plan.map(|plan| plan.with_parameters(&names)))
     }
 
+    /// Returns the rows of the source, with the derived files that the jobs have written for them.
+    fn collect_rows(&self, view: &BuildView<'_>) -> Result<NewRows> {
+        let mut rows = self.import.collect_rows(view)?;
+        for job in view.logged.list_jobs() {
+            job.attach_derived_files(&mut rows.fragments);
+        }
+        Ok(rows)
+    }
+
     /// Returns `None` without `if_greater`.
     fn create_resolution_planner<'a>(
         &'a self,
         view: &'a BuildView<'a>,
     ) -> Result<Option<ResolutionPlanner<'a>>> {
-        let create = |name| ResolutionPlanner::new(view, name, self.import.collect_rows(view)?);
+        let create = |name| ResolutionPlanner::new(view, name, self.collect_rows(view)?);
         self.import
             .request
             .if_greater
@@ -153,7 +178,7 @@ impl BuildKind for ReplacingImport {
         match (self.create_resolution_planner(view)?, view.resolved) {
             (Some(planner), None) => plans.push(planner.plan_history(self.since_version)),
             (Some(planner), Some(resolved)) if plans.is_empty() => {
-                return planner.plan_round(resolved);
+                return planner.plan_round(resolved, list_missing_columns(&self.import, view)?);
             }
             _ => {}
         }
@@ -169,11 +194,14 @@ impl BuildKind for ReplacingImport {
         Ok(Vec::from_iter(plan))
     }
 
+    fn count_discarded_rows(&self, logged: &LoggedBuild) -> Result<u64> {
+        Ok(Decisions::from_log(logged)?
+            .into_discarded_rows()
+            .count_rows())
+    }
+
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
-        let mut rows = self.import.collect_rows(view)?;
-        for job in view.logged.list_jobs() {
-            job.attach_derived_files(&mut rows.fragments);
-        }
+        let rows = self.collect_rows(view)?;
         let collect_indexes = |is_of_source: bool| {
             let is_match = |plan: &JobPlan| plan.first_new_ordinal.is_some() == is_of_source;
             let indexes = view.latest.indexes.iter();

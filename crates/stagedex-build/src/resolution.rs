@@ -1,140 +1,102 @@
 //! Plans how a replacement with `if_greater` resolves the writes after its `since_version`.
 //!
-//! Each catch-up has three rounds. Workers read the writes up to the latest version, which is then the
-//! *resolved* version. They compare its new fragments with the source, and index those that keep a row.
+//! A catch-up is a series of rounds. Workers read the writes up to the latest version, which is then the
+//! *resolved* version. They apply the filters of its deletes to the source, if there are any. They
+//! resolve each key that these writes have changed, and index the stored fragments that keep a row. The
+//! first catch-up also compares the source with all stored rows, to find the keys of the greater ones.
 //!
 //! | Rule | Without it |
 //! | --- | --- |
-//! | All three rounds use the rows of the resolved version | A staged query sees a part of a later write |
-//! | A stored row stays if it was written or is greater, unless a row of the source replaces it | A new key is lost, or an obsolete one stays |
+//! | All rounds of a catch-up use the rows of the resolved version | A staged query sees a part of a later write |
+//! | One task decides on all rows of a key, in the source and in the table | Each side of a repeated key drops a row of the other |
 //! | A written row is followed through compactions by its position, not by its key | An obsolete row of a repeated key stays |
-//! | A deleted row of the source replaces nothing | A key that is written again after its delete is lost |
-//! | After a delete by filter, the replaced rows are compared again | A write is lost if a round precedes the delete of the row that replaced it |
+//! | A key is resolved again after any change of its rows, on either side | A write is lost if a round precedes the delete of the row that replaced it |
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stagedex_core::{Error, Fragment, FragmentId, Result, Schema, TaskSpec, codec};
-use stagedex_table::{Manifest, NewRows, RowRanges, VersionRecord};
+use roaring::RoaringBitmap;
+use stagedex_core::{FileRef, FragmentId, Result, Schema, TaskSpec, codec, split_by_bytes};
+use stagedex_table::{Manifest, NewRows};
 
 use crate::build_kind::BuildView;
 use crate::catch_up::plan_catch_up;
 use crate::catch_up_schedule::LARGE_ROUND_ROW_COUNT;
 use crate::import::link_to_fragments;
 use crate::job::Job;
-use crate::join_plan::JoinPlanner;
+use crate::join_plan::{JoinPlanner, MATCHED_ROW_BYTES};
 use crate::resolution_tasks::{
-    HISTORY_STAGE, HistoryOutput, HistoryParameters, RESOLUTION_STAGE, ResolutionParameters,
-    ResolvedRows, extend_columns,
+    COMPARISON_STAGE, ComparisonParameters, FILTER_STAGE, FilterParameters, HISTORY_STAGE,
+    HistoryOutput, HistoryParameters, KeySelection, RESOLUTION_STAGE, ResolutionParameters,
+    extend_columns,
 };
-use crate::{JobPlan, LoggedBuild, MatchedRows, RowSet};
+use crate::resolved_rows::{
+    Decisions, collect_filtered_rows, collect_greater_rows, collect_written_rows,
+    decode_history_end, decode_outputs,
+};
+pub(crate) use crate::resolved_rows::{KeptRows, find_resolved_version};
+use crate::{JobPlan, RowSet};
 
 const MAX_HISTORY_TASK_COUNT: u64 = 256;
 const MIN_TASK_VERSION_COUNT: u64 = 2;
-const HISTORY_MEMORY_BYTES: u64 = 96 << 20;
+/// What a task needs besides the keys that it holds.
+const TASK_MEMORY_BYTES: u64 = 96 << 20;
 /// Reading the writes of one version takes about as long as indexing this many rows.
 const VERSION_ROW_COUNT: u64 = LARGE_ROUND_ROW_COUNT / 20;
+const FILTERED_ROWS_PER_TASK: u64 = 2 << 20;
+/// A task takes no further fragment or file once it would exceed this many keys.
+const RESOLVED_KEYS_PER_TASK: u64 = 1 << 19;
 
-fn decode_history(job: &Job) -> impl Iterator<Item = Result<HistoryOutput>> {
-    let outputs = job.list_accepted();
-    outputs.map(|accepted| codec::decode(&accepted.output.metadata))
+/// Where a task of [`RESOLUTION_STAGE`] finds some of its keys.
+enum KeyInput {
+    Stored(FragmentId, RoaringBitmap),
+    Source(FragmentId, RoaringBitmap),
+    /// With its number of keys.
+    Deletes(FileRef, u64),
 }
 
-/// Returns the output of the last task of `job`, which is complete.
-fn decode_history_end(job: &Job) -> Result<HistoryOutput> {
-    let last = job.list_accepted().last();
-    let last = last.ok_or_else(|| Error::internal("the history job has no output"))?;
-    codec::decode(&last.output.metadata)
-}
-
-/// Returns the last version whose writes `logged`, which is complete, has read.
-pub(crate) fn find_resolved_version(logged: &LoggedBuild) -> Result<Option<VersionRecord>> {
-    let job = logged.list_stage_jobs(HISTORY_STAGE).last();
-    let output = job.map(decode_history_end).transpose()?;
-    Ok(output.map(|output| output.last_version))
-}
-
-/// The `replaced` rows of a fragment are those of the last round that compared it.
-fn collect_resolved_rows(logged: &LoggedBuild) -> Result<ResolvedRows> {
-    let (mut rows, mut rounds) = (ResolvedRows::default(), BTreeMap::new());
-    for job in logged.list_stage_jobs(RESOLUTION_STAGE) {
-        for id in &job.fragment_ids {
-            if rounds.insert(id, job.round) != Some(job.round) {
-                rows.replaced.0.remove(&id);
-            }
-        }
-        for accepted in job.list_accepted() {
-            let output: ResolvedRows = codec::decode(&accepted.output.metadata)?;
-            rows.deleted.add_rows(output.deleted);
-            rows.lesser.add_rows(output.lesser);
-            rows.greater.add_rows(output.greater);
-            rows.replaced.add_rows(output.replaced);
+impl KeyInput {
+    fn count_keys(&self) -> u64 {
+        match self {
+            Self::Stored(_, offsets) | Self::Source(_, offsets) => offsets.len(),
+            Self::Deletes(_, key_count) => *key_count,
         }
     }
-    Ok(rows)
 }
 
-/// Returns the rows that were written after `since_version`, at their addresses in the resolved version.
-fn collect_written_rows(logged: &LoggedBuild) -> Result<RowRanges> {
-    let mut rows = RowRanges::new();
-    for output in logged
-        .list_stage_jobs(HISTORY_STAGE)
-        .flat_map(decode_history)
-    {
-        let output = output?;
-        for (id, row_count) in output.written_fragments {
-            rows.entry(id).or_default().push(0..row_count);
-        }
-        for row_move in &output.row_moves {
-            row_move.translate_rows(&mut rows)?;
+fn create_selection(inputs: &[KeyInput]) -> KeySelection {
+    let mut selection = KeySelection::default();
+    for input in inputs {
+        match input {
+            KeyInput::Stored(id, rows) => _ = selection.stored_rows.0.insert(*id, rows.clone()),
+            KeyInput::Source(id, rows) => _ = selection.source_rows.0.insert(*id, rows.clone()),
+            KeyInput::Deletes(file, _) => selection.delete_files.push(file.clone()),
         }
     }
-    Ok(rows)
+    selection
 }
 
-/// What the commit makes of the rows of the resolved version and of the source.
-pub(crate) struct KeptRows {
-    /// Those of the resolved version in which a row stays.
-    pub fragments: Vec<Arc<Fragment>>,
-    /// The rows of `fragments` and of the source that the commit deletes.
-    pub deleted: MatchedRows,
+/// The files of some history jobs.
+#[derive(Default)]
+struct DeleteFiles {
+    /// Each with its number of keys, which is not 0.
+    with_keys: Vec<(FileRef, u64)>,
+    with_filters: Vec<FileRef>,
 }
 
-impl KeptRows {
-    /// `logged` has compared all fragments of `resolved`.
-    pub fn from_log(logged: &LoggedBuild, resolved: &Manifest) -> Result<Self> {
-        let mut rows = collect_resolved_rows(logged)?;
-        rows.deleted.add_rows(rows.lesser);
-        let mut written = collect_written_rows(logged)?;
-        let compared = logged.list_stage_jobs(RESOLUTION_STAGE);
-        let compared = compared.flat_map(|job| &job.plan.fragments);
-        let row_counts = BTreeMap::from_iter(compared.map(|it| (it.id, it.count_live_rows())));
-        let (mut fragments, mut replaced) = (Vec::new(), RowSet::default());
-        for fragment in &resolved.fragments {
-            let id = fragment.id;
-            let mut offsets = rows.replaced.0.remove(&id).unwrap_or_default();
-            let mut kept = rows.greater.0.remove(&id).unwrap_or_default();
-            for range in written.remove(&id).unwrap_or_default() {
-                kept.insert_range(range);
-            }
-            kept -= &offsets;
-            if kept.is_empty() || row_counts.get(&id) == Some(&offsets.len()) {
-                continue;
-            }
-            offsets.insert_range(0..fragment.row_count);
-            offsets -= kept;
-            fragments.push(fragment.clone());
-            if !offsets.is_empty() {
-                replaced.0.insert(id, offsets);
+impl DeleteFiles {
+    fn from_jobs(history: &[&Job]) -> Result<Self> {
+        let mut files = Self::default();
+        for job in history {
+            for (accepted, output) in job.list_accepted().zip(decode_outputs(job)) {
+                let (output, task_files): (HistoryOutput, _) = (output?, &accepted.output.files);
+                let counted = task_files.iter().cloned().zip(output.key_counts);
+                files.with_keys.extend(counted.filter(|it| it.1 > 0));
+                if output.has_filters {
+                    files.with_filters.extend_from_slice(task_files);
+                }
             }
         }
-        Ok(Self {
-            fragments,
-            deleted: MatchedRows {
-                replaced,
-                discarded: rows.deleted,
-            },
-        })
+        Ok(files)
     }
 }
 
@@ -175,7 +137,7 @@ impl<'a> ResolutionPlanner<'a> {
         let last_version = self.view.latest.version.number;
         let step = (last_version - first_version).div_ceil(MAX_HISTORY_TASK_COUNT);
         let step = step.max(MIN_TASK_VERSION_COUNT);
-        let mut plan = JobPlan::new_without_rows(&self.schema, HISTORY_STAGE, HISTORY_MEMORY_BYTES);
+        let mut plan = JobPlan::new_without_rows(&self.schema, HISTORY_STAGE, TASK_MEMORY_BYTES);
         plan.is_catch_up = resolved.is_some();
         let tasks = &mut Arc::make_mut(&mut plan.graph).tasks;
         let create_task = |first_version| TaskSpec {
@@ -193,91 +155,130 @@ impl<'a> ResolutionPlanner<'a> {
     }
 
     /// Returns the round that follows the last history job, or none once `resolved` can be committed.
-    pub fn plan_round(&self, resolved: &Manifest) -> Result<Vec<JobPlan>> {
+    /// The source has no values for `missing_columns`.
+    pub fn plan_round(
+        &self,
+        resolved: &Manifest,
+        missing_columns: Vec<String>,
+    ) -> Result<Vec<JobPlan>> {
         let logged = self.view.logged;
         let previous = logged.list_stage_jobs(RESOLUTION_STAGE).last();
-        let (compared, pending): (Vec<&Job>, Vec<&Job>) = logged
-            .list_stage_jobs(HISTORY_STAGE)
-            .partition(|job| previous.is_some_and(|it| it.number > job.number));
-        if pending.is_empty() {
+        let is_pending = |job: &&Job| previous.is_none_or(|it| it.number < job.number);
+        let (pending, earlier): (Vec<&Job>, Vec<&Job>) =
+            logged.list_stage_jobs(HISTORY_STAGE).partition(is_pending);
+        let Some(last_history) = pending.last() else {
             return self.plan_segments(resolved);
-        }
-        let first_id = match compared.last() {
-            Some(job) => decode_history_end(job)?.next_fragment_id,
-            None => 0,
         };
-        let stored = resolved.fragments.iterate_range(first_id..FragmentId::MAX);
-        let mut targets = self.list_reopened_fragments(resolved, &pending)?;
-        targets.extend(stored.map(|it| extend_columns(it, &self.schema)));
-        let plans = self.plan_comparison(&targets, &pending, previous.is_none())?;
+        let files = DeleteFiles::from_jobs(&pending)?;
+        let filter_jobs = Vec::from_iter(logged.list_stage_jobs(FILTER_STAGE).filter(is_pending));
+        let is_filtered = filter_jobs.iter().any(|it| it.number > last_history.number);
+        let mut plans = Vec::new();
+        if !is_filtered && (previous.is_none() || !files.with_filters.is_empty()) {
+            plans.extend(self.plan_filters(files.with_filters, previous.is_none())?);
+            if previous.is_none() {
+                plans.extend(self.plan_comparison(resolved)?);
+            }
+        } else {
+            let written_rows = collect_written_rows(logged, resolved)?;
+            let (mut stored, mut source) = (RowSet::default(), RowSet::default());
+            if let Some(job) = earlier.last() {
+                let ids = decode_history_end(job)?.next_fragment_id..FragmentId::MAX;
+                for fragment in resolved.fragments.iterate_range(ids) {
+                    let offsets = stored.0.entry(fragment.id).or_default();
+                    offsets.insert_range(0..fragment.row_count);
+                }
+                source = collect_filtered_rows(filter_jobs.into_iter())?;
+            } else {
+                stored = collect_greater_rows(logged)?;
+                stored.add_rows(written_rows.clone());
+            }
+            let parameters = ResolutionParameters {
+                if_greater: self.if_greater.into(),
+                version: resolved.version.number,
+                source: self.rows.create_fragments(&self.schema, 0)?,
+                written_rows,
+                deletions: Decisions::from_log(logged)?.deletions,
+                delete_files: files.with_keys.iter().map(|it| it.0.clone()).collect(),
+                missing_columns,
+            };
+            let inputs = (stored.0.into_iter().map(|it| KeyInput::Stored(it.0, it.1)))
+                .chain(source.0.into_iter().map(|it| KeyInput::Source(it.0, it.1)))
+                .chain((files.with_keys.into_iter()).map(|it| KeyInput::Deletes(it.0, it.1)));
+            plans.push(self.plan_keys(&Vec::from_iter(inputs), &parameters));
+        }
         let mut plans = link_to_fragments(logged, plans);
         for plan in &mut plans {
-            (plan.first_new_ordinal, plan.is_catch_up) = (None, previous.is_some());
+            if plan.get_first_stage() != FILTER_STAGE {
+                plan.first_new_ordinal = None;
+            }
+            plan.is_catch_up = previous.is_some();
             let inputs = pending.iter().chain(&previous);
             plan.inputs.extend(inputs.map(|job| job.to_input()));
         }
         Ok(plans)
     }
 
-    /// Returns the compared fragments of `resolved` in which a row may stay after all, because a filter
-    /// of `history` can delete the source's row that replaced it. A delete by key also deletes that row.
-    fn list_reopened_fragments(
+    /// Returns the job that applies the filters of `delete_files` to the source.
+    fn plan_filters(
         &self,
-        resolved: &Manifest,
-        history: &[&Job],
-    ) -> Result<Vec<Arc<Fragment>>> {
-        let outputs = history.iter().flat_map(|job| decode_history(job));
-        if !outputs
-            .collect::<Result<Vec<_>>>()?
-            .iter()
-            .any(|it| it.has_filters)
-        {
-            return Ok(Vec::new());
-        }
-        let logged = self.view.logged;
-        let (rows, written) = (
-            collect_resolved_rows(logged)?,
-            collect_written_rows(logged)?,
-        );
-        let may_keep_rows =
-            |id: &&FragmentId| written.contains_key(id) || rows.greater.0.contains_key(id);
-        let ids = rows.replaced.0.keys().filter(may_keep_rows);
-        let fragments = ids.filter_map(|&id| resolved.find_fragment(id));
-        Ok(Vec::from_iter(
-            fragments.map(|it| extend_columns(it, &self.schema)),
-        ))
+        delete_files: Vec<FileRef>,
+        checks_values: bool,
+    ) -> Result<Option<JobPlan>> {
+        let source = self.rows.create_fragments(&self.schema, 0)?;
+        let groups = split_by_bytes(&source, FILTERED_ROWS_PER_TASK, |it| it.row_count.into());
+        let groups = Vec::from_iter(groups.map(<[_]>::to_vec));
+        let get_memory = |_: &[_]| TASK_MEMORY_BYTES;
+        let plan = JobPlan::from_fragment_groups(&self.schema, FILTER_STAGE, &groups, get_memory);
+        let parameters = FilterParameters {
+            checked_column: checks_values.then(|| self.if_greater.into()),
+            delete_files,
+        };
+        Ok(plan.map(|plan| plan.with_parameters(&parameters)))
     }
 
-    /// Returns at least one job. They apply the deletes of `history` to the source, and compare it with
-    /// `stored`. The first round also checks every value of the source.
-    fn plan_comparison(
-        &self,
-        stored: &[Arc<Fragment>],
-        history: &[&Job],
-        is_first_round: bool,
-    ) -> Result<Vec<JobPlan>> {
-        let outputs = history.iter().flat_map(|job| job.list_accepted());
-        let delete_files = Vec::from_iter(outputs.flat_map(|it| it.output.files.clone()));
-        let deleted = collect_resolved_rows(self.view.logged)?.deleted;
+    /// Returns the jobs that join the source with the rows of `resolved`.
+    fn plan_comparison(&self, resolved: &Manifest) -> Result<Vec<JobPlan>> {
         let source = self.rows.create_fragments(&self.schema, 0)?;
+        // The key of a written row is resolved in any case.
+        let written_rows = collect_written_rows(self.view.logged, resolved)?;
+        let mut stored = resolved.fragments.to_vec();
+        stored.retain(|it| written_rows.count_fragment_rows(it.id) < it.row_count.into());
+        let stored = Vec::from_iter(stored.iter().map(|it| extend_columns(it, &self.schema)));
         let mut planner = JoinPlanner::new(&self.schema, Some(self.if_greater))?;
         let mut plans = Vec::new();
         for group in planner.split_groups(&source) {
-            let is_required = is_first_round || !delete_files.is_empty() || plans.is_empty();
-            let plan = planner.plan_scan(RESOLUTION_STAGE, &group, stored)?;
-            let plan_deletes =
-                || JobPlan::new_without_rows(&self.schema, RESOLUTION_STAGE, group.memory_bytes);
-            let plan = plan.or_else(|| is_required.then(plan_deletes));
+            let plan = planner.plan_scan(COMPARISON_STAGE, &group, &stored)?;
             plans.extend(plan.map(|plan| {
-                plan.with_parameters(&ResolutionParameters {
+                plan.with_parameters(&ComparisonParameters {
                     if_greater: self.if_greater.into(),
                     source: group.fragments.to_vec(),
-                    deleted_rows: deleted.select_fragments(group.fragments),
-                    delete_files: delete_files.clone(),
                 })
             }));
         }
         Ok(plans)
+    }
+
+    /// Returns the job that resolves the keys of `inputs`. It has a task even if there are none.
+    fn plan_keys(&self, inputs: &[KeyInput], parameters: &ResolutionParameters) -> JobPlan {
+        let mut plan = JobPlan::new_without_rows(&self.schema, RESOLUTION_STAGE, TASK_MEMORY_BYTES);
+        let mut groups = Vec::from_iter(split_by_bytes(
+            inputs,
+            RESOLVED_KEYS_PER_TASK,
+            KeyInput::count_keys,
+        ));
+        groups.resize(groups.len().max(1), &[]);
+        let tasks = &mut Arc::make_mut(&mut plan.graph).tasks;
+        let create_task = |inputs: &[KeyInput]| {
+            let key_count: u64 = inputs.iter().map(KeyInput::count_keys).sum();
+            TaskSpec {
+                parameters: codec::encode(&create_selection(inputs)),
+                memory_bytes: TASK_MEMORY_BYTES
+                    + 2 * MATCHED_ROW_BYTES * key_count.min(RESOLVED_KEYS_PER_TASK),
+                ..tasks[0].clone()
+            }
+        };
+        *tasks = groups.into_iter().map(create_task).collect();
+        plan.with_parameters(parameters)
     }
 
     /// Returns the jobs that index the kept fragments with the models of the source's segments.

@@ -10,7 +10,11 @@ use crate::RowSet;
 
 /// A task reads the writes of consecutive versions, and fails with `Conflict` if one cannot be resolved.
 pub const HISTORY_STAGE: &str = "history";
-/// A task applies deletes to one group of the source's fragments, and compares it with its slices.
+/// A task compares one group of the source's fragments with its slices, which are stored rows.
+pub const COMPARISON_STAGE: &str = "compare";
+/// A task applies the filters of deletes to its slices, which are of the source, and outputs a [`RowSet`].
+pub const FILTER_STAGE: &str = "filter";
+/// A task finds all rows of some keys, in the source and in the table, and decides which of them stay.
 pub const RESOLUTION_STAGE: &str = "resolve";
 
 /// The `parameters` of a task of [`HISTORY_STAGE`].
@@ -35,39 +39,89 @@ pub struct HistoryOutput {
     pub row_moves: Vec<RowMove>,
     /// Whether one of the files has [`Deletes::filters`].
     pub has_filters: bool,
+    /// The number of keys in each of the files.
+    pub key_counts: Vec<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Deletes {
-    /// Those that a filter listed, and those of the deleted rows.
-    pub keys: Vec<Key>,
+    /// Those that a filter listed.
+    pub listed_keys: Vec<Key>,
     /// The filters that are more than a list of keys.
     pub filters: Vec<String>,
+    /// Those of the rows that `filters` deleted. Other rows of these keys may remain.
+    pub matched_keys: Vec<Key>,
+}
+
+/// The `parameters` of a graph of [`COMPARISON_STAGE`].
+#[derive(Serialize, Deserialize)]
+pub struct ComparisonParameters {
+    pub if_greater: String,
+    /// Their ids are ordinals.
+    pub source: Vec<Arc<Fragment>>,
+}
+
+/// The `metadata` of the output of a task of [`COMPARISON_STAGE`]. A stored row may be in both sets.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ComparedRows {
+    /// The stored rows that are greater than a source's row of their key.
+    pub greater: RowSet,
+    /// The stored rows for which the source has an equal or greater row.
+    pub not_greater: RowSet,
+}
+
+/// The `parameters` of a graph of [`FILTER_STAGE`].
+#[derive(Serialize, Deserialize)]
+pub struct FilterParameters {
+    /// The column of `if_greater`, if the task must check that every row has a value there.
+    pub checked_column: Option<String>,
+    /// Each is a [`Deletes`].
+    pub delete_files: Vec<FileRef>,
 }
 
 /// The `parameters` of a graph of [`RESOLUTION_STAGE`].
 #[derive(Serialize, Deserialize)]
 pub struct ResolutionParameters {
     pub if_greater: String,
+    /// The number of the resolved version.
+    pub version: u64,
     /// Their ids are ordinals.
     pub source: Vec<Arc<Fragment>>,
-    /// The rows of `source` that the deletes of earlier rounds have matched.
-    pub deleted_rows: RowSet,
+    /// The rows of `version` that were written after `since_version`.
+    pub written_rows: RowSet,
+    /// What the filters, and the keys of earlier rounds, have done to `source`.
+    pub deletions: SourceDeletions,
+    /// The [`Deletes`] whose keys `deletions` lacks.
+    pub delete_files: Vec<FileRef>,
+    /// The task fails if it drops a stored row that has a value in one of these.
+    pub missing_columns: Vec<String>,
+}
+
+/// The `parameters` of a task of [`RESOLUTION_STAGE`], which resolves the keys of all of these.
+#[derive(Default, Serialize, Deserialize)]
+pub struct KeySelection {
+    pub stored_rows: RowSet,
+    pub source_rows: RowSet,
     /// Each is a [`Deletes`].
     pub delete_files: Vec<FileRef>,
 }
 
-/// The `metadata` of the output of a task of [`RESOLUTION_STAGE`], or the union of several.
+/// Rows of the source. No later write removes one from either set.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SourceDeletions {
+    pub deleted: RowSet,
+    /// Those whose key is among the [`Deletes::matched_keys`].
+    pub of_matched_keys: RowSet,
+}
+
+/// The `metadata` of the output of a task of [`RESOLUTION_STAGE`]. It overrides earlier rounds.
 #[derive(Default, Serialize, Deserialize)]
 pub struct ResolvedRows {
-    /// Of the source: those that a delete matches.
-    pub deleted: RowSet,
-    /// Of the source: those that have a greater stored row.
-    pub lesser: RowSet,
-    /// Of the table: those that are greater than a row of the source.
-    pub greater: RowSet,
-    /// Of the table: those for which the source has an equal or greater row that is not deleted.
-    pub replaced: RowSet,
+    pub deletions: SourceDeletions,
+    pub kept_stored_rows: RowSet,
+    pub dropped_stored_rows: RowSet,
+    pub kept_source_rows: RowSet,
+    pub dropped_source_rows: RowSet,
 }
 
 /// Returns `fragment`, which is of an earlier version, with the columns that `schema` has gained since.

@@ -50,6 +50,10 @@ pub struct BuildStatus {
     pub source: Option<String>,
     /// The number of rows that a committed import wrote; otherwise null.
     pub row_count: Option<u64>,
+    /// The number of source rows that a committed import omitted: for `if_greater`, for a later delete,
+    /// or as repeats of a key in an upsert. Otherwise null.
+    #[serde(default)]
+    pub discarded_row_count: Option<u64>,
     /// The leader's clock at the submission, in milliseconds since the Unix epoch.
     pub submission_time_ms: Option<u64>,
     /// The leader's clock when the build was first staged; null unless it was.
@@ -65,8 +69,11 @@ impl BuildStatus {
         };
         let transaction = state.transaction();
         let decode = codec::decode_versioned::<format_1::BuildProgress, _>;
-        let decode_summary = || decode(transaction.format_version, &outcome?.summary).ok();
-        let progress = progress.or_else(decode_summary).unwrap_or_default();
+        let summary = outcome.and_then(|it| decode(transaction.format_version, &it.summary).ok());
+        let discarded_row_count = summary
+            .as_ref()
+            .and_then(|it: &BuildProgress| it.discarded_row_count);
+        let progress = progress.or(summary).unwrap_or_default();
         let result = outcome.map(|outcome| &outcome.result);
         let (build_state, error) = match result {
             None if transaction.is_staged() => (BuildState::Staged, None),
@@ -90,6 +97,7 @@ impl BuildStatus {
                 .as_ref()
                 .and(committed)
                 .map(|committed| committed.row_count),
+            discarded_row_count: committed.and(discarded_row_count),
             source: import.map(|description| description.request.source),
             build_id: transaction.id.to_string(),
             state: build_state,

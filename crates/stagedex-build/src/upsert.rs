@@ -3,17 +3,23 @@
 //! | Rule | Without it |
 //! | --- | --- |
 //! | It commits only after every fragment of the latest version is matched | A concurrent write, or a compaction, leaves two rows of one key |
-//! | A later round omits the rows that are already discarded | A discarded row replaces a later write, and its key is lost |
+//! | A row replaces all stored rows of its key, or none | A skipped row deletes the lesser rows of a repeated key |
+//! | A skipped row is compared again when a stored row of its key is deleted | The commit fits no serial order with that delete |
 //! | A restore is a conflict | It misses the revived rows of fragments that it has matched |
 
-use stagedex_core::{Error, FragmentId, Result, Schema, codec};
+use stagedex_core::{Error, FragmentId, Result, codec};
 use stagedex_table::{Change, Head, Manifest};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::import::{Import, link_to_fragments};
 use crate::job::Job;
 use crate::join_plan::JoinPlanner;
-use crate::{JobPlan, LoggedBuild, MatchParameters, MatchedRows, ROW_MATCH_STAGE};
+use crate::replacement::list_missing_columns;
+use crate::resolved_rows::decode_outputs;
+use crate::{
+    JobPlan, LoggedBuild, MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck,
+    RowSet,
+};
 
 pub(crate) struct UpsertingImport(pub Import);
 
@@ -21,26 +27,68 @@ fn list_match_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
     logged.list_stage_jobs(ROW_MATCH_STAGE)
 }
 
-/// Returns the union of the accepted outputs.
-pub(crate) fn collect_matched_rows(logged: &LoggedBuild) -> Result<MatchedRows> {
-    let mut matched = MatchedRows::default();
-    for accepted in list_match_jobs(logged).flat_map(Job::list_accepted) {
-        let output: MatchedRows = codec::decode(&accepted.output.metadata)?;
-        matched.replaced.add_rows(output.replaced);
-        matched.discarded.add_rows(output.discarded);
+/// What the accepted tasks have found.
+#[derive(Default)]
+struct Matches {
+    repeated: RowSet,
+    replaced: RowSet,
+    skipped: RowSet,
+    /// The rows of the source that the first round found greater than one stored row, and not than
+    /// another. `replaced` is wrong for their keys until a later round has rechecked them.
+    undecided: RowSet,
+}
+
+impl Matches {
+    fn from_log(logged: &LoggedBuild) -> Result<Self> {
+        let (mut matches, mut applied) = (Self::default(), RowSet::default());
+        for job in list_match_jobs(logged) {
+            for output in decode_outputs::<MatchOutput>(job) {
+                let output = output?;
+                if job.plan.is_catch_up {
+                    applied.remove_rows(&output.skipped);
+                    matches.skipped.remove_rows(&output.applied);
+                    matches.replaced.remove_rows(&output.kept);
+                } else {
+                    applied.add_rows(output.applied);
+                }
+                matches.repeated.add_rows(output.repeated);
+                matches.replaced.add_rows(output.replaced);
+                matches.skipped.add_rows(output.skipped);
+            }
+        }
+        matches.skipped.remove_rows(&matches.repeated);
+        matches.undecided = matches.skipped.intersect_rows(&applied);
+        Ok(matches)
     }
-    Ok(matched)
+}
+
+pub(crate) fn collect_matched_rows(logged: &LoggedBuild) -> Result<MatchedRows> {
+    let mut matches = Matches::from_log(logged)?;
+    matches.skipped.add_rows(matches.repeated);
+    Ok(MatchedRows {
+        replaced: matches.replaced,
+        discarded: matches.skipped,
+    })
+}
+
+/// Returns the version of the last round if it skipped a row, and `latest` may have lost a row since.
+fn find_outdated_version(view: &BuildView<'_>, matches: &Matches) -> Result<Option<u64>> {
+    let job = list_match_jobs(view.logged).last();
+    let Some(job) = job.filter(|_| matches.skipped.count_rows() > 0) else {
+        return Ok(None);
+    };
+    let version = codec::decode::<MatchParameters>(&job.plan.graph.parameters)?.version;
+    Ok((version < view.latest.row_version).then_some(version))
 }
 
 impl UpsertingImport {
-    /// Plans the join of the source with itself, unless that is planned, and with the fragments of the
+    /// Plans the join of the source with itself, unless that is planned, and with the changes of the
     /// latest version that no job has matched.
     fn plan_matches(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
         let (logged, latest) = (view.logged, &view.latest);
         let is_first_round = list_match_jobs(logged).next().is_none();
-        let discarded = collect_matched_rows(logged)?.discarded;
-        let has_repeats =
-            self.0.request.if_greater.is_none() && discarded.0.values().any(|it| !it.is_empty());
+        let (matches, if_greater) = (Matches::from_log(logged)?, &self.0.request.if_greater);
+        let has_repeats = if_greater.is_none() && matches.repeated.count_rows() > 0;
         if has_repeats && !self.0.has_row_order(view)? {
             return Err(Error::invalid_input(
                 "the snapshot repeats a key, and its rows have no order; set if_greater to the column that selects the row to keep",
@@ -50,7 +98,9 @@ impl UpsertingImport {
         let matched_ids = list_match_jobs(logged).filter_map(|job| job.fragment_ids.max());
         let ids = matched_ids.max().map_or(0, |id| id + 1)..FragmentId::MAX;
         let stored = Vec::from_iter(latest.fragments.iterate_range(ids).cloned());
-        if stored.is_empty() && !is_first_round {
+        let outdated_version = find_outdated_version(view, &matches)?;
+        let needs_recheck = outdated_version.is_some() || matches.undecided.count_rows() > 0;
+        if stored.is_empty() && !is_first_round && !needs_recheck {
             return Ok(Vec::new());
         }
         let rows = self.0.collect_rows(view)?;
@@ -59,44 +109,48 @@ impl UpsertingImport {
         }
         let schema = &view.merge_schema(&rows.schema)?;
         let source = rows.create_fragments(schema, 0)?;
-        let if_greater = &self.0.request.if_greater;
-        let missing_columns = self.list_missing_columns(view, schema)?;
+        let missing_columns = list_missing_columns(&self.0, view)?;
         let mut planner = JoinPlanner::new(schema, if_greater.as_deref())?;
         let mut plans = Vec::new();
         for group in planner.split_groups(&source) {
-            for finds_repeats in [true, false].into_iter().filter(|it| is_first_round || !it) {
-                let targets = if finds_repeats { &source } else { &stored };
-                let Some(plan) = planner.plan_scan(ROW_MATCH_STAGE, &group, targets)? else {
-                    continue;
-                };
+            let mut add_plan = |plan: Option<JobPlan>, finds_repeats: bool, recheck: Recheck| {
+                let Some(plan) = plan else { return };
                 let plan = plan.with_parameters(&MatchParameters {
                     source: group.fragments.to_vec(),
-                    discarded_rows: discarded.select_fragments(group.fragments),
+                    repeated_rows: matches.repeated.select_fragments(group.fragments),
                     finds_repeats,
                     if_greater: if_greater.clone(),
                     missing_columns: missing_columns.clone(),
+                    version: latest.version.number,
+                    recheck: (if_greater.is_some() && !is_first_round).then_some(recheck),
                 });
-                plans.extend(
-                    link_to_fragments(logged, vec![plan])
-                        .into_iter()
-                        .map(|plan| JobPlan {
-                            first_new_ordinal: finds_repeats.then_some(0),
-                            is_catch_up: !is_first_round,
-                            ..plan
-                        }),
-                );
+                let linked = link_to_fragments(logged, vec![plan]).into_iter();
+                plans.extend(linked.map(|plan| JobPlan {
+                    first_new_ordinal: finds_repeats.then_some(0),
+                    is_catch_up: !is_first_round,
+                    ..plan
+                }));
+            };
+            for finds_repeats in [true, false].into_iter().filter(|it| is_first_round || !it) {
+                let targets = if finds_repeats { &source } else { &stored };
+                let plan = planner.plan_scan(ROW_MATCH_STAGE, &group, targets)?;
+                add_plan(plan, finds_repeats, Recheck::default());
+            }
+            let has_skipped_rows = matches
+                .skipped
+                .select_fragments(group.fragments)
+                .count_rows()
+                > 0;
+            let recheck = Recheck {
+                source_rows: matches.undecided.select_fragments(group.fragments),
+                previous_version: outdated_version.filter(|_| has_skipped_rows),
+            };
+            if recheck.previous_version.is_some() || recheck.source_rows.count_rows() > 0 {
+                let plan = JobPlan::new_without_rows(schema, ROW_MATCH_STAGE, group.memory_bytes);
+                add_plan(Some(plan), false, recheck);
             }
         }
         Ok(plans)
-    }
-
-    /// Includes the columns of `schema` that were added after the base version.
-    fn list_missing_columns(&self, view: &BuildView<'_>, schema: &Schema) -> Result<Vec<String>> {
-        let (mut names, base) = (self.0.list_missing_columns(view)?, &self.0.base.schema);
-        let optional = schema.columns.iter().filter(|column| column.is_optional);
-        let added = optional.filter(|column| base.find_column(&column.name).is_err());
-        names.extend(added.map(|column| column.name.clone()));
-        Ok(names)
     }
 
     /// Whether the complete jobs have matched every fragment of the latest version.
@@ -124,7 +178,8 @@ impl BuildKind for UpsertingImport {
             return Ok(vec![plan]);
         }
         let mut plans = self.0.plan_round(view)?;
-        if list_match_jobs(view.logged).next().is_none() {
+        let is_first_round = list_match_jobs(view.logged).next().is_none();
+        if is_first_round || Matches::from_log(view.logged)?.undecided.count_rows() > 0 {
             plans.extend(self.plan_matches(view)?);
         }
         Ok(plans)
@@ -137,8 +192,12 @@ impl BuildKind for UpsertingImport {
         let plans = self.plan_matches(view)?;
         let is_large = plans
             .iter()
-            .any(|plan| plan.shards[0].rows.end >= min_row_count);
+            .any(|plan| plan.shards[0].rows.end.max(1) >= min_row_count);
         Ok(if is_large { plans } else { Vec::new() })
+    }
+
+    fn count_discarded_rows(&self, logged: &LoggedBuild) -> Result<u64> {
+        Ok(collect_matched_rows(logged)?.discarded.count_rows())
     }
 
     /// Returns the new rows as an append. The commit adds the deletions.

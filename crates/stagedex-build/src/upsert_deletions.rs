@@ -26,8 +26,8 @@ enum Target {
 struct WrittenDeletions {
     file: FileRef,
     file_offsets: RoaringBitmap,
-    /// The fragment's id, its live rows and its matched rows. Each only moves one way.
-    inputs: (FragmentId, u64, u64),
+    /// The fragment's id, the number of its live rows, and its matched rows.
+    inputs: (FragmentId, u64, RoaringBitmap),
     deletions: DeletionFile,
 }
 
@@ -79,13 +79,7 @@ impl UpsertDeletions {
                 .map(|it| (it.inputs.0, it.deletions.clone()))
                 .collect(),
             derived_files: Vec::new(),
-            row_count: row_count
-                - matched
-                    .discarded
-                    .0
-                    .values()
-                    .map(RoaringBitmap::len)
-                    .sum::<u64>(),
+            row_count: row_count - matched.discarded.count_rows(),
         })
     }
 
@@ -102,7 +96,7 @@ impl UpsertDeletions {
         };
         let live_row_count = fragment.map_or(0, |it| it.count_live_rows());
         let (inputs, previous) = (
-            (id, live_row_count, matched_offsets.len()),
+            (id, live_row_count, matched_offsets.clone()),
             self.0.get(&target),
         );
         if let Some(previous) = previous.filter(|it| it.inputs == inputs) {

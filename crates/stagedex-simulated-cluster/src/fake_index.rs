@@ -25,7 +25,8 @@ use stagedex_simulation::{Node, SimulationHandle};
 use stagedex_storage::Store;
 use stagedex_table::{Manifest, TransactionId};
 
-use crate::fake_rows::{list_live_rows, run_fragment_task, run_key_lookup_task, run_match_task};
+use crate::fake_match::run_match_task;
+use crate::fake_rows::{list_live_rows, run_fragment_task, run_key_lookup_task};
 
 const STAGES: [(&str, u8); 5] = [
     ("train", 3),

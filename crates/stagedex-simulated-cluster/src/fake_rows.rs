@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stagedex_build::{
-    ImportMode, ImportPlanner, ImportRequest, Lease, MatchParameters, MatchedRows, RoundOutputs,
-};
+use stagedex_build::{ImportMode, ImportPlanner, ImportRequest, Lease, RoundOutputs};
 use stagedex_core::{
     DerivedFile, Error, Fragment, FragmentSlice, Result, RowAddress, Schema, Stage, TaskAssignment,
     TaskGraph, TaskOutput, TaskSpec, codec,
@@ -130,38 +128,6 @@ pub(crate) async fn run_key_lookup_task(store: &Store, lease: &Lease) -> Result<
         output.rows += fragment.compute_live_checksum();
     }
     output.files.push(file);
-    Ok(output)
-}
-
-/// Runs a task of an upsert. Its `if_greater` compares the values, and no two rows of a key have equal ones.
-pub(crate) async fn run_match_task(store: &Store, lease: &Lease) -> Result<TaskOutput> {
-    let parameters: MatchParameters = codec::decode(&lease.assignment.graph_parameters)?;
-    let (mut source, mut matched) = (Vec::new(), MatchedRows::default());
-    for fragment in &parameters.source {
-        let rows = read_fragment(store, fragment).await?.into_iter();
-        source.extend(rows.map(|(offset, row)| (RowAddress::new(fragment.id, offset), row)));
-    }
-    source.retain(|(address, _)| !parameters.discarded_rows.contains(*address));
-    let mut output = TaskOutput::default();
-    for FragmentSlice { fragment, .. } in &lease.assignment.slices {
-        for (offset, (key, value)) in read_fragment(store, fragment).await? {
-            let address = RowAddress::new(fragment.id, offset);
-            output.rows += address.into();
-            match source.iter().rfind(|(_, row)| row.0 == key) {
-                Some(&(last, _)) if parameters.finds_repeats && address < last => {
-                    matched.discarded.insert(address)
-                }
-                Some(&(last, row)) if !parameters.finds_repeats => {
-                    match parameters.if_greater.is_none() || row.1 > value {
-                        true => matched.replaced.insert(address),
-                        false => matched.discarded.insert(last),
-                    }
-                }
-                _ => {}
-            }
-        }
-    }
-    output.metadata = codec::encode(&matched);
     Ok(output)
 }
 

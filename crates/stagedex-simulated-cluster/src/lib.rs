@@ -2,6 +2,7 @@
 
 mod cluster;
 mod fake_index;
+mod fake_match;
 mod fake_rows;
 mod fake_tier;
 mod operations;

@@ -1,35 +1,80 @@
 //! Checks that an import erases no value of a column that its source lacks.
 
+use arrow_array::ArrayRef;
+use arrow_buffer::NullBuffer;
 use stagedex_build::Lease;
-use stagedex_core::{Error, Result, RowChecksum, TaskOutput, codec};
+use stagedex_core::{Error, FragmentSlice, Key, Result, Schema, TaskOutput, codec};
 use stagedex_index::RowSource;
 
 use crate::context::{AttemptFiles, FragmentFiles};
+use crate::key_rows::{format_key, read_keys};
 
 pub(crate) fn run_column_check(lease: &Lease, files: &AttemptFiles) -> Result<TaskOutput> {
-    let assignment = &lease.assignment;
-    let names: Vec<String> = codec::decode(&assignment.graph_parameters)?;
-    let (fragment_files, mut rows) = (FragmentFiles(files), RowChecksum::default());
-    let reader = fragment_files.create_reader(assignment.schema.clone());
-    let columns = Vec::from_iter(names.iter().map(String::as_str));
+    let (schema, slices) = (&lease.assignment.schema, &lease.assignment.slices);
+    let names: Vec<String> = codec::decode(&lease.assignment.graph_parameters)?;
+    let fragment_files = FragmentFiles(files);
+    let reader = fragment_files.create_reader(schema.clone());
     files.resume_computing()?;
-    reader.scan_rows(&assignment.slices, &columns, &mut |batch| {
-        let mut columns = names.iter().zip(&batch.columns);
-        if let Some((name, _)) = columns.find(|(_, it)| it.logical_null_count() < it.len()) {
-            return Err(create_missing_column_error(name));
-        }
-        rows += batch.addresses.into_iter().collect();
-        Ok(())
-    })?;
+    check_dropped_rows(&reader, schema, slices.clone(), &names)?;
     Ok(TaskOutput {
-        rows,
+        rows: slices
+            .iter()
+            .map(|it| it.fragment.compute_live_checksum())
+            .sum(),
         ..TaskOutput::default()
     })
 }
 
-pub(crate) fn create_missing_column_error(name: &str) -> Error {
-    Error::invalid_input(format!(
-        "the source lacks column {name:?}, which has stored values; add the column to every \
-         object, with nulls to clear them"
-    ))
+/// Fails if a live row of `slices`, which the import drops, has a value in one of `missing_columns`.
+pub(crate) fn check_dropped_rows(
+    reader: &dyn RowSource,
+    schema: &Schema,
+    mut slices: Vec<FragmentSlice>,
+    missing_columns: &[String],
+) -> Result<()> {
+    let indexes = missing_columns
+        .iter()
+        .map(|it| Ok(schema.find_column(it)?.0));
+    let indexes: Vec<usize> = indexes.collect::<Result<_>>()?;
+    slices.retain(|slice| {
+        indexes
+            .iter()
+            .any(|&it| slice.fragment.column_bytes[it] > 0)
+    });
+    let mut columns = vec![schema.key.as_str()];
+    columns.extend(missing_columns.iter().map(String::as_str));
+    reader.scan_rows(&slices, &columns, &mut |batch| {
+        let (keys, values) = (
+            read_keys(&batch)?,
+            MissingValues::new(missing_columns, &batch.columns[1..]),
+        );
+        (0..batch.addresses.len()).try_for_each(|row| values.check_row(row, || keys.get_key(row)))
+    })
+}
+
+/// Which stored rows of one batch have a value that the source lacks.
+pub(crate) struct MissingValues<'a>(Vec<(&'a String, Option<NullBuffer>)>);
+
+impl<'a> MissingValues<'a> {
+    /// `columns` has an array for each of `names`.
+    pub fn new(names: &'a [String], columns: &[ArrayRef]) -> Self {
+        Self(
+            names
+                .iter()
+                .zip(columns.iter().map(|it| it.logical_nulls()))
+                .collect(),
+        )
+    }
+
+    pub fn check_row(&self, row: usize, get_key: impl Fn() -> Key) -> Result<()> {
+        let mut columns = self.0.iter();
+        match columns.find(|(_, nulls)| nulls.as_ref().is_none_or(|it| it.is_valid(row))) {
+            Some((name, _)) => Err(Error::invalid_input(format!(
+                "the source lacks column {name:?}, which has stored values, for example for key {}; \
+                 add the column to every object, with nulls to clear them",
+                format_key(&get_key())
+            ))),
+            None => Ok(()),
+        }
+    }
 }

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use stagedex_build::{
-    AttemptControl, COLUMN_CHECK_STAGE, HISTORY_STAGE, Lease, RESOLUTION_STAGE, ROW_MATCH_STAGE,
-    TaskExecutor, WorkerCapacity, run_file_check,
+    AttemptControl, COLUMN_CHECK_STAGE, COMPARISON_STAGE, FILTER_STAGE, HISTORY_STAGE, Lease,
+    RESOLUTION_STAGE, ROW_MATCH_STAGE, TaskExecutor, WorkerCapacity, run_file_check,
 };
 use stagedex_core::timing::get_thread_cpu_time;
 use stagedex_core::{Error, IndexKind, Result, TaskOutput};
@@ -28,6 +28,8 @@ use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
 use crate::row_match::run_row_match;
 use crate::row_resolution::run_resolution_task;
 use crate::shared_files::SharedFiles;
+use crate::source_scan::{run_comparison_task, run_filter_task};
+use crate::table_versions::TableVersions;
 use crate::verification::run_verify_task;
 use crate::write_history::run_history_task;
 
@@ -194,6 +196,11 @@ impl Executor {
             let files = AttemptFiles::new(resources, lease, control.clone(), memory.clone());
             let start_cpu_time = get_thread_cpu_time();
             let result = span.in_scope(|| {
+                let versions = TableVersions {
+                    lease,
+                    files: &files,
+                    loader: &manifests,
+                };
                 if lease.is_compaction() {
                     run_compaction_task(lease, &files)
                 } else if lease.is_key_lookup() {
@@ -201,11 +208,15 @@ impl Executor {
                 } else if lease.stage == COLUMN_CHECK_STAGE {
                     run_column_check(lease, &files)
                 } else if lease.stage == ROW_MATCH_STAGE {
-                    run_row_match(lease, &files)
+                    run_row_match(versions)
                 } else if lease.stage == HISTORY_STAGE {
-                    run_history_task(lease, &files, &manifests)
+                    run_history_task(versions)
+                } else if lease.stage == COMPARISON_STAGE {
+                    run_comparison_task(lease, &files)
+                } else if lease.stage == FILTER_STAGE {
+                    run_filter_task(lease, &files)
                 } else if lease.stage == RESOLUTION_STAGE {
-                    run_resolution_task(lease, &files)
+                    run_resolution_task(versions)
                 } else if lease.is_verification() {
                     run_verify_task(lease, &files, &manifests)
                 } else if lease.is_import() {

@@ -1,28 +1,30 @@
 //! Finds the rows that a group of an upsert's source replaces, and those of its own that are discarded.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow_array::{Array, ArrayRef};
-use stagedex_build::{Lease, MATCHED_ROW_BYTES, MatchParameters, MatchedRows};
+use arrow_array::ArrayRef;
+use stagedex_build::{MATCHED_ROW_BYTES, MatchOutput, MatchParameters, Recheck, RowSet};
 use stagedex_core::{
     Error, Fragment, FragmentSlice, Key, Result, RowAddress, RowChecksum, TaskOutput, codec,
 };
-use stagedex_index::{KeyColumn, KeyColumnBuilder, RowBatch, RowSource};
+use stagedex_index::{RowBatch, RowSource};
 use stagedex_rows::measure_array;
-use stagedex_writer::{check_order_values, compare_order_values, find_order_column};
+use stagedex_writer::{compare_order_values, find_order_column};
 
-use crate::column_check::create_missing_column_error;
+use crate::column_check::{MissingValues, check_dropped_rows};
 use crate::context::{AttemptFiles, FragmentFiles};
+use crate::key_rows::{KeySearch, check_source_values, read_keys, select_slices};
 use crate::memory::MIB;
+use crate::table_versions::TableVersions;
 
 const SCAN_MEMORY_BYTES: u64 = 80 * MIB;
 const MIN_CHUNK_BYTES: u64 = 16 * MIB;
 
-pub(crate) fn run_row_match(lease: &Lease, files: &AttemptFiles) -> Result<TaskOutput> {
-    let assignment = &lease.assignment;
+pub(crate) fn run_row_match(versions: TableVersions<'_>) -> Result<TaskOutput> {
+    let (assignment, files) = (&versions.lease.assignment, versions.files);
     let parameters: MatchParameters = codec::decode(&assignment.graph_parameters)?;
     let mut columns = vec![assignment.schema.key.as_str()];
     if let Some(name) = &parameters.if_greater {
@@ -32,11 +34,12 @@ pub(crate) fn run_row_match(lease: &Lease, files: &AttemptFiles) -> Result<TaskO
     let fragment_files = FragmentFiles(files);
     let reader = fragment_files.create_reader(assignment.schema.clone());
     let mut join = Join {
+        versions,
         parameters: &parameters,
         reader: &reader,
         slices: &assignment.slices,
         columns: columns.clone(),
-        matched: MatchedRows::default(),
+        matched: MatchOutput::default(),
         scanned_rows: RowChecksum::default(),
     };
     scan_chunks(
@@ -44,7 +47,17 @@ pub(crate) fn run_row_match(lease: &Lease, files: &AttemptFiles) -> Result<TaskO
         &reader,
         &parameters.source,
         &columns,
-        &mut |batches| join.match_chunk(batches),
+        &mut |batches| {
+            let chunk = Chunk::new(batches, &parameters)?;
+            match parameters
+                .recheck
+                .as_ref()
+                .zip(parameters.if_greater.as_ref())
+            {
+                Some((recheck, name)) => join.recheck_chunk(&chunk, recheck, name),
+                None => join.match_chunk(&chunk),
+            }
+        },
     )?;
     Ok(TaskOutput {
         metadata: codec::encode(&join.matched),
@@ -88,25 +101,19 @@ pub(crate) fn scan_chunks(
 
 /// Returns the second column of `batches`, which is `if_greater`. Fails if a value is null or NaN.
 pub(crate) fn concat_order_values(batches: &[RowBatch], if_greater: &str) -> Result<ArrayRef> {
+    (batches.iter()).try_for_each(|batch| check_source_values(batch, if_greater))?;
     let arrays = Vec::from_iter(batches.iter().map(|batch| &*batch.columns[1]));
-    let values = arrow_select::concat::concat(&arrays).map_err(Error::internal)?;
-    check_order_values(&values, if_greater).map(|()| values)
-}
-
-/// Returns the first column of `batch`.
-pub(crate) fn read_keys(batch: &RowBatch) -> Result<KeyColumn> {
-    let mut keys = KeyColumnBuilder::default();
-    keys.extend_from_array(&batch.columns[0])?;
-    Ok(keys.build())
+    arrow_select::concat::concat(&arrays).map_err(Error::internal)
 }
 
 struct Join<'a> {
+    versions: TableVersions<'a>,
     parameters: &'a MatchParameters,
     reader: &'a dyn RowSource,
     slices: &'a [FragmentSlice],
     /// The key, and the column of `if_greater`.
     columns: Vec<&'a str>,
-    matched: MatchedRows,
+    matched: MatchOutput,
     scanned_rows: RowChecksum,
 }
 
@@ -139,7 +146,7 @@ impl Chunk {
         for batch in batches {
             let keys = read_keys(&batch)?;
             for (row, &address) in batch.addresses.iter().enumerate() {
-                if !parameters.discarded_rows.contains(address) {
+                if !parameters.repeated_rows.contains(address) {
                     match chunk.winners.entry(keys.get_key(row)) {
                         Entry::Vacant(entry) => drop(entry.insert(index)),
                         Entry::Occupied(mut entry) if compare(index, *entry.get()).is_gt() => {
@@ -168,14 +175,14 @@ impl Chunk {
 }
 
 impl Join<'_> {
-    fn match_chunk(&mut self, batches: Vec<RowBatch>) -> Result<()> {
+    /// Compares each row of the slices alone with the row of its key in `chunk`.
+    fn match_chunk(&mut self, chunk: &Chunk) -> Result<()> {
         let MatchParameters {
             finds_repeats,
             if_greater,
             missing_columns,
             ..
         } = self.parameters;
-        let chunk = Chunk::new(batches, self.parameters)?;
         let missing_columns = if *finds_repeats {
             &[][..]
         } else {
@@ -189,8 +196,8 @@ impl Join<'_> {
                 read_keys(&batch)?,
                 chunk.compare_with(batch.columns.get(1))?,
             );
-            let missing_values = batch.columns[self.columns.len()..].iter();
-            let missing_nulls = Vec::from_iter(missing_values.map(|it| it.logical_nulls()));
+            let missing_values = &batch.columns[self.columns.len()..];
+            let missing_values = MissingValues::new(missing_columns, missing_values);
             for (row, &address) in batch.addresses.iter().enumerate() {
                 let Some(&index) = chunk.winners.get(&keys.get_key(row)) else {
                     continue;
@@ -203,20 +210,89 @@ impl Join<'_> {
                         None => address < winner,
                     };
                     if is_repeat {
-                        self.matched.discarded.insert(address);
+                        self.matched.repeated.insert(address);
                     }
                 } else if order.is_le() {
-                    self.matched.discarded.insert(winner);
-                } else if let Some(position) = (missing_nulls.iter())
-                    .position(|nulls| nulls.as_ref().is_none_or(|it| it.is_valid(row)))
-                {
-                    return Err(create_missing_column_error(&missing_columns[position]));
+                    self.matched.skipped.insert(winner);
                 } else {
+                    missing_values.check_row(row, || keys.get_key(row))?;
                     self.matched.replaced.insert(address);
+                    if if_greater.is_some() {
+                        self.matched.applied.insert(winner);
+                    }
                 }
             }
             self.scanned_rows += batch.addresses.into_iter().collect();
             Ok(())
         })
+    }
+
+    /// Returns the keys of `chunk` that the slices have or that `recheck` names, in ascending order.
+    fn collect_changed_keys(&mut self, chunk: &Chunk, recheck: &Recheck) -> Result<Vec<Key>> {
+        let winners = chunk.winners.iter();
+        let named =
+            winners.filter(|(_, index)| recheck.source_rows.contains(chunk.addresses[**index]));
+        let mut changed_keys = BTreeSet::from_iter(named.map(|(key, _)| key));
+        let mut add_keys = |batch: &RowBatch| {
+            let keys = read_keys(batch)?;
+            let found =
+                (0..keys.row_count()).flat_map(|it| chunk.winners.get_key_value(&keys.get_key(it)));
+            changed_keys.extend(found.map(|(key, _)| key));
+            Result::Ok(())
+        };
+        self.scanned_rows = RowChecksum::default();
+        (self.reader).scan_rows(self.slices, &self.columns[..1], &mut |batch| {
+            self.scanned_rows += batch.addresses.iter().copied().collect();
+            add_keys(&batch)
+        })?;
+        if let Some(previous_version) = recheck.previous_version {
+            let previous = self.versions.load_manifest(previous_version)?;
+            let manifest = self.versions.load_manifest(self.parameters.version)?;
+            let changes = manifest.fragments.list_changes(&previous.fragments);
+            let slices = self.versions.list_removed_slices(&changes)?;
+            (self.reader).scan_rows(&slices, &self.columns[..1], &mut |batch| add_keys(&batch))?;
+        }
+        Ok(changed_keys.into_iter().cloned().collect())
+    }
+
+    /// Compares the row of each changed key with all stored rows of that key. As in a request, it
+    /// replaces them only if it is greater than each.
+    fn recheck_chunk(&mut self, chunk: &Chunk, recheck: &Recheck, if_greater: &str) -> Result<()> {
+        let keys = self.collect_changed_keys(chunk, recheck)?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let search = KeySearch {
+            files: self.versions.files,
+            reader: self.reader,
+            schema: &self.versions.lease.assignment.schema,
+            if_greater,
+        };
+        let fragments = self.versions.load_fragments(self.parameters.version)?;
+        let held_bytes = MATCHED_ROW_BYTES * chunk.addresses.len() as u64;
+        let stored = search.find_rows(&keys, &fragments, held_bytes)?;
+        let (compare, mut replaced) =
+            (chunk.compare_with(Some(&stored.values))?, RowSet::default());
+        for (key_index, key) in keys.iter().enumerate() {
+            let (index, rows) = (chunk.winners[key], stored.list_rows(key_index));
+            let (source_rows, stored_rows) = match rows
+                .iter()
+                .all(|row| compare(index, row.value_index).is_gt())
+            {
+                true => (&mut self.matched.applied, &mut replaced),
+                false => (&mut self.matched.skipped, &mut self.matched.kept),
+            };
+            source_rows.insert(chunk.addresses[index]);
+            rows.iter().for_each(|row| stored_rows.insert(row.address));
+        }
+        let slices = select_slices(&fragments, &replaced);
+        check_dropped_rows(
+            self.reader,
+            search.schema,
+            slices,
+            &self.parameters.missing_columns,
+        )?;
+        self.matched.replaced.add_rows(replaced);
+        Ok(())
     }
 }

@@ -1,126 +1,239 @@
-//! Applies deletes to a group of a replacement's source, and compares its rows with stored ones.
+//! Decides which rows of a key a replacement with `if_greater` keeps: the source's or the table's.
 
-use std::collections::{BTreeSet, HashMap};
-use std::iter::successors;
+use std::cmp::Ordering;
+use std::sync::Arc;
 
-use stagedex_build::{Deletes, Lease, ResolutionParameters, ResolvedRows, RowSet};
-use stagedex_core::{FileRef, FileSource, Key, Result, RowAddress, RowChecksum, TaskOutput, codec};
-use stagedex_index::{RowBatch, RowSource};
-use stagedex_scalar::{Filter, select_rows};
+use stagedex_build::{KeySelection, MATCHED_ROW_BYTES, ResolutionParameters, ResolvedRows, RowSet};
+use stagedex_core::{Error, Fragment, Key, Result, TaskOutput, codec};
 use stagedex_writer::compare_order_values;
 
-use crate::context::{AttemptFiles, FragmentFiles};
-use crate::row_match::{concat_order_values, read_keys, scan_chunks};
+use crate::column_check::check_dropped_rows;
+use crate::context::FragmentFiles;
+use crate::key_rows::{KeyRow, KeySearch, format_key, read_keys, select_slices};
+use crate::table_versions::TableVersions;
+use crate::write_history::visit_deletes;
 
-const CONCURRENT_FILE_COUNT: usize = 16;
+/// A task searches for at most this many keys at once.
+const SEARCHED_KEY_COUNT: usize = 1 << 19;
 
-pub(crate) fn run_resolution_task(lease: &Lease, files: &AttemptFiles) -> Result<TaskOutput> {
-    let (assignment, schema) = (&lease.assignment, &lease.assignment.schema);
+/// The rows of one key that the commit has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Decision {
+    /// Those of the source that no delete has matched.
+    Source,
+    /// All stored rows.
+    Table,
+    /// The stored rows that were written after `since_version`.
+    Written,
+}
+
+/// The greatest values of one key's rows, as indexes in the values of the source or of the table.
+struct KeyState {
+    source: Option<usize>,
+    /// Of the source's rows that no delete has matched.
+    live_source: Option<usize>,
+    /// Of the stored rows that `since_version` already had.
+    unchanged: Option<usize>,
+    written: Option<usize>,
+    stored_row_count: usize,
+    /// Whether a written row is no greater than `unchanged`.
+    has_unraised_row: bool,
+}
+
+impl KeyState {
+    /// `compare` orders a value of the table and one of the source. Returns `None` if the source would
+    /// replace a write that it may not reflect.
+    fn decide_rows(&self, compare: &dyn Fn(usize, usize) -> Ordering) -> Option<Decision> {
+        let unchanged = self.unchanged.zip(self.source);
+        if unchanged.is_some_and(|(stored, source)| compare(stored, source).is_gt()) {
+            return Some(Decision::Table);
+        }
+        let (Some(source), Some(written)) = (self.live_source, self.written) else {
+            return Some(match self.live_source {
+                Some(_) => Decision::Source,
+                None => Decision::Written,
+            });
+        };
+        let stored = self.unchanged.into_iter().chain([written]);
+        match stored.map(|stored| compare(stored, source)).max()? {
+            Ordering::Greater => Some(Decision::Table),
+            // The source may reflect only some of the appends of one value.
+            Ordering::Equal if self.stored_row_count > 1 => Some(Decision::Table),
+            _ => (!self.has_unraised_row).then_some(Decision::Source),
+        }
+    }
+}
+
+pub(crate) fn run_resolution_task(versions: TableVersions<'_>) -> Result<TaskOutput> {
+    let (assignment, files) = (&versions.lease.assignment, versions.files);
     let parameters: ResolutionParameters = codec::decode(&assignment.graph_parameters)?;
-    let (fragment_files, columns) = (FragmentFiles(files), [&*schema.key, &parameters.if_greater]);
-    let reader = fragment_files.create_reader(schema.clone());
-    let (mut rows, mut scanned_rows) = (ResolvedRows::default(), RowChecksum::default());
-    let (mut deleted, mut applied_filters) = (RowSet::default(), BTreeSet::new());
-    scan_chunks(
-        files,
-        &reader,
-        &parameters.source,
-        &columns,
-        &mut |batches| {
-            let values = concat_order_values(&batches, &parameters.if_greater)?;
-            let chunk = KeyedRows::new(batches)?;
-            visit_deletes(files, &parameters.delete_files, &mut |deletes| {
-                for key in &deletes.keys {
-                    chunk
-                        .iterate_rows(key)
-                        .for_each(|(_, address)| deleted.insert(address));
-                }
-                for text in deletes.filters {
-                    if !applied_filters.contains(&text) {
-                        let (filter, source) = (Filter::parse(&text, schema)?, &parameters.source);
-                        let matches = select_rows(&filter, schema, source, &[], files, &reader)?;
-                        deleted.add_rows(RowSet(matches.into_fragments()));
-                        applied_filters.insert(text);
-                    }
-                }
-                Ok(())
-            })?;
-            scanned_rows = RowChecksum::default();
-            reader.scan_rows(&assignment.slices, &columns, &mut |batch| {
-                let (keys, compare) = (
-                    read_keys(&batch)?,
-                    compare_order_values(&values, &batch.columns[1])?,
-                );
-                for (row, &stored) in batch.addresses.iter().enumerate() {
-                    for (index, address) in chunk.iterate_rows(&keys.get_key(row)) {
-                        if compare(index, row).is_lt() {
-                            rows.greater.insert(stored);
-                            rows.lesser.insert(address);
-                        } else if !deleted.contains(address)
-                            && !parameters.deleted_rows.contains(address)
-                        {
-                            rows.replaced.insert(stored);
-                        }
-                    }
-                }
-                scanned_rows += batch.addresses.into_iter().collect();
-                Ok(())
-            })
+    let fragment_files = FragmentFiles(files);
+    let mut resolver = KeyResolver {
+        search: KeySearch {
+            files,
+            reader: &fragment_files.create_reader(assignment.schema.clone()),
+            schema: &assignment.schema,
+            if_greater: &parameters.if_greater,
         },
+        parameters: &parameters,
+        stored: versions.load_fragments(parameters.version)?,
+        rows: ResolvedRows::default(),
+    };
+    files.resume_computing()?;
+    let keys = resolver.collect_keys(&codec::decode(&assignment.task.parameters)?)?;
+    for chunk in keys.chunks(SEARCHED_KEY_COUNT) {
+        resolver.resolve_keys(chunk, measure_keys(&keys))?;
+    }
+    let (search, dropped_rows) = (&resolver.search, &resolver.rows.dropped_stored_rows);
+    let slices = select_slices(&resolver.stored, dropped_rows);
+    check_dropped_rows(
+        search.reader,
+        search.schema,
+        slices,
+        &parameters.missing_columns,
     )?;
-    deleted.0.retain(|_, offsets| !offsets.is_empty());
-    rows.deleted = deleted;
     Ok(TaskOutput {
-        metadata: codec::encode(&rows),
-        rows: scanned_rows,
+        metadata: codec::encode(&resolver.rows),
         ..TaskOutput::default()
     })
 }
 
-fn visit_deletes(
-    files: &AttemptFiles,
-    delete_files: &[FileRef],
-    visit: &mut dyn FnMut(Deletes) -> Result<()>,
-) -> Result<()> {
-    for delete_files in delete_files.chunks(CONCURRENT_FILE_COUNT) {
-        let requests = Vec::from_iter(delete_files.iter().map(|it| (it, 0..it.content_length)));
-        for content in files.read_ranges(&requests)? {
-            visit(codec::decode(&content)?)?;
+fn measure_keys(keys: &[Key]) -> u64 {
+    let measure_key = |key: &Key| match key {
+        Key::Text(text) => MATCHED_ROW_BYTES / 2 + text.len() as u64,
+        _ => MATCHED_ROW_BYTES / 2,
+    };
+    keys.iter().map(measure_key).sum()
+}
+
+struct KeyResolver<'a> {
+    search: KeySearch<'a>,
+    parameters: &'a ResolutionParameters,
+    /// The fragments of the resolved version.
+    stored: Vec<Arc<Fragment>>,
+    rows: ResolvedRows,
+}
+
+impl KeyResolver<'_> {
+    /// Returns the distinct keys of `selection` in ascending order.
+    fn collect_keys(&self, selection: &KeySelection) -> Result<Vec<Key>> {
+        let (search, mut keys, mut size_bytes) = (&self.search, Vec::new(), 0);
+        let mut add_keys = |new_keys: Vec<Key>| {
+            size_bytes += measure_keys(&new_keys);
+            keys.extend(new_keys);
+            search.files.memory.require_task_bytes(size_bytes)
+        };
+        for (fragments, rows) in [
+            (&self.stored, &selection.stored_rows),
+            (&self.parameters.source, &selection.source_rows),
+        ] {
+            let slices = select_slices(fragments, rows);
+            (search.reader).scan_rows(&slices, &[&search.schema.key], &mut |batch| {
+                let keys = read_keys(&batch)?;
+                add_keys(Vec::from_iter(
+                    (0..keys.row_count()).map(|it| keys.get_key(it)),
+                ))
+            })?;
         }
+        visit_deletes(search.files, &selection.delete_files, &mut |deletes| {
+            add_keys(deletes.listed_keys)?;
+            add_keys(deletes.matched_keys)
+        })?;
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(keys)
     }
-    Ok(())
-}
 
-/// Consecutive rows of a group, which may repeat a key.
-#[derive(Default)]
-struct KeyedRows {
-    /// The address of each row, and the index of the previous row of its key.
-    rows: Vec<(RowAddress, Option<u32>)>,
-    last_indexes: HashMap<Key, u32>,
-}
-
-impl KeyedRows {
-    fn new(batches: Vec<RowBatch>) -> Result<Self> {
-        let mut chunk = Self::default();
-        chunk
-            .last_indexes
-            .reserve(batches.iter().map(|it| it.addresses.len()).sum());
-        for batch in batches {
-            let keys = read_keys(&batch)?;
-            for (row, &address) in batch.addresses.iter().enumerate() {
-                let previous = chunk
-                    .last_indexes
-                    .insert(keys.get_key(row), chunk.rows.len() as u32);
-                chunk.rows.push((address, previous));
+    /// `keys` are distinct and ascending. The task already holds `held_bytes`.
+    fn resolve_keys(&mut self, keys: &[Key], held_bytes: u64) -> Result<()> {
+        let (search, parameters, rows) = (&self.search, self.parameters, &mut self.rows);
+        let source = search.find_rows(keys, &parameters.source, held_bytes)?;
+        let stored = search.find_rows(keys, &self.stored, held_bytes + source.size_bytes)?;
+        visit_deletes(search.files, &parameters.delete_files, &mut |deletes| {
+            for (deleted_keys, marked_rows) in [
+                (deletes.listed_keys, &mut rows.deletions.deleted),
+                (deletes.matched_keys, &mut rows.deletions.of_matched_keys),
+            ] {
+                let indexes = deleted_keys.iter().flat_map(|it| keys.binary_search(it));
+                for row in indexes.flat_map(|index| source.list_rows(index)) {
+                    marked_rows.insert(row.address);
+                }
+            }
+            Ok(())
+        })?;
+        let compare_source = compare_order_values(&source.values, &source.values)?;
+        let compare_stored = compare_order_values(&stored.values, &stored.values)?;
+        let compare_sides = compare_order_values(&stored.values, &source.values)?;
+        let is_written = |row: &KeyRow| parameters.written_rows.contains(row.address);
+        for (index, key) in keys.iter().enumerate() {
+            let (source_rows, stored_rows) = (source.list_rows(index), stored.list_rows(index));
+            let unchanged = find_greatest(stored_rows, |it| !is_written(it), &compare_stored);
+            // Once the table has lost all rows that the source reflects, a filter has deleted the key.
+            for row in source_rows.iter().filter(|_| unchanged.is_none()) {
+                let sets = [&parameters.deletions, &rows.deletions].map(|it| &it.of_matched_keys);
+                if contains_row(sets, row) {
+                    rows.deletions.deleted.insert(row.address);
+                }
+            }
+            let deleted = [&parameters.deletions.deleted, &rows.deletions.deleted];
+            let is_unraised = |row: &KeyRow| {
+                is_written(row)
+                    && unchanged.is_some_and(|it| compare_stored(row.value_index, it).is_le())
+            };
+            let state = KeyState {
+                source: find_greatest(source_rows, |_| true, &compare_source),
+                live_source: find_greatest(
+                    source_rows,
+                    |it| !contains_row(deleted, it),
+                    &compare_source,
+                ),
+                unchanged,
+                written: find_greatest(stored_rows, is_written, &compare_stored),
+                stored_row_count: stored_rows.len(),
+                has_unraised_row: stored_rows.iter().any(is_unraised),
+            };
+            let decision = state.decide_rows(&compare_sides).ok_or_else(|| {
+                Error::conflict(format!(
+                    "a row of key {} was written after since_version without raising column {:?}, so \
+                     if_greater cannot resolve it; import a source that reflects it, with \
+                     since_version {} or later",
+                    format_key(key),
+                    parameters.if_greater,
+                    parameters.version
+                ))
+            })?;
+            for row in source_rows {
+                match decision {
+                    Decision::Source => rows.kept_source_rows.insert(row.address),
+                    _ => rows.dropped_source_rows.insert(row.address),
+                }
+            }
+            for row in stored_rows {
+                match decision == Decision::Table
+                    || (decision == Decision::Written && is_written(row))
+                {
+                    true => rows.kept_stored_rows.insert(row.address),
+                    false => rows.dropped_stored_rows.insert(row.address),
+                }
             }
         }
-        Ok(chunk)
+        Ok(())
     }
+}
 
-    /// Iterates over the index and the address of each row of `key`.
-    fn iterate_rows(&self, key: &Key) -> impl Iterator<Item = (usize, RowAddress)> + use<'_> {
-        let last_index = self.last_indexes.get(key).copied();
-        let indexes = successors(last_index, |&index| self.rows[index as usize].1);
-        indexes.map(|index| (index as usize, self.rows[index as usize].0))
-    }
+fn contains_row(sets: [&RowSet; 2], row: &KeyRow) -> bool {
+    sets.iter().any(|rows| rows.contains(row.address))
+}
+
+/// Returns the index of the greatest value of those of `rows` that are selected.
+fn find_greatest(
+    rows: &[KeyRow],
+    is_selected: impl Fn(&KeyRow) -> bool,
+    compare: &dyn Fn(usize, usize) -> Ordering,
+) -> Option<usize> {
+    let indexes = rows
+        .iter()
+        .filter(|it| is_selected(it))
+        .map(|it| it.value_index);
+    indexes.max_by(|&left, &right| compare(left, right))
 }

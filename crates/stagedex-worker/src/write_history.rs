@@ -6,32 +6,38 @@ use std::sync::Arc;
 
 use arrow_array::ArrayRef;
 use stagedex_build::{
-    Deletes, HistoryOutput, HistoryParameters, INTERMEDIATE_FILE_PREFIX, Lease, MATCHED_ROW_BYTES,
+    Deletes, HistoryOutput, HistoryParameters, INTERMEDIATE_FILE_PREFIX, MATCHED_ROW_BYTES, RowSet,
     extend_columns,
 };
 use stagedex_core::{
-    DeletionFile, Error, FileRef, Fragment, FragmentSlice, Key, Result, TaskOutput, codec,
+    Error, FileRef, FileSource, Fragment, FragmentSlice, Key, Result, TaskOutput, codec,
 };
 use stagedex_index::RowSource;
+use stagedex_scalar::{Filter, select_rows};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    FragmentChange, Manifest, ManifestLoader, Operation, RowMove, WriteDetails, read_write_history,
+    FragmentChange, Manifest, Operation, RowMove, WriteDetails, read_write_history,
 };
-use stagedex_writer::{check_order_values, compare_order_values, find_order_column, parse_filter};
+use stagedex_writer::{
+    compare_order_values, find_invalid_order_value, find_order_column, parse_filter,
+};
 
 use crate::context::{AttemptFiles, FragmentFiles};
-use crate::row_match::read_keys;
+use crate::key_rows::{format_key, read_keys};
+use crate::table_versions::TableVersions;
 
 /// A task holds the keys of the rows that one version replaces or deletes.
 const MAX_REMOVED_ROW_COUNT: u64 = 2_000_000;
 /// A file of deletes takes no further version once it has this many keys.
 const FILE_KEY_COUNT: usize = 100_000;
+const CONCURRENT_FILE_COUNT: usize = 16;
 
-pub(crate) fn run_history_task(
-    lease: &Lease,
-    files: &AttemptFiles,
-    loader: &ManifestLoader,
-) -> Result<TaskOutput> {
+pub(crate) fn run_history_task(table_versions: TableVersions<'_>) -> Result<TaskOutput> {
+    let TableVersions {
+        lease,
+        files,
+        loader,
+    } = table_versions;
     let (schema, table) = (&lease.assignment.schema, &lease.scope.table);
     let parameters: HistoryParameters = codec::decode(&lease.assignment.task.parameters)?;
     find_order_column(schema, &parameters.if_greater)?;
@@ -40,18 +46,16 @@ pub(crate) fn run_history_task(
     let load_manifest = |version| files.wait_for_read(loader.load_manifest(table, version));
     let fragment_files = FragmentFiles(files);
     let mut history = History {
-        lease,
-        files,
+        versions: table_versions,
         reader: &fragment_files.create_reader(schema.clone()),
         if_greater: &parameters.if_greater,
         deletes: Deletes::default(),
         delete_files: Vec::new(),
+        key_counts: Vec::new(),
         has_filters: false,
     };
     let read_first_new_id = || {
-        let numbers = parameters.since_version..=parameters.since_version;
-        let versions = files.wait_for_read(read_write_history(&files.store, table, numbers))?;
-        let manifest = files.wait_for_read(loader.load_manifest(table, &versions[0].0))?;
+        let manifest = table_versions.load_manifest(parameters.since_version)?;
         Result::Ok(manifest.next_fragment_id)
     };
     let first_new_id = LazyCell::new(read_first_new_id);
@@ -79,7 +83,7 @@ pub(crate) fn run_history_task(
                 written_fragments.extend(added.iter().map(|it| (it.id, it.row_count)));
             }
         }
-        if history.deletes.keys.len() >= FILE_KEY_COUNT {
+        if history.count_pending_keys() >= FILE_KEY_COUNT {
             history.write_deletes()?;
         }
         previous = manifest;
@@ -92,6 +96,7 @@ pub(crate) fn run_history_task(
             written_fragments,
             row_moves,
             has_filters: history.has_filters,
+            key_counts: history.key_counts,
         }),
         files: history.delete_files,
         ..TaskOutput::default()
@@ -106,23 +111,41 @@ fn create_conflict(manifest: &Manifest, cause: &str) -> Error {
     ))
 }
 
+/// Reads files that a history task has written.
+pub(crate) fn visit_deletes(
+    files: &AttemptFiles,
+    delete_files: &[FileRef],
+    visit: &mut dyn FnMut(Deletes) -> Result<()>,
+) -> Result<()> {
+    for delete_files in delete_files.chunks(CONCURRENT_FILE_COUNT) {
+        let requests = Vec::from_iter(delete_files.iter().map(|it| (it, 0..it.content_length)));
+        for content in files.read_ranges(&requests)? {
+            visit(codec::decode(&content)?)?;
+        }
+    }
+    Ok(())
+}
+
 /// The rows that one version has replaced or deleted.
 #[derive(Default)]
 struct RemovedRows {
+    /// The keys of those that a filter has deleted.
+    matched_keys: HashSet<Key>,
     /// The column of `if_greater`.
     values: Option<ArrayRef>,
-    /// For each key, the index of its greatest value, and whether the version has a new row of it.
+    /// For each key of the others, the index of its greatest value, and whether a new row exceeds that.
     rows: HashMap<Key, (usize, bool)>,
 }
 
 struct History<'a> {
-    lease: &'a Lease,
-    files: &'a AttemptFiles,
+    versions: TableVersions<'a>,
     reader: &'a dyn RowSource,
     if_greater: &'a str,
     /// Those that `delete_files` lack.
     deletes: Deletes,
     delete_files: Vec<FileRef>,
+    /// For each of `delete_files`.
+    key_counts: Vec<u64>,
     /// Whether one of `delete_files` has filters.
     has_filters: bool,
 }
@@ -140,8 +163,10 @@ impl History<'_> {
     ) -> Result<()> {
         let create_conflict = |cause: &str| create_conflict(manifest, cause);
         let name = self.if_greater;
-        let create_unraised_error =
-            || create_conflict(&format!("wrote a row without raising column {name:?}"));
+        let create_unraised_error = |key: Option<&Key>| {
+            let key = key.map_or_else(String::new, |it| format!(" of key {}", format_key(it)));
+            create_conflict(&format!("wrote a row{key} without raising column {name:?}"))
+        };
         if !operation.is_row_write() {
             return Err(create_conflict("restored or replaced all rows"));
         }
@@ -149,13 +174,13 @@ impl History<'_> {
             return Err(create_conflict("is a delete by a release before 0.5.0"));
         }
         if details.unraised_columns.iter().any(|it| it == name) {
-            return Err(create_unraised_error());
+            return Err(create_unraised_error(None));
         }
-        let mut listed_keys = HashSet::new();
+        let (mut listed_keys, mut filters) = (HashSet::new(), Vec::new());
         for text in &details.delete_filters {
             match parse_filter(text, manifest)? {
                 (_, Some(keys)) => listed_keys.extend(keys),
-                (_, None) => self.deletes.filters.push(text.clone()),
+                (_, None) => filters.push(text.clone()),
             }
         }
         let count_rows = |it: Option<&Arc<Fragment>>| it.map_or(0, |it| it.count_live_rows());
@@ -167,111 +192,121 @@ impl History<'_> {
             let cause = format!("replaced or deleted over {MAX_REMOVED_ROW_COUNT} rows");
             return Err(create_conflict(&cause));
         }
-        self.files
-            .memory
-            .require_task_bytes(2 * MATCHED_ROW_BYTES * row_count)?;
-        let RemovedRows { values, mut rows } = self.read_removed_rows(changes)?;
+        let memory = &self.versions.files.memory;
+        memory.require_task_bytes(2 * MATCHED_ROW_BYTES * row_count)?;
+        let slices = self.versions.list_removed_slices(changes)?;
+        // Without new rows, the version has only deleted.
+        let filtered_rows = (!added.is_empty()).then(|| self.match_filters(&filters, &slices));
+        let RemovedRows {
+            mut matched_keys,
+            values,
+            mut rows,
+        } = self.read_removed_rows(&slices, filtered_rows.transpose()?.as_ref())?;
         // A row that its group writes after a delete of its key has no predecessor.
         rows.retain(|key, _| !listed_keys.contains(key));
+        matched_keys.retain(|key| !listed_keys.contains(key));
         let added = Vec::from_iter(added.iter().cloned().map(FragmentSlice::from));
         self.reader
             .scan_rows(&added, &self.list_columns(), &mut |batch| {
-                check_order_values(&batch.columns[1], name).map_err(|_| create_unraised_error())?;
+                let keys = read_keys(&batch)?;
+                if let Some(row) = find_invalid_order_value(&batch.columns[1])? {
+                    return Err(create_unraised_error(Some(&keys.get_key(row))));
+                }
                 let Some(values) = &values else {
                     return Ok(());
                 };
-                let (keys, compare) = (
-                    read_keys(&batch)?,
-                    compare_order_values(&batch.columns[1], values)?,
-                );
+                let compare = compare_order_values(&batch.columns[1], values)?;
                 for row in 0..batch.addresses.len() {
-                    if let Some((index, is_replaced)) = rows.get_mut(&keys.get_key(row)) {
-                        if compare(row, *index).is_le() {
-                            return Err(create_unraised_error());
-                        }
-                        *is_replaced = true;
+                    if let Some((index, is_raised)) = rows.get_mut(&keys.get_key(row)) {
+                        *is_raised |= compare(row, *index).is_gt();
                     }
                 }
                 Ok(())
             })?;
-        rows.retain(|_, (_, is_replaced)| !*is_replaced);
-        self.deletes
-            .keys
-            .extend(rows.into_keys().chain(listed_keys));
+        let unraised_rows = rows.iter().filter(|(_, (_, is_raised))| !is_raised);
+        if let Some(key) = unraised_rows.map(|(key, _)| key).min() {
+            return Err(create_unraised_error(Some(key)));
+        }
+        self.deletes.listed_keys.extend(listed_keys);
+        self.deletes.matched_keys.extend(matched_keys);
+        self.deletes.filters.extend(filters);
         Ok(())
     }
 
     fn list_columns(&self) -> [&str; 2] {
-        [&self.lease.assignment.schema.key, self.if_greater]
+        [&self.versions.lease.assignment.schema.key, self.if_greater]
     }
 
-    fn read_removed_rows(&self, changes: &[FragmentChange<'_>]) -> Result<RemovedRows> {
-        let (mut keys, mut arrays) = (Vec::new(), Vec::new());
-        let slices = self.list_removed_slices(changes)?;
+    /// Returns the rows that a group's `filters` match in the fragments of `slices`. A group applies its
+    /// filters before its other writes, so they have deleted all of these that were live.
+    fn match_filters(&self, filters: &[String], slices: &[FragmentSlice]) -> Result<RowSet> {
+        let (schema, files) = (&self.versions.lease.assignment.schema, self.versions.files);
+        let mut fragments = Vec::from_iter(slices.iter().map(|it| it.fragment.clone()));
+        fragments.sort_by_key(|it| it.id);
+        fragments.dedup_by_key(|it| it.id);
+        let mut rows = RowSet::default();
+        for text in filters {
+            let filter = Filter::parse(text, schema)?;
+            let matches = select_rows(&filter, schema, &fragments, &[], files, self.reader)?;
+            rows.add_rows(RowSet(matches.into_fragments()));
+        }
+        Ok(rows)
+    }
+
+    /// Without `filtered_rows`, all rows of `slices` count as deleted by a filter.
+    fn read_removed_rows(
+        &self,
+        slices: &[FragmentSlice],
+        filtered_rows: Option<&RowSet>,
+    ) -> Result<RemovedRows> {
+        let (mut keys, mut arrays, mut removed) = (Vec::new(), Vec::new(), RemovedRows::default());
         self.reader
-            .scan_rows(&slices, &self.list_columns(), &mut |batch| {
+            .scan_rows(slices, &self.list_columns(), &mut |batch| {
                 let batch_keys = read_keys(&batch)?;
-                keys.extend((0..batch.addresses.len()).map(|row| batch_keys.get_key(row)));
+                for (row, &address) in batch.addresses.iter().enumerate() {
+                    let is_filtered = filtered_rows.is_none_or(|it| it.contains(address));
+                    keys.push((batch_keys.get_key(row), is_filtered));
+                }
                 arrays.push(batch.columns[1].clone());
                 Ok(())
             })?;
         if arrays.is_empty() {
-            return Ok(RemovedRows::default());
+            return Ok(removed);
         }
         let arrays = Vec::from_iter(arrays.iter().map(Arc::as_ref));
         let values = arrow_select::concat::concat(&arrays).map_err(Error::internal)?;
-        let (compare, mut rows) = (compare_order_values(&values, &values)?, HashMap::new());
-        for (index, key) in keys.into_iter().enumerate() {
-            let (greatest, _) = rows.entry(key).or_insert((index, false));
+        let compare = compare_order_values(&values, &values)?;
+        for (index, (key, is_filtered)) in keys.into_iter().enumerate() {
+            if is_filtered {
+                removed.matched_keys.insert(key);
+                continue;
+            }
+            let (greatest, _) = removed.rows.entry(key).or_insert((index, false));
             if compare(index, *greatest).is_gt() {
                 *greatest = index;
             }
         }
-        Ok(RemovedRows {
-            values: Some(values),
-            rows,
-        })
+        removed.values = Some(values);
+        Ok(removed)
     }
 
-    /// Returns slices of the old fragments, whose live rows are those that `changes` delete.
-    fn list_removed_slices(&self, changes: &[FragmentChange<'_>]) -> Result<Vec<FragmentSlice>> {
-        let (mut slices, mut fragments, mut deletions) = (Vec::new(), Vec::new(), Vec::new());
-        let no_deletions = DeletionFile::default();
-        for change in changes {
-            let Some(old) = change.old else { continue };
-            let fragment = extend_columns(old, &self.lease.assignment.schema);
-            match change.new {
-                None => slices.push(fragment.into()),
-                Some(new) if new.deletions != old.deletions => {
-                    fragments.push(fragment);
-                    deletions.extend(
-                        [old, new].map(|it| it.deletions.as_ref().unwrap_or(&no_deletions)),
-                    );
-                }
-                Some(_) => {}
-            }
-        }
-        let offsets = DeletionFile::read_offsets(&deletions, self.files)?;
-        for (fragment, [old, new]) in fragments.into_iter().zip(offsets.as_chunks().0) {
-            slices.extend((new - old).into_iter().map(|offset| FragmentSlice {
-                fragment: fragment.clone(),
-                offsets: offset..offset + 1,
-            }));
-        }
-        Ok(slices)
+    fn count_pending_keys(&self) -> usize {
+        self.deletes.listed_keys.len() + self.deletes.matched_keys.len()
     }
 
     fn write_deletes(&mut self) -> Result<()> {
-        let deletes = std::mem::take(&mut self.deletes);
+        let (key_count, deletes) = (self.count_pending_keys(), std::mem::take(&mut self.deletes));
         self.has_filters |= !deletes.filters.is_empty();
-        if !deletes.keys.is_empty() || !deletes.filters.is_empty() {
+        if key_count > 0 || !deletes.filters.is_empty() {
+            let TableVersions { lease, files, .. } = self.versions;
             let name = format!(
                 "{INTERMEDIATE_FILE_PREFIX}deletes-{}",
                 self.delete_files.len()
             );
-            let path = self.files.get_file_path(self.lease, &name);
+            let path = files.get_file_path(lease, &name);
             let file = EncodedFile::encode(&path, vec![codec::encode(&deletes)], 0);
-            self.delete_files.push(self.files.upload_file(file)?);
+            self.delete_files.push(files.upload_file(file)?);
+            self.key_counts.push(key_count as u64);
         }
         Ok(())
     }

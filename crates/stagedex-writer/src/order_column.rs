@@ -14,6 +14,7 @@ use stagedex_index::{KeyColumn, get_arrow_type};
 use stagedex_rows::Input;
 
 use crate::key_budget::KeyBudget;
+use crate::text_order::compare_texts;
 
 /// Fails unless `schema` has a column `name` whose values have an order. Returns its index.
 pub fn find_order_column(schema: &Schema, name: &str) -> Result<usize> {
@@ -54,22 +55,31 @@ fn normalize_values(values: &ArrayRef) -> Result<ArrayRef> {
     ))
 }
 
-/// Fails if one of `values`, which are of the column `name`, is null or NaN.
-pub fn check_order_values(values: &ArrayRef, name: &str) -> Result<()> {
-    let normalized = normalize_values(values)?;
+/// Returns the index of the first of `values` that is null or NaN.
+pub fn find_invalid_order_value(values: &ArrayRef) -> Result<Option<usize>> {
+    let (normalized, nulls) = (normalize_values(values)?, values.logical_nulls());
     let floats = normalized.as_primitive_opt::<Float64Type>();
-    if values.logical_null_count() > 0
-        || floats.is_some_and(|it| it.values().iter().any(|it| it.is_nan()))
-    {
-        return Err(Error::invalid_input(format!(
-            "if_greater needs a value of column {name:?} in every row, but one is null, NaN or omitted"
-        )));
-    }
-    Ok(())
+    Ok((0..values.len()).find(|&index| {
+        nulls.as_ref().is_some_and(|it| it.is_null(index))
+            || floats.is_some_and(|it| it.value(index).is_nan())
+    }))
 }
 
 /// Returns the order of an element of `left` and one of `right`, which have one type. Null is the least.
 pub fn compare_order_values(left: &ArrayRef, right: &ArrayRef) -> Result<DynComparator> {
+    if left.data_type().is_string() {
+        let convert = |values| {
+            let strings = cast(values, &DataType::Utf8View).map_err(Error::internal)?;
+            Result::Ok(strings.as_string_view().clone())
+        };
+        let (left, right) = (convert(left)?, convert(right)?);
+        return Ok(Box::new(move |left_index, right_index| {
+            match (left.is_valid(left_index), right.is_valid(right_index)) {
+                (true, true) => compare_texts(left.value(left_index), right.value(right_index)),
+                (has_left, has_right) => has_left.cmp(&has_right),
+            }
+        }));
+    }
     let options = SortOptions::default().nulls_first();
     make_comparator(&normalize_values(left)?, &normalize_values(right)?, options)
         .map_err(Error::internal)
@@ -82,7 +92,11 @@ pub(crate) fn extract_order_values(
     name: &str,
 ) -> Result<ArrayRef> {
     let values = rows.column(find_order_column(schema, name)?);
-    check_order_values(values, name)?;
+    if find_invalid_order_value(values)?.is_some() {
+        return Err(Error::invalid_input(format!(
+            "if_greater needs a value of column {name:?} in every row, but one is null, NaN or omitted"
+        )));
+    }
     // A copy of the strings releases the buffers around them.
     Ok(values
         .as_string_view_opt()

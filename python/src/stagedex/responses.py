@@ -91,6 +91,7 @@ class BuildStatus(TypedDict):
     rejected_attempt_count: int
     source: str | None
     row_count: int | None
+    discarded_row_count: int | None
 
 
 class ManifestCandidate(TypedDict):

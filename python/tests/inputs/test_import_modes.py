@@ -31,6 +31,11 @@ def fill_table(table):
     table.create_index(VectorIndex("embedding"), TextIndex("title"), ScalarIndex("revision")).wait()
 
 
+def replace_rows(table, source, **options):
+    since_version = table.describe()["version"]
+    return table.import_parquet(source, mode="replace", since_version=since_version, **options)
+
+
 def test_readers_see_the_old_or_the_new_rows_and_never_a_mixture(table, write_source):
     fill_table(table)
     source = write_source(create_rows(range(500, 1200), 1), create_rows(range(1200, 2000), 1))
@@ -38,7 +43,7 @@ def test_readers_see_the_old_or_the_new_rows_and_never_a_mixture(table, write_so
     queries = [table.search(), table.search("item"), table.search().where("revision >= 0")]
     queries.append(table.search([0, 1]).nprobes(10_000))
     with ThreadPoolExecutor(1) as executor:
-        job = table.import_parquet(source, mode="replace")
+        job = replace_rows(table, source)
         result = executor.submit(job.wait)
         while not result.done():
             for query in queries:
@@ -81,19 +86,19 @@ def test_replace_refuses_a_source_without_rows_or_without_a_stored_column(table,
     table.add_column("stock", "Int64")
     rows = create_rows(range(10), 1)
     with pytest.raises(BuildError, match="has no row"):
-        table.import_parquet(write_source(rows.slice(0, 0)), mode="replace").wait()
+        replace_rows(table, write_source(rows.slice(0, 0))).wait()
     with pytest.raises(BuildError, match="title"):
-        table.import_parquet(write_source(rows.drop_columns("title")), mode="replace").wait()
+        replace_rows(table, write_source(rows.drop_columns("title"))).wait()
     table.update([{"id": 999, "stock": 5}])
     with pytest.raises(BuildError, match='lacks column "stock"'):
-        table.import_parquet(write_source(rows), mode="replace").wait()
+        replace_rows(table, write_source(rows)).wait()
     assert table.count_rows() == 1000
 
     cleared = rows.append_column("stock", pa.nulls(10, pa.int64()))
-    table.import_parquet(write_source(cleared), mode="replace").wait()
+    replace_rows(table, write_source(cleared)).wait()
     table.update([{"id": 1, "stock": 5}])
     table.update([{"id": 1, "stock": None}])
-    assert table.import_parquet(write_source(rows), mode="replace").wait()["row_count"] == 10
+    assert replace_rows(table, write_source(rows)).wait()["row_count"] == 10
 
 
 def test_replace_fills_an_empty_table_and_its_indexes(table, write_source):
@@ -124,7 +129,8 @@ def test_night_on_the_command_line(cluster, table, write_source, tmp_path):
     with pytest.raises(subprocess.CalledProcessError) as failure:
         cluster.run_command(*command, "--since-version=1")
     assert failure.value.returncode == 3
-    build_id = json.loads(cluster.run_command(*command, "--publish=manual", "--json"))["build_id"]
+    flags = ["--since-version=3", "--publish=manual", "--json"]
+    build_id = json.loads(cluster.run_command(*command, *flags))["build_id"]
     assert read_revisions(table.search().staged_build(build_id)) == [(key, 1) for key in range(900)]
     path.write_text('{"vector": [5.25, 1]}\n{"vector": [990, 1]}\n')
     output = cluster.run_command("build", "compare", table.name, build_id, str(path), "--json")

@@ -11,7 +11,7 @@ import pytest
 from harness import IMPORT_PREFIX, run_concurrently, wait_for
 from stagedex import BuildError, ConflictError, TextIndex
 
-from .test_import_modes import create_rows, fill_table, read_revisions
+from .test_import_modes import create_rows, fill_table, read_revisions, replace_rows
 
 OPTIONS = {"mode": "replace", "if_greater": "revision"}
 
@@ -75,7 +75,9 @@ def test_greater_rows_and_later_writes_stay(table, write_source, compacts):
 )
 def test_write_that_does_not_raise_the_column_is_a_conflict(table, write_source, write, message):
     fill_table(table)
-    job = table.import_parquet(write_source(create_rows(range(10), 1)), publish="manual", **OPTIONS)
+    job = replace_rows(
+        table, write_source(create_rows(range(10), 1)), publish="manual", if_greater="revision"
+    )
     job.wait()
     write(table)
     wait_for("the end of the import", lambda: job.status()["state"] != "staged")
@@ -111,7 +113,7 @@ def test_group_does_not_hide_a_write_that_does_not_raise_the_column(testbed):
 def test_staged_replacement_keeps_up_with_writes(table, write_source):
     fill_table(table)
     source, expected = write_source(create_rows(range(900), 5)), dict.fromkeys(range(900), 5)
-    job = table.import_parquet(source, publish="manual", **OPTIONS)
+    job = replace_rows(table, source, publish="manual", if_greater="revision")
     job.wait()
     for key in range(3):
         table.upsert(create_rows([key, 2000 + key], 6))
@@ -131,7 +133,7 @@ def test_staged_replacement_keeps_up_with_writes(table, write_source):
 def test_write_stays_if_a_later_filter_deletes_its_replacement(table, write_source, catches_up):
     fill_table(table)
     source = write_source(create_rows([1], 1), create_rows([2], 5))
-    job = table.import_parquet(source, publish="manual", **OPTIONS)
+    job = replace_rows(table, source, publish="manual", if_greater="revision")
     job.wait()
     table.upsert(create_rows([2], 3))
     if catches_up:
@@ -210,7 +212,7 @@ def test_invalid_column_or_value_fails_the_import(table, write_source):
         (create_rows([1], 1), "unknown", "unknown"),
     ]:
         with pytest.raises(BuildError, match=message) as failure:
-            table.import_parquet(write_source(rows), mode="replace", if_greater=column).wait()
+            replace_rows(table, write_source(rows), if_greater=column).wait()
         assert failure.value.status["state"] == "failed"
     assert table.count_rows() == 1000
 
@@ -219,7 +221,7 @@ def test_empty_table_and_repeated_keys_of_the_source(table, write_source):
     table.import_parquet(write_source(create_rows([1, 2], 2)), **OPTIONS).wait()
     source = write_source(create_rows([1, 2, 2], 1), create_rows([1, 3, 3], 3))
     table.import_parquet(source, **OPTIONS).wait()
-    assert sorted(read_revisions(table.search())) == [(1, 3), (2, 2), (3, 3), (3, 3)]
+    assert sorted(read_revisions(table.search())) == [(1, 1), (1, 3), (2, 2), (3, 3), (3, 3)]
 
 
 def test_no_write_is_undone_across_cleanup_and_crashes(testbed):
@@ -228,7 +230,7 @@ def test_no_write_is_undone_across_cleanup_and_crashes(testbed):
     table = node.create_table()
     fill_table(table)
     write_source_object(testbed, create_rows(range(500, 1500), 5))
-    job = table.import_parquet(IMPORT_PREFIX, publish="manual", **OPTIONS)
+    job = replace_rows(table, IMPORT_PREFIX, publish="manual", if_greater="revision")
     expected, is_done, results = dict.fromkeys(range(500, 1500), 5), threading.Event(), []
 
     def write_rows(client):

@@ -115,10 +115,10 @@ impl<'a> Rebase<'a> {
         Ok(self.finish_write(false))
     }
 
-    fn finish_write(mut self, has_deletions: bool) -> Manifest {
+    fn finish_write(mut self, changes_rows: bool) -> Manifest {
         // A new fragment is already removed if `if_greater` has skipped all of its rows.
         let mut new_ids = self.latest.next_fragment_id..self.next.next_fragment_id;
-        if has_deletions || new_ids.any(|id| self.next.find_fragment(id).is_some()) {
+        if changes_rows || new_ids.any(|id| self.next.find_fragment(id).is_some()) {
             self.next.write_version = self.next.version.number;
         }
         self.next
@@ -157,7 +157,8 @@ impl<'a> Rebase<'a> {
         self.change_rows(update)?;
         let mut ids = update.deletions.iter().map(|(id, _)| *id);
         let has_deletions = ids.any(|id| id < self.latest.next_fragment_id);
-        Ok(self.finish_write(has_deletions))
+        // The writes of a group may cancel each other, and each is still a write.
+        Ok(self.finish_write(has_deletions || update.row_count > 0))
     }
 
     fn change_rows(&mut self, update: &RowUpdate) -> Result<()> {

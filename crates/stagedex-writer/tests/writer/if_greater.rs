@@ -63,6 +63,27 @@ async fn strings_times_and_zeros_compare_as_in_filters() {
 }
 
 #[tokio::test]
+async fn times_and_numbers_in_a_string_column_compare_by_value() {
+    for (stored, lesser, greater) in [
+        (
+            "2026-01-02T10:00:00Z",
+            "2026-01-02T11:00:00+02:00",
+            "2026-01-02T10:00:00.5Z",
+        ),
+        ("900000000000000000000", "99", "1800000000000000000000"),
+    ] {
+        let writer = Cluster::new().await.create_writer();
+        let rows = json!([[0, "text"], [1, stored]]);
+        writer.append(TABLE, create_body(rows), None).await.unwrap();
+        for (value, row_count) in [(lesser, 0), (greater, 1)] {
+            let body = create_conditional_body(json!([[1, value]]), "value");
+            let result = writer.upsert(TABLE, body, None).await.unwrap();
+            assert_eq!(result.row_count, row_count, "{value}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_invalid_column_or_a_reused_key_is_refused() {
     let writer = Cluster::new().await.create_writer();
     let rows = json!([[1, ["tag"]]]);

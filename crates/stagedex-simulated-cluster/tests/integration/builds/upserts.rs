@@ -106,7 +106,7 @@ fn upsert_commits_under_steady_appends_of_its_keys() {
 }
 
 #[test]
-fn discarded_row_does_not_replace_a_later_write() {
+fn upsert_compares_with_the_rows_of_the_version_before_its_commit() {
     run_scenario(SMALL, async |cluster| {
         append_rows(cluster, &[(1, 900), (2, 900), (3, 1), (4, 1)]).await;
         let (build_id, seal) = hold_upsert(cluster, true).await;
@@ -114,8 +114,24 @@ fn discarded_row_does_not_replace_a_later_write() {
         delete_rows(cluster, 1, 1..3).await;
         append_rows(cluster, &[(2, 1), (3, 900)]).await;
         seal.release();
-        expect_rows(cluster, &build_id, &[(1, 900), (2, 1), (3, 900)]).await;
+        expect_rows(cluster, &build_id, &[(1, 900), (3, 900)]).await;
     });
+}
+
+#[test]
+fn skipped_row_is_written_once_the_greater_row_is_deleted() {
+    for has_failover in [false, true] {
+        run_scenario(SMALL, async |cluster| {
+            append_rows(cluster, &[(1, 900), (2, 900), (2, 1), (3, 900), (3, 1)]).await;
+            let (build_id, seal) = hold_upsert(cluster, true).await;
+            delete_rows(cluster, 1, 0..2).await;
+            if has_failover {
+                cluster.wait_for_leader().await.node.kill();
+            }
+            seal.release();
+            expect_rows(cluster, &build_id, &[(3, 1), (3, 900)]).await;
+        });
+    }
 }
 
 #[test]

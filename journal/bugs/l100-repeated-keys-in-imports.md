@@ -1,0 +1,13 @@
+# L100: imports with `if_greater` deleted rows of a repeated key
+
+Found by an independent test by a model.
+
+**Symptom.** A `replace` with an exact export kept one of a key's three rows. It dropped an append that did not raise the column, and a filter that deleted one row of a key deleted the others. An upserting import skipped its row and still deleted a lesser stored one (N2).
+
+**Cause.** Each pair of rows was decided alone, and the key of every deleted row counted as deleted.
+
+**Fix.** One task [decides on all rows of a key](../whole-key-resolution.md). A filter deletes a whole key of the source only once the table has none of its rows from `since_version`. An append that the source would replace without its having raised the column is a conflict that names the key.
+
+**Tests.** `test_replace_decides_on_all_rows_of_a_key`, `test_replace_names_the_key_of_an_append_that_it_cannot_resolve`, `test_upsert_replaces_all_rows_of_a_key_or_none`, `test_all_ways_of_writing_equal_the_model`.
+
+**Cost.** One more round in the first catch-up of a `replace`, and in each after a delete by filter. The outputs of the tasks have changed, so such an import fails if it runs across the upgrade, and must be retried.

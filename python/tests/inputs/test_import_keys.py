@@ -1,0 +1,142 @@
+"""What imports do to repeated keys, to grouped writes and to values that their source lacks."""
+
+import pyarrow as pa
+import pytest
+from harness import IMPORT_PREFIX, require_condition, run_concurrently
+from stagedex import BuildError
+
+from .test_replace_if_greater import OPTIONS, write_source_object
+
+
+def create_rows(*rows):
+    """Each of `rows` has a key, a tag and a revision."""
+    return pa.table(list(zip(*rows, strict=True)), names=["id", "tag", "revision"])
+
+
+def read_tags(table):
+    rows = table.search().select("tag").consistency("strong").limit(1000).to_list()
+    return "".join(sorted(row["tag"] for row in rows))
+
+
+PASSAGES = [(1, "a", 1), (1, "b", 2), (1, "c", 3)]
+
+
+@pytest.mark.parametrize("is_staged", [False, True])
+@pytest.mark.parametrize(
+    ("source_rows", "write", "expected", "discarded_count"),
+    [
+        (PASSAGES, lambda table: None, "abc", 0),
+        ([(1, "x", 0), (1, "y", 3)], lambda table: None, "xy", 0),
+        ([(1, "x", 1), (1, "y", 2)], lambda table: None, "abc", 2),
+        (PASSAGES, lambda table: table.add(create_rows((1, "d", 4))), "abcd", 3),
+        (PASSAGES, lambda table: table.add(create_rows((1, "d", 3))), "abcd", 3),
+        (PASSAGES, lambda table: table.add(create_rows((1, "d", 0))), "abcd", 3),
+        ([(1, "x", 0), (1, "y", 5)], lambda table: table.add(create_rows((1, "d", 4))), "xy", 0),
+        (PASSAGES, lambda table: table.upsert(create_rows((1, "d", 4))), "d", 3),
+        (PASSAGES, lambda table: table.delete("tag = 'c'"), "ab", 1),
+        ([(1, "a", 5), (1, "y", 5)], lambda table: table.delete("tag = 'a'"), "y", 1),
+        ([(1, "x", 5), (2, "y", 5)], lambda table: table.delete("tag <= 'c'"), "y", 1),
+    ],
+)
+def test_replace_decides_on_all_rows_of_a_key(
+    table, write_source, source_rows, write, expected, discarded_count, is_staged
+):
+    since_version = table.add(create_rows(*PASSAGES))["version"]
+    source = write_source(*map(create_rows, source_rows))
+    if not is_staged:
+        write(table)
+    job = table.import_parquet(source, since_version=since_version, publish="manual", **OPTIONS)
+    job.wait()
+    if is_staged:
+        write(table)
+    status = job.publish()
+    assert read_tags(table) == expected
+    assert status["discarded_row_count"] == discarded_count
+
+
+def test_replace_names_the_key_of_an_append_that_it_cannot_resolve(table, write_source):
+    since_version = table.add(create_rows((7, "a", 1)))["version"]
+    table.add(create_rows((7, "b", 1)))
+    source = write_source(create_rows((7, "x", 2)))
+    with pytest.raises(BuildError, match=r"key 7 .* without raising") as failure:
+        table.import_parquet(source, since_version=since_version, **OPTIONS).wait()
+    assert (failure.value.status["state"], read_tags(table)) == ("conflict", "ab")
+
+
+@pytest.mark.parametrize(("revision", "expected"), [(2, "abc"), (3, "abc"), (4, "x")])
+def test_upsert_replaces_all_rows_of_a_key_or_none(table, write_source, revision, expected):
+    table.add(create_rows(*PASSAGES))
+    source = write_source(create_rows((1, "x", revision)))
+    status = table.import_parquet(source, mode="upsert", if_greater="revision").wait()
+    assert read_tags(table) == expected
+    assert (status["row_count"], status["discarded_row_count"]) == (revision > 3, revision <= 3)
+
+
+@pytest.mark.parametrize(("revision", "is_erased"), [(1, False), (2, True)])
+def test_replace_erases_no_value_of_a_column_added_meanwhile(
+    table, write_source, revision, is_erased
+):
+    since_version = table.add(create_rows((7, "a", 1)))["version"]
+    source = write_source(create_rows((7, "x", revision)))
+    job = table.import_parquet(source, since_version=since_version, publish="manual", **OPTIONS)
+    job.wait()
+    table.add_column("note", "string")
+    table.update([{"id": 7, "revision": 2, "note": "kept"}])
+    if is_erased:
+        with pytest.raises(BuildError, match=r'lacks column "note".* key 7'):
+            job.publish()
+    else:
+        job.publish()
+    assert table.search().select("note").consistency("strong").to_list()[0]["note"] == "kept"
+
+
+@pytest.fixture
+def coordinator(testbed):
+    """A leader whose slow commits make concurrent writes form groups."""
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    testbed.start_worker()
+    testbed.start_query_node()
+    coordinator.store_proxy.delay_requests(0.05, "PUT", "/heads/")
+    return coordinator
+
+
+@pytest.mark.parametrize("revision", [5, 20])
+def test_replace_sees_the_delete_of_a_group_that_writes_the_key_again(
+    testbed, coordinator, revision
+):
+    keys = range(20)
+    table = coordinator.create_table(create_rows(*[(key, f"old{key}", 10) for key in keys]))
+    since_version = table.describe()["version"]
+    write_source_object(testbed, create_rows(*[(key, "x", 30) for key in keys]))
+
+    def send_write(index):
+        key = index // 2
+        if index % 2 == 0:
+            return table.delete(f"tag = 'old{key}'")
+        return table.upsert(create_rows((key, "w", revision)), if_greater="revision")
+
+    results = run_concurrently(send_write, range(2 * len(keys)))
+    pairs = list(zip(results[::2], results[1::2], strict=True))
+    require_condition(any(a["version"] == b["version"] for a, b in pairs), "a group of one key")
+    table.import_parquet(IMPORT_PREFIX, since_version=since_version, **OPTIONS).wait()
+    # The source's row stays only if an upsert left its delete nothing to match.
+    tags = ["w" * b["row_count"] if a["row_count"] else "x" for a, b in pairs]
+    assert read_tags(table) == "".join(sorted(tags))
+
+
+def test_group_without_net_change_is_a_write(testbed, coordinator):
+    table = coordinator.create_table([{"id": -1}], auto_index=False)
+    # Deletes of no rows keep the leader busy, and are no writes.
+    for key in range(100):
+        since_version = table.describe()["version"]
+        writes = [lambda: table.delete("id = -2")] * 8
+        writes += [lambda key=key: table.upsert([{"id": key}])]
+        writes += [lambda key=key: table.delete(f"id = {key}")] * 4
+        results = run_concurrently(lambda write: write(), writes)
+        versions = [result["version"] for result in results if result["row_count"]]
+        if len(versions) == 2 and versions[0] == versions[1]:
+            break
+    require_condition(len(versions) == 2 and versions[0] == versions[1], "a group of both writes")
+    write_source_object(testbed, pa.table({"id": [key]}))
+    job = table.import_parquet(IMPORT_PREFIX, mode="replace", since_version=since_version)
+    assert coordinator.wait_for_build(job)["state"] == "conflict"
