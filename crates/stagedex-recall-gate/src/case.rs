@@ -15,6 +15,8 @@ type CreateDataset = dyn Fn(&Sampler) -> Result<Dataset> + Send + Sync;
 #[derive(Clone)]
 pub struct Case {
     pub name: String,
+    /// The parameters of a case that a seed decided.
+    pub description: Option<String>,
     pub(crate) create_dataset: Arc<CreateDataset>,
     pub(crate) metric: Metric,
     /// Each shard has consecutive rows.
@@ -37,6 +39,7 @@ impl Case {
     pub(crate) fn from_source(name: String, create_dataset: Arc<CreateDataset>) -> Self {
         Self {
             name,
+            description: None,
             create_dataset,
             metric: Metric::L2,
             shard_count: 1,

@@ -3,6 +3,7 @@
 use ndarray::Axis;
 
 use crate::sampler::{Matrix, Sampler};
+use crate::selection::Selection;
 
 /// Returns the given number of new vectors.
 pub trait Distribution: Fn(usize) -> Matrix {}
@@ -16,9 +17,8 @@ pub struct Dataset {
     /// By kind. `ordinary` queries are distributed like most rows, and `affected` ones are those that
     /// the data set makes difficult.
     pub queries: Vec<(String, Matrix)>,
-    /// Whether each row matches each filter that is difficult on this data set. Their results form one
-    /// mean. Queries that share their neighbors need several filters to be a large sample.
-    pub custom_filters: Vec<Vec<bool>>,
+    /// The filters and deletes that are difficult on this data set. Each is judged by itself.
+    pub selections: Vec<Selection>,
 }
 
 impl Dataset {
@@ -27,7 +27,7 @@ impl Dataset {
             rows,
             appended_row_counts: Vec::new(),
             queries: Vec::new(),
-            custom_filters: Vec::new(),
+            selections: Vec::new(),
         }
     }
 
@@ -82,8 +82,11 @@ impl Dataset {
 
     /// `is_match` takes a row's index.
     pub fn with_custom_filter(mut self, is_match: impl Fn(usize) -> bool) -> Self {
-        self.custom_filters
-            .push((0..self.rows.nrows()).map(is_match).collect());
+        self.selections.push(Selection {
+            name: format!("filter_{}", self.selections.len() + 1),
+            is_selected: (0..self.rows.nrows()).map(is_match).collect(),
+            is_filter: true,
+        });
         self
     }
 

@@ -74,15 +74,19 @@ pub fn find_nearest_distances(
     let add_block = |mut lists: Array2<Vec<f64>>, (block_index, block)| {
         let (block, row_norms) = widen_vectors(block);
         let products = wide_queries.dot(&block.t());
+        let first_row = block_index * BLOCK_ROW_COUNT;
+        let selected_offsets = Vec::from_iter(selections.iter().map(|selection| {
+            Vec::from_iter((0..block.nrows()).filter(|it| selection.is_selected[first_row + it]))
+        }));
         for ((query, selection), list) in lists.indexed_iter_mut() {
-            let pairs = products.row(query).into_iter().zip(&row_norms);
-            for (row, (&product, &row_norm)) in (block_index * BLOCK_ROW_COUNT..).zip(pairs) {
+            let products = products.row(query);
+            for &offset in &selected_offsets[selection] {
+                let (row, product, row_norm) =
+                    (first_row + offset, products[offset], row_norms[offset]);
                 // The product loses small differences between long vectors, so it only rejects rows.
                 let lower_bound =
                     compute_lower_bound(metric, product, query_norms[query], row_norm);
-                if list.get(limit - 1).is_none_or(|&last| lower_bound < last)
-                    && selections[selection].is_selected[row]
-                {
+                if list.get(limit - 1).is_none_or(|&last| lower_bound < last) {
                     insert_distance(
                         list,
                         compute_distance(metric, get_row(queries, query), get_row(rows, row)),

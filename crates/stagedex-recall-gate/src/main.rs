@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use regex::Regex;
 use stagedex_recall_gate::{
-    Case, Measurement, SampleOptions, check_recall, list_embedding_cases, list_generated_cases,
-    measure_case,
+    Case, Measurement, SampleOptions, check_recall, draw_case, list_embedding_cases,
+    list_generated_cases, measure_case,
 };
 
 /// Prints the vector index's recall and its mean cost for a query, for each case and filter.
@@ -26,6 +26,9 @@ struct Arguments {
     /// Adds cases for the output directory of `python -m benchmarks.embeddings`
     #[arg(long, value_name = "DIRECTORY")]
     embeddings: Option<PathBuf>,
+    /// Replaces the fixed cases with those that the generator draws from the seeds FIRST to LAST
+    #[arg(long, num_args = 2, value_names = ["FIRST", "LAST"])]
+    generate: Option<Vec<u64>>,
     /// The number of cases that are in memory at once [default: the number of cores]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
@@ -57,7 +60,9 @@ fn run_case(case: &Case, options: SampleOptions, name_width: usize) -> bool {
         )
     };
     let groups = measurements.chunk_by(|a, b| a.selection_name == b.selection_name);
-    println!("{}", Vec::from_iter(groups.map(format_line)).join("\n"));
+    let heading = case.description.iter().map(|it| format!("{name}: {it}"));
+    let lines = Vec::from_iter(heading.chain(groups.map(format_line)));
+    println!("{}", lines.join("\n"));
     check_recall(&measurements).is_ok()
 }
 
@@ -66,11 +71,15 @@ fn main() -> Result<()> {
         patterns,
         list,
         embeddings,
+        generate,
         jobs,
         options,
     } = Arguments::parse();
     let mut cases = embeddings.map_or(Ok(Vec::new()), |it| list_embedding_cases(&it))?;
-    cases.extend(list_generated_cases());
+    cases.extend(match generate {
+        Some(seeds) => (seeds[0]..=seeds[1]).map(draw_case).collect(),
+        None => list_generated_cases(),
+    });
     cases.retain(|case| patterns.is_empty() || patterns.iter().any(|it| it.is_match(&case.name)));
     ensure!(
         !cases.is_empty(),

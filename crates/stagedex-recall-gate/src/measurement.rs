@@ -21,19 +21,25 @@ struct QueryResult {
     outcome: SearchOutcome,
 }
 
-/// The results of one kind of query under the selections of one name.
+/// The results of one kind of query under one selection.
 pub struct Measurement {
-    pub selection_name: &'static str,
+    pub selection_name: String,
     pub query_kind: String,
     results: Vec<QueryResult>,
 }
 
 impl Measurement {
     /// Names the displayed columns, which are means for one query.
-    pub const HEADER: &str = "queries   recall ±error      kB scanned refined  exact  CPU µs";
+    pub const HEADER: &str =
+        "queries   recall ±error no hit      kB scanned refined  exact  CPU µs";
 
     pub fn compute_recall(&self) -> f64 {
         self.compute_mean(|it| it.recall)
+    }
+
+    /// Returns the share of the queries that got none of their true hits.
+    pub fn compute_no_hit_share(&self) -> f64 {
+        self.compute_mean(|it| f64::from(it.recall == 0.0))
     }
 
     fn compute_mean(&self, get_value: impl Fn(&QueryResult) -> f64) -> f64 {
@@ -47,9 +53,10 @@ impl fmt::Display for Measurement {
         let variance = self.compute_mean(|it| (it.recall - recall).powi(2));
         write!(
             formatter,
-            "{:10} {recall:.3} ±{:.3} {:7.0} {:7.0} {:7.0} {:6.0} {:7.0}",
+            "{:10} {recall:.3} ±{:.3} {:6.3} {:7.0} {:7.0} {:7.0} {:6.0} {:7.0}",
             self.query_kind,
             (variance / self.results.len() as f64).sqrt(),
+            self.compute_no_hit_share(),
             self.compute_mean(|it| it.outcome.read_bytes as f64 / 1e3),
             self.compute_mean(|it| it.outcome.scanned_row_count as f64),
             self.compute_mean(|it| it.outcome.refine_read_count as f64),
@@ -101,17 +108,11 @@ pub fn measure_case(case: &Case, options: SampleOptions) -> Result<Vec<Measureme
                 .map(run_query)
                 .collect();
             let results = results.with_context(|| format!("{kind} queries, {}", selection.name))?;
-            let is_same = |it: &&mut Measurement| {
-                (it.selection_name, &it.query_kind) == (selection.name, kind)
-            };
-            match measurements.iter_mut().find(is_same) {
-                Some(measurement) => measurement.results.extend(results),
-                None => measurements.push(Measurement {
-                    selection_name: selection.name,
-                    query_kind: kind.clone(),
-                    results,
-                }),
-            }
+            measurements.push(Measurement {
+                selection_name: selection.name.clone(),
+                query_kind: kind.clone(),
+                results,
+            });
         }
     }
     Ok(measurements)

@@ -46,6 +46,15 @@ impl Sampler {
         }
     }
 
+    /// Returns a sampler with the same options, whose values also depend on `stream`.
+    pub fn fork_stream(&self, stream: u64) -> Self {
+        let seed = self.random.borrow_mut().random::<u64>() ^ stream;
+        Self {
+            random: Xoshiro256PlusPlus::seed_from_u64(seed).into(),
+            ..*self
+        }
+    }
+
     /// Multiplies `count` by the size factor.
     pub fn scale_count(&self, count: usize) -> usize {
         ((count as f64 * self.size_factor) as usize).max(1)
@@ -57,6 +66,19 @@ impl Sampler {
 
     pub fn draw_index(&self, length: usize) -> usize {
         self.random.borrow_mut().random_range(0..length)
+    }
+
+    pub fn choose_value<T: Copy>(&self, values: &[T]) -> T {
+        values[self.draw_index(values.len())]
+    }
+
+    pub fn draw_log_uniform(&self, [min, max]: [f32; 2]) -> f32 {
+        min * (max / min).powf(self.draw_fraction())
+    }
+
+    /// The median is 1, and the logarithm has the standard deviation `deviation`.
+    pub fn draw_log_normal(&self, deviation: f32) -> f32 {
+        (deviation * self.random.borrow_mut().sample::<f32, _>(StandardNormal)).exp()
     }
 
     pub fn draw_normal(&self, row_count: usize, dimension: usize) -> Matrix {

@@ -4,8 +4,9 @@ use crate::dataset::Dataset;
 use crate::sampler::{Matrix, Sampler};
 
 /// The rows that a query may return.
+#[derive(Clone)]
 pub struct Selection {
-    pub name: &'static str,
+    pub name: String,
     pub is_selected: Vec<bool>,
     /// Whether a filter with a scalar index excludes the other rows. Otherwise they are deleted.
     pub is_filter: bool,
@@ -20,8 +21,6 @@ pub fn create_selections(
     let select_randomly =
         |fraction| Vec::from_iter((0..rows.nrows()).map(|_| sampler.draw_fraction() < fraction));
     let mut selections = vec![("all", false, vec![true; rows.nrows()])];
-    let custom_filters = dataset.custom_filters.iter().cloned();
-    selections.extend(custom_filters.map(|it| ("filter_custom", true, it)));
     if has_filters {
         selections.extend([
             ("filter_30%", true, select_randomly(0.3)),
@@ -40,12 +39,13 @@ pub fn create_selections(
             ),
         ]);
     }
-    let create_selection = |(name, is_filter, is_selected)| Selection {
-        name,
+    let create_selection = |(name, is_filter, is_selected): (&str, _, _)| Selection {
+        name: name.into(),
         is_selected,
         is_filter,
     };
-    selections.into_iter().map(create_selection).collect()
+    let selections = selections.into_iter().map(create_selection);
+    selections.chain(dataset.selections.clone()).collect()
 }
 
 /// Selects the `fraction` of `rows` that have the largest product with a random row. This correlates

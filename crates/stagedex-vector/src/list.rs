@@ -104,6 +104,14 @@ impl ListFormat {
         })
     }
 
+    /// Returns the row number, with its [`EXTRA_COPY_BIT`], at `index` of a range from [`Self::locate_rows`].
+    #[inline]
+    pub fn get_row_word(&self, content: &[u8], index: usize) -> u32 {
+        let tile_start = index / LANE_COUNT * LANE_COUNT * self.rows.record_bytes;
+        let word = self.iterate_row_tiles(&content[tile_start..]).next();
+        word.map_or(0, |tile| u32::from_le_bytes(tile.rows[index % LANE_COUNT]))
+    }
+
     /// Returns the row numbers, with their [`EXTRA_COPY_BIT`], in a range from [`Self::locate_rows`].
     pub fn iterate_row_words<'a>(&self, content: &'a [u8]) -> impl Iterator<Item = u32> + use<'a> {
         let words = self.iterate_row_tiles(content).flat_map(|tile| tile.rows);

@@ -38,15 +38,15 @@ pub fn list_cases() -> Vec<Case> {
     let proportions = Case::new("features_proportions_100_large", |it| {
         generate_proportions(it, 3_000_000, 1)
     });
-    // The `diffuse` and the `rescaled` queries share most neighbors, so each filter is one sample.
+    // The `diffuse` and the `rescaled` queries share most neighbors, so each filter is a different test.
     let categories = Case::new("features_proportions_100_categories", |it| {
         generate_proportions(it, 1_000_000, 10)
     });
     let regions = Case::new("features_descriptors_128_regions", |it| {
-        let mut dataset = generate_descriptors(it);
-        dataset.custom_filters =
-            Vec::from_iter((0..20).map(|_| select_half_space(&dataset.rows, 0.15, it)));
-        dataset
+        (0..20).fold(generate_descriptors(it), |dataset, _| {
+            let is_match = select_half_space(&dataset.rows, 0.15, it);
+            dataset.with_custom_filter(|row| is_match[row])
+        })
     });
     let large = [large, proportions, categories, regions]
         .map(|case| case.expand_metrics(&[stagedex_core::Metric::L2]));

@@ -8,6 +8,7 @@ mod minorities;
 mod model_outputs;
 mod norms;
 mod ordinary;
+mod uneven_rounds;
 mod unusual_queries;
 
 use crate::case::Case;
@@ -22,6 +23,7 @@ pub fn list_generated_cases() -> Vec<Case> {
         duplicates::list_cases(),
         model_outputs::list_cases(),
         features::list_cases(),
+        uneven_rounds::list_cases(),
     ];
     groups.concat()
 }

@@ -110,7 +110,7 @@ pub fn calibrate_segment(
                 // Outliers have a search of their own, and so widen nobody else's.
                 return scores.collect();
             }
-            let outlier_scores = (is_outlier || query.is_dot).then_some((f32::MIN, f32::MIN));
+            let outlier_scores = (is_outlier || query.is_dot).then_some(([f32::MIN; 2], f32::MIN));
             Some(scores.filter_map(|it| it.or(outlier_scores)).collect())
         };
         leaves.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));

@@ -3,6 +3,7 @@
 use std::f32::consts::SQRT_2;
 
 use super::survey::RouteSample;
+use crate::search::prepared_query::PartitionScores;
 
 #[derive(Clone, Copy)]
 pub struct IndexSize {
@@ -13,7 +14,7 @@ pub struct IndexSize {
 }
 
 /// The scores of the partition and the leaf of each copy of a row.
-pub type RowScores = Vec<(f32, f32)>;
+pub type RowScores = Vec<(PartitionScores, f32)>;
 
 pub struct SimulatedSearch<'a> {
     pub route: &'a [RouteSample],
@@ -38,10 +39,7 @@ impl SimulatedSearch<'_> {
             .route
             .partition_point(|it| it.end_rank as f32 <= probe_count)
             .max(1);
-        let max_partition_score = self.route[..sample_count]
-            .iter()
-            .map(|it| it.max_score)
-            .fold(f32::MIN, f32::max);
+        let max_scores = self.route[sample_count - 1].max_scores;
         let mut total_weight = 0.0;
         let last_leaf = self
             .leaves
@@ -53,8 +51,9 @@ impl SimulatedSearch<'_> {
             });
         let max_leaf_score = last_leaf.map_or(f32::INFINITY, |it| it.0);
         let is_missed = |row: &&RowScores| {
-            !row.iter()
-                .any(|it| it.0 <= max_partition_score && it.1 < max_leaf_score)
+            !row.iter().any(|it| {
+                (it.0[0] <= max_scores[0] || it.0[1] <= max_scores[1]) && it.1 < max_leaf_score
+            })
         };
         [&self.hits, &self.planted].map(|rows| rows.iter().filter(is_missed).count())
     }

@@ -13,7 +13,7 @@ use super::step::Step;
 use crate::list::{EXTRA_COPY_BIT, LEAF_ROW_COUNT, List};
 use crate::model::VectorModel;
 use crate::search::partition_order::PartitionOrder;
-use crate::search::prepared_query::PreparedQuery;
+use crate::search::prepared_query::{PartitionScores, PreparedQuery};
 use crate::search::{Anchors, score_list_leaves};
 
 /// A sampled partition stands for at most this fraction of the partitions before it.
@@ -29,8 +29,8 @@ pub struct RouteSample {
     pub partition: u32,
     /// The number of partitions up to the last of these.
     pub end_rank: u32,
-    /// The score of that last one.
-    pub max_score: f32,
+    /// The route has a partition by then if either of its scores is at most the one here.
+    pub max_scores: PartitionScores,
 }
 
 /// What the partition tasks of one shard measure.
@@ -50,7 +50,7 @@ pub struct SurveyedCopy {
     pub row: u32,
     pub radius: f32,
     /// Those of its partition and of its leaf, or `None` in a list of outliers.
-    pub scores: Option<(f32, f32)>,
+    pub scores: Option<(PartitionScores, f32)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,7 +91,7 @@ impl SurveyPlan {
         if neighbors.0.is_empty() {
             return Ok(plan);
         }
-        let (model, mut buffer) = (&step.open_model()?, Vec::new());
+        let model = &step.open_model()?;
         let route_length = MAX_SURVEYED_RANK.max(model.partition_count() / 10);
         for ((query, neighbors), index) in prepare_queries(step, model)?
             .iter()
@@ -107,20 +107,21 @@ impl SurveyPlan {
                     .map(|it| (it.row, index)),
             );
             let mut order = PartitionOrder::new(query, route_length, Vec::new());
-            let (route, mut samples, mut start) = (order.get_nearest(route_length), Vec::new(), 0);
+            let route = order.get_nearest(route_length).to_vec();
+            let (mut samples, mut start) = (Vec::new(), 0);
             while start < route.len() {
                 let end = route
                     .len()
                     .min(start + 1 + (RANK_RESOLUTION * start as f32) as usize);
-                let max_score = if end == model.partition_count() {
-                    f32::INFINITY
+                let max_scores = if end == model.partition_count() {
+                    [f32::INFINITY; 2]
                 } else {
-                    query.compute_partition_score(route[end - 1], &mut buffer)
+                    order.get_max_scores(end)
                 };
                 samples.push(RouteSample {
                     partition: route[start.midpoint(end)],
                     end_rank: end as u32,
-                    max_score,
+                    max_scores,
                 });
                 start = end;
             }
@@ -228,8 +229,11 @@ impl<'a> Surveyor<'a> {
                             let leaf_score = score_leaves(query, list)
                                 .get((index / LEAF_ROW_COUNT) as usize)
                                 .copied();
+                            let partition = list.centroid as usize;
+                            let distance =
+                                prepared.compute_routing_distance(partition, &mut buffer);
                             (
-                                prepared.compute_partition_score(list.centroid, &mut buffer),
+                                prepared.score_partition(partition, distance),
                                 leaf_score.unwrap_or(f32::NEG_INFINITY),
                             )
                         });

@@ -446,14 +446,19 @@ fn tiles_give_the_scores_of_their_definition() {
                 codes: &codes,
                 code_length: codes.len(),
             };
-            let (mut scores, mut rows) = (Vec::new(), Vec::new());
-            kernels.score_tiles(&queries, &tiles, &mut scores);
+            let (mut scores, mut rows) = (Default::default(), Vec::new());
+            kernels.score_tiles(&queries, &tiles, 1.0, &mut scores);
+            let [scores, estimates] = scores;
             for (&score, &expected) in scores.iter().zip(&expected) {
                 assert_near(score, expected, 1e-3);
             }
             assert!(scores[expected.len()..].iter().all(|it| it.is_infinite()));
             let bound = scores[expected.len() / 2];
             kernels.scan_tiles(&queries, &tiles, bound, &mut rows);
+            for row in &rows {
+                let estimate = estimates[row.row_word as usize - 100];
+                assert_near(estimate, row.lower_bound + row.margin, 1e-3);
+            }
             let selected =
                 (0..record_count).filter(|&row| row != 1 && scores[row as usize] <= bound);
             assert_eq!(

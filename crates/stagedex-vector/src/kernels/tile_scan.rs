@@ -260,16 +260,19 @@ fn prefetch_tiles(tiles: &[Tile<'_>], index: usize, distance: usize, record_byte
 }
 
 define_kernel! {
-    /// Appends 16 scores for each of `tiles`. Those beyond a tile's records are infinite.
-    fn score_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], scores: &mut Vec<f32>) {
+    /// Appends 16 scores for each of `tiles`. Those beyond a tile's records are infinite. The second
+    /// vector gets the same scores with `margin_share` of their margins added.
+    fn score_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], margin_share: f32, scores: &mut [Vec<f32>; 2]) {
         let record_bytes = queries.format.record_bytes;
         let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
         let lanes = cast::<Lanes, _>(std::array::from_fn(|lane| lane as f32));
         for (index, tile) in tiles.iter().enumerate() {
             prefetch_tiles(tiles, index, distance, record_bytes);
             let count = simd.splat(tile.record_count.into());
-            let values = simd.select_less(lanes, count, score_tile(simd, queries, tile)[0], simd.splat(f32::INFINITY));
-            scores.extend_from_slice(&cast::<_, Lanes>(values));
+            let [values, margins] = score_tile(simd, queries, tile);
+            let values = simd.select_less(lanes, count, values, simd.splat(f32::INFINITY));
+            scores[0].extend_from_slice(&cast::<_, Lanes>(values));
+            scores[1].extend_from_slice(&cast::<_, Lanes>(simd.multiply_add(margins, simd.splat(margin_share), values)));
         }
     }
 }

@@ -27,7 +27,7 @@ use crate::simd::LANE_COUNT;
 use crate::transform::ZEROS;
 
 /// A leaf's score is the distance of a row whose offset from the leaf's mean has this cosine with `y`.
-const LEAF_COSINE: f32 = 0.4;
+pub const LEAF_COSINE: f32 = 0.4;
 /// The error of the int8 projection of a row and of its centroid, relative to their norm.
 const PROJECTION_ERROR: f32 = 0.025;
 /// The query's tail counts as at least this share of `|y|²`, which covers the rounding of the axes.
@@ -179,6 +179,18 @@ impl<'a> Anchors<'a> {
             (anchor.distance.sqrt() - radius).max(0.0).powi(2)
         };
         distance - 2.0 * self.deviation_count * anchor.input_deviation
+    }
+
+    /// Returns the margin in the score of a leaf whose rows are `relative_spread` times as far from their
+    /// mean as the query is from the centroid. Under dot, the query counts with the length of a row.
+    #[inline]
+    pub fn compute_leaf_margin(&self, index: u32, list: &List, relative_spread: f32) -> f32 {
+        let (anchor, mut scale) = (self.get_anchor(index), self.query.get_product_weight());
+        if self.query.is_dot {
+            let norms = self.query.model.get_centroid_norms(list.centroid as usize);
+            scale *= norms.uncentered.hypot(list.max_radius);
+        }
+        scale * LEAF_COSINE * relative_spread * anchor.squared_norm
     }
 
     /// Orders `lists` of outliers as partitions are ordered. Each follows the index of its segment.
@@ -425,7 +437,7 @@ pub fn score_list_leaves(anchors: &mut Anchors<'_>, list: &List, content: &[u8])
         anchors.format,
     );
     let (mut tiles, mut scores, leaf_count) =
-        (Vec::new(), Vec::new(), list.count_leaves() as usize);
+        (Vec::new(), Default::default(), list.count_leaves() as usize);
     push_tiles(
         &content[list.byte_offset as usize..],
         leaf_count,
@@ -437,7 +449,8 @@ pub fn score_list_leaves(anchors: &mut Anchors<'_>, list: &List, content: &[u8])
         .query
         .model
         .kernels
-        .score_tiles(&anchors.get_leaf_queries(), &tiles, &mut scores);
+        .score_tiles(&anchors.get_leaf_queries(), &tiles, 0.0, &mut scores);
+    let [mut scores, _] = scores;
     scores.truncate(leaf_count);
     scores
 }

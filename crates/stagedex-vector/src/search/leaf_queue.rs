@@ -2,15 +2,23 @@
 
 use stagedex_core::Result;
 
-use super::anchors::push_tiles;
-use super::open_segment::{ContentBatch, OpenFile};
+use super::anchors::{LEAF_COSINE, push_tiles};
+use super::open_segment::{ContentBatch, OpenFile, OpenSegment};
 use super::rescore::Rescorer;
+use super::selected_count::SelectedCount;
 use crate::item::Item;
-use crate::list::List;
-use crate::simd::LANE_COUNT;
+use crate::list::{List, ListFormat};
+use crate::simd::{Kernels, LANE_COUNT};
 
 /// A threshold is estimated from a sample in which about this many scores are below it.
 const SAMPLED_RANK: usize = 64;
+/// The usual score ranks wide leaves before tight ones whose rows are nearer, so a leaf is also scanned if
+/// its score at this cosine is within the bound.
+const NEAR_LEAF_COSINE: f32 = 0.1;
+/// The share of a leaf's margin by which that score exceeds the usual one.
+const NEAR_MARGIN_SHARE: f32 = 1.0 - NEAR_LEAF_COSINE / LEAF_COSINE;
+/// A leaf is tight if its spread is at most this share of the query's distance from the centroid.
+const MAX_TIGHT_SPREAD: f32 = 0.55;
 /// Bounds the work between two checks of the cancellation, and the bytes that are read at once.
 const MAX_BATCH_LIST_COUNT: usize = 1024;
 
@@ -22,6 +30,8 @@ pub struct OpenList<'a> {
     pub file: &'a OpenFile<'a>,
     /// No row of the list is nearer.
     pub min_distance: f32,
+    /// The largest margin in the score of a tight leaf.
+    pub max_tight_margin: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -29,22 +39,36 @@ pub struct Leaf {
     /// An index into [`LeafQueue::lists`].
     pub list: u32,
     pub index: u32,
+    /// Whether its rows are much nearer to each other than to the query, as the chunks of a document are.
+    pub is_tight: bool,
 }
 
 #[derive(Default)]
 pub struct LeafQueue<'a> {
     pub lists: Vec<OpenList<'a>>,
-    /// Infinite for the leaves that were taken, and for padding.
-    scores: Vec<f32>,
-    /// The first leaf of each [`LANE_COUNT`] scores.
-    first_leaves: Vec<Leaf>,
+    /// At [`LEAF_COSINE`] and at [`NEAR_LEAF_COSINE`]. The first is infinite for the leaves that were taken,
+    /// and both are for padding.
+    scores: [Vec<f32>; 2],
+    /// The list and the index of the first leaf of each [`LANE_COUNT`] scores.
+    first_leaves: Vec<(u32, u32)>,
     pub leaf_count: usize,
     pub taken_count: usize,
     /// The squared norm of the query's shortest residual, and the centroid that gives it.
     pub nearest_centroid: Option<Item>,
+    pub opened_rows: SelectedCount,
+    pub scanned_rows: SelectedCount,
 }
 
 impl<'a> LeafQueue<'a> {
+    /// The first round is expected to open `opened_count` selected rows, and to scan `leaf_share` of them.
+    pub fn new(opened_count: f32, leaf_share: f32) -> Self {
+        Self {
+            opened_rows: SelectedCount::new(opened_count),
+            scanned_rows: SelectedCount::new(leaf_share.min(1.0) * opened_count),
+            ..Self::default()
+        }
+    }
+
     /// Adds the leaves of those `lists` that their radius does not exclude. Each list follows the index
     /// of its segment. A uniform list has no leaves, and goes to `rescorer` at once.
     pub fn open_lists(
@@ -67,6 +91,8 @@ impl<'a> LeafQueue<'a> {
                 self.nearest_centroid = Some(self.nearest_centroid.map_or(item, |it| it.min(item)));
                 let min_distance = anchors.compute_min_distance(anchor, list);
                 if min_distance > rescorer.pool.bound {
+                    self.opened_rows.add_pruned_rows(list.row_count as usize);
+                    self.scanned_rows.add_pruned_rows(list.row_count as usize);
                     continue;
                 }
                 if list.is_uniform != 0 {
@@ -81,15 +107,19 @@ impl<'a> LeafQueue<'a> {
                     list,
                     file,
                     min_distance,
+                    max_tight_margin: anchors.compute_leaf_margin(anchor, list, MAX_TIGHT_SPREAD),
                 });
             }
+            let (format, list_count) = (anchors.format, opened.len());
+            let samples = self.sample_lists(list_count, rescorer.segments, &format, &mut batch)?;
             let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(4 * opened.len()));
             let record_bytes = anchors.format.leaves.record_bytes;
-            for (content, (list, anchor, leaf_count)) in batch
-                .read_contents(context.files(), &mut buffers)?
-                .into_iter()
-                .zip(opened)
-            {
+            let contents = batch.read_contents(context.files(), &mut buffers)?;
+            for (content, (segment, lane)) in contents[list_count..].iter().zip(samples) {
+                self.opened_rows
+                    .push_sample(segment, format.get_row_word(content, lane));
+            }
+            for (content, (list, anchor, leaf_count)) in contents.into_iter().zip(opened) {
                 push_tiles(
                     content,
                     leaf_count as usize,
@@ -100,7 +130,7 @@ impl<'a> LeafQueue<'a> {
                 self.first_leaves.extend(
                     (0..leaf_count)
                         .step_by(LANE_COUNT)
-                        .map(|index| Leaf { list, index }),
+                        .map(|index| (list, index)),
                 );
                 self.leaf_count += leaf_count as usize;
                 rescorer.ranking.statistics.scanned_bytes +=
@@ -109,11 +139,62 @@ impl<'a> LeafQueue<'a> {
             rescorer.query.model.kernels.score_tiles(
                 &anchors.get_leaf_queries(),
                 &tiles,
+                NEAR_MARGIN_SHARE,
                 &mut self.scores,
             );
             rescorer.rescore_uniform_lists(&uniform_lists)?;
         }
         Ok(())
+    }
+
+    /// Counts the rows of the last `list_count` lists, and adds the tile of each sample to `batch`. Returns
+    /// the segment and the lane of each.
+    fn sample_lists<'b>(
+        &mut self,
+        list_count: usize,
+        segments: &[OpenSegment<'_>],
+        format: &ListFormat,
+        batch: &mut ContentBatch<'b>,
+    ) -> Result<Vec<(u32, usize)>>
+    where
+        'a: 'b,
+    {
+        let (mut samples, mut positions) = (Vec::new(), Vec::new());
+        for opened in &self.lists[self.lists.len() - list_count..] {
+            let (segment, list) = (&segments[opened.segment as usize], opened.list);
+            let rows = self.opened_rows.add_rows(segment, list, 0..list.row_count);
+            positions.extend(rows.map(|row| list.first_position.wrapping_add(row)));
+            if let Some(prefilter) = &opened.file.prefilter
+                && !positions.is_empty()
+            {
+                let range = format.locate_rows(list, 0..list.row_count);
+                opened.file.file.check_range(&range)?;
+                prefilter.retain_positions(&mut positions);
+            }
+            for position in positions.drain(..) {
+                let row = position.wrapping_sub(list.first_position);
+                let start = row - row % LANE_COUNT as u32;
+                let tile = start..list.row_count.min(start.saturating_add(LANE_COUNT as u32));
+                batch.push_range(opened.file, format.locate_rows(list, tile))?;
+                samples.push((opened.segment, row as usize % LANE_COUNT));
+            }
+        }
+        Ok(samples)
+    }
+
+    /// Removes and returns the leaves whose scores at [`NEAR_LEAF_COSINE`] are below `limit`.
+    pub fn take_near_leaves(&mut self, limit: f32) -> Vec<Leaf> {
+        let mut taken = Vec::new();
+        Kernels::detect().take_values_below(&mut self.scores[1], limit, &mut taken);
+        let mut leaves = Vec::new();
+        for (position, near_score) in taken {
+            let score = std::mem::replace(&mut self.scores[0][position as usize], f32::INFINITY);
+            if score < f32::INFINITY {
+                leaves.push(self.create_leaf(position, [score, near_score]));
+            }
+        }
+        self.taken_count += leaves.len();
+        leaves
     }
 
     /// Removes about `count` leaves with the lowest scores, and returns them in the order of their
@@ -127,7 +208,7 @@ impl<'a> LeafQueue<'a> {
             // An odd stride samples all lanes alike.
             let stride = (count / SAMPLED_RANK) | 1;
             let mut sample = Vec::from_iter(
-                self.scores
+                self.scores[0]
                     .iter()
                     .step_by(stride)
                     .map(|&it| Item::new(it, 0)),
@@ -139,18 +220,26 @@ impl<'a> LeafQueue<'a> {
                 .next_up();
         }
         let mut taken = Vec::with_capacity(count.min(remaining_count) * 5 / 4);
-        crate::simd::Kernels::detect().take_values_below(&mut self.scores, threshold, &mut taken);
+        Kernels::detect().take_values_below(&mut self.scores[0], threshold, &mut taken);
         self.taken_count += taken.len();
         if is_sorted {
             taken.sort_unstable_by_key(|&(position, score)| Item::new(score, position));
         }
-        let get_leaf = |(position, _): (u32, f32)| {
-            let first = self.first_leaves[position as usize / LANE_COUNT];
-            Leaf {
-                index: first.index + position % LANE_COUNT as u32,
-                ..first
-            }
+        let create_leaf = |(position, score): (u32, f32)| {
+            self.create_leaf(position, [score, self.scores[1][position as usize]])
         };
-        taken.into_iter().map(get_leaf).collect()
+        taken.into_iter().map(create_leaf).collect()
+    }
+
+    /// `position` is that of the leaf's scores.
+    #[inline]
+    fn create_leaf(&self, position: u32, [score, near_score]: [f32; 2]) -> Leaf {
+        let (list, first_index) = self.first_leaves[position as usize / LANE_COUNT];
+        let max_margin = self.lists[list as usize].max_tight_margin;
+        Leaf {
+            list,
+            index: first_index + position % LANE_COUNT as u32,
+            is_tight: near_score - score <= NEAR_MARGIN_SHARE * max_margin,
+        }
     }
 }

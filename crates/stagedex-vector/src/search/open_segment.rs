@@ -96,6 +96,12 @@ impl<'a> OpenSegment<'a> {
         }))
     }
 
+    /// Returns whether there is neither a filter nor a deleted row.
+    #[inline]
+    pub fn selects_all_rows(&self) -> bool {
+        self.candidate_count.is_none() && self.selectivity >= 1.0
+    }
+
     #[inline(always)]
     pub fn get_list_file(&self, list: &List) -> Result<&OpenFile<'a>> {
         match self.partition_files.clone().nth(list.file as usize) {

@@ -1,14 +1,18 @@
 //! The order in which a search probes a model's partitions.
 //!
 //! It is computed in stages of growing length. Each takes the best of the remaining centroids in the
-//! query's nearest groups. It depends only on the model and the query, so one node can compute the
-//! first stages for all shards.
+//! query's nearest groups, by turns of their two scores. It depends only on the model and the
+//! query, so one node can compute the first stages for all shards.
 
-use super::prepared_query::PreparedQuery;
+use super::prepared_query::{PartitionScores, PreparedQuery};
 use crate::item::Item;
 use crate::kernels::DistanceScratch;
 
 const STAGE_GROWTH: usize = 3;
+/// These first partitions are those with the best first score, because a copy of the query is in one of them.
+const FIRST_SCORE_COUNT: usize = 4;
+/// The order then has this many partitions by the first score for each one by the second.
+const FIRST_SCORE_RATIO: usize = 3;
 const MIN_GROUP_COUNT: usize = 12;
 /// A stage compares at least this many centroids for each partition of the order.
 const COMPARED_RATIO: usize = 4;
@@ -23,14 +27,16 @@ pub struct PartitionOrder<'a> {
     query: &'a PreparedQuery<'a>,
     first_length: usize,
     partitions: Vec<u32>,
-    /// Those of `partitions` that another node computed, in ascending order.
-    routed: Vec<u32>,
+    /// For each of `partitions` that this node computed, the scores up to which the order is complete.
+    max_scores: Vec<PartitionScores>,
+    /// By partition, whether it is in `partitions`.
+    is_ordered: Vec<bool>,
     /// Nearest first.
     groups: Vec<Item>,
     compared_group_count: usize,
     compared_count: usize,
-    /// The compared partitions that are not yet in `partitions`.
-    candidates: Vec<Item>,
+    /// The compared partitions that are not yet in `partitions`, with each of their scores.
+    candidates: [Vec<Item>; 2],
 }
 
 impl<'a> PartitionOrder<'a> {
@@ -40,11 +46,12 @@ impl<'a> PartitionOrder<'a> {
             query,
             first_length,
             partitions: routed,
-            routed: Vec::new(),
+            max_scores: Vec::new(),
+            is_ordered: Vec::new(),
             groups: Vec::new(),
             compared_group_count: 0,
             compared_count: 0,
-            candidates: Vec::new(),
+            candidates: Default::default(),
         }
     }
 
@@ -60,6 +67,11 @@ impl<'a> PartitionOrder<'a> {
             );
         }
         &self.partitions[..count]
+    }
+
+    /// Returns the scores up to which the first `count` partitions are complete. No stage may be routed.
+    pub fn get_max_scores(&self, count: usize) -> PartitionScores {
+        self.max_scores[count - 1]
     }
 
     pub fn into_partitions(self) -> Vec<u32> {
@@ -85,8 +97,12 @@ impl<'a> PartitionOrder<'a> {
             self.groups
                 .extend(model.get_routing_groups().rows().zip(0..).map(create_item));
             self.groups.sort_unstable();
-            self.routed.clone_from(&self.partitions);
-            self.routed.sort_unstable();
+            self.is_ordered.resize(model.partition_count(), false);
+            for &partition in &self.partitions {
+                if let Some(is_ordered) = self.is_ordered.get_mut(partition as usize) {
+                    *is_ordered = true;
+                }
+            }
         }
         // A group's centroid does not bound the inner products of its partitions.
         let share = if self.query.is_dot {
@@ -103,10 +119,26 @@ impl<'a> PartitionOrder<'a> {
             self.compare_group(group.id() as usize, &mut scratch);
         }
         let count = length - self.partitions.len();
-        self.candidates.select_nth_unstable(count - 1);
-        self.candidates[..count].sort_unstable();
-        self.partitions
-            .extend(self.candidates.drain(..count).map(Item::id));
+        for candidates in &mut self.candidates {
+            candidates.retain(|it| !self.is_ordered[it.id() as usize]);
+            candidates.select_nth_unstable(count - 1);
+            candidates[..count].sort_unstable();
+        }
+        let mut max_scores = self.max_scores.last().copied().unwrap_or([f32::MIN; 2]);
+        let mut taken_counts = [0; 2];
+        while self.partitions.len() < length {
+            let kind = usize::from(
+                self.partitions.len() >= FIRST_SCORE_COUNT
+                    && FIRST_SCORE_RATIO * taken_counts[1] < taken_counts[0],
+            );
+            let item = self.candidates[kind][taken_counts[kind]];
+            taken_counts[kind] += 1;
+            max_scores[kind] = max_scores[kind].max(item.priority());
+            if !std::mem::replace(&mut self.is_ordered[item.id() as usize], true) {
+                self.partitions.push(item.id());
+                self.max_scores.push(max_scores);
+            }
+        }
     }
 
     fn compare_group(&mut self, group: usize, scratch: &mut DistanceScratch) {
@@ -123,15 +155,13 @@ impl<'a> PartitionOrder<'a> {
         self.compared_group_count += 1;
         self.compared_count += partitions.len();
         let (radius, mut buffer) = (model.typical_squared_radius().sqrt(), Vec::new());
-        self.candidates.reserve(partitions.len());
-        for (partition, &distance) in partitions.zip(distances) {
-            let mut score = distance + query.get_partition_bias(partition);
+        for (partition, &(mut distance)) in partitions.zip(distances) {
             if error > MAX_RELATIVE_ERROR * if query.is_dot { radius } else { distance } {
-                score = query.compute_partition_score(partition as u32, &mut buffer);
+                distance = query.compute_routing_distance(partition, &mut buffer);
             }
-            if self.routed.binary_search(&(partition as u32)).is_err() {
-                self.candidates
-                    .push(Item::new(score.min(f32::MAX), partition as u32));
+            let scores = query.score_partition(partition, distance);
+            for (candidates, score) in self.candidates.iter_mut().zip(scores) {
+                candidates.push(Item::new(score, partition as u32));
             }
         }
     }

@@ -8,6 +8,7 @@ use std::num::NonZero;
 use roaring::RoaringBitmap;
 use stagedex_core::RowAddress;
 
+use super::near_partitions::{NEAR_PARTITION_COUNT, NearPartitions};
 use super::query_vector::Estimate;
 use super::smallest_values::SmallestValues;
 
@@ -15,6 +16,8 @@ use super::smallest_values::SmallestValues;
 const MAX_BIAS_PER_MARGIN: f32 = 0.15;
 /// A bound that is too low by this many standard deviations still leaves most of a row's margin.
 const BOUND_TOLERANCE: f32 = 0.5;
+/// Near rows form groups if there are this many for each independent find.
+const MIN_GROUP_LENGTH: usize = 2;
 
 /// A row whose record is worth reading.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +31,10 @@ pub struct Candidate {
     pub row: u32,
     /// Equal for the rows of one scanned leaf.
     pub leaf: Option<NonZero<u32>>,
+    /// That of the list in which it was scanned.
+    pub centroid: Option<u32>,
+    /// It is also true if the spread of its leaf is unknown.
+    pub is_in_tight_leaf: bool,
 }
 
 impl Candidate {
@@ -38,6 +45,8 @@ impl Candidate {
             segment,
             row,
             leaf: None,
+            centroid: None,
+            is_in_tight_leaf: true,
         }
     }
 }
@@ -54,6 +63,7 @@ pub struct Neighbor {
 struct NearRow {
     distance: f32,
     candidate: Candidate,
+    partition: u32,
     round: u32,
 }
 
@@ -73,6 +83,7 @@ pub struct Pool {
     known_rows: Vec<RoaringBitmap>,
     near_distances: SmallestValues,
     near_rows: Vec<NearRow>,
+    pub near_partitions: NearPartitions,
     /// The number of the current round of probing.
     pub round: u32,
     leaf_count: u32,
@@ -98,6 +109,7 @@ impl Pool {
             known_rows: vec![RoaringBitmap::new(); segment_count],
             near_distances: SmallestValues::new(near_row_count),
             near_rows: Vec::new(),
+            near_partitions: NearPartitions::create_disabled(),
             round: 0,
             leaf_count: 0,
         }
@@ -110,22 +122,45 @@ impl Pool {
             .max(distance.add_deviations(-self.deviation_count))
     }
 
+    /// Returns the largest lower bound that [`Self::may_admit`] accepts.
+    #[inline]
+    pub fn get_scan_bound(&self) -> f32 {
+        self.bound.max(self.near_partitions.limit)
+    }
+
+    /// Returns whether the record of `candidate` is worth reading.
+    #[inline]
+    pub fn may_admit(&self, candidate: &Candidate) -> bool {
+        candidate.lower_bound <= self.bound || self.near_partitions.may_admit(candidate)
+    }
+
     /// Returns whether [`Self::push`] would have any effect.
     #[inline]
-    pub fn admits(&self, candidate: &Candidate, distance: Estimate) -> bool {
+    pub fn admits(&self, candidate: &Candidate, partition: u32, distance: Estimate) -> bool {
+        self.admits_neighbor(candidate, distance)
+            || self
+                .near_partitions
+                .admits(candidate, partition, distance.value)
+    }
+
+    #[inline]
+    fn admits_neighbor(&self, candidate: &Candidate, distance: Estimate) -> bool {
         let is_near =
             distance.value < self.near_distances.limit && candidate.lower_bound <= self.bound;
         (is_near || self.get_lower_bound(candidate, distance) <= self.bound)
             && !self.known_rows[candidate.segment as usize].contains(candidate.row)
     }
 
-    pub fn push(&mut self, neighbor: Neighbor) {
+    /// `partition` is the one that the record of `neighbor` names.
+    pub fn push(&mut self, neighbor: Neighbor, partition: u32) {
         let Neighbor {
             candidate,
             distance,
             ..
         } = neighbor;
-        if !self.admits(&candidate, distance) {
+        self.near_partitions
+            .push(&candidate, partition, distance.value, self.round);
+        if !self.admits_neighbor(&candidate, distance) {
             return;
         }
         self.known_rows[candidate.segment as usize].insert(candidate.row);
@@ -134,6 +169,7 @@ impl Pool {
             self.near_rows.push(NearRow {
                 distance: distance.value,
                 candidate,
+                partition,
                 round: self.round,
             });
         }
@@ -144,6 +180,7 @@ impl Pool {
         self.bound = self
             .bound
             .min(self.upper_estimates.limit.max(self.min_bound));
+        self.near_partitions.apply_bound(self.bound);
         self.tolerated_estimates
             .push(distance.add_deviations(1.0 + BOUND_TOLERANCE));
     }
@@ -185,7 +222,7 @@ impl Pool {
 
     /// Returns the share of the nearest rows that the last `round_count` rounds found. It counts only rows
     /// that would still pass the scan, because later rounds find no others. Those of one leaf are found
-    /// together, and so count as one.
+    /// together, and so count as one. If they form few groups, the share of [`NearPartitions`] counts too.
     pub fn measure_recent_share(&mut self, round_count: u32) -> f32 {
         self.near_rows.retain(|it| {
             it.distance <= self.near_distances.limit && it.candidate.lower_bound <= self.bound
@@ -197,6 +234,24 @@ impl Pool {
         let recent = leaves
             .clone()
             .filter(|rows| rows[0].round + round_count >= self.round);
-        recent.count() as f32 / leaves.count().max(1) as f32
+        let share = recent.count() as f32 / leaves.count().max(1) as f32;
+        if !self.has_few_groups() {
+            return share;
+        }
+        let first_round = self.round.saturating_sub(round_count);
+        share.max(self.near_partitions.measure_share(first_round))
+    }
+
+    /// Returns whether the nearest rows are too few independent finds. A group is a leaf, or the tight
+    /// leaves of a partition.
+    fn has_few_groups(&self) -> bool {
+        let mut groups = Vec::from_iter(self.near_rows.iter().map(|it| {
+            let leaf = it.candidate.leaf.filter(|_| !it.candidate.is_in_tight_leaf);
+            leaf.ok_or(it.partition)
+        }));
+        groups.sort_unstable();
+        groups.dedup();
+        groups.len() < NEAR_PARTITION_COUNT
+            && MIN_GROUP_LENGTH * groups.len() <= self.near_rows.len()
     }
 }

@@ -5,8 +5,15 @@ use std::ops::Deref;
 use super::query_vector::QueryVector;
 use crate::model::VectorModel;
 
-/// Under dot, the cosine with the query that orders partitions by the products of their best rows.
-const PARTITION_COSINE: f32 = 0.3;
+/// The second score of a partition is the distance of a row whose residual has this cosine with the query's.
+const ROW_COSINE: f32 = 0.2;
+/// Under dot, both scores are the products of rows whose residuals have these cosines with the query.
+const DOT_COSINES: [f32; 2] = [0.3, 0.1];
+
+/// The values by which partitions are ordered. The first suits hits that are much nearer to the query than
+/// the other rows of their partitions. The second suits the other hits: the centroid of a wide partition is
+/// nearer than its rows, while that of one document is as far as its rows.
+pub type PartitionScores = [f32; 2];
 
 pub struct PreparedQuery<'a> {
     pub model: &'a VectorModel,
@@ -64,25 +71,27 @@ impl<'a> PreparedQuery<'a> {
         }
     }
 
-    /// Returns what the score of `partition` has beside the distance of its centroid.
+    /// `distance` is that of the partition's centroid in the routing space.
     #[inline]
-    pub fn get_partition_bias(&self, partition: usize) -> f32 {
-        if self.is_dot {
-            -PARTITION_COSINE * self.model.header.squared_radii[partition].sqrt()
+    pub fn score_partition(&self, partition: usize, distance: f32) -> PartitionScores {
+        let squared_radius = self.model.header.squared_radii[partition];
+        let scores = if self.is_dot {
+            DOT_COSINES.map(|cosine| distance - cosine * squared_radius.sqrt())
         } else {
-            0.0
-        }
+            let product = ROW_COSINE * (distance * squared_radius).max(0.0).sqrt();
+            [distance, distance + squared_radius - 2.0 * product]
+        };
+        scores.map(|score| score.min(f32::MAX))
     }
 
-    /// Returns the value by which partitions are ordered.
-    pub fn compute_partition_score(&self, partition: u32, buffer: &mut Vec<f32>) -> f32 {
+    /// Returns the distance of the centroid of `partition` in the routing space.
+    pub fn compute_routing_distance(&self, partition: usize, buffer: &mut Vec<f32>) -> f32 {
         let (kernels, vector) = (self.model.kernels, self.routing_vector());
-        let centroid = &self.model.get_code_centroid(partition as usize, buffer)[..vector.len()];
-        let distance = if self.is_dot {
+        let centroid = &self.model.get_code_centroid(partition, buffer)[..vector.len()];
+        if self.is_dot {
             -kernels.compute_dot(vector, centroid)
         } else {
             kernels.compute_squared_distance(vector, centroid)
-        };
-        distance + self.get_partition_bias(partition as usize)
+        }
     }
 }

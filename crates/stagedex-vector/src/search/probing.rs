@@ -10,6 +10,7 @@ use stagedex_index::get_file_key;
 
 use super::anchors::Anchors;
 use super::leaf_queue::LeafQueue;
+use super::near_partitions::NearPartitions;
 use super::open_segment::OpenSegment;
 use super::partition_order::PartitionOrder;
 use super::pool::Pool;
@@ -18,7 +19,8 @@ use super::query_vector::MAX_PRECISE_DISTANCE;
 use super::ranking::Ranking;
 use super::request::VectorQuery;
 use super::rescore::Rescorer;
-use super::scan::{scan_best_leaves, scan_lists};
+use super::rounds::{scan_leaf_round, scan_list_round};
+use super::scan::scan_best_leaves;
 use super::search_width::{
     choose_leaf_share, count_probes, estimate_widening, get_first_route_length, get_listed_share,
 };
@@ -215,25 +217,37 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         } else {
             min_fraction / 4.0
         };
+        if fraction < 1.0 {
+            let count_rows = |it: &OpenSegment<'_>| it.selectivity * it.metadata.copy_count as f64;
+            let row_count = segments.iter().map(count_rows).sum::<f64>() as f32;
+            self.queue = LeafQueue::new(fraction / shape.get_leaf_share() * row_count, leaf_share);
+        }
         while !self.search_listed_rows(expected_fraction.max(SQRT_2 * fraction).into())? {
             if self.probe_count == 0 && fraction < 1.0 {
+                self.follow_near_partitions();
                 let lists = self.find_lists(WHOLE_PARTITION_COUNT);
                 self.queue.open_lists(&lists, &mut self.rescorer)?;
                 scan_best_leaves(&mut self.queue, usize::MAX, &mut self.rescorer)?;
                 fraction = fraction.max(self.queue.taken_count as f32 / leaf_count);
             }
             let lists = self.find_lists(count_probes(metadata, fraction.into()));
-            if leaf_share >= 1.0 {
-                scan_lists(&lists, &mut self.rescorer)?;
+            let is_round = if leaf_share >= 1.0 {
+                scan_list_round(&mut self.queue, &lists, &mut self.rescorer)?
             } else {
                 let count = if fraction < 1.0 {
                     (fraction * leaf_count).ceil() as usize
                 } else {
                     usize::MAX
                 };
-                self.queue.open_lists(&lists, &mut self.rescorer)?;
-                scan_best_leaves(&mut self.queue, count, &mut self.rescorer)?;
-            }
+                let has_later_lists = self.probe_count < metadata.partition_count;
+                scan_leaf_round(
+                    &mut self.queue,
+                    &lists,
+                    has_later_lists,
+                    count,
+                    &mut self.rescorer,
+                )?
+            };
             if self.probe_count == metadata.partition_count
                 && self.queue.taken_count == self.queue.leaf_count
             {
@@ -244,7 +258,8 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             } else {
                 1.0
             };
-            if self.finish_round(0, fraction / usual_fraction)
+            if is_round
+                && self.finish_round(0, fraction / usual_fraction)
                 && 1.01 * fraction >= widening * min_fraction
             {
                 return self.probe_outliers(fraction * leaf_count);
@@ -270,7 +285,13 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             lists.extend(outlier_lists.iter().map(|list| (index, list)));
         }
         self.rescorer.anchors.sort_lists(&mut lists);
-        let (mut queue, first_round) = (LeafQueue::default(), self.rescorer.pool.round);
+        let (mut queue, first_round) = (
+            LeafQueue::new(
+                self.queue.opened_rows.get_estimate() * work_ratio / 2.0,
+                query.model.shape.get_leaf_share(),
+            ),
+            self.rescorer.pool.round,
+        );
         let (mut lists, mut leaf_count) = (&lists[..], (work_ratio * scanned_count / 2.0).max(1.0));
         loop {
             let mut missing_count =
@@ -281,15 +302,22 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 is_needed
             });
             let (opened, later) = lists.split_at(opened.count());
-            queue.open_lists(opened, &mut self.rescorer)?;
-            scan_best_leaves(&mut queue, leaf_count as usize, &mut self.rescorer)?;
+            let (count, rescorer) = (leaf_count as usize, &mut self.rescorer);
+            let is_round = scan_leaf_round(&mut queue, opened, !later.is_empty(), count, rescorer)?;
             if later.is_empty() && queue.taken_count == queue.leaf_count
-                || self.finish_round(first_round, 1.0)
+                || is_round && self.finish_round(first_round, 1.0)
             {
                 return Ok(());
             }
             (lists, leaf_count) = (later, leaf_count * SQRT_2);
         }
+    }
+
+    /// Only a search that the stopping rule ends needs this.
+    fn follow_near_partitions(&mut self) {
+        let (query, pool) = (self.rescorer.query, &mut self.rescorer.pool);
+        pool.near_partitions = NearPartitions::new(query, self.order.get_nearest(1)[0]);
+        pool.near_partitions.apply_bound(pool.bound);
     }
 
     fn is_outlier_query(&mut self) -> bool {
@@ -311,7 +339,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
     }
 
     /// Lists the selected rows if that is faster than probing `fraction`, and returns whether it did. The
-    /// same rule ends their rescoring, in order of their partitions' distances.
+    /// same rule ends their rescoring, in order of their partitions' scores.
     fn search_listed_rows(&mut self, fraction: f64) -> Result<bool> {
         let Some(rows) = self
             .selected_rows
@@ -328,17 +356,31 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         {
             return self.rescorer.rescore_candidates(&rows).map(|()| true);
         }
-        let (mut order, first_round) = (
-            self.rescorer.score_partitions(&rows)?,
-            self.rescorer.pool.round,
-        );
-        let (mut start, mut count) = (0, min_count / 2.0);
+        if self.probe_count == 0 {
+            self.follow_near_partitions();
+        }
+        let scores = self.rescorer.score_partitions(&rows)?;
+        let mut orders = [0, 1].map(|kind| {
+            Vec::from_iter(
+                scores
+                    .iter()
+                    .zip(0..)
+                    .map(|(it, index)| Item::new(it[kind], index)),
+            )
+        });
+        let (first_round, mut is_taken) = (self.rescorer.pool.round, vec![false; rows.len()]);
+        // The rows that probing has scanned would give rounds that find nothing.
+        let scanned_count = self.queue.scanned_rows.get_estimate();
+        let (mut start, mut count) = (0, scanned_count.max(min_count / 2.0));
         loop {
-            let end = rows.len().min(count as usize);
-            order[start..].select_nth_unstable(end - start - 1);
-            self.rescorer.rescore_candidates(&Vec::from_iter(
-                order[start..end].iter().map(|it| rows[it.id() as usize]),
-            ))?;
+            let (end, mut batch) = (rows.len().min(count as usize), Vec::new());
+            for order in &mut orders {
+                order[start..].select_nth_unstable(end - start - 1);
+                let indexes = order[start..end].iter().map(|it| it.id() as usize);
+                let indexes = indexes.filter(|&it| !std::mem::replace(&mut is_taken[it], true));
+                batch.extend(indexes.map(|it| rows[it]));
+            }
+            self.rescorer.rescore_candidates(&batch)?;
             if end == rows.len() || self.finish_round(first_round, count / min_count) {
                 return Ok(true);
             }

@@ -10,7 +10,7 @@ use stagedex_core::Result;
 use super::anchors::Anchors;
 use super::open_segment::{ContentBatch, OpenSegment, read_records};
 use super::pool::{Candidate, Neighbor, Pool};
-use super::prepared_query::PreparedQuery;
+use super::prepared_query::{PartitionScores, PreparedQuery};
 use super::query_vector::Estimate;
 use super::ranking::Ranking;
 use super::refine::Refiner;
@@ -84,41 +84,51 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
 
     /// The lower bounds of `candidates` ascend.
     pub fn rescore_candidates(&mut self, mut candidates: &[Candidate]) -> Result<()> {
-        let mut admitted = Vec::new();
+        let (mut batch, mut admitted) = (Vec::new(), Vec::new());
         loop {
             self.ranking.context.check_cancellation()?;
-            let count = candidates.partition_point(|it| it.lower_bound <= self.pool.bound);
-            let count = count.min(match self.is_reading {
+            let max_count = match self.is_reading {
                 false => LOADED_BATCH_LENGTH,
                 true if self.pool.bound.is_finite() => MAX_BATCH_LENGTH,
                 true => (2 * self.ranking.limit).clamp(LOADED_BATCH_LENGTH, MAX_BATCH_LENGTH),
-            });
-            let Some(batch) = candidates.split_off(..count).filter(|it| !it.is_empty()) else {
-                return Ok(());
             };
-            let estimates = batch.iter().copied().zip(self.estimate_distances(batch)?);
+            let scan_bound = self.pool.get_scan_bound();
+            batch.clear();
+            while batch.len() < max_count
+                && let Some(&candidate) = candidates.split_off_first()
+                && candidate.lower_bound <= scan_bound
+            {
+                if self.pool.may_admit(&candidate) {
+                    batch.push(candidate);
+                }
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+            let estimates = batch.iter().copied().zip(self.estimate_distances(&batch)?);
             admitted.clear();
-            admitted.extend(
-                estimates.filter(|(candidate, distance)| self.pool.admits(candidate, *distance)),
-            );
+            admitted.extend(estimates.filter(|(candidate, (distance, partition))| {
+                self.pool.admits(candidate, *partition, *distance)
+            }));
             for run in admitted.chunk_by(|a, b| a.0.segment == b.0.segment) {
                 let addresses = self.segments[run[0].0.segment as usize]
                     .select_rows(run.iter().map(|it| it.0.row))?;
-                for (&(candidate, distance), address) in run.iter().zip(addresses) {
+                for (&(candidate, (distance, partition)), address) in run.iter().zip(addresses) {
                     if let Some(address) = address {
-                        self.push_neighbor(Neighbor {
+                        let neighbor = Neighbor {
                             candidate,
                             address,
                             distance,
-                        })?;
+                        };
+                        self.push_neighbor(neighbor, partition)?;
                     }
                 }
             }
         }
     }
 
-    fn push_neighbor(&mut self, neighbor: Neighbor) -> Result<()> {
-        self.pool.push(neighbor);
+    fn push_neighbor(&mut self, neighbor: Neighbor, partition: u32) -> Result<()> {
+        self.pool.push(neighbor, partition);
         let max_count = 2 * self.ranking.limit + MAX_EXTRA_ROW_COUNT;
         if self.pool.neighbors.len() < 2 * max_count {
             return Ok(());
@@ -152,9 +162,9 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         Ok(records)
     }
 
-    /// Returns the distance of each candidate's partition in the routing space, with the candidate's index.
-    /// The model must have a projection.
-    pub fn score_partitions(&mut self, candidates: &[Candidate]) -> Result<Vec<Item>> {
+    /// Returns the scores of each candidate's partition. The model must have a projection, and another
+    /// metric than dot.
+    pub fn score_partitions(&mut self, candidates: &[Candidate]) -> Result<Vec<PartitionScores>> {
         let (model, vector, mut scores) = (
             self.query.model,
             self.query.routing_vector(),
@@ -172,34 +182,33 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
                 Vec::new(),
             );
             let records = self.read_records(batch, &mut buffers)?;
-            let centroids = records
-                .iter()
-                .filter_map(|it| model.get_compact_centroid(read_partition(it) as usize));
-            records
-                .iter()
-                .for_each(|it| model.prefetch_routing_centroid(read_partition(it) as usize));
-            for centroid in centroids {
-                scores.push(Item::new(
-                    centroid.projected.compute_distance(model.kernels, vector),
-                    scores.len() as u32,
-                ));
+            let partitions = records.iter().map(|it| read_partition(it) as usize);
+            partitions
+                .clone()
+                .for_each(|it| model.prefetch_routing_centroid(it));
+            for partition in partitions {
+                let centroid = model.get_compact_centroid(partition);
+                let centroid = centroid.expect("the model has a projection").projected;
+                let distance = centroid.compute_distance(model.kernels, vector);
+                scores.push(self.query.score_partition(partition, distance));
             }
         }
         self.ranking.statistics.scanned_bytes += (scores.len() * vector.len()) as u64;
         Ok(scores)
     }
 
-    fn estimate_distances(&mut self, candidates: &[Candidate]) -> Result<Vec<Estimate>> {
+    /// Returns the distance and the partition of each of `candidates`.
+    fn estimate_distances(&mut self, candidates: &[Candidate]) -> Result<Vec<(Estimate, u32)>> {
         let (model, mut buffers) = (self.query.model, Vec::new());
         let records = self.read_records(candidates, &mut buffers)?;
         self.ranking.statistics.rescored_row_count += records.len() as u64;
+        let partitions = records.iter().map(|record| read_partition(record));
         if model.shape.is_projected {
-            return Ok(self.anchors.score_records(&records));
+            let distances = self.anchors.score_records(&records);
+            return Ok(distances.into_iter().zip(partitions).collect());
         }
-        Ok(records
-            .iter()
-            .map(|record| score_residual(self.query, record))
-            .collect())
+        let distances = records.iter().map(|it| score_residual(self.query, it));
+        Ok(distances.zip(partitions).collect())
     }
 
     /// Rescores the first selected rows of those uniform `lists` whose vector may be a hit. Their rows
@@ -230,8 +239,8 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         let candidates = Vec::from_iter(lists.iter().zip(first_rows).map(create_candidate));
         let mut estimates =
             Vec::from_iter(self.estimate_distances(&candidates)?.into_iter().zip(lists));
-        estimates.sort_by(|a, b| a.0.value.total_cmp(&b.0.value));
-        for (distance, &(segment, list)) in estimates {
+        estimates.sort_by(|a, b| a.0.0.value.total_cmp(&b.0.0.value));
+        for ((distance, _), &(segment, list)) in estimates {
             if distance.add_deviations(-self.pool.deviation_count) <= self.pool.bound {
                 self.rescore_first_copies(segment, list)?;
             }

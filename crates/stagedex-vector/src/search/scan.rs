@@ -6,11 +6,12 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 use stagedex_core::Result;
 
-use super::leaf_queue::{LeafQueue, OpenList};
+use super::leaf_queue::{Leaf, LeafQueue, OpenList};
 use super::open_segment::ContentBatch;
 use super::pool::Candidate;
 use super::request::SearchStatistics;
 use super::rescore::Rescorer;
+use super::selected_count::SelectedCount;
 use crate::kernels::{ScannedRow, Tile};
 use crate::list::{EXTRA_COPY_BIT, LEAF_ROW_COUNT, List, ListFormat};
 use crate::simd::LANE_COUNT;
@@ -32,12 +33,21 @@ pub fn scan_best_leaves<'a>(
     total_count: usize,
     rescorer: &mut Rescorer<'a, '_, '_>,
 ) -> Result<()> {
-    let mut scanned_count = queue.taken_count;
+    let scanned_count = queue.taken_count;
     let leaves = queue.take_best(
         total_count.saturating_sub(scanned_count),
         scanned_count == 0,
     );
-    let mut leaves = &leaves[..];
+    scan_leaves(queue, &leaves, scanned_count, rescorer)
+}
+
+/// Scans `leaves`, which were taken from `queue` after `scanned_count` others.
+pub fn scan_leaves<'a>(
+    queue: &mut LeafQueue<'a>,
+    mut leaves: &[Leaf],
+    mut scanned_count: usize,
+    rescorer: &mut Rescorer<'a, '_, '_>,
+) -> Result<()> {
     while !leaves.is_empty() {
         rescorer.ranking.context.check_cancellation()?;
         let count = (3 * scanned_count)
@@ -46,11 +56,14 @@ pub fn scan_best_leaves<'a>(
         let mut ranges = Vec::with_capacity(count);
         for leaf in &leaves[..count] {
             let list = &queue.lists[leaf.list as usize];
+            let rows = list.list.get_leaf_rows(leaf.index);
             if list.min_distance <= rescorer.pool.bound {
-                ranges.push((list, list.list.get_leaf_rows(leaf.index)));
+                ranges.push((list, rows, leaf.is_tight));
+            } else {
+                queue.scanned_rows.add_pruned_rows(rows.len());
             }
         }
-        scan_ranges(&ranges, rescorer)?;
+        scan_ranges(&ranges, &mut queue.scanned_rows, rescorer)?;
         (leaves, scanned_count) = (&leaves[count..], scanned_count + count);
     }
     Ok(())
@@ -60,6 +73,7 @@ pub fn scan_best_leaves<'a>(
 /// without selected rows needs no anchor.
 pub fn scan_lists<'a>(
     mut lists: &[(u32, &'a List)],
+    scanned_rows: &mut SelectedCount,
     rescorer: &mut Rescorer<'a, '_, '_>,
 ) -> Result<()> {
     while !lists.is_empty() {
@@ -78,11 +92,13 @@ pub fn scan_lists<'a>(
                 list,
                 file,
                 min_distance: f32::NEG_INFINITY,
+                max_tight_margin: f32::INFINITY,
             });
             row_count += u64::from(list.row_count);
         }
         scan_ranges(
-            &Vec::from_iter(opened.iter().map(|it| (it, 0..it.list.row_count))),
+            &Vec::from_iter(opened.iter().map(|it| (it, 0..it.list.row_count, true))),
+            scanned_rows,
             rescorer,
         )?;
         rescorer.rescore_uniform_lists(&uniform_lists)?;
@@ -90,12 +106,12 @@ pub fn scan_lists<'a>(
     Ok(())
 }
 
-/// Rows of a list that start a tile.
-type ListRange<'a, 'b> = (&'b OpenList<'a>, Range<u32>);
+/// Rows of a list that start a tile, and whether their leaves may be tight.
+type ListRange<'a, 'b> = (&'b OpenList<'a>, Range<u32>, bool);
 
 /// Returns the positions of the rows in their file.
 #[inline]
-fn get_positions((list, rows): &ListRange<'_, '_>) -> Range<usize> {
+fn get_positions((list, rows, _): &ListRange<'_, '_>) -> Range<usize> {
     let first = list.list.first_position as usize;
     first + rows.start as usize..first + rows.end as usize
 }
@@ -110,7 +126,7 @@ fn apply_prefilters<'a, 'b, 'c>(
 ) -> Result<Vec<(&'c ListRange<'a, 'b>, Option<u32>)>> {
     let mut selected = Vec::with_capacity(list_ranges.len());
     let (mut upcoming, mut prefetched_count) = (list_ranges.iter(), 0);
-    for range @ (list, rows) in list_ranges {
+    for range @ (list, rows, _) in list_ranges {
         let Some(prefilter) = &list.file.prefilter else {
             selected.push((range, None));
             continue;
@@ -142,17 +158,23 @@ fn apply_prefilters<'a, 'b, 'c>(
 
 fn scan_ranges<'a>(
     list_ranges: &[ListRange<'a, '_>],
+    scanned_rows: &mut SelectedCount,
     rescorer: &mut Rescorer<'a, '_, '_>,
 ) -> Result<()> {
     let (bound, anchors, statistics) = (
-        rescorer.pool.bound,
+        rescorer.pool.get_scan_bound(),
         &mut rescorer.anchors,
         &mut rescorer.ranking.statistics,
     );
     let mut masks = Vec::new();
     let selected = apply_prefilters(list_ranges, &anchors.format, &mut masks, statistics)?;
+    let count_rows = |(_, rows, _): &ListRange<'_, '_>| rows.len();
+    scanned_rows.add_rejected_rows(
+        list_ranges.iter().map(count_rows).sum::<usize>()
+            - selected.iter().map(|it| count_rows(it.0)).sum::<usize>(),
+    );
     let mut batch = ContentBatch::with_capacity(selected.len());
-    for ((list, rows), _) in &selected {
+    for ((list, rows, _), _) in &selected {
         batch.push_range(
             list.file,
             anchors.format.locate_rows(list.list, rows.clone()),
@@ -160,20 +182,22 @@ fn scan_ranges<'a>(
     }
 
     anchors.limit_memory();
-    let indexes = anchors.find_indexes(selected.iter().map(|((list, _), _)| list.list.centroid));
+    let indexes = anchors.find_indexes(selected.iter().map(|((list, ..), _)| list.list.centroid));
     let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
     let contents = batch.read_contents(rescorer.ranking.context.files(), &mut buffers)?;
     let record_bytes = anchors.format.rows.record_bytes;
-    // The segment of each leaf. A tile's tag is an index into this.
+    // The segment, the centroid and the tightness of each leaf. A tile's tag is an index into this.
     let mut leaves = Vec::with_capacity(selected.len());
     let (tile_masks, mut row_count, mut record_count) = (cast_slice::<_, u16>(&masks), 0, 0);
-    for ((&((list, rows), start), anchor), content) in selected.iter().zip(indexes).zip(contents) {
+    for ((&((list, rows, is_tight), start), anchor), content) in
+        selected.iter().zip(indexes).zip(&contents)
+    {
         for index in 0..rows.len().div_ceil(LANE_COUNT) {
             let mask = start.map_or(u16::MAX, |start| {
                 tile_masks[start as usize * TILES_PER_MASK + index]
             });
             if (index * LANE_COUNT).is_multiple_of(LEAF_ROW_COUNT as usize) {
-                leaves.push(list.segment);
+                leaves.push((list.segment, list.list.centroid, *is_tight));
             }
             if mask == 0 {
                 continue;
@@ -206,8 +230,19 @@ fn scan_ranges<'a>(
         .kernels
         .scan_tiles(&anchors.get_row_queries(), &tiles, bound, &mut rows);
 
+    for (&((list, rows, _), start), content) in selected.iter().zip(&contents) {
+        let segment = &rescorer.segments[list.segment as usize];
+        let masks = start.map(|start| &masks[start as usize..]);
+        for row in scanned_rows.add_rows(segment, list.list, rows.clone()) {
+            let index = (row - rows.start) as usize;
+            if masks.is_none_or(|masks| masks[index / 64] >> (index % 64) & 1 != 0) {
+                scanned_rows.push_sample(list.segment, anchors.format.get_row_word(content, index));
+            }
+        }
+    }
+
     // A filter tests the rows of one segment together, perhaps with one read.
-    let get_segment = |row: &ScannedRow| leaves[row.tag as usize];
+    let get_segment = |row: &ScannedRow| leaves[row.tag as usize].0;
     rows.sort_by_key(get_segment);
     let first_leaf = rescorer.pool.number_leaves(leaves.len());
     let mut candidates = Vec::with_capacity(rows.len());
@@ -218,8 +253,11 @@ fn scan_ranges<'a>(
             margin: it.margin,
             segment: get_segment(it),
             leaf: NonZero::new(first_leaf.wrapping_add(it.tag)),
+            centroid: Some(leaves[it.tag as usize].1),
+            is_in_tight_leaf: leaves[it.tag as usize].2,
             row: it.row_word & !EXTRA_COPY_BIT,
         });
+        let found = found.filter(|it| rescorer.pool.may_admit(it));
         if segment.rows.selectivity() < MAX_FILTER_FIRST_SELECTIVITY
             && list_ranges[0].0.file.prefilter.is_none()
         {

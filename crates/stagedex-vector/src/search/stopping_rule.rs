@@ -2,7 +2,8 @@
 //!
 //! The calibrated minimum is scanned, and the last doublings of the work found only a small share of the
 //! nearest rows. The rows that are still missing are then about as few, whatever the query, the filter and
-//! the limit are. `journal/vector-search-cost.md` has the measurements.
+//! the limit are, because [`super::rounds`] makes each round a larger sample of the selected rows.
+//! `journal/vector-search-cost.md` has the measurements.
 
 use super::open_segment::{OpenSegment, count_copies};
 use super::pool::Pool;
