@@ -15,7 +15,7 @@ use stagedex_recall_gate::{
 
 /// Prints the vector index's recall and its mean cost for a query, for each case and filter.
 ///
-/// A line starts with FAIL if a recall is under 0.95.
+/// A line starts with FAIL if a recall is under 0.95, or if 1% of its queries have no true hit.
 #[derive(Parser)]
 struct Arguments {
     /// Regular expressions, of which a case's name must match one [default: all cases]

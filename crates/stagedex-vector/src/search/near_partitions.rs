@@ -66,7 +66,7 @@ impl NearPartitions {
     pub fn may_admit(&self, candidate: &Candidate) -> bool {
         let distance = Self::get_min_distance(candidate);
         let is_as_near =
-            |it: &BestRow| Some(it.partition) == candidate.centroid && it.distance <= distance;
+            |it: &BestRow| candidate.origin.has_centroid(it.partition) && it.distance <= distance;
         distance < self.limit && !self.rows.iter().any(is_as_near)
     }
 

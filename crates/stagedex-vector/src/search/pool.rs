@@ -19,6 +19,27 @@ const BOUND_TOLERANCE: f32 = 0.5;
 /// Near rows form groups if there are this many for each independent find.
 const MIN_GROUP_LENGTH: usize = 2;
 
+/// The centroid of the list in which a row was scanned, and whether its leaf may be tight. They share a
+/// word, because a search can hold all rows of a dense append as candidates.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanOrigin(u32);
+
+impl ScanOrigin {
+    const UNKNOWN: Self = Self(u32::MAX);
+
+    pub fn new(centroid: u32, is_tight: bool) -> Self {
+        Self(centroid << 1 | u32::from(is_tight))
+    }
+
+    pub fn has_centroid(self, centroid: u32) -> bool {
+        self.0 >> 1 == centroid
+    }
+
+    fn is_tight(self) -> bool {
+        self.0 & 1 != 0
+    }
+}
+
 /// A row whose record is worth reading.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -31,10 +52,7 @@ pub struct Candidate {
     pub row: u32,
     /// Equal for the rows of one scanned leaf.
     pub leaf: Option<NonZero<u32>>,
-    /// That of the list in which it was scanned.
-    pub centroid: Option<u32>,
-    /// It is also true if the spread of its leaf is unknown.
-    pub is_in_tight_leaf: bool,
+    pub origin: ScanOrigin,
 }
 
 impl Candidate {
@@ -45,8 +63,7 @@ impl Candidate {
             segment,
             row,
             leaf: None,
-            centroid: None,
-            is_in_tight_leaf: true,
+            origin: ScanOrigin::UNKNOWN,
         }
     }
 }
@@ -246,7 +263,10 @@ impl Pool {
     /// leaves of a partition.
     fn has_few_groups(&self) -> bool {
         let mut groups = Vec::from_iter(self.near_rows.iter().map(|it| {
-            let leaf = it.candidate.leaf.filter(|_| !it.candidate.is_in_tight_leaf);
+            let leaf = it
+                .candidate
+                .leaf
+                .filter(|_| !it.candidate.origin.is_tight());
             leaf.ok_or(it.partition)
         }));
         groups.sort_unstable();

@@ -8,7 +8,7 @@ use stagedex_core::Result;
 
 use super::leaf_queue::{Leaf, LeafQueue, OpenList};
 use super::open_segment::ContentBatch;
-use super::pool::Candidate;
+use super::pool::{Candidate, ScanOrigin};
 use super::request::SearchStatistics;
 use super::rescore::Rescorer;
 use super::selected_count::SelectedCount;
@@ -186,7 +186,7 @@ fn scan_ranges<'a>(
     let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
     let contents = batch.read_contents(rescorer.ranking.context.files(), &mut buffers)?;
     let record_bytes = anchors.format.rows.record_bytes;
-    // The segment, the centroid and the tightness of each leaf. A tile's tag is an index into this.
+    // The segment and the origin of each leaf. A tile's tag is an index into this.
     let mut leaves = Vec::with_capacity(selected.len());
     let (tile_masks, mut row_count, mut record_count) = (cast_slice::<_, u16>(&masks), 0, 0);
     for ((&((list, rows, is_tight), start), anchor), content) in
@@ -197,7 +197,7 @@ fn scan_ranges<'a>(
                 tile_masks[start as usize * TILES_PER_MASK + index]
             });
             if (index * LANE_COUNT).is_multiple_of(LEAF_ROW_COUNT as usize) {
-                leaves.push((list.segment, list.list.centroid, *is_tight));
+                leaves.push((list.segment, ScanOrigin::new(list.list.centroid, *is_tight)));
             }
             if mask == 0 {
                 continue;
@@ -253,8 +253,7 @@ fn scan_ranges<'a>(
             margin: it.margin,
             segment: get_segment(it),
             leaf: NonZero::new(first_leaf.wrapping_add(it.tag)),
-            centroid: Some(leaves[it.tag as usize].1),
-            is_in_tight_leaf: leaves[it.tag as usize].2,
+            origin: leaves[it.tag as usize].1,
             row: it.row_word & !EXTRA_COPY_BIT,
         });
         let found = found.filter(|it| rescorer.pool.may_admit(it));
@@ -271,5 +270,6 @@ fn scan_ranges<'a>(
             candidates.extend(found);
         }
     }
+    drop(rows);
     rescorer.rescore_in_order(&candidates)
 }
