@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stagedex_core::{Fragment, Segment};
-use stagedex_table::{Index, Manifest, find_size_limit, is_lowest_tier, select_merged_segments};
+use stagedex_table::{
+    Index, Manifest, SegmentSize, find_size_limit, is_lowest_tier, select_shard_merge,
+};
 
 use crate::sharding::{ShardFragments, ShardMap, count_live_bytes, fold_shards};
 
@@ -85,9 +87,15 @@ pub(crate) fn select_fragments(
     }
     let mut selection = Vec::new();
     for (shard_index, (mut fragments, segments)) in shards {
-        let uncovered_row_count = fragments.iter().map(|f| f.count_live_rows()).sum();
-        let row_counts = Vec::from_iter(segments.iter().map(|&(_, row_count)| row_count));
-        for position in select_merged_segments(uncovered_row_count, &row_counts) {
+        let uncovered = SegmentSize {
+            row_count: fragments.iter().map(|f| f.count_live_rows()).sum(),
+            fragment_count: fragments.len() as u64,
+        };
+        let sizes = Vec::from_iter(segments.iter().map(|&(segment, row_count)| SegmentSize {
+            row_count,
+            fragment_count: segment.fragment_ids.len(),
+        }));
+        for position in select_shard_merge(Some(uncovered), &sizes) {
             fragments.extend(iterate_live_fragments(manifest, segments[position].0).cloned());
         }
         if !fragments.is_empty() {

@@ -14,6 +14,25 @@ const MIN_TIER_ROW_COUNT: u64 = 4096;
 /// Larger segments are never merged: new rows would wait too long, and a rebuild retrains too.
 pub const MAX_MERGED_SEGMENT_ROW_COUNT: u64 = 16 << 20;
 
+/// Each fragment costs a merge two requests or more, which take as long as indexing this many rows.
+const FRAGMENT_ROW_COUNT: u64 = 1024;
+
+/// Of a segment, or of the uncovered fragments of a shard.
+#[derive(Clone, Copy)]
+pub struct SegmentSize {
+    /// Without deleted rows.
+    pub row_count: u64,
+    pub fragment_count: u64,
+}
+
+impl SegmentSize {
+    /// In rows.
+    fn compute_merge_cost(self) -> u64 {
+        let fragment_count = self.fragment_count.min(self.row_count);
+        self.row_count.max(fragment_count * FRAGMENT_ROW_COUNT)
+    }
+}
+
 pub fn compute_merge_tier(row_count: u64) -> u32 {
     (row_count / MIN_TIER_ROW_COUNT)
         .max(1)
@@ -44,7 +63,7 @@ pub fn find_size_limit(sizes: impl Iterator<Item = u64>, max_free_size: u64) -> 
 ///
 /// Above the lowest tier, a merge at least doubles the size of a row's segment. That bounds both the
 /// repeated work and the remaining segments by the logarithm of the appended rows.
-pub fn select_merged_segments(new_row_count: u64, row_counts: &[u64]) -> Vec<usize> {
+fn select_merged_segments(new_row_count: u64, row_counts: &[u64]) -> Vec<usize> {
     let new_size = (new_row_count > 0).then_some(new_row_count);
     let sizes = || row_counts.iter().copied().chain(new_size);
     let lowest_sizes = || sizes().filter(|&size| is_lowest_tier(size));
@@ -64,20 +83,36 @@ pub fn select_merged_segments(new_row_count: u64, row_counts: &[u64]) -> Vec<usi
     Vec::from_iter((0..row_counts.len()).filter(|&index| row_counts[index] <= limit))
 }
 
+/// Returns the indexes in `segments`, which are those of one shard, to merge with each other and with
+/// the `uncovered` fragments.
+///
+/// It applies [`select_merged_segments`] to their rows, and again to the cost of the selected ones. No
+/// compaction runs during a build, so a segment of few rows may have any number of fragments.
+pub fn select_shard_merge(uncovered: Option<SegmentSize>, segments: &[SegmentSize]) -> Vec<usize> {
+    let row_counts = Vec::from_iter(segments.iter().map(|it| it.row_count));
+    let mut costs = vec![u64::MAX; segments.len()];
+    for index in select_merged_segments(uncovered.map_or(0, |it| it.row_count), &row_counts) {
+        costs[index] = segments[index].compute_merge_cost();
+    }
+    select_merged_segments(uncovered.map_or(0, SegmentSize::compute_merge_cost), &costs)
+}
+
 impl Manifest {
     /// Returns the most segments that one shard of an index has beyond those that merges may leave.
     pub fn count_unmerged_segments(&self) -> u32 {
-        let (layout, mut shards) = (self.compute_layout(), BTreeMap::<_, Vec<u64>>::new());
+        let (layout, mut shards) = (self.compute_layout(), BTreeMap::<_, Vec<_>>::new());
         for (position, index) in self.indexes.iter().enumerate() {
             let segments = index.segments.iter().map(|entry| &entry.segment);
             for (segment, row_count) in segments.zip(layout.count_segment_rows(position)) {
                 let key = (position, segment.shard_index);
-                shards.entry(key).or_default().push(row_count);
+                let size = SegmentSize {
+                    row_count,
+                    fragment_count: segment.fragment_ids.len(),
+                };
+                shards.entry(key).or_default().push(size);
             }
         }
-        let counts = shards
-            .values()
-            .map(|it| select_merged_segments(0, it).len());
+        let counts = shards.values().map(|it| select_shard_merge(None, it).len());
         counts.max().unwrap_or(0).saturating_sub(MERGE_FACTOR - 1) as u32
     }
 }
@@ -151,6 +186,27 @@ mod tests {
         assert_eq!(
             select_merged_segments(0, &[1_000_000, 1, 1, 1, 1]),
             [1, 2, 3, 4]
+        );
+    }
+
+    #[test]
+    fn many_fragments_exclude_their_segment_and_include_no_other() {
+        let select_merge = |sizes: &[(u64, u64)]| {
+            let sizes = sizes
+                .iter()
+                .map(|&(row_count, fragment_count)| SegmentSize {
+                    row_count,
+                    fragment_count,
+                });
+            select_shard_merge(None, &Vec::from_iter(sizes))
+        };
+        assert_eq!(
+            select_merge(&[(17_000, 1), (15, 15), (1, 1), (1, 1), (1, 1)]),
+            [1, 2, 3, 4]
+        );
+        assert_eq!(
+            select_merge(&[(17_000, 1), (99, 99), (1, 1), (1, 1), (1, 1)]),
+            [2, 3, 4]
         );
     }
 

@@ -40,8 +40,8 @@ pub use head::Head;
 pub(crate) use head::MAX_BUILD_OUTCOME_BYTES;
 pub use manifest::{Index, IndexSegment, Manifest, SegmentId};
 pub use merge_tiers::{
-    MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, compute_merge_tier, find_size_limit,
-    is_lowest_tier, select_merged_segments,
+    MAX_MERGED_SEGMENT_ROW_COUNT, MERGE_FACTOR, SegmentSize, compute_merge_tier, find_size_limit,
+    is_lowest_tier, select_shard_merge,
 };
 pub use replacement::{Replacement, Resolution, WriteDetails};
 pub use restores::RestoreRecord;

@@ -1,6 +1,8 @@
 //! Rows that are appended between builds.
 
-use stagedex_build::BuildState;
+use std::collections::BTreeSet;
+
+use stagedex_build::{BuildRequest, BuildState, PublishMode};
 use stagedex_table::Settings;
 
 use crate::builds::fixture::*;
@@ -122,5 +124,40 @@ fn merge_that_finishes_tasks_outlasts_the_orphan_timeout() {
         assert!(!merge_ids.is_empty());
         cluster.sleep(timeout * 5 / 4).await;
         assert_eq!(list_open_ids(), merge_ids);
+    });
+}
+
+/// No compaction replaces the fragments of the appends while the build is open.
+#[test]
+fn merges_beside_a_staged_build_read_each_fragment_a_few_times() {
+    run_scenario(AUTO_INDEXED, async |cluster| {
+        cluster.time_build().await;
+        let request = BuildRequest {
+            publish: PublishMode::Manual,
+            ..BuildRequest::default()
+        };
+        let status = cluster.submit_request(TABLE, &request).await.unwrap();
+        cluster
+            .expect_state(&status.build_id, BuildState::Staged)
+            .await;
+        let (mut segment_ids, mut read_count) = (BTreeSet::new(), 0);
+        for append_count in 1..=240 {
+            cluster.append_fragment(1).await;
+            cluster.sleep(LEASE_TIMEOUT).await;
+            let manifest = cluster.load_latest_manifest(TABLE).await.unwrap();
+            let segments = &manifest.indexes[0].segments;
+            for entry in segments.iter().filter(|it| segment_ids.insert(it.id)) {
+                read_count += entry.segment.fragment_ids.len();
+            }
+            assert!(segments.len() <= 8 && manifest.count_unmerged_segments() == 0);
+            if append_count == 48 || append_count == 240 {
+                assert!(
+                    read_count <= 10 * append_count,
+                    "{append_count}: {read_count}"
+                );
+            }
+        }
+        let manifest = cluster.verify_latest().await;
+        assert!(is_fully_covered(&manifest));
     });
 }

@@ -1,0 +1,73 @@
+"""Workers merge the key lookups of a large table, so that no write does."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from harness.waiting import wait_for
+from stagedex import ScalarIndex
+
+
+def create_rows(keys):
+    return pa.table({"id": np.asarray(keys, np.int32), "is_listed": np.ones(len(keys), bool)})
+
+
+def append_interleaved_keys(table, file_count, file_row_count):
+    """Give all files the same range of keys, as unordered keys do."""
+    for index in range(file_count):
+        table.add(create_rows(np.arange(file_row_count) * file_count + index))
+
+
+def count_lookup_bytes(table):
+    return sum(it["size_bytes"] for it in table.list_files() if it["path"].endswith("keys"))
+
+
+def count_store_bytes(node):
+    return node.sum_metric("store_read_bytes_total") + node.sum_metric("store_written_bytes_total")
+
+
+def measure_upsert(node, table, keys):
+    """Return the bytes that `node` reads and writes for an upsert."""
+    start_bytes = count_store_bytes(node)
+    assert table.upsert(create_rows(keys))["row_count"] == len(keys)
+    return count_store_bytes(node) - start_bytes
+
+
+@pytest.mark.parametrize("file_count", [10, 40])
+def test_workers_merge_the_key_lookups_of_separate_appends(testbed, file_count):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_rows([-1]), ScalarIndex("is_listed"))
+    append_interleaved_keys(table, file_count, 100_000)
+    # A search may scan up to five files.
+    min_bytes = 8 * (file_count - 5) * 100_000
+    wait_for("the key lookups", lambda: count_lookup_bytes(table) >= min_bytes)
+    wait_for("a cheap upsert", lambda: measure_upsert(coordinator, table, [500_000]) < 3_000_000)
+    assert table.describe()["row_count"] == file_count * 100_000 + 1
+    assert table.verify()["ok"]
+
+
+def test_write_leaves_a_large_merge_of_key_lookups_to_the_workers(testbed):
+    coordinator = testbed.start_coordinator()
+    worker = testbed.start_worker(store_proxy=True)
+    table = coordinator.create_table(create_rows([-1]), ScalarIndex("is_listed"))
+    worker.store_proxy.refuse_requests()
+    append_interleaved_keys(table, 12, 100_000)
+    for key in range(8):
+        table.upsert(create_rows([key, 1_000_000 + key]))
+    assert count_lookup_bytes(table) < 100_000
+    worker.store_proxy.clear_fault()
+    wait_for("the key lookups", lambda: count_lookup_bytes(table) >= 5_600_000)
+    table.upsert(create_rows(np.arange(0, 1_200_000, 997)))
+    assert table.describe()["row_count"] == 1_200_001
+
+
+def test_build_writes_key_lookups_that_exceed_the_memory_of_one_thread(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker(thread_count=4, memory_limit_mib=1024)
+    table = coordinator.create_table(auto_index=False)
+    # Each of two lookups needs 137 MiB, and half of a thread's share is below that.
+    append_interleaved_keys(table, 18, 2_000_000)
+    status = table.create_index(ScalarIndex("is_listed")).wait()
+    assert "key_lookup" in [stage["name"] for stage in status["stages"]]
+    assert measure_upsert(coordinator, table, [500_000]) < 3_000_000
+    assert table.describe()["row_count"] == 36_000_000
