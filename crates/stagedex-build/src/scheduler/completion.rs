@@ -6,7 +6,7 @@ use std::time::Duration;
 use stagedex_core::{Error, ErrorKind, Result, TaskOutput};
 
 use super::fleet::SIDELINE_FAILURE_COUNT;
-use super::{Attempt, DEFERRED_PRIORITY, Effect, Scheduler, TaskKey, WorkerId};
+use super::{Attempt, Effect, Scheduler, TaskKey, WorkerId};
 use crate::{
     AcceptedAttempt, AttemptId, AttemptOutcome, AttemptRecord, AttemptTimes, BuildScope,
     LeaderMessage, LeaseId, LogEntry,
@@ -181,10 +181,10 @@ impl Scheduler {
 
     pub(super) fn occupy_slot(&mut self, attempt: &Attempt, heartbeat_interval: Duration) {
         self.ready_tasks[attempt.priority].add_attempt(attempt.source);
-        self.deferred_attempt_count += u64::from(attempt.priority == DEFERRED_PRIORITY);
+        self.slot_counts.add_attempt(attempt.slot_priority);
         self.fleet.update_worker(attempt.worker, |worker| {
             worker.leases.insert(attempt.id.lease);
-            worker.lease_counts_by_priority[attempt.priority] += 1;
+            worker.lease_counts_by_priority[attempt.slot_priority] += 1;
             worker.used_memory_bytes += attempt.memory_bytes;
             worker.heartbeat_interval = heartbeat_interval;
             worker.suspect_at = worker.suspect_at.min(worker.compute_deadline(self.now));
@@ -194,10 +194,10 @@ impl Scheduler {
     pub(super) fn release_slot(&mut self, lease: LeaseId) {
         let attempt = self.attempts.remove(&lease).expect("the attempt exists");
         self.ready_tasks[attempt.priority].remove_attempt(attempt.source);
-        self.deferred_attempt_count -= u64::from(attempt.priority == DEFERRED_PRIORITY);
+        self.slot_counts.remove_attempt(attempt.slot_priority);
         self.fleet.update_worker(attempt.worker, |worker| {
             worker.leases.remove(&lease);
-            worker.lease_counts_by_priority[attempt.priority] -= 1;
+            worker.lease_counts_by_priority[attempt.slot_priority] -= 1;
             worker.used_memory_bytes -= attempt.memory_bytes;
             worker.suspect_at = worker.compute_deadline(self.now);
         });

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::fleet::{Demand, Liveness, Placement, Vacancy};
+use super::merge_share::get_task_priority;
 use super::ready_queue::{ReadyTask, Source};
 use super::{
-    Attempt, Build, DEFERRED_PRIORITY, Effect, PRIORITY_COUNT, Scheduler, StartedTask, TaskKey,
-    WorkerId,
+    Attempt, Build, DEFERRED_PRIORITY, EXCESS_MERGE_PRIORITY, Effect, PRIORITY_COUNT, Scheduler,
+    StartedTask, TaskKey, URGENT_PRIORITY, WorkerId,
 };
 use crate::protocol::FILE_CHECK_STAGE;
 use crate::{AttemptId, AttemptProgress, LeaderMessage, Lease, LeaseId};
@@ -44,14 +45,14 @@ impl Scheduler {
         };
         let stage = &job.plan.graph.stages[job.get_stage_index(key.task.task)];
         let priority = if build.is_auto_index {
-            PRIORITY_COUNT - 1
+            URGENT_PRIORITY
         } else if build.is_deferred && !build.is_publishing {
             DEFERRED_PRIORITY
         } else if job.plan.is_catch_up {
             // It is a chain of few tasks, which would otherwise run alone after all others.
             PRIORITY_COUNT - 2
         } else {
-            (usize::from(stage.priority) + 1).min(PRIORITY_COUNT - 2)
+            (usize::from(stage.priority) + EXCESS_MERGE_PRIORITY + 1).min(PRIORITY_COUNT - 2)
         };
         let source = Source {
             build: key.build,
@@ -68,8 +69,11 @@ impl Scheduler {
     pub(super) fn dispatch_tasks(&mut self) {
         let mut reserved_memory_bytes = self.dispatch_isolated_task();
         for priority in (0..PRIORITY_COUNT).rev() {
-            let mut min_build = 0;
-            while let Some((build, task)) = self.ready_tasks[priority].get_first_task(min_build) {
+            let (queue, mut min_build) = (get_task_priority(priority), 0);
+            while let Some((build, task)) = self.ready_tasks[queue].get_first_task(min_build) {
+                if priority == URGENT_PRIORITY && !self.can_run_urgent_merge() {
+                    break;
+                }
                 if self.isolations.contains_key(&build) {
                     min_build = build + 1;
                     continue;
@@ -95,7 +99,7 @@ impl Scheduler {
                     }
                 };
                 // A lease changes which task is first.
-                self.ready_tasks[priority].remove_first_task(min_build);
+                self.ready_tasks[queue].remove_first_task(min_build);
                 if let Some(worker) = worker {
                     self.grant_lease(key, priority, worker);
                 }
@@ -153,13 +157,17 @@ impl Scheduler {
                 .any(|(id, worker)| worker.failure_count == 0 && !excluded_workers.contains(&id));
         // A task that shares a thread could instead start on the next idle one. That costs time
         // only near the end of the queue.
-        let later_count = (self.ready_tasks[priority].count_tasks() as u64).saturating_sub(1);
+        let later_count =
+            (self.ready_tasks[get_task_priority(priority)].count_tasks() as u64).saturating_sub(1);
         let backlog_per_thread = later_count / self.fleet.count_threads().max(1);
+        // It would compute before the build's task whose thread it shares.
+        let delays_build =
+            priority == EXCESS_MERGE_PRIORITY && self.slot_counts.has_build_attempts();
         Some(self.fleet.find_worker(&Demand {
             priority,
             memory_bytes,
             reserved_memory_bytes,
-            worst_vacancy: if backlog_per_thread > 0 && !build.is_deferred {
+            worst_vacancy: if backlog_per_thread > 0 && !build.is_deferred && !delays_build {
                 Vacancy::Shared(backlog_per_thread as u32)
             } else {
                 Vacancy::Preempted
@@ -176,7 +184,8 @@ impl Scheduler {
                 && build.conflicts_with(other)
                 && self.now < other.progressed_at + DEFERRAL_TIMEOUT
         };
-        self.deferred_attempt_count < self.get_speculation_limit(SPECULATION_THREAD_DIVISOR)
+        self.slot_counts.count_deferred_attempts()
+            < self.get_speculation_limit(SPECULATION_THREAD_DIVISOR)
             && !self.builds.values().any(is_ahead)
     }
 
@@ -195,7 +204,8 @@ impl Scheduler {
     }
 
     /// Leases the runnable task `key` to `worker`.
-    pub(super) fn grant_lease(&mut self, key: TaskKey, priority: usize, worker: WorkerId) {
+    pub(super) fn grant_lease(&mut self, key: TaskKey, slot_priority: usize, worker: WorkerId) {
+        let priority = get_task_priority(slot_priority);
         let heartbeat_interval = self.get_heartbeat_interval();
         // An attempt runs alone if it occupies all memory of its worker.
         let isolated_worker = self
@@ -234,6 +244,7 @@ impl Scheduler {
             worker,
             stage: lease.stage.clone(),
             priority,
+            slot_priority,
             source: Source {
                 build: key.build,
                 fragment_id: job.find_first_fragment(key.task.task),

@@ -13,6 +13,7 @@ mod dispatch;
 mod fleet;
 mod isolation;
 mod liveness;
+mod merge_share;
 mod ready_queue;
 mod views;
 
@@ -25,6 +26,7 @@ use stagedex_core::Error;
 use self::crashes::{DisconnectCounts, LossHistory, PendingLoss};
 use self::fleet::Fleet;
 use self::isolation::Isolation;
+use self::merge_share::SlotCounts;
 use self::ready_queue::{ReadyQueue, Source};
 use crate::{
     AttemptCounters, AttemptId, AttemptProgress, AttemptRecord, AttemptTimes, AttemptTotals,
@@ -35,10 +37,12 @@ use crate::{
 pub use self::builds::NewBuild;
 pub use self::views::FleetSummary;
 
-/// The tasks of a deferred build have the lowest priority, and those of `auto_index` the highest.
-/// Stage priorities are clamped to the ten values between them.
-const PRIORITY_COUNT: usize = 12;
+/// The tasks of a deferred build have the lowest priority, and merges the next or the highest: see
+/// [`merge_share`]. Stage priorities are clamped to the ten values between those two.
+const PRIORITY_COUNT: usize = 13;
 const DEFERRED_PRIORITY: usize = 0;
+const EXCESS_MERGE_PRIORITY: usize = 1;
+const URGENT_PRIORITY: usize = PRIORITY_COUNT - 1;
 
 /// Identifies a worker's connection.
 pub type WorkerId = u64;
@@ -123,6 +127,8 @@ struct Attempt {
     worker: WorkerId,
     stage: String,
     priority: usize,
+    /// Lower than `priority` for a merge that is not urgent.
+    slot_priority: usize,
     source: Source,
     memory_bytes: u64,
     started_at: Duration,
@@ -160,8 +166,7 @@ pub struct Scheduler {
     ready_tasks: [ReadyQueue; PRIORITY_COUNT],
     /// Tasks to make ready again, by time.
     delayed_tasks: BTreeSet<(Duration, TaskKey)>,
-    /// The number of `attempts` with [`DEFERRED_PRIORITY`].
-    deferred_attempt_count: u64,
+    slot_counts: SlotCounts,
     /// In the order of their times.
     pending_losses: VecDeque<PendingLoss>,
     disconnect_counts: DisconnectCounts,
@@ -189,7 +194,7 @@ impl Scheduler {
             attempts: BTreeMap::new(),
             ready_tasks: Default::default(),
             delayed_tasks: BTreeSet::new(),
-            deferred_attempt_count: 0,
+            slot_counts: SlotCounts::default(),
             pending_losses: VecDeque::new(),
             disconnect_counts: DisconnectCounts::default(),
             isolations: BTreeMap::new(),

@@ -344,6 +344,79 @@ fn higher_priority_does_not_wait_for_a_full_fleet() {
     assert_eq!(harness.list_placements()[8..], [(0, 1), (1, 2)]);
 }
 
+/// Adds a build of `task_count` independent tasks, and makes it the one whose log the harness flushes.
+fn add_tasks(harness: &mut Harness, is_auto_index: bool, task_count: usize, memory_bytes: u64) {
+    let (transaction, name) = [("2-1", "build"), ("3-1", "merge")][usize::from(is_auto_index)];
+    let tasks = vec![create_task(0, 0..0, memory_bytes); task_count];
+    let build = NewBuild {
+        is_auto_index,
+        logged: LoggedBuild::from_entries([create_plan(tasks)]),
+        ..create_build(transaction, name)
+    };
+    harness.key = harness.scheduler.add_build(harness.now, build);
+    harness.collect_leases();
+}
+
+fn is_merge(lease: &Lease) -> bool {
+    lease.scope.transaction.number == 3
+}
+
+/// Returns a harness whose only build is complete.
+fn create_idle_harness(worker_count: usize) -> Harness {
+    let workers = vec![MEMORY_BYTES; worker_count];
+    let mut harness = Harness::new(&workers, vec![create_task(0, 0..0, 1)]);
+    harness.finish_lease(0, Ok(()));
+    harness.flush_log();
+    harness
+}
+
+#[test]
+fn merges_and_a_build_both_progress_whichever_starts_first() {
+    for worker_count in [1, 2, 8] {
+        for memory_bytes in [1, 400, MEMORY_BYTES] {
+            for do_merges_start in [false, true] {
+                let mut harness = create_idle_harness(worker_count);
+                add_tasks(&mut harness, do_merges_start, 2000, memory_bytes);
+                add_tasks(&mut harness, !do_merges_start, 2000, memory_bytes);
+                let mut merge_count = 0;
+                for _ in 0..400 {
+                    merge_count += u32::from(is_merge(&harness.leases[0].1));
+                    harness.finish_lease(0, Ok(()));
+                }
+                let case = (worker_count, memory_bytes, do_merges_start);
+                assert!((40..=240).contains(&merge_count), "{case:?}: {merge_count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn only_task_of_a_build_starts_although_merges_never_end() {
+    for worker_count in [1, 2, 8] {
+        for memory_bytes in [1, MEMORY_BYTES] {
+            let mut harness = create_idle_harness(worker_count);
+            add_tasks(&mut harness, true, 2000, 1);
+            assert!(harness.leases.len() >= 2 * worker_count);
+            add_tasks(&mut harness, false, 1, memory_bytes);
+            for _ in 0..8 * worker_count {
+                let position = harness.leases.iter().position(|(_, it)| is_merge(it));
+                position.inspect(|&position| harness.finish_lease(position, Ok(())));
+            }
+            let has_started = harness.leases.iter().any(|(_, it)| !is_merge(it));
+            assert!(has_started, "{worker_count}, {memory_bytes}");
+        }
+    }
+}
+
+#[test]
+fn merges_take_at_most_half_of_the_threads_of_a_running_build() {
+    let mut harness = create_idle_harness(8);
+    add_tasks(&mut harness, false, 8, 1);
+    add_tasks(&mut harness, true, 2000, 1);
+    let merges = harness.leases.iter().filter(|(_, lease)| is_merge(lease));
+    assert_eq!(merges.count(), 4);
+}
+
 #[test]
 fn large_task_finds_the_only_large_worker() {
     let mut memory_bytes = vec![100; 50];
