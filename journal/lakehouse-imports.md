@@ -6,6 +6,8 @@ A catalogue's source of truth is usually one of these tables. Their directories 
 
 ## Decision
 
+Iceberg's manifests are [no longer read by its crate](lakehouse-metadata.md), to which the section on the crates below refers.
+
 The crates list; our own reader decodes. `delta_kernel` and `iceberg` turn a snapshot into data files, partition values and deletes, in the import's `list` task. `stagedex-lakehouse` translates both into one description. Each later task reduces its file's deletes, of any kind, to a bitmap of positions, and reads the file through a `TableView`, which renames, widens and filters before any validation.
 
 | Option | Why not |

@@ -1,5 +1,7 @@
 //! What the fuzz targets share.
 
+pub mod sample_table;
+
 use std::path::PathBuf;
 
 /// Adds `samples` to the corpus, which is the directory among libFuzzer's arguments.

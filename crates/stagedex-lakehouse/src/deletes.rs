@@ -8,48 +8,52 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use arrow_row::{RowConverter, Rows, SortField};
 use arrow_schema::DataType;
+use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use roaring::RoaringTreemap;
 use stagedex_core::{Error, Result};
 use stagedex_rows::{Input, InputPart, MappedField, MappedType, TableView};
 
 use crate::delta::encode_root;
 use crate::delta_engine::DeltaEngine;
+use crate::memory::HeldMemory;
 use crate::snapshot::{Deletes, TableFile, TableLayout};
-use crate::store::TableStore;
+use crate::store::{TableStore, catch_panic};
 
 /// The field ids that Iceberg reserves for a file of position deletes.
-const PATH_FIELD_ID: i32 = i32::MAX - 101;
+pub(crate) const PATH_FIELD_ID: i32 = i32::MAX - 101;
 const POSITION_FIELD_ID: i32 = i32::MAX - 102;
 /// Deleted values beyond this memory take another pass over the data file's compared columns.
 const MAX_VALUE_SET_BYTES: u64 = 64 << 20;
 /// What a set needs for a value besides its bytes.
 const SET_ENTRY_BYTES: u64 = 64;
+/// The memory of a decoded deletion vector, for each byte of one that has only the smallest containers.
+const VECTOR_EXPANSION: u64 = 16;
+/// A bitmap has a tree node for each 2^32 positions, which its serialized size does not show.
+const MAX_POSITION: u64 = u32::MAX as u64;
 
 /// Returns how the table sees `file`, whose content is `input`. With `part`, the view is valid only for
-/// the rows of that part.
+/// the rows of that part. Also returns the memory of the view.
 pub fn create_view(
     store: &Arc<dyn TableStore>,
     layout: &TableLayout,
     file: &TableFile,
     input: &Input,
     part: Option<&InputPart>,
-) -> Result<TableView> {
+) -> Result<(TableView, HeldMemory)> {
     let mut columns = layout.fields.clone();
     for (index, value) in &file.partition_values {
         columns[*index].set_constant(value.clone());
     }
     let mut deleted_positions = RoaringTreemap::new();
+    let mut memory = HeldMemory::new(store);
     let mut value_files = BTreeMap::<_, Vec<_>>::new();
     for deletes in &file.deletes {
         match deletes {
             Deletes::Vector(vector) => {
-                let count = vector.cardinality().map_err(Error::invalid_input)?;
-                store.require_memory(count.unwrap_or(0).saturating_mul(size_of::<u64>() as u64))?;
-                let (engine, root) = (DeltaEngine(store.clone()), encode_root(&layout.root)?);
-                let positions = vector.get_row_indexes(&engine, &root).map_err(|error| {
-                    Error::invalid_input(format!("the deletion vector of {}: {error}", file.url))
-                })?;
-                deleted_positions.extend(positions.into_iter().flatten());
+                let positions = read_vector(store, layout, vector);
+                let context = format!("the deletion vector of {}", file.url);
+                deleted_positions |= positions.map_err(|error| error.with_context(context))?;
+                hold_positions(&deleted_positions, &mut memory)?;
             }
             Deletes::Positions {
                 url,
@@ -57,7 +61,7 @@ pub fn create_view(
                 data_path,
             } => {
                 let deletes = store.open_parquet(url, *size_bytes)?;
-                add_positions(&deletes, data_path, &mut deleted_positions)?;
+                add_positions(&deletes, data_path, &mut deleted_positions, &mut memory)?;
             }
             Deletes::Values {
                 url,
@@ -93,10 +97,51 @@ pub fn create_view(
         matcher.flush_matches(&mut deleted_positions)?;
     }
     columns.truncate(layout.column_count);
-    Ok(TableView {
+    hold_positions(&deleted_positions, &mut memory)?;
+    let view = TableView {
         columns,
         deleted_positions,
-    })
+    };
+    Ok((view, memory))
+}
+
+fn hold_positions(positions: &RoaringTreemap, memory: &mut HeldMemory) -> Result<()> {
+    // The array of a container doubles as it grows.
+    memory.resize(2 * positions.serialized_size() as u64)
+}
+
+fn read_vector(
+    store: &Arc<dyn TableStore>,
+    layout: &TableLayout,
+    vector: &DeletionVectorDescriptor,
+) -> Result<RoaringTreemap> {
+    let size_bytes = (vector.size_in_bytes as u64).max(vector.path_or_inline_dv.len() as u64);
+    let _memory = HeldMemory::reserve(store, VECTOR_EXPANSION * size_bytes)?;
+    let (engine, root) = (
+        Arc::new(DeltaEngine(store.clone())),
+        encode_root(&layout.root)?,
+    );
+    let positions = catch_panic(|| vector.read(engine, &root).map_err(Error::invalid_input))?;
+    let (row_count, declared_count) = (positions.len(), vector.cardinality);
+    if row_count != declared_count as u64 {
+        let message = format!("it has {row_count} rows, but its table lists {declared_count}");
+        return Err(Error::invalid_input(message));
+    }
+    if positions.max() > Some(MAX_POSITION) {
+        return Err(report_invalid_position());
+    }
+    // `delta_kernel` has another release of `roaring`.
+    let mut encoded = Vec::with_capacity(positions.serialized_size());
+    positions
+        .serialize_into(&mut encoded)
+        .map_err(Error::internal)?;
+    RoaringTreemap::deserialize_from(&encoded[..]).map_err(Error::invalid_input)
+}
+
+fn report_invalid_position() -> Error {
+    Error::invalid_input(format!(
+        "a deleted position is null, negative or greater than {MAX_POSITION}"
+    ))
 }
 
 /// Returns all rows of `input`, with only `columns`.
@@ -107,7 +152,12 @@ fn select_columns(input: &Input, columns: impl IntoIterator<Item = MappedField>)
     })
 }
 
-fn add_positions(deletes: &Input, data_path: &str, positions: &mut RoaringTreemap) -> Result<()> {
+fn add_positions(
+    deletes: &Input,
+    data_path: &str,
+    positions: &mut RoaringTreemap,
+    memory: &mut HeldMemory,
+) -> Result<()> {
     let fields = [
         ("file_path", PATH_FIELD_ID, DataType::Utf8View),
         ("pos", POSITION_FIELD_ID, DataType::Int64),
@@ -126,10 +176,11 @@ fn add_positions(deletes: &Input, data_path: &str, positions: &mut RoaringTreema
         for (path, position) in paths.zip(rows.column(1).as_primitive::<Int64Type>()) {
             if path == Some(data_path) {
                 let position = position.and_then(|position| position.try_into().ok());
-                let invalid = || Error::invalid_input("a deleted position is null or negative");
-                positions.insert(position.ok_or_else(invalid)?);
+                let position = position.filter(|position| *position <= MAX_POSITION);
+                positions.insert(position.ok_or_else(report_invalid_position)?);
             }
         }
+        hold_positions(positions, memory)?;
     }
     Ok(())
 }

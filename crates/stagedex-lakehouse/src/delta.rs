@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType as ArrowType, TimeUnit};
 use delta_kernel::Snapshot;
+use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::StatsOptions;
-use delta_kernel::scan::state::ScanFile;
+use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{DataType, PrimitiveType, StructField};
 use delta_kernel::table_features::ColumnMappingMode;
 use stagedex_core::{Error, Result};
@@ -17,7 +18,7 @@ use url::Url;
 use crate::delta_engine::DeltaEngine;
 use crate::locations::{decode_url, encode_url};
 use crate::snapshot::{Deletes, FileList, TableFile, TableLayout, TableSnapshot};
-use crate::store::TableStore;
+use crate::store::{TableStore, catch_panic};
 
 /// Lists `version`, by default the latest, of the table at `root`.
 pub fn list_delta_snapshot(
@@ -26,7 +27,7 @@ pub fn list_delta_snapshot(
     version: Option<i64>,
     max_file_count: usize,
 ) -> Result<TableSnapshot> {
-    list_files(&DeltaEngine(store), root, version, max_file_count)
+    catch_panic(|| list_files(&DeltaEngine(store), root, version, max_file_count))
         .map_err(|error| error.with_context(format!("Delta Lake table {root}")))
 }
 
@@ -76,11 +77,7 @@ fn list_files(
             url: decode_url(&root_url.join(&file.path).map_err(Error::invalid_input)?)?,
             size_bytes: file.size as u64,
             partition_values: values.collect::<Result<_>>()?,
-            deletes: Vec::from_iter(
-                file.dv_info
-                    .has_vector()
-                    .then_some(Deletes::Vector(file.dv_info.clone())),
-            ),
+            deletes: Vec::from_iter(get_vector(&file.dv_info)?.map(Deletes::Vector)),
         })
     };
     let scan = snapshot
@@ -91,7 +88,7 @@ fn list_files(
         .without_row_transforms()
         .build()
         .map_err(Error::invalid_input)?;
-    let mut files = FileList::new(max_file_count);
+    let mut files = FileList::new(&engine.0, max_file_count);
     for batch in scan.scan_metadata(engine).map_err(Error::invalid_input)? {
         let batch = batch.map_err(Error::invalid_input)?;
         let listed = batch.visit_scan_files(Vec::new(), Vec::push);
@@ -99,11 +96,18 @@ fn list_files(
             files.add_file(describe_file(file)?)?;
         }
     }
-    Ok(files.finish(TableLayout {
+    files.finish(TableLayout {
         column_count: fields.len(),
         fields,
         root: root.clone(),
-    }))
+    })
+}
+
+/// Only the serialized form of `info` shows the descriptor. Its own methods expand the bitmap.
+fn get_vector(info: &DvInfo) -> Result<Option<DeletionVectorDescriptor>> {
+    let vector = serde_json::to_value(info)
+        .and_then(|mut info| serde_json::from_value(info["deletion_vector"].take()));
+    vector.map_err(Error::invalid_input)
 }
 
 fn map_field(field: &StructField, mode: ColumnMappingMode) -> Result<MappedField> {
@@ -174,7 +178,7 @@ fn parse_partition_value(text: &str, field: &StructField) -> Result<Option<Const
     let reject = || {
         let (name, data_type) = (field.name(), field.data_type());
         Error::invalid_input(format!(
-            "partition {name:?}: {text:.80?} is not of type {data_type}"
+            "partition {name:?}: a value is not of type {data_type}"
         ))
     };
     let primitive = field.data_type().as_primitive_opt().ok_or_else(reject)?;

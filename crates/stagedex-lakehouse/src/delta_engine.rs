@@ -5,22 +5,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use delta_kernel::engine::arrow_conversion::TryFromArrow;
 use delta_kernel::engine::arrow_expression::ArrowEvaluationHandler;
-use delta_kernel::engine::arrow_utils::{
-    RowIndexBuilder, build_json_reorder_indices, fixup_json_read, fixup_parquet_read,
-    json_arrow_schema, ordering_needs_row_indexes, parquet_read_plan,
-};
-use delta_kernel::engine::{parse_json, reader_options};
+use delta_kernel::engine::parse_json;
 use delta_kernel::schema::{SchemaRef, StructType};
 use delta_kernel::{
     Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize,
     FileSlice, FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator,
     ParquetFooter, ParquetHandler, PredicateRef, StorageHandler, keep_listing,
 };
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
 use stagedex_core::Result;
 use url::Url;
 
+use crate::delta_decoding::{decode_checkpoint, decode_commit, open_checkpoint, yield_error};
 use crate::locations::{decode_url, encode_url};
+use crate::memory::HeldMemory;
 use crate::store::{READ_GROUP_SIZE, TableStore};
 
 #[derive(Clone)]
@@ -49,32 +46,21 @@ impl DeltaEngine {
         Ok(self.read_objects(std::slice::from_ref(url))?.remove(0))
     }
 
-    /// Returns the batches that `decode` finds in each of `files`, of which it reads `group_size` at once.
-    fn decode_files(
+    /// Reads `files` at once, and returns their actions.
+    fn decode_commits(
         &self,
         files: &[FileMeta],
-        group_size: usize,
-        decode: impl Fn(Bytes, String) -> KernelResult<FileDataReadResultIterator>
-        + Clone
-        + Send
-        + 'static,
-    ) -> FileDataReadResultIterator {
-        let fail = |error| -> FileDataReadResultIterator { Box::new(std::iter::once(Err(error))) };
-        let list_urls =
-            |group: &[FileMeta]| Vec::from_iter(group.iter().map(|it| it.location.clone()));
-        let (engine, groups) = (
-            self.clone(),
-            Vec::from_iter(files.chunks(group_size).map(list_urls)),
-        );
-        Box::new(groups.into_iter().flat_map(move |urls| {
-            let decode = decode.clone();
-            engine.read_objects(&urls).map_or_else(fail, |contents| {
-                let files = contents.into_iter().zip(urls);
-                Box::new(files.flat_map(move |(content, url)| {
-                    decode(content, url.into()).unwrap_or_else(fail)
-                }))
-            })
-        }))
+        schema: &SchemaRef,
+    ) -> KernelResult<FileDataReadResultIterator> {
+        let urls = Vec::from_iter(files.iter().map(|it| it.location.clone()));
+        let (contents, store, schema) = (self.read_objects(&urls)?, self.0.clone(), schema.clone());
+        let memory = HeldMemory::reserve(&store, contents.iter().map(|it| it.len() as u64).sum());
+        let memory = memory.map_err(KernelError::generic)?;
+        let files = contents.into_iter().zip(urls);
+        Ok(Box::new(files.flat_map(move |(content, url)| {
+            let _memory = &memory;
+            decode_commit(&store, content, url.into(), &schema).unwrap_or_else(yield_error)
+        })))
     }
 }
 
@@ -163,17 +149,13 @@ impl JsonHandler for DeltaEngine {
         schema: SchemaRef,
         _: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
-        Ok(
-            self.decode_files(files, READ_GROUP_SIZE, move |content, location| {
-                let order = build_json_reorder_indices(&schema)?;
-                let batches = arrow_json::ReaderBuilder::new(json_arrow_schema(&schema)?.into())
-                    .with_coerce_primitive(true)
-                    .build(std::io::Cursor::new(content))?;
-                Ok(Box::new(batches.map(move |batch| {
-                    Ok(Box::new(fixup_json_read(batch?, &order, &location)?) as _)
-                })))
-            }),
-        )
+        let groups = Vec::from_iter(files.chunks(READ_GROUP_SIZE).map(<[_]>::to_vec));
+        let engine = self.clone();
+        Ok(Box::new(groups.into_iter().flat_map(move |group| {
+            engine
+                .decode_commits(&group, &schema)
+                .unwrap_or_else(yield_error)
+        })))
     }
 
     fn write_json_file(
@@ -193,26 +175,14 @@ impl ParquetHandler for DeltaEngine {
         schema: SchemaRef,
         _: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
-        Ok(self.decode_files(files, 1, move |content, location| {
-            let metadata = ArrowReaderMetadata::load(&content, reader_options())?;
-            let (order, projection) = parquet_read_plan(&schema, &metadata)?;
-            let row_indexes = ordering_needs_row_indexes(&order)
-                .then(|| RowIndexBuilder::new(metadata.metadata().row_groups()).build());
-            let (mut row_indexes, schema) = (row_indexes.transpose()?, schema.clone());
-            let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
-                .with_projection(projection.unwrap_or_else(parquet::arrow::ProjectionMask::all))
-                .build()?;
-            Ok(Box::new(batches.map(move |batch| {
-                let (row_indexes, location) = (row_indexes.as_mut(), Some(location.as_str()));
-                let rows = fixup_parquet_read(batch?, &order, row_indexes, location, Some(&schema));
-                Ok(Box::new(rows?) as _)
-            })))
-        }))
+        let (store, files) = (self.0.clone(), files.to_vec());
+        Ok(Box::new(files.into_iter().flat_map(move |file| {
+            decode_checkpoint(&store, &file, &schema).unwrap_or_else(yield_error)
+        })))
     }
 
     fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
-        let metadata =
-            ArrowReaderMetadata::load(&self.read_object(&file.location)?, reader_options())?;
+        let (_, metadata) = open_checkpoint(&*self.0, file)?;
         let schema = StructType::try_from_arrow(metadata.schema().as_ref())?.into();
         Ok(ParquetFooter { schema })
     }

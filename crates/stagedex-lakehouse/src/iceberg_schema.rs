@@ -10,6 +10,8 @@ use iceberg::spec::{
 use stagedex_core::{Error, Result};
 use stagedex_rows::{Constant, MappedField, MappedType};
 
+use crate::iceberg_manifests::{PartitionValue, decode_decimal};
+
 /// The names of each field id in files without ids, which were added to the table as they were.
 #[derive(Default)]
 pub(crate) struct FileNames(HashMap<i32, Vec<String>>);
@@ -96,7 +98,45 @@ impl FileNames {
     }
 }
 
-pub(crate) fn convert_literal(literal: &Literal) -> Result<Constant> {
+/// Returns the value that an identity partition gives to `column`.
+pub(crate) fn convert_partition_value(
+    partition: PartitionValue<'_>,
+    column: &NestedField,
+) -> Result<Option<Constant>> {
+    use PrimitiveType as T;
+    let convert = |value| match (column.field_type.as_primitive_type()?, value) {
+        (T::Boolean, value @ Constant::Boolean(_))
+        | (T::Int | T::Long | T::Date, value @ Constant::Integer(_))
+        | (T::Float | T::Double, value @ Constant::Float(_))
+        | (T::Decimal { .. }, value @ Constant::Decimal(_))
+        | (T::String | T::Uuid, value @ Constant::Text(_))
+        | (T::Binary | T::Fixed(_), value @ Constant::Binary(_)) => Some(value),
+        // An `int` is a date from before its column became a timestamp.
+        (
+            T::Time | T::Timestamp | T::Timestamptz | T::TimestampNs | T::TimestamptzNs,
+            value @ Constant::Integer(_),
+        ) if !partition.is_int => Some(value),
+        (T::Decimal { .. }, Constant::Binary(bytes)) => {
+            decode_decimal(&bytes).map(Constant::Decimal)
+        }
+        (T::Uuid, Constant::Binary(bytes)) => {
+            Some(Constant::Uuid(u128::from_be_bytes(bytes.try_into().ok()?)))
+        }
+        _ => None,
+    };
+    let reject = || {
+        let (name, field_type) = (&partition.field.name, &column.field_type);
+        Error::invalid_input(format!(
+            "partition {name:?}: its value is not of type {field_type}"
+        ))
+    };
+    let value = partition
+        .value
+        .map(|value| convert(value).ok_or_else(reject));
+    value.transpose()
+}
+
+fn convert_literal(literal: &Literal) -> Result<Constant> {
     Ok(match literal.as_primitive_literal() {
         Some(PrimitiveLiteral::Boolean(value)) => Constant::Boolean(value),
         Some(PrimitiveLiteral::Int(value)) => Constant::Integer(value.into()),

@@ -211,6 +211,8 @@ pub struct TaskBehavior {
     pub ignores_cancellation: bool,
     /// Whether it replaces its first row with a copy of its second.
     pub duplicates_row: bool,
+    /// The size of the zeros that it returns as its only output.
+    pub metadata_bytes: Option<usize>,
 }
 
 impl Default for TaskBehavior {
@@ -221,6 +223,7 @@ impl Default for TaskBehavior {
             error: None,
             ignores_cancellation: false,
             duplicates_row: false,
+            metadata_bytes: None,
         }
     }
 }
@@ -339,6 +342,12 @@ impl FakeExecutor {
     ) -> Result<TaskOutput> {
         self.spend_time(behavior, control).await;
         behavior.error.clone().map_or(Ok(()), Err)?;
+        if let Some(size_bytes) = behavior.metadata_bytes {
+            return Ok(TaskOutput {
+                metadata: vec![0; size_bytes].into(),
+                ..TaskOutput::default()
+            });
+        }
         if lease.is_file_check() {
             return stagedex_build::run_file_check(&self.store, lease, control).await;
         }

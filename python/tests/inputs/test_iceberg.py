@@ -303,14 +303,24 @@ def test_equality_deletes_apply_only_to_their_partition(source):
     assert source.import_keys() == [0, 3]
 
 
-def test_deletes_of_a_widened_partition_are_refused(source):
-    rows = {"id": [1, 2], "month": pa.array([1, 1], pa.int32())}
+@pytest.mark.parametrize("name", ["sales region", "sales-region", "2024_region", "région"])
+def test_partition_whose_name_avro_escapes_has_its_values_and_its_own_deletes(source, name):
+    rows = {"id": range(4), name: ["eu", "eu", "us", "us"], "size": [1, 2, 1, 2]}
+    source.create_with_rows(rows, [name])
+    assert source.import_rows() == pa.table(rows).to_pylist()
+    source.delete_values({"size": [1]}, ["us"])
+    source.delete_values({name: ["eu"], "size": [2]}, ["eu"])
+    assert source.import_keys() == [0, 3]
+
+
+def test_deletes_apply_to_the_older_files_of_a_widened_partition(source):
+    rows = {"id": [1, 2, 3], "month": pa.array([1, 1, 2], pa.int32())}
     source.create_with_rows(rows, ["month"]).update_schema().update_column(
         "month", LongType()
     ).commit()
-    assert source.import_keys() == [1, 2]
-    source.delete_values({"id": [1]}, [1])
-    source.assert_refused("type was widened")
+    assert source.import_keys() == [1, 2, 3]
+    source.delete_values({"id": [1, 3]}, [1])
+    assert source.import_keys() == [2, 3]
 
 
 def test_position_deletes_apply_by_partition_or_by_the_bounds_of_their_paths(source):
@@ -326,10 +336,26 @@ def test_position_deletes_apply_by_partition_or_by_the_bounds_of_their_paths(sou
     assert source.import_keys() == [1, 2, 4]
 
 
+def test_position_beyond_the_rows_of_any_file_is_refused(source):
+    source.create_with_rows(create_rows([1, 2]))
+    rows = {"file_path": source.list_data_paths(), "pos": [1 << 32]}
+    url = source.write_parquet(rows, POSITION_IDS)
+    source.commit_file(url, DataFileContent.POSITION_DELETES, 1)
+    source.assert_refused("a deleted position")
+
+
 @pytest.mark.parametrize("codec", ["null", "gzip", "zstd"])
 def test_manifest_of_each_codec_is_read(source, codec):
     source.create_with_rows(create_rows([1]), **{"write.avro.compression-codec": codec})
     assert source.import_keys() == [1]
+
+
+def test_table_whose_former_partition_column_was_dropped_is_read(source):
+    iceberg = source.create_with_rows({"id": [1], "region": ["eu"], "size": [5]}, ["region"])
+    iceberg.update_spec().remove_field("region").commit()
+    iceberg.update_schema().delete_column("region").commit()
+    iceberg.append(pa.table({"id": [2], "size": [6]}))
+    assert source.import_rows() == [{"id": 1, "size": 5}, {"id": 2, "size": 6}]
 
 
 @pytest.mark.parametrize("mode", ["upsert", "replace"])

@@ -1,5 +1,7 @@
 """Imports whose metadata is malformed, expands, or arrives damaged."""
 
+import base64
+import gzip
 import json
 import struct
 import uuid
@@ -9,6 +11,9 @@ import pyarrow as pa
 import pytest
 from harness import HANG_TIMEOUT, IMPORT_PREFIX, encode_parquet, poll_until
 from harness.proxies import create_store_error
+from pyroaring import BitMap64
+
+from inputs.test_delta import BITMAP_MAGIC, Z85_FROM_BASE85
 
 ROWS = encode_parquet(pa.table({"id": [1, 2, 3]}))
 ADD = {"path": "rows.parquet", "partitionValues": {}, "size": len(ROWS)}
@@ -111,6 +116,7 @@ class Importer:
             "last-partition-id": 999,
             "default-sort-order-id": 0,
             "sort-orders": [{"order-id": 0, "fields": []}],
+            "properties": {"schema.name-mapping.default": '[{"field-id": 1, "names": ["id"]}]'},
             "current-snapshot-id": 1,
             "snapshots": [snapshot, *others],
         }
@@ -155,6 +161,61 @@ def create_deep_schema():
     return encode_avro(create_record(a=array_type), b"\0")
 
 
+@pytest.mark.parametrize(
+    ("create_list", "expected"),
+    [
+        (lambda: encode_avro(create_record(a="r"), b"\0"), 'refers to "r"'),
+        (create_deep_schema, "levels deep"),
+        (create_null_array, "values for each byte"),
+        (create_deflate_bomb, "--memory-limit"),
+        (lambda: encode_avro("long", b"\xff\xff\xff\xff\x0f0000", "snappy"), "--memory-limit"),
+    ],
+)
+def test_manifest_list_that_expands_fails_its_import(importer, create_list, expected):
+    importer.write_iceberg(create_list())
+    assert expected in importer.run_import()
+
+
+def test_iceberg_table_with_many_snapshots_and_statistics_is_listed_in_little_memory(importer):
+    counts = {"type": "array", "items": create_record("count", key="int", value="long")}
+    file_type = create_record(
+        "file",
+        file_path="string",
+        file_format="string",
+        partition=create_record("partition"),
+        record_count="long",
+        file_size_in_bytes="long",
+        value_counts=counts,
+    )
+    file = b"".join(encode_bytes(it.encode()) for it in [f"{importer.url}/rows.parquet", "PARQUET"])
+    file += encode_long(3) + encode_long(len(ROWS)) + encode_long(5000)
+    file += b"".join(encode_long(index) + b"\2" for index in range(5000)) + b"\0"
+    # The manifest is of format 1, and its only live entry is the last.
+    block = (b"\4" + file) * 999 + b"\2" + file
+    block = pa.compress(block, "snappy", asbytes=True) + struct.pack(">I", zlib.crc32(block))
+    manifest = encode_avro(create_record(status="int", data_file=file_type), block, "snappy", 1000)
+    importer.testbed.write_object("incoming/manifest.avro", manifest)
+    list_type = create_record(manifest_path="string", partition_spec_id="int")
+    manifest_list = encode_avro(
+        list_type, encode_bytes(f"{importer.url}/manifest.avro".encode()) + b"\0"
+    )
+    importer.write_iceberg(manifest_list, gzip.compress, other_snapshot_count=50_000)
+    assert importer.run_import() is None
+    assert importer.table.count_rows() == 3
+
+
+def test_checkpoint_with_a_deep_schema_fails_its_import(importer):
+    importer.write_delta()
+    importer.write_checkpoint(encode_nested_parquet(15_999))
+    assert "levels deep" in importer.run_import()
+
+
+def test_commit_with_a_deep_value_fails_its_import(importer):
+    importer.write_delta()
+    importer.write_commit(1, '{"add": {"path": ' + "[" * 100_000 + "]" * 100_000 + "}}")
+    assert "levels deep" in importer.run_import()
+
+
 @pytest.mark.parametrize("depth", [120, 500])
 def test_delta_schema_that_is_deep_fails_its_import(importer, depth):
     def create_array(element_type):
@@ -162,6 +223,45 @@ def test_delta_schema_that_is_deep_fails_its_import(importer, depth):
 
     importer.write_delta(create_field("deep", nest_value("long", depth, create_array)))
     assert importer.run_import()
+
+
+def test_checkpoint_whose_listing_expands_fails_its_import(testbed):
+    importer = Importer(testbed, memory_limit_mib=1024)
+    actions = importer.write_delta(create_field("region", "string"), partitions=["region"])
+    strings, names = pa.map_(pa.string(), pa.string()), pa.list_(pa.string())
+    protocol_type = {"minReaderVersion": pa.int32(), "minWriterVersion": pa.int32()}
+    protocol_type |= {"readerFeatures": names, "writerFeatures": names}
+    metadata_type = {"id": pa.string(), "schemaString": pa.string(), "partitionColumns": names}
+    metadata_type["format"] = pa.struct({"provider": pa.string(), "options": strings})
+    add_type = {"path": pa.string(), "partitionValues": strings, "size": pa.int64()}
+    add_type |= {"modificationTime": pa.int64(), "dataChange": pa.bool_()}
+    types = {"protocol": protocol_type, "add": add_type}
+    types["metaData"] = metadata_type | {"configuration": strings}
+    schema = pa.schema({name: pa.struct(fields) for name, fields in types.items()})
+    add = ADD | {"partitionValues": {"region": "x" * 10_000}}
+    actions += [{"add": add | {"path": f"{index}.parquet"}} for index in range(15_000)]
+    rows = pa.Table.from_pylist(actions, schema)
+    importer.write_checkpoint(encode_parquet(rows, compression="zstd"))
+    assert "128 MiB of paths and partition values" in importer.run_import()
+
+
+@pytest.mark.parametrize(("cardinality", "expected"), [(1, "lists 1"), (1 << 28, None)])
+def test_deletion_vector_stays_compressed(importer, cardinality, expected):
+    bitmap = BitMap64()
+    bitmap.add_range(2, 2 + (1 << 28))
+    bitmap.run_optimize()
+    content = struct.pack("<I", BITMAP_MAGIC) + bitmap.serialize()
+    text = base64.b85encode(content, pad=True).translate(Z85_FROM_BASE85).decode()
+    vector = {"storageType": "i", "pathOrInlineDv": text, "sizeInBytes": len(content)}
+    importer.write_delta(deletionVector=vector | {"cardinality": cardinality})
+    if expected:
+        assert expected in importer.run_import()
+    else:
+        assert importer.run_import() is None
+        assert [row["id"] for row in importer.table.search().consistency("strong").to_list()] == [
+            1,
+            2,
+        ]
 
 
 def test_wide_struct_that_a_file_lacks_is_filled_within_the_memory_limit(importer):
@@ -172,6 +272,24 @@ def test_wide_struct_that_a_file_lacks_is_filled_within_the_memory_limit(importe
     importer.write_delta(field, size=len(rows))
     assert importer.run_import() is None
     assert importer.table.count_rows() == 30_000
+
+
+@pytest.mark.parametrize("value", [VALUE, [VALUE]])
+def test_invalid_partition_value_is_in_no_error_and_no_log(importer, value):
+    field = create_field("customer", "long")
+    importer.write_delta(field, partitions=["customer"], partitionValues={"customer": value})
+    error = importer.run_import()
+    assert "partition" in error
+    assert VALUE not in error + importer.read_logs()
+
+
+def test_text_that_a_library_logs_is_escaped(testbed):
+    importer = Importer(testbed, RUST_LOG="info")
+    importer.write_delta(create_field("size", "x\x1b[2J\nforged"))
+    assert importer.run_import()
+    lines = [line for line in importer.read_logs().splitlines() if "forged" in line]
+    assert any("delta_kernel" in line for line in lines)
+    assert not any(line.startswith("forged") or "\x1b" in line for line in lines)
 
 
 @pytest.mark.parametrize("request_index", range(2))

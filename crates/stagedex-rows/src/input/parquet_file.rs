@@ -143,11 +143,10 @@ impl ParquetFile {
     /// Returns the fields of all batches, or `None` if the file has no rows.
     pub fn read_fields(&self) -> Result<Option<Fields>> {
         let row_counts = self.get_row_groups().iter().map(|it| it.num_rows() as u64);
-        let deleted_count = self
-            .view
-            .as_ref()
-            .map_or(0, |it| it.deleted_positions.len());
-        if row_counts.fold(0, u64::saturating_add) <= deleted_count {
+        let row_count = row_counts.fold(0, u64::saturating_add);
+        // A table may list positions beyond the file's end.
+        let count_deleted = |view: &Arc<TableView>| view.deleted_positions.rank(row_count - 1);
+        if row_count == 0 || self.view.as_ref().map(count_deleted) == Some(row_count) {
             return Ok(None);
         }
         let leaves = Vec::from_iter(0..self.metadata.parquet_schema().num_columns());

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,7 +20,7 @@ use crate::memory::MIB;
 
 /// `DECODER_MEMORY_BYTES` covers pages up to this total size.
 const MAX_ORDINARY_PAGE_BYTES: u64 = 32 * MIB;
-/// The limit on a commit, a checkpoint, a manifest or a file of deletion vectors, which are read whole.
+/// The limit on a commit, a manifest or a file of deletion vectors, which are read whole.
 const MAX_METADATA_BYTES: u64 = 1024 * MIB;
 /// The limit on the files of a Delta Lake log, from its last checkpoint on.
 const MAX_LOG_FILE_COUNT: usize = 1_000_000;
@@ -42,6 +43,8 @@ pub(super) struct SourceReader {
     files: Arc<AttemptFiles>,
     /// A decoder reports a failed read as invalid input, or ignores it, so the cause is kept here.
     error: Arc<Mutex<Option<Error>>>,
+    /// The sum of each [`stagedex_lakehouse::HeldMemory`].
+    held_bytes: Arc<AtomicU64>,
 }
 
 impl SourceReader {
@@ -55,6 +58,7 @@ impl SourceReader {
             policy: Arc::new(policy),
             files,
             error: Arc::default(),
+            held_bytes: Arc::default(),
         }
     }
 
@@ -129,9 +133,14 @@ impl SourceReader {
         self.record_error(responses.and_then(|it| self.files.resume_computing().map(|()| it)))
     }
 
-    /// `describe` names what needs the memory.
+    /// Reserves `bytes` besides the held ones. `describe` names what needs the memory.
     fn reserve_memory(&self, bytes: u64, describe: impl FnOnce() -> String) -> Result<()> {
-        let result = self.files.memory.fit_overhead_bytes(bytes, MIN_TASK_BYTES);
+        let total_bytes = bytes.saturating_add(self.held_bytes.load(Relaxed));
+        let extra_bytes = total_bytes.saturating_sub(MAX_ORDINARY_PAGE_BYTES);
+        let result = self
+            .files
+            .memory
+            .fit_overhead_bytes(extra_bytes, MIN_TASK_BYTES);
         self.record_error(result.map_err(|error| {
             let error = error.with_context(describe());
             // Unlike the input's own `TooLarge`, this must leave the task to another worker.
@@ -177,8 +186,15 @@ impl TableStore for SourceReader {
     }
 
     fn require_memory(&self, bytes: u64) -> Result<()> {
-        let describe = || format!("the table's metadata and deletes take {} MiB", bytes / MIB);
-        self.reserve_memory(bytes.saturating_sub(MAX_ORDINARY_PAGE_BYTES), describe)
+        self.reserve_memory(bytes, || {
+            let total_mib = bytes.saturating_add(self.held_bytes.load(Relaxed)) / MIB;
+            format!("the table's metadata and deletes take {total_mib} MiB")
+        })
+    }
+
+    fn change_held_bytes(&self, old_bytes: u64, new_bytes: u64) {
+        self.held_bytes
+            .fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
     }
 }
 
@@ -209,9 +225,8 @@ impl InputReader for ObjectReader {
             );
             format!("{name}: its pages take {page_mib} MiB at once, with its footer")
         };
-        let extra_bytes = bytes.saturating_sub(MAX_ORDINARY_PAGE_BYTES);
         self.source
-            .reserve_memory(extra_bytes, describe)
+            .reserve_memory(bytes, describe)
             .map_err(io::Error::other)
     }
 }

@@ -209,7 +209,8 @@ impl ImportAttempt<'_> {
                 }
                 let layout = self.layout.as_ref().expect("a snapshot has a layout");
                 let store: Arc<dyn TableStore> = Arc::new(reader.clone());
-                decode(&input.with_view(create_view(&store, layout, file, &input, part)?))
+                let (view, _memory) = create_view(&store, layout, file, &input, part)?;
+                decode(&input.with_view(view))
             }
         })
     }

@@ -211,3 +211,16 @@ fn repeated_preemption_of_100_of_400_workers_fails_no_build() {
         });
     }
 }
+
+#[test]
+fn output_beyond_the_limit_fails_its_build_without_reaching_the_leader() {
+    run_once(0, SMALL, async |cluster| {
+        cluster.script.intercept_next("scan", |_, behavior| {
+            behavior.metadata_bytes = Some((256 << 20) + 1);
+        });
+        let build_id = cluster.submit_default_build().await;
+        let status = cluster.expect_state(&build_id, BuildState::Failed).await;
+        let error = status.error.unwrap();
+        assert!(error.contains("stage scan has 268435457 bytes"), "{error}");
+    });
+}
