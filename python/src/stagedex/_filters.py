@@ -18,6 +18,7 @@ from .errors import InvalidInputError
 _TOKEN_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|--[^\n]*|/\*|\?""")
 # Block comments nest, and quotes mean nothing in them.
 _COMMENT_PATTERN = re.compile(r"/\*|\*/")
+_TYPE_NAME_PATTERN = re.compile(r"\b(DATE\w*|TIMESTAMP\w*|TIME\s+ZONE)\s*$", re.IGNORECASE)
 
 
 def bind_values(predicate: str, values: Sequence[object]) -> str:
@@ -33,6 +34,9 @@ def bind_values(predicate: str, values: Sequence[object]) -> str:
         # After a comma, a collection is the array of `array_has_any` or `array_has_all`.
         if literal.startswith("(") and bound_text.rstrip().endswith(","):
             literal = f"[{literal[1:-1]}]"
+        # In `DATE ?`, the predicate names the type.
+        if _TYPE_NAME_PATTERN.search(bound_text[-40:]):
+            literal = literal.removeprefix("DATE ").removeprefix("TIMESTAMP ")
         # The spaces keep a literal from merging with an adjacent token, as in `-` and `-1`.
         bound_text += f" {literal} "
         start = offset + 1
@@ -77,7 +81,11 @@ def _format_literal(value: object) -> str:
         case datetime.datetime() if value.year < datetime.MINYEAR or value.year > datetime.MAXYEAR:
             return _format_distant_time(value.isoformat())
         # `NaT` is a `datetime` that differs from itself.
-        case datetime.date() | datetime.time() if value == value:  # noqa: PLR0124
+        case datetime.date() if value == value:  # noqa: PLR0124
+            # As a plain string, it would also be greater than "" and than text that is no date.
+            type_name = "TIMESTAMP" if isinstance(value, datetime.datetime) else "DATE"
+            return f"{type_name} {_format_literal(value.isoformat())}"
+        case datetime.time():
             return _format_literal(value.isoformat())
         case Collection() if getattr(value, "ndim", 1) > 0:
             literals = list(map(_format_literal, _list_items(value)))
