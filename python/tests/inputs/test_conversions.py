@@ -374,3 +374,15 @@ def test_keyed_add_keeps_sliced_nested_fixed_size_lists(table, nest_array):
     values = nest_array(pa.FixedSizeListArray.from_arrays(rows, 2)[1:])[2:6]
     table.add(pa.table({"id": range(4), "value": values}), idempotency_key="load")
     assert read_values(table) == values.to_pylist()
+
+
+@pytest.mark.parametrize(("float_type", "scale"), [(pa.float64(), 18), (pa.float32(), 9)])
+def test_float_column_takes_prices_of_a_decimal_type_with_a_large_scale(table, float_type, scale):
+    texts = pa.array([f"{cents / 100:.2f}" for cents in range(2500)])
+    table.add(pa.table({"id": [-1], "price": pa.array([0.5], float_type)}))
+    table.add(pa.table({"id": range(2500), "price": texts.cast(pa.decimal128(38, scale))}))
+    prices = table.search().where("id >= 0").select("price").limit(2500).to_arrow()["price"]
+    assert prices.combine_chunks() == texts.cast(float_type)
+    long_price = pa.array(["123456789012.123456789"]).cast(pa.decimal128(38, scale))
+    with pytest.raises(stagedex.InvalidInputError, match="price"):
+        table.add(pa.table({"id": [-2], "price": long_price}))

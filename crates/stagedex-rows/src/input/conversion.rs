@@ -211,16 +211,17 @@ fn convert_exactly(
     Ok(converted)
 }
 
-/// Returns `target` with text for each decimal leaf in which `array` has floats. A direct cast
-/// multiplies in `f64`, which invents digits.
+/// Returns `target` with text for each leaf that turns floats into decimals, or decimals into floats. A
+/// direct cast scales in `f64`, which invents digits.
 fn choose_text_leaves(array: &dyn Array, target: &DataType) -> DataType {
-    let mut are_floats = vec![false; count_leaves(target)];
+    let mut sources = vec![DataType::Null; count_leaves(target)];
     visit_leaves(array, target, 0, &mut |index, values| {
-        are_floats[index] = values.data_type().is_floating();
+        sources[index] = values.data_type().clone();
     });
-    let mut are_floats = are_floats.into_iter();
-    map_leaf_types(target, &mut |leaf| match are_floats.next() {
-        Some(true) if leaf.is_decimal() => DataType::Utf8View,
+    let mut sources = sources.into_iter();
+    map_leaf_types(target, &mut |leaf| match sources.next() {
+        Some(source) if source.is_floating() && leaf.is_decimal() => DataType::Utf8View,
+        Some(source) if source.is_decimal() && leaf.is_floating() => DataType::Utf8View,
         _ => leaf.clone(),
     })
 }
@@ -257,6 +258,9 @@ fn has_same_values(original: &dyn Array, converted: &dyn Array) -> Result<bool, 
     }
     if source.is_floating() && target.is_decimal() {
         return has_same_digits(original, converted);
+    }
+    if source.is_decimal() && target.is_floating() && has_same_digits(converted, original)? {
+        return Ok(true);
     }
     if !(source.is_floating() && target.is_floating()) {
         return Ok(*cast(converted, source)? == *original);
