@@ -45,6 +45,8 @@ pub(crate) fn initialize_logging(default_filter: &str) -> Result<()> {
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new(default_filter)))
         .with_ansi(std::io::stderr().is_terminal())
+        // Reporting a failed write would panic on the same standard error.
+        .log_internal_errors(false)
         .with_writer(std::io::stderr);
     let format = std::env::var_os("STAGEDEX_LOG_FORMAT").unwrap_or_default();
     match format.to_str() {
