@@ -319,8 +319,10 @@ impl QueryEngine {
             Some(number) if latest.record().id.number < number || is_stale => {
                 resolve(ReadTarget::MinVersion(number)).await
             }
-            // Nothing tells a node without a valid record that the table was dropped.
-            _ if is_stale && !self.peers().is_registered() => resolve(ReadTarget::Strong).await,
+            // Nothing tells a node that the leader cannot find that the table was dropped.
+            _ if is_stale && !self.peers().is_known_to_leader() => {
+                resolve(ReadTarget::Strong).await
+            }
             _ => Ok(latest),
         }
     }

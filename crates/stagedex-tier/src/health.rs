@@ -157,7 +157,8 @@ impl HealthMonitor {
             Vec::from_iter(peers.iter().filter_map(|peer| peer.get_status()))
         };
         // A node serves stale versions only while it is registered.
-        let can_serve = !impairments.contains(&Impairment::Store) || node.peers.is_registered();
+        let can_serve =
+            !impairments.contains(&Impairment::Store) || node.peers.is_known_to_leader();
         let is_ejected = !can_serve || (!impairments.is_empty() && can_eject(&own, &list_others()));
         self.ejection_time = is_ejected.then(|| self.ejection_time.unwrap_or(now));
         if impairments != own.diagnosis.impairments {

@@ -54,6 +54,8 @@ pub struct Peers {
     transport: Arc<dyn Transport>,
     /// `None` until those of the coordinators are known.
     pub(crate) settings: Mutex<Option<Settings>>,
+    /// Whether the leader has another protocol, and so lists another directory.
+    has_foreign_leader: AtomicBool,
     has_listed: AtomicBool,
     is_stopped: AtomicBool,
     /// By `instance_id`. A query node is among its own peers.
@@ -82,6 +84,7 @@ impl Peers {
             own_address,
             transport,
             settings: Mutex::default(),
+            has_foreign_leader: AtomicBool::new(false),
             has_listed: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
             peers: RwLock::default(),
@@ -98,6 +101,15 @@ impl Peers {
     /// Replaces the default settings with those of the coordinators.
     pub fn set_settings(&self, settings: Settings) {
         *self.settings.lock() = Some(settings);
+    }
+
+    pub fn set_foreign_leader(&self, has_foreign_leader: bool) {
+        self.has_foreign_leader.store(has_foreign_leader, Relaxed);
+    }
+
+    /// Whether the leader waits for this node before it reuses the name of a dropped table.
+    pub fn is_known_to_leader(&self) -> bool {
+        self.is_registered() && !self.has_foreign_leader.load(Relaxed)
     }
 
     pub fn count_live_nodes(&self) -> u32 {

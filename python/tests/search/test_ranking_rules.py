@@ -123,7 +123,9 @@ def test_stop_word_is_no_alternative(table, language, titles, text, options):
 def test_totals_do_not_change_the_rows_of_a_vector_page(table):
     generator = np.random.default_rng(0)
     centers = generator.normal(size=(200, 64))
-    vectors = centers[generator.integers(0, 200, 100_600)] + 0.7 * generator.normal(size=(100_600, 64))
+    vectors = centers[generator.integers(0, 200, 100_600)] + 0.7 * generator.normal(
+        size=(100_600, 64)
+    )
     embeddings = pa.FixedSizeListArray.from_arrays(vectors[600:].astype("f4").ravel(), 64)
     table.add(pa.table({"id": np.arange(100_000), "embedding": embeddings}))
     table.create_index(VectorIndex("embedding")).wait()
@@ -135,5 +137,7 @@ def test_totals_do_not_change_the_rows_of_a_vector_page(table):
 
 
 def test_highlight_after_an_elongation_inside_a_composed_letter(table):
-    table.add([{"id": 1, "title": "\u0130\u0640\u0307 red shoes for running on long mountain trails"}])
+    table.add(
+        [{"id": 1, "title": "\u0130\u0640\u0307 red shoes for running on long mountain trails"}]
+    )
     assert table.search("red").highlight("title").execute().highlights == [{"title": [[4, 7]]}]

@@ -35,12 +35,20 @@ where
     }
 }
 
-/// Gives `peers` the settings that the leader publishes.
+/// Releases that differ only in their last number share the protocol.
+fn has_own_protocol(release: Option<&str>) -> bool {
+    let [own, other] =
+        [Some(stagedex_core::RELEASE), release].map(|it| Some(it?.rsplit_once('.')?.0));
+    own == other
+}
+
+/// Gives `peers` the settings and the protocol of the leader.
 async fn follow_settings(store: Store, peers: Arc<Peers>) {
     let mut delay = STARTUP_RETRY_DELAY;
     loop {
         if let Ok(Some(leader)) = read_leader(&store).await {
             peers.set_settings(leader.settings);
+            peers.set_foreign_leader(!has_own_protocol(leader.release.as_deref()));
             delay = SETTINGS_INTERVAL;
         }
         tokio::time::sleep(delay).await;

@@ -1,13 +1,18 @@
 //! A table is dropped and created again while a query node that serves it lacks the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
 use stagedex::api::{CreateTableRequest, QueryRequest};
 use stagedex::client::Client;
 use stagedex::local_cluster::{ClusterOptions, LocalCluster, Role};
+use stagedex_build::read_leader;
+use stagedex_core::SystemEnvironment;
+use stagedex_storage::{Store, StoreOptions};
 
 use crate::common::fault_proxy::LinkState;
+use crate::common::wait::wait_until;
 use crate::faults::cluster::{EXECUTABLE, FaultCluster, TABLE, add_flags, decode_ids};
 
 /// Returns a cluster whose only query node has the table in its cache and is cut off from the store,
@@ -63,6 +68,38 @@ async fn reuse_of_a_name_waits_for_the_lease_of_an_unreachable_node() {
     proxy.set_link_state(LinkState::Cut);
     reuse_name(&client).await;
     check_no_rows_are_served(&cluster).await;
+}
+
+/// That leader cannot find the node, so it would reuse a name without waiting for it.
+#[tokio::test]
+async fn node_serves_no_stale_version_under_a_leader_of_another_protocol() {
+    let cluster = FaultCluster::start(|_| ()).await;
+    cluster.create_table(TABLE).await;
+    cluster.append_ids(TABLE, 0..3).await;
+    let processes = &cluster.processes;
+    let [leader, node] = [Role::Coordinator, Role::QueryNode].map(|it| cluster.get_process(it, 0));
+    for process in [&leader, &node] {
+        processes.kill_process(process).await.unwrap();
+    }
+    let options = StoreOptions {
+        url: processes.get_store_url(),
+        variables: processes.get_store_environment().iter().cloned().collect(),
+        ..StoreOptions::default()
+    };
+    let store = Store::open(&options, Arc::new(SystemEnvironment))
+        .await
+        .unwrap();
+    let mut lease = read_leader(&store).await.unwrap().unwrap();
+    lease.release = Some("0.4.0".into());
+    store.put_record("cluster/leader", &lease).await.unwrap();
+    processes.start_process(&node).await.unwrap();
+
+    let request = json!({"filter": "id >= 0", "consistency": "bounded", "timeout_ms": 2000});
+    let is_served = async || cluster.query(TABLE, request.clone()).await.is_ok();
+    wait_until("an answer", &is_served).await;
+    let proxy = cluster.network.get_store_proxy(&node);
+    proxy.set_link_state(LinkState::Cut);
+    wait_until("a refusal", async || !is_served().await).await;
 }
 
 #[tokio::test]
