@@ -331,3 +331,10 @@ def test_later_file_of_one_append_cannot_make_dates_text(
     with pytest.raises(subprocess.CalledProcessError):
         cluster.run_command("append", table.name, tmp_path)
     assert '2.csv: row 0 (line 2), column "released": found "soon"' in capfd.readouterr().err
+
+
+def test_string_column_must_exist_and_have_no_other_type(write_csv, read_refusal):
+    content = "id,zip\n1,94107\n"
+    assert '"zpi" does not exist' in read_refusal(content, flags=["--string-columns=zpi"])
+    write_csv(content)
+    assert "already has type Int64" in read_refusal(content, flags=["--string-columns=zip"])

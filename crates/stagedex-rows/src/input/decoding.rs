@@ -72,7 +72,23 @@ impl Input {
         })
     }
 
+    /// Fails if a column that CSV should keep as text is misspelled, or has another type already.
+    fn check_string_columns(&self, schema: &Schema) -> Result<()> {
+        let check_name = |name: &String| match &schema.find_column(name)?.1.column_type {
+            ColumnType::Text => Ok(()),
+            other => Err(Error::invalid_input(format!(
+                "column {name:?} already has type {}",
+                crate::format_column_type(other)
+            ))),
+        };
+        let result = self.string_column_names.iter().try_for_each(check_name);
+        result.map_err(|error| error.with_context("--string-columns (string_column_names)"))
+    }
+
     fn widen_schema(&self, mut schema: Schema) -> Result<Schema> {
+        if self.format == InputFormat::Csv {
+            self.check_string_columns(&schema)?;
+        }
         for column in &mut schema.columns {
             if column.column_type == ColumnType::Text
                 && self.string_column_names.contains(&column.name)
